@@ -1,0 +1,1 @@
+//! The runtime inside a rank's process.
