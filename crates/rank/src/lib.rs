@@ -1,1 +1,159 @@
-//! The runtime inside a rank's process.
+//! The runtime inside a rank's process: streams to other ranks, recorded choices, and safe points.
+//!
+//! Whatever is built on these functions alone is deterministic, and so survives a restore without knowing of it.
+//! One thread calls them at a time.
+
+mod heap;
+mod journal;
+mod link;
+mod runtime;
+mod snapshot;
+mod streams;
+
+pub use heap::PrivateHeap;
+pub use holdfast_protocol::Lane;
+pub use holdfast_protocol::envelope::Envelope;
+pub use holdfast_shm::Port;
+pub use runtime::{Hooks, World, attach, recording, under_agent};
+
+use holdfast_protocol::Rank;
+use holdfast_shm::Note;
+use runtime::{enter, try_enter};
+use std::path::PathBuf;
+
+const FILES: Port = Port { peer: Rank::LAUNCHER.0, lane: Lane::Files };
+/// The outcome kind of [`wall_time`].
+const WALL_TIME: u8 = 255;
+
+/// Starts a message; `payload` is its first bytes, usually all. Never waits for the receiver.
+#[inline]
+pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
+    let tick = {
+        let mut runtime = enter();
+        runtime.safe_point();
+        runtime.send(port, envelope, payload);
+        runtime.tick_due()
+    };
+    if let Some(tick) = tick {
+        tick();
+    }
+}
+
+/// The rest of a payload, in pieces, until the envelope's length is written.
+pub fn send_more(port: Port, payload: &[u8]) {
+    enter().send_more(port, payload);
+}
+
+/// Waits for the next message on `port`. Exactly its length must be [`read`] afterwards.
+#[inline]
+pub fn next(port: Port) -> Envelope {
+    enter().next(port)
+}
+
+/// Waits for the next piece of the payload.
+#[inline]
+pub fn read(port: Port, into: &mut [u8]) {
+    enter().read(port, into);
+}
+
+/// Waits until `port` has a message and returns it, recording nothing. Rarely, because a synchronous send is waiting
+/// or the wait is long, it records and returns instead a `posted` port that has a message.
+#[inline]
+pub fn wait_for(port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
+    enter().wait_for(port, posted)
+}
+
+/// A `wanted` port that has a message, or none if there is none and not `block`. Recorded and replayed.
+pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
+    if !under_agent() {
+        assert!(!block, "the only rank waits for a message that nobody can send");
+        return None;
+    }
+    enter().choose(wanted, block)
+}
+
+/// Lets a checkpoint be taken here. All of the functions above do too.
+pub fn safe_point() {
+    if under_agent() {
+        enter().safe_point();
+    }
+}
+
+/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 254, is checked on replay.
+pub fn outcome<const N: usize>(kind: u8, live: impl FnOnce() -> [u8; N]) -> [u8; N] {
+    let Some(mut runtime) = try_enter() else { return live() };
+    let mut bytes = [0; N];
+    match runtime.replayed(kind) {
+        Some(length) if length == N => runtime.read_replayed(&mut bytes),
+        Some(_) => runtime.diverged(),
+        None => {
+            bytes = live();
+            runtime.record(kind, &bytes);
+        }
+    }
+    bytes
+}
+
+/// As [`outcome`], of any length.
+pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
+    let Some(mut runtime) = try_enter() else { return live() };
+    if let Some(length) = runtime.replayed(kind) {
+        let mut bytes = vec![0; length];
+        runtime.read_replayed(&mut bytes);
+        return bytes;
+    }
+    let bytes = live();
+    runtime.record(kind, &bytes);
+    bytes
+}
+
+/// Seconds on a job-wide clock that never runs backwards, even across restores. Recorded.
+pub fn wall_time() -> f64 {
+    let seconds = f64::from_le_bytes(outcome(WALL_TIME, || link::CLOCK.now().to_le_bytes()));
+    link::CLOCK.saw(seconds);
+    seconds
+}
+
+/// Appends to the stream that the launcher's file service reads. It sees each byte once, when every outcome before
+/// it is durable.
+pub fn to_launcher(bytes: &[u8]) {
+    enter().write(FILES, &[], bytes);
+}
+
+/// Waits for the file service's replies, which replay. No checkpoint is taken meanwhile.
+pub fn from_launcher(into: &mut [u8]) {
+    let mut runtime = enter();
+    runtime.snapshots_barred = true;
+    runtime.read(FILES, into);
+    runtime.snapshots_barred = false;
+}
+
+/// Sets what runs around snapshots.
+pub fn set_hooks(hooks: Hooks) {
+    if under_agent() {
+        enter().hooks = Some(hooks);
+    }
+}
+
+/// A private folder on this machine. After a restore it is another, and empty.
+pub fn scratch_dir() -> PathBuf {
+    link::read_ticket().map_or_else(std::env::temp_dir, |ticket| ticket.scratch)
+}
+
+/// `MPI_Finalize` has completed, so that exiting is now a normal end.
+pub fn finalize() {
+    if under_agent() {
+        enter().link.note(&Note::Finalized);
+    }
+}
+
+/// Ends the job with this exit code and line.
+pub fn abort(code: i32, message: &str) -> ! {
+    // SAFETY: flushing all of C's streams has no preconditions.
+    unsafe { libc::fflush(std::ptr::null_mut()) };
+    if under_agent() {
+        enter().abort(code, message);
+    }
+    eprintln!("{message}");
+    runtime::exit(code)
+}

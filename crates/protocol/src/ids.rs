@@ -1,0 +1,78 @@
+//! The names of things.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+macro_rules! identifier {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+identifier! {
+    /// One life of one agent or launcher. A machine that was given up returns under a new id.
+    MachineId(u64)
+}
+identifier! {
+    /// One data folder. It outlives its agent, and tells which copies a returning machine may have.
+    DiskId(u64)
+}
+identifier! {
+    /// One run of one program.
+    JobId(u32)
+}
+identifier! {
+    /// A rank of `MPI_COMM_WORLD`, or [`Rank::LAUNCHER`].
+    Rank(u32)
+}
+identifier! {
+    /// How many times a rank has been given a new process.
+    Epoch(u32)
+}
+identifier! {
+    /// A rank's checkpoints count from 1; 0 is the program's start.
+    CheckpointId(u32)
+}
+
+impl Rank {
+    /// The launcher takes part in a job as one more end of streams.
+    pub const LAUNCHER: Rank = Rank(u32::MAX);
+}
+
+/// Separates streams between the same two ends, so that each one's bytes are deterministic by themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// MPI messages.
+    Data,
+    /// Acknowledgements of synchronous sends. When they are sent, relative to data, depends on timing.
+    Ack,
+    /// Requests to the launcher's file service, and its replies.
+    Files,
+    Stdout,
+    Stderr,
+    /// How the rank ended.
+    Exit,
+}
+
+/// A one-way sequence of bytes. Given the sender's recorded outcomes, every replay writes the same ones, so an offset
+/// serves as the sequence number and any copy of a byte is as good as another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stream {
+    pub from: Rank,
+    pub to: Rank,
+    pub lane: Lane,
+}
+
+/// A count of bytes from the start of a stream or journal.
+pub type Offset = u64;
+
+/// Milliseconds on the caller's monotonic clock. Only liveness rests on it.
+pub type Millis = u64;

@@ -1,0 +1,96 @@
+//! The library's own heap. Were it the program's, the timing of messages would change what `malloc` returns.
+
+use dlmalloc::{Allocator, Dlmalloc};
+use rustix::mm::{MapFlags, ProtFlags};
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::{Cell, UnsafeCell};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// Above the arena, in the range that the runtime keeps for itself.
+const START: usize = 0x2800_0000_0000;
+
+struct Pages {
+    end: Cell<usize>,
+}
+
+// SAFETY: `alloc` returns fresh zeroed pages, and only `free_part` takes any back.
+unsafe impl Allocator for Pages {
+    fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
+        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE);
+        // SAFETY: the mapping replaces nothing.
+        let Ok(pages) = (unsafe { rustix::mm::mmap_anonymous(self.end.get() as _, size, access, flags) }) else {
+            return (std::ptr::null_mut(), 0, 0);
+        };
+        self.end.set(self.end.get() + size);
+        (pages.cast(), size, 0)
+    }
+
+    fn remap(&self, _: *mut u8, _: usize, _: usize, _: bool) -> *mut u8 {
+        std::ptr::null_mut()
+    }
+
+    // Memory is kept: a collective's buffers come back at once, and fresh pages cost several times a copy.
+    fn free_part(&self, _: *mut u8, _: usize, _: usize) -> bool {
+        false
+    }
+
+    fn free(&self, _: *mut u8, _: usize) -> bool {
+        false
+    }
+
+    fn can_release_part(&self, _: u32) -> bool {
+        false
+    }
+
+    fn allocates_zeros(&self) -> bool {
+        true
+    }
+
+    fn page_size(&self) -> usize {
+        4096
+    }
+}
+
+struct Locked {
+    busy: AtomicBool,
+    heap: UnsafeCell<Dlmalloc<Pages>>,
+}
+
+// SAFETY: `heap` is reached only while `busy` is held.
+unsafe impl Sync for Locked {}
+
+static HEAP: Locked = Locked {
+    busy: AtomicBool::new(false),
+    heap: UnsafeCell::new(Dlmalloc::new_with_allocator(Pages { end: Cell::new(START) })),
+};
+
+fn with_heap<T>(act: impl FnOnce(&mut Dlmalloc<Pages>) -> T) -> T {
+    while HEAP.busy.swap(true, Ordering::Acquire) {
+        rustix::thread::sched_yield();
+    }
+    // SAFETY: `busy` is held.
+    let result = act(unsafe { &mut *HEAP.heap.get() });
+    HEAP.busy.store(false, Ordering::Release);
+    result
+}
+
+/// A global allocator in a fixed range of addresses, apart from the program's heap but part of its image.
+pub struct PrivateHeap;
+
+// SAFETY: each method passes its caller's guarantees on to dlmalloc.
+unsafe impl GlobalAlloc for PrivateHeap {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: a layout's alignment is a power of two.
+        with_heap(|heap| unsafe { heap.malloc(layout.size(), layout.align()) })
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the caller got `pointer` here, with this layout.
+        with_heap(|heap| unsafe { heap.free(pointer, layout.size(), layout.align()) })
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller got `pointer` here, with this layout.
+        with_heap(|heap| unsafe { heap.realloc(pointer, layout.size(), layout.align(), size) })
+    }
+}

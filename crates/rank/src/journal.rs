@@ -1,0 +1,115 @@
+//! Recording and replaying what a rerun would not repeat by itself.
+//!
+//! Every choice and outcome has an index. Most choices come out the usual way (a poll finds nothing, a wait ends on the
+//! port that it named) and get no record: the indices of the others say where they were.
+
+use holdfast_protocol::{Lane, Offset};
+use holdfast_shm::{OutcomeHeader, Port, Pressure};
+use std::sync::atomic::Ordering::*;
+
+use crate::runtime::Runtime;
+
+/// The kind of a record that names a port.
+const CHOICE: u8 = 0;
+
+#[derive(Default)]
+pub(crate) struct Journal {
+    /// The index of the next choice or outcome.
+    index: u64,
+    /// Bytes recorded or replayed so far.
+    pub offset: Offset,
+}
+
+/// What the journal says of the next choice.
+pub(crate) enum Past {
+    Chose(Port),
+    Usual,
+    /// Nothing depends on it, so it is made afresh.
+    Unknown,
+}
+
+impl Runtime {
+    #[inline]
+    fn next_record(&self) -> Option<OutcomeHeader> {
+        let mut replay = self.link.ticket.replay;
+        (replay.available(&self.link.arena) > 0).then(|| OutcomeHeader::read(&mut replay, &self.link.arena))
+    }
+
+    /// The length of the next outcome, if it is to be replayed.
+    #[inline]
+    pub fn replayed(&mut self, kind: u8) -> Option<usize> {
+        let header = self.next_record()?;
+        if (header.index, header.kind) != (self.journal.index, kind) {
+            self.diverged();
+        }
+        Some(header.length as usize)
+    }
+
+    pub fn read_replayed(&mut self, into: &mut [u8]) {
+        OutcomeHeader::read(&mut self.link.ticket.replay, &self.link.arena);
+        self.link.ticket.replay.read(&self.link.arena, into);
+        self.passed(into.len());
+    }
+
+    #[inline]
+    pub fn record(&mut self, kind: u8, bytes: &[u8]) {
+        let arena = &self.link.arena;
+        if let Some(tape) = &mut self.link.ticket.journal {
+            let header = OutcomeHeader { index: self.journal.index, kind, length: bytes.len() as u32 };
+            tape.write(arena, &arena.round().load(SeqCst).to_le_bytes(), Pressure::Spill);
+            tape.write(arena, &header.encode(), Pressure::Spill);
+            tape.write(arena, bytes, Pressure::SlowDown);
+            // The agent needs no note: it collects outcomes before it lets anything out.
+            tape.publish(arena);
+        }
+        self.passed(bytes.len());
+    }
+
+    #[inline]
+    fn passed(&mut self, length: usize) {
+        self.journal.index += 1;
+        self.journal.offset += (OutcomeHeader::SIZE + length) as u64;
+    }
+
+    #[inline]
+    pub fn past_choice(&mut self) -> Past {
+        match self.next_record() {
+            Some(header) if header.index > self.journal.index => Past::Usual,
+            Some(header) if header == (OutcomeHeader { index: self.journal.index, kind: CHOICE, length: 5 }) => {
+                let mut bytes = [0; 5];
+                self.read_replayed(&mut bytes);
+                let [peer @ .., lane] = bytes;
+                let lane = if lane == Lane::Ack as u8 { Lane::Ack } else { Lane::Data };
+                Past::Chose(Port { peer: u32::from_le_bytes(peer), lane })
+            }
+            Some(_) => self.diverged(),
+            None if self.journal.index < self.link.ticket.polled => Past::Usual,
+            None => Past::Unknown,
+        }
+    }
+
+    pub fn record_choice(&mut self, port: Port) {
+        let [a, b, c, d] = port.peer.to_le_bytes();
+        self.record(CHOICE, &[a, b, c, d, port.lane as u8]);
+    }
+
+    #[inline]
+    pub fn chose_as_usual(&mut self) {
+        self.journal.index += 1;
+    }
+
+    /// Has the agent note that the choices so far are made, because what follows may depend on their being usual.
+    #[inline]
+    pub fn vouch_for_choices(&self) {
+        self.link.berth().polled.store(self.journal.index, Release);
+    }
+
+    pub fn diverged(&mut self) -> ! {
+        let (rank, index) = (self.link.ticket.rank, self.journal.index);
+        let message = format!(
+            "rank {rank} is not deterministic: on replay, its clock read, poll or wildcard receive number {index} is \
+             not the one it first made"
+        );
+        self.abort(1, &message)
+    }
+}

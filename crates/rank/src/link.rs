@@ -1,0 +1,93 @@
+//! The process's connection to its agent. It is all that a restore replaces.
+
+use holdfast_shm::{Arena, Berth, Note, Ticket, descriptors};
+use rustix::time::{ClockId, clock_gettime};
+use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicU64, Ordering::*};
+
+pub(crate) struct Link {
+    pub arena: Arena,
+    /// Its cursors move on as mail is read and notes are written.
+    pub ticket: Ticket,
+}
+
+pub(crate) fn inherited(descriptor: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: the runtime never closes these descriptors; if there is none, calls on it merely fail.
+    unsafe { BorrowedFd::borrow_raw(descriptor) }
+}
+
+pub(crate) fn read_ticket() -> Option<Ticket> {
+    let mut bytes = vec![0; 8192];
+    let length = rustix::io::pread(inherited(descriptors::TICKET), &mut bytes[..], 0).ok()?;
+    Ticket::decode(&bytes[..length])
+}
+
+impl Link {
+    /// Takes the berth that the inherited ticket names.
+    pub fn open() -> Result<Link, String> {
+        let ticket = read_ticket().ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init")?;
+        for descriptor in descriptors::ALL {
+            let _ = rustix::io::fcntl_setfd(inherited(descriptor), rustix::io::FdFlags::CLOEXEC);
+        }
+        // SAFETY: the agent set these up for the arena, and an earlier link is forgotten rather than dropped.
+        let [memory, spill, doorbell] = descriptors::ARENA.map(|raw| unsafe { OwnedFd::from_raw_fd(raw) });
+        let arena = Arena::join(memory, spill, doorbell).map_err(|error| format!("cannot map the log: {error}"))?;
+        let mut link = Link { arena, ticket };
+        let pid = rustix::process::getpid().as_raw_nonzero().get() as u32;
+        if link.berth().pid.swap(pid, SeqCst) != 0 {
+            return Err("this rank has already run an MPI program; start each with its own `holdfast run`".into());
+        }
+        CLOCK.start(link.ticket.launched);
+        link.note(&Note::Running { pid });
+        Ok(link)
+    }
+
+    #[inline]
+    pub fn berth(&self) -> &Berth {
+        self.arena.berth(self.ticket.berth)
+    }
+
+    pub fn note(&mut self, note: &Note) {
+        self.ticket.notes.post(&self.arena, note);
+        self.arena.ring_agent();
+    }
+
+    #[inline]
+    pub fn has_mail(&self) -> bool {
+        self.ticket.mail.available(&self.arena) > 0
+    }
+}
+
+pub(crate) fn seconds(clock: ClockId) -> f64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
+}
+
+/// Seconds since the job's launch: set from the time of day once, and monotonic from there.
+pub(crate) struct JobClock {
+    offset: AtomicU64,
+    latest: AtomicU64,
+}
+
+pub(crate) static CLOCK: JobClock = JobClock { offset: AtomicU64::new(0), latest: AtomicU64::new(0) };
+
+impl JobClock {
+    fn start(&self, launched: f64) {
+        let offset = seconds(ClockId::Realtime) - launched - seconds(ClockId::Monotonic);
+        self.offset.store(offset.to_bits(), Relaxed);
+    }
+
+    pub fn now(&self) -> f64 {
+        let (offset, latest) = (f64::from_bits(self.offset.load(Relaxed)), f64::from_bits(self.latest.load(Relaxed)));
+        let now = seconds(ClockId::Monotonic) + offset;
+        if now < latest {
+            // This machine's clock is behind the last one's. Go on from there, rather than stand still.
+            self.offset.store((offset + latest - now).to_bits(), Relaxed);
+        }
+        now.max(latest)
+    }
+
+    pub fn saw(&self, seconds: f64) {
+        self.latest.store(seconds.to_bits(), Relaxed);
+    }
+}

@@ -1,0 +1,88 @@
+//! Safe points: where the rank reads its mail, is captured, and wakes up restored.
+
+use holdfast_shm::{Mail, Note};
+use std::time::Duration;
+
+use crate::link::Link;
+use crate::runtime::{Runtime, exit};
+
+impl Runtime {
+    #[inline]
+    pub fn safe_point(&mut self) {
+        if self.link.has_mail() || self.snapshot_wanted {
+            self.attend();
+        }
+    }
+
+    #[cold]
+    fn attend(&mut self) {
+        self.read_mail();
+        // A checkpoint ends between messages, so that a log can be read as messages from there.
+        if self.snapshot_wanted && !self.snapshots_barred && self.unsent == 0 {
+            self.snapshot_wanted = false;
+            self.snapshot();
+        }
+    }
+
+    fn read_mail(&mut self) {
+        while let Some(mail) = self.link.ticket.mail.collect(&self.link.arena) {
+            match mail {
+                Mail::Log(port, cursor) => {
+                    let index = self.ports.logs.index(port);
+                    let end = &mut self.ports.logs.all[index];
+                    assert_eq!(end.offset, cursor.offset, "a restored log ends where the image left it");
+                    end.cursor = Some(cursor);
+                }
+                Mail::Source(port, cursor) => {
+                    let index = self.ports.sources.index(port);
+                    let end = &mut self.ports.sources.all[index];
+                    let cursor = cursor.at(&self.link.arena, end.offset);
+                    if let Some(left) = end.cursor.replace(cursor) {
+                        self.link.note(&Note::Left(left.tape));
+                    }
+                    if cursor.report_consumed(&self.link.arena) {
+                        self.link.note(&Note::Consumed(port));
+                    }
+                }
+                Mail::Snapshot => self.snapshot_wanted = true,
+                Mail::CarryOn => self.halted = false,
+            }
+        }
+        self.link.ticket.mail.report_consumed(&self.link.arena);
+    }
+
+    fn snapshot(&mut self) {
+        if let Some(hooks) = self.hooks {
+            (hooks.before_snapshot)();
+        }
+        self.link.note(&Note::CannotSnapshot("this build has no checkpointer".into()));
+    }
+
+    #[expect(dead_code)]
+    fn stand_still(&mut self, length: u64) {
+        let (sent, received) = (self.ports.logs.offsets(), self.ports.sources.offsets());
+        self.halted = true;
+        self.link.note(&Note::Snapshotted { length, sent, received, journal: self.journal.offset });
+        while self.halted {
+            self.link.berth().sleep(None, Duration::from_secs(1), || self.link.has_mail());
+            self.read_mail();
+        }
+    }
+
+    #[expect(dead_code)]
+    fn rejoin(&mut self) {
+        let link = Link::open().unwrap_or_else(|problem| {
+            eprintln!("holdfast: {problem}");
+            exit(125)
+        });
+        // The old link's mapping and descriptors belonged to the captured process; the new one has their numbers.
+        std::mem::forget(std::mem::replace(&mut self.link, link));
+        for end in self.ports.logs.all.iter_mut().chain(&mut self.ports.sources.all) {
+            end.cursor = None;
+        }
+        self.read_mail();
+        if let Some(hooks) = self.hooks {
+            (hooks.after_restore)();
+        }
+    }
+}

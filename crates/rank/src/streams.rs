@@ -1,0 +1,271 @@
+//! Writing to logs, reading from sources, and waiting.
+
+use holdfast_protocol::envelope::Envelope;
+use holdfast_protocol::{Lane, Offset};
+use holdfast_shm::{Cursor, Note, Port, Pressure, TapeId};
+use rustix::time::ClockId;
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crate::journal::Past;
+use crate::link::seconds;
+use crate::runtime::Runtime;
+
+/// A large payload is published in pieces of this size, so that its reader copies alongside.
+const PIECE: usize = 32 << 10;
+/// After a wait this long, other posted receives are served too: a synchronous send may hide behind their messages.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+/// This rank's end of one stream.
+pub(crate) struct End {
+    pub port: Port,
+    pub offset: Offset,
+    messages: u64,
+    /// None until the agent has said where the stream lies on this machine.
+    pub cursor: Option<Cursor>,
+}
+
+/// The ends of one direction, which keep their indices.
+#[derive(Default)]
+pub(crate) struct Ends {
+    pub all: Vec<End>,
+    indices: BTreeMap<Port, usize>,
+    latest: usize,
+}
+
+impl Ends {
+    #[inline]
+    pub fn index(&mut self, port: Port) -> usize {
+        if self.all.get(self.latest).is_none_or(|end| end.port != port) {
+            self.latest = *self.indices.entry(port).or_insert_with(|| {
+                self.all.push(End { port, offset: 0, messages: 0, cursor: None });
+                self.all.len() - 1
+            });
+        }
+        self.latest
+    }
+
+    pub fn offsets(&self) -> Vec<(Port, Offset)> {
+        self.all.iter().map(|end| (end.port, end.offset)).collect()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Ports {
+    pub logs: Ends,
+    pub sources: Ends,
+    /// Where the search for a ready source starts, so that none starves.
+    turn: usize,
+}
+
+impl Runtime {
+    #[inline]
+    pub fn send(&mut self, port: Port, envelope: Envelope, payload: &[u8]) {
+        if port.lane == Lane::Ack {
+            // The order of acknowledgements follows from which waits ended as usual.
+            self.vouch_for_choices();
+        }
+        let index = self.ports.logs.index(port);
+        let end = &mut self.ports.logs.all[index];
+        end.messages += 1;
+        let header = envelope.encode(end.messages);
+        self.unsent = envelope.length - payload.len() as u64;
+        self.write(port, &header, payload);
+    }
+
+    pub fn send_more(&mut self, port: Port, payload: &[u8]) {
+        self.unsent -= payload.len() as u64;
+        self.write(port, &[], payload);
+    }
+
+    #[inline]
+    pub fn write(&mut self, port: Port, header: &[u8], mut payload: &[u8]) {
+        let index = self.ports.logs.index(port);
+        if self.ports.logs.all[index].cursor.is_none() {
+            self.open_log(index);
+        }
+        let end = &mut self.ports.logs.all[index];
+        let cursor = end.cursor.as_mut().expect("opened above");
+        cursor.write(&self.link.arena, header, Pressure::SlowDown);
+        loop {
+            let (piece, rest) = payload.split_at(payload.len().min(PIECE));
+            cursor.write(&self.link.arena, piece, Pressure::SlowDown);
+            if cursor.publish(&self.link.arena) {
+                self.link.note(&Note::Wrote(port));
+            }
+            payload = rest;
+            if payload.is_empty() {
+                break;
+            }
+        }
+        end.offset = cursor.offset;
+    }
+
+    #[cold]
+    fn open_log(&mut self, index: usize) {
+        let end = &mut self.ports.logs.all[index];
+        assert_eq!(end.offset, 0, "a restored rank is given every log that it had");
+        let head = Cursor::new_tape(&self.link.arena, 0);
+        end.cursor = Some(head);
+        self.link.note(&Note::Opened(end.port, head));
+    }
+
+    #[inline]
+    fn available(&self, source: usize) -> u64 {
+        self.ports.sources.all[source].cursor.map_or(0, |cursor| cursor.available(&self.link.arena))
+    }
+
+    #[inline]
+    pub fn next(&mut self, port: Port) -> Envelope {
+        let mut header = [0; Envelope::SIZE];
+        self.read(port, &mut header);
+        let (sequence, envelope) = Envelope::decode(&header);
+        let index = self.ports.sources.index(port);
+        let end = &mut self.ports.sources.all[index];
+        end.messages += 1;
+        if sequence != end.messages {
+            let (sender, expected, receiver) = (port.peer, end.messages, self.link.ticket.rank);
+            let problem = format!("its messages to rank {receiver} before number {expected} changed size on replay");
+            self.abort(1, &format!("rank {sender} is not deterministic: {problem}"));
+        }
+        envelope
+    }
+
+    #[inline]
+    pub fn read(&mut self, port: Port, mut into: &mut [u8]) {
+        let source = self.ports.sources.index(port);
+        while !into.is_empty() {
+            let available = self.available(source);
+            if available == 0 {
+                self.wait(Some(source), PATIENCE, |runtime| runtime.available(source) > 0);
+                continue;
+            }
+            let (piece, rest) = into.split_at_mut(into.len().min(available as usize));
+            let end = &mut self.ports.sources.all[source];
+            let cursor = end.cursor.as_mut().expect("it has bytes");
+            cursor.read(&self.link.arena, piece);
+            end.offset = cursor.offset;
+            if cursor.report_consumed(&self.link.arena) {
+                self.link.note(&Note::Consumed(port));
+            }
+            into = rest;
+        }
+    }
+
+    #[inline]
+    pub fn wait_for(&mut self, port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
+        self.safe_point();
+        let source = self.ports.sources.index(port);
+        let mut patience_ends = None;
+        loop {
+            // The journal is asked again after each wait, since the process may have been restored during it.
+            match self.past_choice() {
+                Past::Chose(other) => return other,
+                Past::Usual => break,
+                Past::Unknown if self.available(source) > 0 => break,
+                Past::Unknown => {}
+            }
+            if self.spin(|runtime| runtime.available(source) > 0) {
+                self.safe_point();
+                continue;
+            }
+            let now = seconds(ClockId::Monotonic);
+            let impatient = now >= *patience_ends.get_or_insert(now + PATIENCE.as_secs_f64());
+            let urgent = |runtime: &Self, other| other != source && (impatient || runtime.is_synchronous(other));
+            if let Some(other) = self.ready_source(posted, urgent) {
+                self.record_choice(other);
+                return other;
+            }
+            self.sleep(Some(source), PATIENCE / 4, |runtime| runtime.available(source) > 0);
+        }
+        self.chose_as_usual();
+        port
+    }
+
+    pub fn choose(&mut self, wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
+        self.safe_point();
+        loop {
+            match self.past_choice() {
+                Past::Chose(port) => return Some(port),
+                Past::Usual if block => self.diverged(),
+                Past::Usual => break,
+                Past::Unknown => {}
+            }
+            if let Some(port) = self.ready_source(wanted, |_, _| true) {
+                self.record_choice(port);
+                return Some(port);
+            }
+            if !block {
+                if self.link.arena.spin_micros().load(Relaxed) == 0 {
+                    rustix::thread::sched_yield();
+                }
+                break;
+            }
+            let any = |runtime: &Self| (0..runtime.ports.sources.all.len()).any(|at| runtime.is_ready(at, wanted));
+            self.wait(None, PATIENCE, any);
+        }
+        self.chose_as_usual();
+        self.vouch_for_choices();
+        None
+    }
+
+    fn is_ready(&self, source: usize, wanted: &dyn Fn(Port) -> bool) -> bool {
+        let port = self.ports.sources.all[source].port;
+        port.lane != Lane::Files && self.available(source) > 0 && wanted(port)
+    }
+
+    fn ready_source(&mut self, wanted: &dyn Fn(Port) -> bool, also: impl Fn(&Self, usize) -> bool) -> Option<Port> {
+        let (count, turn) = (self.ports.sources.all.len(), self.ports.turn);
+        let source = (turn..count).chain(0..turn).find(|&at| self.is_ready(at, wanted) && also(self, at))?;
+        self.ports.turn = source + 1;
+        Some(self.ports.sources.all[source].port)
+    }
+
+    /// Whether the sender of the next message from `source` waits for an acknowledgement.
+    fn is_synchronous(&self, source: usize) -> bool {
+        let Some(mut cursor) = self.ports.sources.all[source].cursor else { return false };
+        let mut header = [0; Envelope::SIZE];
+        if cursor.available(&self.link.arena) >= header.len() as u64 {
+            cursor.read(&self.link.arena, &mut header);
+        }
+        Envelope::decode(&header).1.token != 0
+    }
+
+    /// Waits until `ready` may hold, or for at most `timeout`. This is a safe point.
+    pub fn wait(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
+        if self.spin(&ready) {
+            self.safe_point();
+        } else {
+            self.sleep(source, timeout, ready);
+        }
+    }
+
+    /// Spins while the rank has a core to itself. True if `ready` holds or there is mail.
+    #[inline]
+    fn spin(&self, ready: impl Fn(&Self) -> bool) -> bool {
+        let micros = self.link.arena.spin_micros().load(Relaxed);
+        let mut until = None;
+        while micros > 0 {
+            for _ in 0..128 {
+                if ready(self) || self.link.has_mail() {
+                    return true;
+                }
+                std::hint::spin_loop();
+            }
+            let now = seconds(ClockId::Monotonic);
+            if now > *until.get_or_insert(now + f64::from(micros) * 1e-6) {
+                break;
+            }
+            // The agent may need this core to deliver what the rank is waiting for.
+            rustix::thread::sched_yield();
+        }
+        false
+    }
+
+    fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
+        let tape: Option<TapeId> = source.and_then(|at| self.ports.sources.all[at].cursor).map(|cursor| cursor.tape);
+        self.link.berth().sleep(tape, timeout, || ready(self) || self.link.has_mail());
+        self.safe_point();
+    }
+}

@@ -1,0 +1,297 @@
+//! The mapping, its blocks, and the bells that wake ranks and the agent.
+
+use rustix::fs::{FallocateFlags, MemfdFlags};
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::thread::futex;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
+use std::time::Duration;
+
+use crate::tape::{TapeHeader, TapeId};
+
+/// Tapes grow and shrink by this many bytes.
+pub const BLOCK: usize = 16 << 10;
+
+const BERTHS: usize = 1 << 14;
+const TAPES: usize = 1 << 21;
+/// Memory and spill together: 1 TiB.
+const BLOCKS: usize = 1 << 26;
+
+const BERTHS_AT: usize = 4096;
+const TAPES_AT: usize = BERTHS_AT + BERTHS * size_of::<Berth>();
+const TAPE_LINKS_AT: usize = TAPES_AT + TAPES * size_of::<TapeHeader>();
+const BLOCK_LINKS_AT: usize = TAPE_LINKS_AT + TAPES * 4;
+const BLOCKS_AT: usize = (BLOCK_LINKS_AT + BLOCKS * 4).next_multiple_of(2 << 20);
+const SPAN: usize = BLOCKS_AT + BLOCKS * BLOCK;
+
+/// A lock-free supply of numbers: those given back first, then fresh ones. Zero means none.
+#[repr(C, align(64))]
+struct Supply {
+    /// The top of the stack, and above it a count of changes that defeats ABA.
+    top: AtomicU64,
+    fresh: AtomicU32,
+    used: AtomicU32,
+}
+
+impl Supply {
+    fn take(&self, links: &[AtomicU32], limit: u32) -> Option<u32> {
+        let popped = self.top.fetch_update(AcqRel, Acquire, |top| {
+            (top as u32 != 0).then(|| Self::changed(top, links[top as u32 as usize].load(Relaxed)))
+        });
+        let number = match popped {
+            Ok(top) => top as u32,
+            Err(_) => self.fresh.fetch_update(Relaxed, Relaxed, |fresh| (fresh < limit).then_some(fresh + 1)).ok()?,
+        };
+        self.used.fetch_add(1, Relaxed);
+        Some(number)
+    }
+
+    fn give_back(&self, links: &[AtomicU32], number: u32) {
+        let _ = self.top.fetch_update(AcqRel, Acquire, |top| {
+            links[number as usize].store(top as u32, Relaxed);
+            Some(Self::changed(top, number))
+        });
+        self.used.fetch_sub(1, Relaxed);
+    }
+
+    fn changed(top: u64, number: u32) -> u64 {
+        (top >> 32).wrapping_add(1) << 32 | u64::from(number)
+    }
+}
+
+#[repr(C, align(64))]
+struct Line(AtomicU32);
+
+#[repr(C)]
+struct Header {
+    memory: Supply,
+    spill: Supply,
+    tapes: Supply,
+    agent_asleep: Line,
+    round: Line,
+    memory_blocks: AtomicU32,
+    spin_micros: AtomicU32,
+}
+
+/// Which berth a rank's process has in the arena. Never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BerthId(pub u32);
+
+/// What one rank's process shows to the others.
+#[repr(C, align(64))]
+pub struct Berth {
+    /// A futex: the tape that the rank sleeps on, [`Berth::ANY`], or zero while it is awake.
+    asleep_on: Line,
+    /// Every choice before this one was made; those without a record came out empty.
+    pub polled: AtomicU64,
+    /// The process that took the berth.
+    pub pid: AtomicU32,
+}
+
+impl Berth {
+    const ANY: u32 = u32::MAX;
+
+    /// Sleeps until `tape` (or any, for `None`) grows, mail comes or `timeout` passes; not at all if `ready`.
+    pub fn sleep(&self, tape: Option<TapeId>, timeout: Duration, ready: impl FnOnce() -> bool) {
+        let key = tape.map_or(Self::ANY, |tape| tape.0);
+        self.asleep_on.0.store(key, Relaxed);
+        fence(SeqCst);
+        if !ready() {
+            let timeout = futex::Timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos().into() };
+            let _ = futex::wait(&self.asleep_on.0, futex::Flags::empty(), key, Some(&timeout));
+        }
+        self.asleep_on.0.store(0, Relaxed);
+    }
+
+    /// Wakes the rank if it waits for `tape`; with `None`, whatever it waits for. A fence must come first.
+    #[inline]
+    pub(crate) fn wake(&self, tape: Option<TapeId>) {
+        let key = self.asleep_on.0.load(Relaxed);
+        if key != 0 && (key == Self::ANY || tape.is_none_or(|tape| tape.0 == key)) {
+            self.asleep_on.0.store(0, Relaxed);
+            let _ = futex::wake(&self.asleep_on.0, futex::Flags::empty(), 1);
+        }
+    }
+}
+
+/// What a writer does when the log's memory is used up.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pressure {
+    /// Spill at once. The agent must never wait.
+    Spill,
+    /// Slow down first, so that checkpoints can catch up and free memory.
+    SlowDown,
+}
+
+/// One job's shared memory on one machine. Blocks beyond the budget lie in a spill file.
+pub struct Arena {
+    base: *mut u8,
+    memory: OwnedFd,
+    spill: OwnedFd,
+    doorbell: OwnedFd,
+}
+
+// SAFETY: the mapping is made to be shared; it is reached through atomics, or through blocks that have one writer.
+unsafe impl Send for Arena {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Arena {}
+
+impl Arena {
+    /// Where a rank maps the arena: far from anything that the kernel would give the program.
+    pub const IN_RANKS: std::ops::Range<usize> = 0x2000_0000_0000..0x2000_0000_0000 + SPAN;
+    /// The most processes that can have berths at once.
+    pub const BERTHS: u32 = BERTHS as u32 - 1;
+
+    /// A new arena with `budget` bytes of memory for tapes. Ranks wake the agent through the eventfd `doorbell`.
+    pub fn create(budget: u64, spill: OwnedFd, doorbell: OwnedFd) -> io::Result<Arena> {
+        let blocks = (budget as usize / BLOCK).clamp(64, BLOCKS / 2);
+        let memory = rustix::fs::memfd_create("holdfast-log", MemfdFlags::CLOEXEC)?;
+        rustix::fs::ftruncate(&memory, (BLOCKS_AT + blocks * BLOCK) as u64)?;
+        let arena = Self::map(None, memory, spill, doorbell)?;
+        let header = arena.header();
+        header.memory_blocks.store(blocks as u32, Relaxed);
+        header.memory.fresh.store(1, Relaxed);
+        header.tapes.fresh.store(1, Relaxed);
+        header.spill.fresh.store(blocks as u32, Relaxed);
+        Ok(arena)
+    }
+
+    /// Maps an existing arena in a rank.
+    pub fn join(memory: OwnedFd, spill: OwnedFd, doorbell: OwnedFd) -> io::Result<Arena> {
+        Self::map(Some(Self::IN_RANKS.start), memory, spill, doorbell)
+    }
+
+    fn map(at: Option<usize>, memory: OwnedFd, spill: OwnedFd, doorbell: OwnedFd) -> io::Result<Arena> {
+        let size = rustix::fs::fstat(&memory)?.st_size as usize;
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        let shared = MapFlags::SHARED | MapFlags::NORESERVE;
+        let placed = if at.is_some() { MapFlags::FIXED_NOREPLACE } else { MapFlags::empty() };
+        // SAFETY: the first mapping replaces nothing, and the second only the tail of the first.
+        let base = unsafe {
+            let base = rustix::mm::mmap(at.unwrap_or(0) as _, SPAN, access, shared | placed, &memory, 0)?;
+            rustix::mm::mmap(base.add(size), SPAN - size, access, shared | MapFlags::FIXED, &spill, 0)?;
+            base
+        };
+        Ok(Arena { base: base.cast(), memory, spill, doorbell })
+    }
+
+    /// The memory, spill file and doorbell, for a rank to inherit.
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 3] {
+        [self.memory.as_fd(), self.spill.as_fd(), self.doorbell.as_fd()]
+    }
+
+    #[inline]
+    fn table<T>(&self, at: usize, count: usize) -> &[T] {
+        // SAFETY: callers name a table of the layout above, whose items are atomics and valid when zeroed.
+        unsafe { std::slice::from_raw_parts(self.base.add(at).cast(), count) }
+    }
+
+    #[inline]
+    fn header(&self) -> &Header {
+        &self.table(0, 1)[0]
+    }
+
+    /// The berth of this number.
+    #[inline]
+    pub fn berth(&self, berth: BerthId) -> &Berth {
+        &self.table(BERTHS_AT, BERTHS)[berth.0 as usize]
+    }
+
+    #[inline]
+    pub(crate) fn tape(&self, tape: TapeId) -> &TapeHeader {
+        &self.table(TAPES_AT, TAPES)[tape.0 as usize]
+    }
+
+    #[inline]
+    pub(crate) fn block_links(&self) -> &[AtomicU32] {
+        self.table(BLOCK_LINKS_AT, BLOCKS)
+    }
+
+    #[inline]
+    pub(crate) fn block(&self, block: u32) -> *mut u8 {
+        assert!((1..BLOCKS).contains(&(block as usize)), "a tape's chain of blocks is damaged");
+        self.base.wrapping_add(BLOCKS_AT + block as usize * BLOCK)
+    }
+
+    pub(crate) fn take_tape(&self) -> TapeId {
+        let taken = self.header().tapes.take(self.table(TAPE_LINKS_AT, TAPES), TAPES as u32);
+        TapeId(taken.expect("a machine has at most two million open streams"))
+    }
+
+    pub(crate) fn give_back_tape(&self, tape: TapeId) {
+        self.header().tapes.give_back(self.table(TAPE_LINKS_AT, TAPES), tape.0);
+    }
+
+    pub(crate) fn take_block(&self, pressure: Pressure) -> u32 {
+        let header = self.header();
+        let memory_blocks = header.memory_blocks.load(Relaxed);
+        if let Some(block) = header.memory.take(self.block_links(), memory_blocks) {
+            return block;
+        }
+        // A rank never waits for room outright, since its receiver may be waiting for this very rank. It only slows
+        // down, the more the further it is over budget.
+        let spilled = header.spill.used.load(Relaxed);
+        if pressure == Pressure::SlowDown && spilled.is_multiple_of(16) {
+            std::thread::sleep(Duration::from_millis(2 + 2 * u64::from(spilled / memory_blocks).min(50)));
+        }
+        let block = header.spill.take(self.block_links(), BLOCKS as u32).expect("a log holds at most 1 TiB");
+        let at = u64::from(block - memory_blocks) * BLOCK as u64;
+        while let Err(error) = rustix::fs::fallocate(&self.spill, FallocateFlags::empty(), at, BLOCK as u64) {
+            assert!(pressure == Pressure::SlowDown, "the log is over its budget and cannot spill to disk: {error}");
+            std::thread::sleep(Duration::from_millis(50));
+            if let Some(freed) = header.memory.take(self.block_links(), memory_blocks) {
+                self.give_back_block(block);
+                return freed;
+            }
+        }
+        block
+    }
+
+    pub(crate) fn give_back_block(&self, block: u32) {
+        let header = self.header();
+        let supply = if block < header.memory_blocks.load(Relaxed) { &header.memory } else { &header.spill };
+        supply.give_back(self.block_links(), block);
+    }
+
+    /// Bytes that tapes hold, spilled ones included.
+    pub fn used(&self) -> u64 {
+        let header = self.header();
+        u64::from(header.memory.used.load(Relaxed) + header.spill.used.load(Relaxed)) * BLOCK as u64
+    }
+
+    /// How long a waiting rank spins before it sleeps; zero when cores are shared.
+    #[inline]
+    pub fn spin_micros(&self) -> &AtomicU32 {
+        &self.header().spin_micros
+    }
+
+    /// The number that ranks stamp their outcomes with; see [`crate::collect_outcomes`].
+    #[inline]
+    pub fn round(&self) -> &AtomicU32 {
+        &self.header().round.0
+    }
+
+    /// The agent says whether it needs the doorbell. After `true` it must look once more before it sleeps.
+    pub fn set_agent_asleep(&self, asleep: bool) {
+        self.header().agent_asleep.0.store(asleep.into(), SeqCst);
+        fence(SeqCst);
+    }
+
+    /// Makes sure that the agent looks at its ranks' notes soon.
+    pub fn ring_agent(&self) {
+        fence(SeqCst);
+        let asleep = &self.header().agent_asleep.0;
+        if asleep.load(Relaxed) != 0 && asleep.swap(0, SeqCst) != 0 {
+            let _ = rustix::io::write(&self.doorbell, &1u64.to_ne_bytes());
+        }
+    }
+}
+
+impl Drop for Arena {
+    fn drop(&mut self) {
+        // SAFETY: every reference into the mapping borrows `self`.
+        let _ = unsafe { rustix::mm::munmap(self.base.cast(), SPAN) };
+    }
+}

@@ -1,0 +1,13 @@
+//! Shared memory between the ranks of one job on one machine, and their agent.
+//!
+//! A rank may be killed at any instruction, so nothing here takes a lock: the worst that a death leaves is a lost block.
+
+mod arena;
+mod mail;
+mod outcomes;
+mod tape;
+
+pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure};
+pub use mail::{Mail, Note, Port, Ticket, descriptors};
+pub use outcomes::{OutcomeHeader, collect_outcomes};
+pub use tape::{Cursor, TapeId};

@@ -1,0 +1,138 @@
+//! What a rank and its agent say to each other. Both directions are tapes.
+
+use holdfast_protocol::{Lane, Offset};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+
+use crate::arena::{Arena, BerthId, Pressure};
+use crate::tape::{Cursor, TapeId};
+
+/// The descriptors that a rank's process inherits, high enough to stay out of the program's way.
+pub mod descriptors {
+    use std::os::fd::RawFd;
+    /// A file that holds the [`super::Ticket`].
+    pub const TICKET: RawFd = 1000;
+    /// The three of [`crate::Arena::descriptors`].
+    pub const ARENA: [RawFd; 3] = [1001, 1002, 1003];
+    /// The buffer that snapshots go into.
+    pub const SNAPSHOT: RawFd = 1004;
+    /// All of the above, in order.
+    pub const ALL: [RawFd; 5] = [TICKET, ARENA[0], ARENA[1], ARENA[2], SNAPSHOT];
+}
+
+/// A stream as one of its ends sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Port {
+    pub peer: u32,
+    pub lane: Lane,
+}
+
+/// Everything that a new or restored process needs to find its place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ticket {
+    pub rank: u32,
+    pub size: u32,
+    pub berth: BerthId,
+    pub mail: Cursor,
+    pub notes: Cursor,
+    /// Where to record outcomes; nowhere in an unprotected job.
+    pub journal: Option<Cursor>,
+    /// The outcomes to replay first.
+    pub replay: Cursor,
+    /// Choices before this one that have no record came out empty.
+    pub polled: u64,
+    /// The job's start in Unix seconds, which `MPI_Wtime` counts from.
+    pub launched: f64,
+    pub scratch: PathBuf,
+}
+
+impl Ticket {
+    /// The bytes of the ticket's file.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a ticket can be encoded")
+    }
+
+    /// The ticket in these bytes, if they are one.
+    pub fn decode(bytes: &[u8]) -> Option<Ticket> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// From the agent to a rank.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Mail {
+    /// A restored rank goes on writing to this port here.
+    Log(Port, Cursor),
+    /// Read this port from another tape. The cursor is at or before the rank's own place.
+    Source(Port, Cursor),
+    /// Take a snapshot at the next safe point.
+    Snapshot,
+    /// Go on after a snapshot.
+    CarryOn,
+}
+
+/// From a rank to the agent.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Note {
+    /// The process runs, for the first time or restored.
+    Running {
+        pid: u32,
+    },
+    /// The head of the log for a port that had none.
+    Opened(Port, Cursor),
+    Wrote(Port),
+    /// The reader has come as far as the agent asked.
+    Consumed(Port),
+    /// The rank will not touch this source again.
+    Left(TapeId),
+    /// The rank stands still until [`Mail::CarryOn`], so that the agent can see where its stdout ends.
+    Snapshotted {
+        length: u64,
+        sent: Vec<(Port, Offset)>,
+        received: Vec<(Port, Offset)>,
+        /// Bytes of outcomes that have been recorded or replayed.
+        journal: Offset,
+    },
+    CannotSnapshot(String),
+    Finalized,
+    Abort {
+        code: i32,
+        message: String,
+    },
+}
+
+impl Cursor {
+    /// Writes and publishes one piece of mail or one note.
+    pub fn post(&mut self, arena: &Arena, message: &impl Serialize) {
+        let mut small = [0; 64];
+        let large;
+        let bytes = match postcard::to_slice(message, &mut small) {
+            Ok(bytes) => &*bytes,
+            Err(_) => {
+                large = postcard::to_stdvec(message).expect("mail can be encoded");
+                &large
+            }
+        };
+        self.write(arena, &(bytes.len() as u32).to_le_bytes(), Pressure::Spill);
+        self.write(arena, bytes, Pressure::Spill);
+        self.publish(arena);
+    }
+
+    /// Takes the next piece of mail or note, if there is one.
+    pub fn collect<T: DeserializeOwned>(&mut self, arena: &Arena) -> Option<T> {
+        if self.available(arena) == 0 {
+            return None;
+        }
+        let mut length = [0; 4];
+        self.read(arena, &mut length);
+        let length = u32::from_le_bytes(length) as usize;
+        let (mut small, mut large) = ([0; 64], Vec::new());
+        let bytes = small.get_mut(..length).unwrap_or_else(|| {
+            large.resize(length, 0);
+            &mut large
+        });
+        self.read(arena, bytes);
+        Some(postcard::from_bytes(bytes).expect("the program has overwritten Holdfast's shared memory"))
+    }
+}

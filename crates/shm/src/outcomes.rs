@@ -1,0 +1,61 @@
+//! How recorded outcomes pass from the ranks to their agent.
+//!
+//! Ranks of one machine talk without waiting for their outcomes to be safe, so the agent must take the journals of all
+//! of them at a consistent cut: never an outcome without those that led to it. Each record is stamped with the arena's
+//! round, and the agent starts a new round before it collects the old ones.
+
+use crate::arena::{Arena, Berth};
+use crate::tape::Cursor;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// What precedes an outcome's bytes in a journal.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct OutcomeHeader {
+    /// How many choices and outcomes the rank had made before this one.
+    pub index: u64,
+    pub kind: u8,
+    pub length: u32,
+}
+
+impl OutcomeHeader {
+    /// The encoded size.
+    pub const SIZE: usize = 12;
+
+    /// The header as a journal holds it.
+    pub fn encode(&self) -> [u8; Self::SIZE] {
+        let mut bytes = [0; Self::SIZE];
+        bytes[..8].copy_from_slice(&(self.index << 8 | u64::from(self.kind)).to_le_bytes());
+        bytes[8..].copy_from_slice(&self.length.to_le_bytes());
+        bytes
+    }
+
+    /// Reads the header at `cursor`.
+    pub fn read(cursor: &mut Cursor, arena: &Arena) -> OutcomeHeader {
+        let (mut word, mut length) = ([0; 8], [0; 4]);
+        cursor.read(arena, &mut word);
+        cursor.read(arena, &mut length);
+        OutcomeHeader { index: u64::from_le_bytes(word) >> 8, kind: word[0], length: u32::from_le_bytes(length) }
+    }
+}
+
+/// Moves a rank's records from before `round`, which the arena has just begun, into `journal`. Returns the index below
+/// which every choice without a record came out empty.
+pub fn collect_outcomes(arena: &Arena, berth: &Berth, head: &mut Cursor, round: u32, journal: &mut Vec<u8>) -> u64 {
+    let mut polled = berth.polled.load(SeqCst);
+    let mut taken = *head;
+    while taken.available(arena) > 0 {
+        let mut record = taken;
+        let mut stamp = [0; 4];
+        record.read(arena, &mut stamp);
+        let header = OutcomeHeader::read(&mut record, arena);
+        if u32::from_le_bytes(stamp) == round {
+            polled = polled.min(header.index);
+            break;
+        }
+        journal.extend_from_slice(&header.encode());
+        record.visit(arena, header.length.into(), |piece| journal.extend_from_slice(piece));
+        taken = record;
+    }
+    head.trim(arena, taken.offset);
+    polled
+}

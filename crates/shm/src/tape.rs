@@ -1,0 +1,219 @@
+//! A tape holds a window of one stream, as a chain of blocks with one writer. The sender's log is a tape, and a
+//! receiver on the same machine reads it in place, so logging costs no copy of its own.
+
+use holdfast_protocol::Offset;
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
+
+use crate::arena::{Arena, BLOCK, BerthId, Pressure};
+
+/// Which tape of an arena. Never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TapeId(pub(crate) u32);
+
+#[repr(C, align(64))]
+struct WriterSide {
+    end: AtomicU64,
+    /// The berth that reads the tape, or zero for the agent.
+    reader: AtomicU32,
+    /// Whether the agent has been told of bytes that it has not looked at yet.
+    announced: AtomicU32,
+}
+
+#[repr(C, align(64))]
+struct ReaderSide {
+    consumed: AtomicU64,
+    /// The agent wants a note once `consumed` gets here.
+    report_at: AtomicU64,
+}
+
+#[repr(C)]
+pub(crate) struct TapeHeader {
+    writer: WriterSide,
+    reader: ReaderSide,
+}
+
+/// A place on a tape. The block of every offset up to and including the end exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub tape: TapeId,
+    pub offset: Offset,
+    block: u32,
+}
+
+impl Cursor {
+    /// Starts an empty tape at `offset`, with the agent as its reader.
+    pub fn new_tape(arena: &Arena, offset: Offset) -> Cursor {
+        let tape = arena.take_tape();
+        let header = arena.tape(tape);
+        header.writer.end.store(offset, Relaxed);
+        header.writer.reader.store(0, Relaxed);
+        header.writer.announced.store(0, Relaxed);
+        header.reader.consumed.store(offset, Relaxed);
+        header.reader.report_at.store(Offset::MAX, Relaxed);
+        Cursor { tape, offset, block: arena.take_block(Pressure::Spill) }
+    }
+
+    #[inline]
+    fn within_block(&self) -> usize {
+        self.offset as usize % BLOCK
+    }
+
+    /// How many bytes have been published beyond this cursor.
+    #[inline]
+    pub fn available(&self, arena: &Arena) -> u64 {
+        self.tape.end(arena) - self.offset
+    }
+
+    /// Writes at the tape's end, which this cursor must be. Readers see nothing until [`Cursor::publish`].
+    #[inline]
+    pub fn write(&mut self, arena: &Arena, mut bytes: &[u8], pressure: Pressure) {
+        while !bytes.is_empty() {
+            let (piece, rest) = bytes.split_at(bytes.len().min(BLOCK - self.within_block()));
+            // SAFETY: the piece fits in the block, and nobody else touches bytes beyond a tape's end.
+            unsafe { arena.block(self.block).add(self.within_block()).copy_from(piece.as_ptr(), piece.len()) };
+            self.offset += piece.len() as u64;
+            if self.within_block() == 0 {
+                let next = arena.take_block(pressure);
+                arena.block_links()[self.block as usize].store(next, Relaxed);
+                self.block = next;
+            }
+            bytes = rest;
+        }
+    }
+
+    /// Shows what was written to the reader. True if that is the agent and it must be sent a note.
+    #[inline]
+    pub fn publish(&self, arena: &Arena) -> bool {
+        let side = &arena.tape(self.tape).writer;
+        side.end.store(self.offset, SeqCst);
+        match side.reader.load(SeqCst) {
+            0 => side.announced.swap(1, SeqCst) == 0,
+            berth => {
+                arena.berth(BerthId(berth)).wake(Some(self.tape));
+                false
+            }
+        }
+    }
+
+    /// Passes the next `length` bytes, which must be available, to `visit` piece by piece.
+    #[inline]
+    pub fn visit(&mut self, arena: &Arena, mut length: u64, mut visit: impl FnMut(&[u8])) {
+        while length > 0 {
+            let size = length.min((BLOCK - self.within_block()) as u64);
+            // SAFETY: published bytes never change, and their block is freed only after every cursor has left it.
+            visit(unsafe { std::slice::from_raw_parts(arena.block(self.block).add(self.within_block()), size as _) });
+            self.offset += size;
+            length -= size;
+            if self.within_block() == 0 {
+                self.block = arena.block_links()[self.block as usize].load(Relaxed);
+            }
+        }
+    }
+
+    /// Fills `into` with the next bytes, which must be available.
+    #[inline]
+    pub fn read(&mut self, arena: &Arena, into: &mut [u8]) {
+        let mut filled = 0;
+        self.visit(arena, into.len() as u64, |piece| {
+            into[filled..filled + piece.len()].copy_from_slice(piece);
+            filled += piece.len();
+        });
+    }
+
+    /// This cursor moved forward to `offset`, which must not be beyond the end.
+    pub fn at(mut self, arena: &Arena, offset: Offset) -> Cursor {
+        assert!((self.offset..=self.tape.end(arena)).contains(&offset), "a seek beyond a tape's window");
+        self.visit(arena, offset - self.offset, |_| {});
+        self
+    }
+
+    /// Tells the agent how far the reader has come. True if the agent asked for a note at this point.
+    #[inline]
+    pub fn report_consumed(&self, arena: &Arena) -> bool {
+        let side = &arena.tape(self.tape).reader;
+        side.consumed.store(self.offset, SeqCst);
+        self.offset >= side.report_at.load(SeqCst) && side.report_at.swap(Offset::MAX, SeqCst) != Offset::MAX
+    }
+
+    /// Moves this cursor, the tape's head, to `offset`, and frees the blocks that it leaves.
+    pub fn trim(&mut self, arena: &Arena, offset: Offset) {
+        let head = self.at(arena, offset);
+        while self.block != head.block {
+            let next = arena.block_links()[self.block as usize].load(Relaxed);
+            arena.give_back_block(self.block);
+            self.block = next;
+        }
+        *self = head;
+    }
+
+    /// Frees the tape whose head this is. Its writer and reader must be done with it.
+    pub fn free(mut self, arena: &Arena) {
+        self.trim(arena, self.tape.end(arena));
+        arena.give_back_block(self.block);
+        arena.give_back_tape(self.tape);
+    }
+}
+
+impl TapeId {
+    /// The offset after the last published byte.
+    #[inline]
+    pub fn end(self, arena: &Arena) -> Offset {
+        arena.tape(self).writer.end.load(SeqCst)
+    }
+
+    /// How far the reading rank has come.
+    pub fn consumed(self, arena: &Arena) -> Offset {
+        arena.tape(self).reader.consumed.load(SeqCst)
+    }
+
+    /// Has the writer wake `berth`, which has read up to `consumed`, from now on.
+    pub fn set_reader(self, arena: &Arena, berth: BerthId, consumed: Offset) {
+        arena.tape(self).reader.consumed.store(consumed, SeqCst);
+        arena.tape(self).writer.reader.store(berth.0, SeqCst);
+    }
+
+    /// Has the writer send the agent a note at its next write. The agent must look at the end afterwards.
+    pub fn watch(self, arena: &Arena) {
+        let side = &arena.tape(self).writer;
+        side.reader.store(0, SeqCst);
+        side.announced.store(0, SeqCst);
+    }
+
+    /// Asks the reader for a note once it has come to `offset`. The agent must look at `consumed` afterwards.
+    pub fn report_at(self, arena: &Arena, offset: Offset) {
+        arena.tape(self).reader.report_at.store(offset, SeqCst);
+    }
+}
+
+impl BerthId {
+    /// Wakes the rank whatever it waits for.
+    pub fn wake(self, arena: &Arena) {
+        fence(SeqCst);
+        arena.berth(self).wake(None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    #[test]
+    fn a_tape_beyond_its_budget_spills_without_dropping_and_gives_all_back() {
+        let spill = memfd_create("spill", MemfdFlags::CLOEXEC).unwrap();
+        let doorbell = rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC).unwrap();
+        let arena = Arena::create(1 << 20, spill, doorbell).unwrap();
+        let bytes: Vec<u8> = (0..3u32 << 20).map(|index| (index % 251) as u8).collect();
+        let head = Cursor::new_tape(&arena, 12_345);
+        let (mut writer, mut reader) = (head, head);
+        writer.write(&arena, &bytes, Pressure::SlowDown);
+        assert_eq!(reader.available(&arena), 0);
+        assert!(writer.publish(&arena));
+        let mut read = vec![0; bytes.len()];
+        reader.read(&arena, &mut read);
+        assert!(read == bytes);
+        head.free(&arena);
+        assert_eq!(arena.used(), 0);
+    }
+}
