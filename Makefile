@@ -1,0 +1,34 @@
+# `make demo`, `make test` and `make dist` each install what is missing first.
+
+MPICC = mpicc.mpich
+# Fused multiply-adds would make the bits depend on the processor.
+CFLAGS = -std=c11 -O2 -g -ffp-contract=off -fno-math-errno -Wall -Wextra -Werror
+
+# Each landed crate that ships in dist/.
+SHIPPED = $(shell sed -sn '0,/^name = /s/^name = "\(.*\)"/-p \1/p' $(wildcard $(foreach crate,cli image libmpi rank,crates/$(crate)/Cargo.toml)))
+
+.PHONY: dist test lint demo packages clean
+
+dist: build/ocean | packages
+	cargo build --release $(SHIPPED)
+	@scripts/fill-dist.sh
+
+test: lint dist
+	cargo test --workspace --no-fail-fast
+
+lint: | packages
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets -- -D warnings
+
+demo: dist
+	@scripts/demo.sh
+
+packages:
+	@scripts/install-packages.sh
+
+build/ocean: $(wildcard examples/ocean/*.[ch]) Makefile | packages
+	@mkdir -p build
+	$(MPICC) $(CFLAGS) -o $@ $(filter %.c,$^) -lm
+
+clean:
+	rm -rf build dist target
