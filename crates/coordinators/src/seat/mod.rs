@@ -1,0 +1,247 @@
+//! One agent's seat in the pool's own etcd, from invitation to wiping.
+//!
+//! etcd cannot tell an old disk from a current one, so data is never trusted while a majority lives without it:
+//! the seat is wiped and enters again as a learner. Nor is it ever wiped before such a majority has been seen.
+
+mod address;
+mod cluster;
+mod credentials;
+mod plan;
+mod process;
+mod steward;
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::etcd_log::EtcdLog;
+use crate::orders::{Orders, Origin};
+use crate::worker::Worker;
+use address::Address;
+use cluster::{Cluster, Member, MemberId, Survey};
+use credentials::Credentials;
+use process::{Boot, Etcd, Exit};
+pub(crate) use process::{Settings, has_data, wipe};
+use steward::Steward;
+
+const PREFIX: &str = "holdfast";
+/// Between looks while the seats are changing. The pause grows if that goes on for long.
+const BUSY_PAUSE: Duration = Duration::from_millis(25);
+const WAITING_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// Between looks while all is as the roster says. A new roster ends the pause.
+const IDLE_PAUSE: Duration = Duration::from_secs(3);
+const EXIT_POLL: Duration = Duration::from_millis(200);
+
+struct Keeper<'a> {
+    worker: &'a Worker,
+    settings: Settings,
+    credentials: Credentials,
+    cluster: Cluster,
+    /// The member whose state is in the folder, or was last. It is never started from nothing again.
+    member: Cell<Option<MemberId>>,
+    founded: Cell<bool>,
+    /// The members of the latest survey.
+    acquaintances: RefCell<Vec<Address>>,
+}
+
+/// Holds a seat whenever the orders call for one.
+pub(crate) async fn keep(worker: &Worker, settings: Settings, secret: &[u8]) {
+    let credentials = match Credentials::derive(secret, &settings.advertise_host) {
+        Ok(credentials) => credentials,
+        Err(error) => return worker.trouble(format!("no certificate for host {}: {error}", settings.advertise_host)),
+    };
+    let cluster = Cluster::new(credentials.client_tls());
+    let keeper = Keeper {
+        worker,
+        settings,
+        credentials,
+        cluster,
+        member: Cell::new(None),
+        founded: Cell::new(false),
+        acquaintances: RefCell::default(),
+    };
+    loop {
+        let boot = keeper.await_turn().await;
+        keeper.hold(boot).await;
+    }
+}
+
+impl Keeper<'_> {
+    /// Waits until this agent is invited, or told to found or resume.
+    async fn await_turn(&self) -> Boot {
+        let mut orders = self.worker.orders.clone();
+        let mut began = Instant::now();
+        loop {
+            let origin = orders.borrow_and_update().origin.clone();
+            if let Origin::Found { me, .. } = &origin
+                && !self.founded.replace(true)
+            {
+                wipe(&self.settings.dir);
+                return Boot::Found { machine: me.id };
+            }
+            let me = orders.borrow().my_seat().map(|seat| seat.id);
+            let resuming = matches!(origin, Origin::Resume) && has_data(&self.settings.dir);
+            if me.is_none() && !resuming {
+                self.cluster.hang_up_except(None);
+                let _ = orders.changed().await;
+                began = Instant::now();
+                continue;
+            }
+            match self.survey_others().await {
+                None if resuming => return Boot::Restart,
+                None => {}
+                Some(survey) => {
+                    wipe(&self.settings.dir);
+                    if let Some(boot) = self.find_invitation(&survey, me).await {
+                        return boot;
+                    }
+                }
+            }
+            pause(&mut orders, waiting_pause(began)).await;
+        }
+    }
+
+    async fn find_invitation(&self, survey: &Survey, me: Option<u64>) -> Option<Boot> {
+        let here = self.settings.address();
+        let mine = survey.members.iter().find(|member| member.address == here && me.is_some() && member.claim == me)?;
+        if mine.voter || mine.started || self.member.get() == Some(mine.id) {
+            // Its state is gone, and with it the memory of its votes. Without a claim it is removed.
+            let _ = self.cluster.disclaim(&survey.at, mine.id).await;
+            return None;
+        }
+        self.member.set(Some(mine.id));
+        let others = survey.members.iter().filter(|member| member.id != mine.id);
+        Some(Boot::Join { others: others.map(|member| member.address.clone()).collect() })
+    }
+
+    /// Runs etcd, restarting it for as long as the majority may depend on it, and then wipes the seat.
+    async fn hold(&self, mut boot: Boot) {
+        let dir = &self.settings.dir;
+        loop {
+            let exit = match Etcd::start(&self.settings, &self.credentials, &boot) {
+                Ok(etcd) => self.run(etcd).await,
+                Err(error) => Exit::Failed(format!("{}: {error}", self.settings.etcd.display())),
+            };
+            self.worker.set_serving(false);
+            let Exit::Failed(why) = exit else { break };
+            self.worker.trouble(format!("etcd stopped ({why}); see {}", dir.join("etcd.log").display()));
+            if has_data(dir) {
+                if self.survey_others().await.is_some() {
+                    break;
+                }
+                boot = Boot::Restart;
+            } else if !matches!(boot, Boot::Found { .. }) {
+                // It never took part, so the same invitation can be tried again.
+                self.member.set(None);
+                sleep(EXIT_POLL).await;
+                break;
+            }
+            sleep(WAITING_PAUSE_MAX).await;
+        }
+        wipe(dir);
+    }
+
+    async fn run(&self, mut etcd: Etcd) -> Exit {
+        let exit = async {
+            loop {
+                match etcd.poll_exit() {
+                    Some(exit) => return exit,
+                    None => sleep(EXIT_POLL).await,
+                }
+            }
+        };
+        tokio::select! {
+            exit = exit => exit,
+            () = self.tend() => Exit::Removed,
+            never = self.serve() => match never {},
+        }
+    }
+
+    async fn serve(&self) -> Infallible {
+        let local = Address::local(self.settings.listen);
+        let mut began = Instant::now();
+        loop {
+            let attempt = Instant::now();
+            let failure = match self.cluster.connect(&local).await {
+                Ok(client) => EtcdLog::new(self.worker, client, PREFIX).serve().await,
+                Err(failure) => failure,
+            };
+            tracing::trace!(%failure, "the seat does not serve");
+            if attempt.elapsed() > WAITING_PAUSE_MAX {
+                began = Instant::now();
+            }
+            sleep(waiting_pause(began)).await;
+        }
+    }
+
+    /// Plays this seat's part in following the roster. Returns when the cluster is seen to have removed it.
+    async fn tend(&self) {
+        let local = Address::local(self.settings.listen);
+        let mut orders = self.worker.orders.clone();
+        let mut steward = Steward::new();
+        let mut began = Instant::now();
+        loop {
+            let Orders { me, roster, .. } = orders.borrow().clone();
+            let own = if self.worker.is_serving() { self.cluster.survey(&local).await.ok() } else { None };
+            let busy = match own {
+                Some(survey) => {
+                    self.member.set(Some(survey.witness));
+                    if self.note(&survey) {
+                        began = Instant::now();
+                    }
+                    let outcome = steward.tend(&self.cluster, &survey, me, roster).await;
+                    outcome.inspect_err(|failure| tracing::debug!(%failure, "the seats did not change")).unwrap_or(true)
+                }
+                None => match self.survey_others().await {
+                    Some(survey) if !survey.members.iter().any(|member| self.is_mine(member)) => return,
+                    _ => true,
+                },
+            };
+            if !busy {
+                self.cluster.hang_up_except(Some(&local));
+            }
+            if pause(&mut orders, if busy { waiting_pause(began) } else { IDLE_PAUSE }).await {
+                began = Instant::now();
+            }
+        }
+    }
+
+    /// A resumed seat learns its member's id only once it serves; until then the address has to do.
+    fn is_mine(&self, member: &Member) -> bool {
+        self.member.get().map_or(member.voter && member.address == self.settings.address(), |id| id == member.id)
+    }
+
+    /// The membership according to any other machine that is in touch with a majority.
+    async fn survey_others(&self) -> Option<Survey> {
+        let mut candidates = self.acquaintances.borrow().clone();
+        {
+            let orders = self.worker.orders.borrow();
+            candidates.extend(orders.roster.iter().chain(&orders.former).map(Address::of));
+        }
+        candidates.retain(|address| *address != self.settings.address());
+        candidates.sort();
+        candidates.dedup();
+        let survey = self.cluster.survey_any(&candidates).await?;
+        self.note(&survey);
+        Some(survey)
+    }
+
+    /// Remembers where the members are. Returns whether that is news.
+    fn note(&self, survey: &Survey) -> bool {
+        let addresses: Vec<_> = survey.members.iter().map(|member| member.address.clone()).collect();
+        self.acquaintances.replace(addresses.clone()) != addresses
+    }
+}
+
+/// Short at first, and longer the longer the wait has lasted.
+fn waiting_pause(began: Instant) -> Duration {
+    (began.elapsed() / 20).clamp(BUSY_PAUSE, WAITING_PAUSE_MAX)
+}
+
+/// Sleeps for `duration` or until new orders come, and returns whether they did.
+async fn pause(orders: &mut watch::Receiver<Orders>, duration: Duration) -> bool {
+    tokio::time::timeout(duration, orders.changed()).await.is_ok()
+}

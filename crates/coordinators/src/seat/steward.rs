@@ -1,0 +1,99 @@
+//! Carries out the plan. Only the agent beside etcd's leader changes the membership, so changes come one at a time.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+
+use super::address::Address;
+use super::cluster::{Cluster, Member, Survey};
+use super::plan::{self, Situation, Step};
+use crate::Seat;
+use crate::failure::Failure;
+
+/// A leader that the roster dropped and that has not handed over by now has lost its agent.
+const USURP_AFTER: Duration = Duration::from_secs(2);
+
+/// A value, and since when it has been that.
+struct Aged<T> {
+    value: T,
+    since: Instant,
+}
+
+impl<T: Clone + PartialEq> Aged<Vec<T>> {
+    fn new() -> Self {
+        Aged { value: Vec::new(), since: Instant::now() }
+    }
+
+    fn age_of(&mut self, value: &[T]) -> Duration {
+        if self.value != value {
+            *self = Aged { value: value.to_vec(), since: Instant::now() };
+        }
+        self.since.elapsed()
+    }
+}
+
+pub(super) struct Steward {
+    roster: Aged<Vec<Seat>>,
+    members: Aged<Vec<Member>>,
+    /// When each seat of the roster was last invited from here.
+    invited: HashMap<u64, Instant>,
+}
+
+impl Steward {
+    pub fn new() -> Steward {
+        Steward { roster: Aged::new(), members: Aged::new(), invited: HashMap::new() }
+    }
+
+    /// Takes at most one step, given a survey by this agent's own etcd. Returns whether more may be due soon.
+    pub async fn tend(
+        &mut self,
+        cluster: &Cluster,
+        survey: &Survey,
+        me: Option<u64>,
+        mut roster: Vec<Seat>,
+    ) -> Result<bool, Failure> {
+        let Survey { witness: mine, at: local, members } = survey;
+        let (roster_age, members_age) = (self.roster.age_of(&roster), self.members.age_of(members));
+        if roster.is_empty() || plan::is_settled(members, &roster) {
+            return Ok(false);
+        }
+        let me = me.filter(|me| roster.iter().any(|seat| seat.id == *me));
+        if let Some(me) = me.filter(|me| members.iter().any(|member| member.id == *mine && member.claim != Some(*me))) {
+            // The survey came through this member, so it is part of the live cluster and as current as any.
+            cluster.claim(local, *mine, me).await?;
+            return Ok(true);
+        }
+        let leader = cluster.leader(local).await?;
+        if leader != *mine {
+            let stray = members.iter().find(|member| member.id == leader && !plan::is_seated(member, &roster));
+            if let Some(stray) = stray.filter(|_| me.is_some() && roster_age.min(members_age) > USURP_AFTER) {
+                cluster.move_leader(&stray.address, *mine).await?;
+            }
+            return Ok(true);
+        }
+
+        let answers = join_all(
+            members
+                .iter()
+                .map(|member| async move { (member.started && cluster.is_alive(member).await).then_some(member.id) }),
+        );
+        let alive: Vec<_> = answers.await.into_iter().flatten().collect();
+        self.invited.retain(|id, _| roster.iter().any(|seat| seat.id == *id));
+        roster.sort_by_key(|seat| self.invited.get(&seat.id).copied());
+        let situation = Situation { roster: &roster, members, alive: &alive, leader, members_age, roster_age };
+        let Some(step) = situation.next_step() else { return Ok(true) };
+        tracing::debug!(?step, "changing the seats");
+        match step {
+            Step::Remove(member) => cluster.remove(local, member).await?,
+            Step::Promote(member) => cluster.promote(local, member).await?,
+            Step::HandOver(heir) => cluster.move_leader(local, heir).await?,
+            Step::Invite(seat) => {
+                self.invited.insert(seat.id, Instant::now());
+                let member = cluster.add_learner(local, &Address::of(&seat)).await?;
+                cluster.claim(local, member, seat.id).await?;
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,92 @@
+//! The majority has gone, and comes back or does not.
+
+use holdfast_coordinators::{Event, Ledger, Seat};
+
+use crate::machine::*;
+
+fn power_cut(machines: Vec<Machine>) -> (Vec<Host>, Vec<Seat>) {
+    machines.iter().for_each(|machine| machine.signal_etcd(libc::SIGSTOP));
+    let roster = machines.iter().map(|machine| machine.seat.clone()).collect();
+    (machines.into_iter().map(Machine::power_off).collect(), roster)
+}
+
+fn resume(host: Host, roster: &[Seat], known: usize) -> Machine {
+    assert!(Ledger::has_seat_data(&host.seat_dir()));
+    let machine = host.boot();
+    machine.ledger.set_roster(machine.seat.id, roster.to_vec());
+    machine.ledger.resume(known as u64);
+    machine
+}
+
+#[test]
+fn after_a_power_cut_the_new_incarnations_adopt_their_members() {
+    let machines = pool(5);
+    assert_one_log(&machines);
+    let (log, members) = (machines[0].log(), machines[0].member_ids());
+    let (mut hosts, roster) = power_cut(machines);
+    // A bare majority, so that wiping any of them would lose it.
+    let late = hosts.split_off(3);
+    let mut machines: Vec<_> = hosts.into_iter().map(|host| resume(host, &roster, log.len())).collect();
+    println!("resumed in {:?}", await_serving(&machines));
+    assert!(machines[0].log().starts_with(&log));
+
+    announce(&machines, &machines);
+    wait_until("the dead are removed", || machines[0].member_ids().len() == 3);
+    machines.extend(late.into_iter().map(Host::boot));
+    announce(&machines, &machines);
+    await_serving(&machines);
+    assert_one_log(&machines);
+    let adopted: Vec<_> = machines.iter().map(|machine| members.contains(&machine.member_id())).collect();
+    assert_eq!(adopted, [true, true, true, false, false]);
+}
+
+#[test]
+fn resumed_seats_hand_over_to_a_roster_of_other_machines() {
+    let (hosts, roster) = power_cut(pool(3));
+    let resumed: Vec<_> = hosts.into_iter().map(|host| resume(host, &roster, 1)).collect();
+    wait_until("a majority serves", || resumed.iter().filter(|machine| machine.is_serving()).count() >= 2);
+    let heirs: Vec<_> = (0..3).map(|_| Machine::new()).collect();
+    announce(&resumed, &heirs);
+    announce(&heirs, resumed.iter().chain(&heirs));
+    wait_until("the old seats are gone", || resumed.iter().all(|machine| machine.etcd_pid().is_none()));
+    assert_one_log(&heirs);
+}
+
+#[test]
+fn seats_that_are_behind_what_any_agent_knows_never_serve_and_can_be_rebuilt() {
+    let machines = pool(3);
+    machines.iter().for_each(|machine| machine.signal_etcd(libc::SIGSTOP));
+    machines.iter().for_each(|machine| machine.host.back_up());
+    machines.iter().for_each(|machine| machine.signal_etcd(libc::SIGCONT));
+    machines[0].commit("after the backup");
+    let history = machines[0].log();
+    let (mut hosts, roster) = power_cut(machines);
+    hosts.iter().for_each(Host::roll_back);
+    let last = hosts.pop().unwrap();
+
+    // Only one of the two has heard of the newer entry, and its word stops both.
+    let knowing = resume(hosts.pop().unwrap(), &roster, history.len());
+    let ignorant = resume(hosts.pop().unwrap(), &roster, 0);
+    wait_until("both object", || knowing.has_trouble("behind") && ignorant.has_trouble("behind"));
+    assert!(!knowing.events().contains(&Event::Serving(true)) && !ignorant.is_serving());
+
+    last.erase();
+    let mut rebuilt = vec![last.boot_with(b"second generation"), Host::new().boot_with(b"second generation")];
+    rebuilt[0].ledger.found_from(rebuilt[0].seat.clone(), history.clone());
+    announce(&rebuilt, &rebuilt);
+    assert_one_log(&rebuilt);
+    assert!(rebuilt.pop().unwrap().log().starts_with(&history));
+    assert!(!knowing.is_serving() && !ignorant.is_serving());
+}
+
+#[test]
+fn emptied_seats_never_found_a_ledger_by_themselves() {
+    let (hosts, _) = power_cut(pool(3));
+    hosts.iter().for_each(Host::erase);
+    let machines: Vec<_> = hosts.into_iter().map(Host::boot).collect();
+    announce(&machines, &machines);
+    machines.iter().for_each(|machine| machine.ledger.resume(0));
+    // Founding and filling another pool takes longer than these would need.
+    pool(3);
+    assert!(machines.iter().all(|machine| machine.events().is_empty() && machine.etcd_pid().is_none()));
+}

@@ -1,0 +1,6 @@
+//! The ledger against real etcd processes on loopback.
+
+mod cold_start;
+mod machine;
+mod other_stores;
+mod seats;
