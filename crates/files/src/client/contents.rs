@@ -1,0 +1,244 @@
+//! Open files: one-way writes, and reads through a cache.
+
+use rustix::fs::OFlags;
+use rustix::io::{Errno, Result};
+
+use super::pages::{PAGE, Pages};
+use super::{Client, Link};
+use crate::wire::{Answer, Handle, Request, Status, View};
+
+/// What comes with an open, and the least that a read fetches. Each fetch that follows the last is four times larger.
+const FETCH_MIN: u64 = 128 << 10;
+const FETCH_MAX: u64 = 8 << 20;
+/// The caches are part of every checkpoint, so they are small.
+const CACHE_MAX: u64 = 8 << 20;
+/// Of a file that it has never read, a rank keeps only the start of what it writes: enough for a scratch file.
+const UNREAD_KEPT: u64 = 256 << 10;
+const WRITE_MAX: usize = 1 << 20;
+/// A rank waits for the launcher after writing this much, so that a slow disk there cannot fill memory here.
+const UNANSWERED_MAX: usize = 32 << 20;
+/// A reader that meets the end of a file this often is waiting for more, and asks again.
+const ENDS_MAX: u32 = 3;
+
+pub(super) struct Opened {
+    id: crate::wire::FileId,
+    readable: bool,
+    writable: bool,
+    appends: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Cached {
+    handles: u32,
+    status: Status,
+    pages: Pages,
+    /// The count of messages heard at the last view; `None` if there is another reason to look again.
+    viewed_at: Option<u64>,
+    shared: bool,
+    /// A handle through which the rank has changed this shared file since its last view.
+    unsettled: Option<Handle>,
+    ever_read: bool,
+    ends_met: u32,
+    /// Where the last fetch ended, and how much it asked for.
+    last_fetch: (u64, u64),
+}
+
+impl<L: Link> Client<L> {
+    /// `open`.
+    pub fn open(&mut self, path: &[u8], flags: u32, mode: u32) -> Result<Handle> {
+        let parsed = OFlags::from_bits_retain(flags);
+        let readable = !parsed.intersects(OFlags::WRONLY | OFlags::PATH);
+        let writable = parsed.intersects(OFlags::WRONLY | OFlags::RDWR) && !parsed.contains(OFlags::PATH);
+        if parsed.intersects(OFlags::CREATE | OFlags::TRUNC) {
+            self.lookups.clear();
+        }
+        self.handles_made += 1;
+        let handle = Handle(self.handles_made);
+        let prefetch = if readable { FETCH_MIN } else { 0 };
+        let view = as_view(self.exchange(&Request::Open { handle, path, flags, mode, prefetch: prefetch as u32 })?);
+        let id = view.status.id;
+        self.handles.insert(handle, Opened { id, readable, writable, appends: parsed.contains(OFlags::APPEND) });
+        let cached = self.files.entry(id).or_default();
+        cached.handles += 1;
+        cached.last_fetch = (prefetch, FETCH_MIN);
+        // Something outside the job may have changed the file, and an open is where programs expect to see that.
+        cached.pages.clear();
+        self.accept(handle, 0, view);
+        Ok(handle)
+    }
+
+    /// `close`.
+    pub fn close(&mut self, handle: Handle) {
+        if self.cached(handle).unsettled.is_some() {
+            self.refresh(handle).ok();
+        }
+        let id = self.handles.remove(&handle).expect("the handle is open").id;
+        let cached = self.files.get_mut(&id).expect("an open file is cached");
+        cached.handles -= 1;
+        if cached.handles == 0 {
+            self.files.remove(&id);
+        }
+        self.exchange(&Request::Close { handle }).ok();
+    }
+
+    /// `fstat`.
+    pub fn status(&mut self, handle: Handle) -> Result<Status> {
+        if !self.is_fresh(handle) {
+            self.refresh(handle)?;
+        }
+        Ok(self.cached(handle).status)
+    }
+
+    /// `pread`: short only at the end of the file.
+    pub fn read(&mut self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
+        let Opened { readable, writable, .. } = self.handles[&handle];
+        if !readable {
+            return Err(Errno::BADF);
+        }
+        let cached = self.cached(handle);
+        if cached.status.is_folder() {
+            return Err(Errno::ISDIR);
+        }
+        cached.ever_read = true;
+        cached.ends_met += u32::from(offset >= cached.status.size && !writable);
+        if cached.ends_met > ENDS_MAX || !self.is_fresh(handle) {
+            self.fetch(handle, offset, into.len(), true)?;
+        }
+        let mut done = 0;
+        loop {
+            let cached = self.cached(handle);
+            let end = (cached.status.size.saturating_sub(offset) as usize).clamp(done, into.len());
+            done += cached.pages.read(offset + done as u64, &mut into[done..end]);
+            if done == end || self.fetch(handle, offset + done as u64, end - done, false)? == 0 {
+                return Ok(done);
+            }
+        }
+    }
+
+    /// `pwrite`, which gives the offset after the last byte written. A file opened to append ignores `offset`.
+    pub fn write(&mut self, handle: Handle, offset: u64, bytes: &[u8]) -> Result<u64> {
+        let Opened { writable, appends, .. } = self.handles[&handle];
+        if !writable {
+            return Err(Errno::BADF);
+        }
+        let mut offset = if appends { self.cached(handle).status.size } else { offset };
+        if offset.saturating_add(bytes.len() as u64) > i64::MAX as u64 {
+            return Err(Errno::FBIG);
+        }
+        for bytes in bytes.chunks(WRITE_MAX) {
+            let cached = self.change(handle, &Request::Write { handle, offset, bytes });
+            let keep_below = if cached.ever_read { u64::MAX } else { UNREAD_KEPT };
+            cached.pages.write(offset, bytes, cached.status.size, keep_below);
+            offset += bytes.len() as u64;
+            cached.status.size = cached.status.size.max(offset);
+            self.limit_caches();
+            self.unanswered += bytes.len();
+            if self.unanswered >= UNANSWERED_MAX {
+                self.refresh(handle)?;
+            }
+        }
+        Ok(offset)
+    }
+
+    /// `ftruncate`, or with `grow_only`, `fallocate`.
+    pub fn resize(&mut self, handle: Handle, size: u64, grow_only: bool) -> Result<()> {
+        if !self.handles[&handle].writable {
+            return Err(Errno::INVAL);
+        }
+        let cached = self.change(handle, &Request::Resize { handle, size, grow_only });
+        cached.status.size = if grow_only { cached.status.size.max(size) } else { size };
+        cached.pages.truncate(cached.status.size);
+        Ok(())
+    }
+
+    /// Whether [`Self::settle`] must be called before this rank next sends a message.
+    pub fn is_unsettled(&self) -> bool {
+        self.files.values().any(|cached| cached.unsettled.is_some())
+    }
+
+    /// Waits until the launcher has made every change that this rank made to files that it shares.
+    pub fn settle(&mut self) {
+        while let Some(handle) = self.files.values_mut().find_map(|cached| cached.unsettled.take()) {
+            // Any reply will do, even an error: it follows the writes.
+            self.refresh(handle).ok();
+        }
+    }
+
+    /// Makes the next use of each open file ask the launcher.
+    pub(super) fn doubt_contents(&mut self, drop_pages: bool) {
+        for cached in self.files.values_mut() {
+            cached.viewed_at = None;
+            if drop_pages {
+                cached.pages.clear();
+            }
+        }
+    }
+
+    fn cached(&mut self, handle: Handle) -> &mut Cached {
+        self.files.get_mut(&self.handles[&handle].id).expect("an open file is cached")
+    }
+
+    fn is_fresh(&mut self, handle: Handle) -> bool {
+        Some(self.link.heard()) == self.cached(handle).viewed_at
+    }
+
+    fn change(&mut self, handle: Handle, request: &Request) -> &mut Cached {
+        self.lookups.clear();
+        self.exchange(request).ok();
+        let cached = self.cached(handle);
+        cached.unsettled = cached.shared.then_some(handle);
+        cached
+    }
+
+    fn refresh(&mut self, handle: Handle) -> Result<()> {
+        let view = as_view(self.exchange(&Request::Read { handle, offset: 0, length: 0, if_changed: false })?);
+        self.accept(handle, 0, view);
+        Ok(())
+    }
+
+    /// Gets a view with the pages from `offset` on, and says how many bytes from `offset` came.
+    fn fetch(&mut self, handle: Handle, offset: u64, wanted: usize, unless_held: bool) -> Result<usize> {
+        let cached = self.cached(handle);
+        let if_changed = unless_held && cached.pages.has(offset);
+        let start = offset - offset % PAGE;
+        let (last_end, last_length) = cached.last_fetch;
+        let ahead = if start == last_end { last_length * 4 } else { FETCH_MIN };
+        let length = (offset - start + wanted as u64).next_multiple_of(PAGE).max(ahead).min(FETCH_MAX);
+        if !if_changed {
+            cached.last_fetch = (start + length, length);
+            self.limit_caches();
+        }
+        let view =
+            as_view(self.exchange(&Request::Read { handle, offset: start, length: length as u32, if_changed })?);
+        let came = view.bytes.len().saturating_sub((offset - start) as usize);
+        self.accept(handle, start, view);
+        Ok(came)
+    }
+
+    fn accept(&mut self, handle: Handle, offset: u64, view: View) {
+        let heard = self.link.heard();
+        let cached = self.cached(handle);
+        if view.changed || view.status.size != cached.status.size {
+            cached.pages.clear();
+        }
+        cached.pages.fill(offset, &view.bytes);
+        cached.status = view.status;
+        cached.shared = view.shared;
+        cached.viewed_at = Some(heard);
+        cached.unsettled = None;
+        cached.ends_met = 0;
+    }
+
+    fn limit_caches(&mut self) {
+        if self.files.values().map(|cached| cached.pages.bytes_held()).sum::<u64>() >= CACHE_MAX {
+            self.files.values_mut().for_each(|cached| cached.pages.clear());
+        }
+    }
+}
+
+fn as_view(answer: Answer) -> View {
+    match answer {
+        Answer::View(view) => view,
+        other => unreachable!("{other:?} does not answer a request for a view"),
+    }
+}

@@ -1,0 +1,103 @@
+//! A rank's side: a deterministic function from file calls and replies to requests, with as few round trips as it can.
+//!
+//! What a rank has learned stays true until it next receives a message, for only a message can tell it that another
+//! rank has done something since. That is the whole rule for its caches.
+
+mod contents;
+mod pages;
+
+use std::collections::BTreeMap;
+
+use rustix::io::{Errno, Result};
+
+use crate::wire::{self, Answer, FileId, Handle, Reply, Request, Status};
+use contents::{Cached, Opened};
+
+/// The way to the launcher.
+pub trait Link {
+    /// Appends to the stream of requests.
+    fn send(&mut self, bytes: &[u8]);
+    /// Waits for the next bytes of the stream of replies.
+    fn receive(&mut self, into: &mut [u8]);
+    /// How many messages this rank has received from others.
+    fn heard(&self) -> u64;
+}
+
+/// How often an answer about a path is reused. A program that polls for a file must see it in the end; Python asks
+/// after the same folder at every import.
+const REUSES_FILE: u32 = 3;
+const REUSES_FOLDER: u32 = 500;
+const LOOKUPS_MAX: usize = 1024;
+
+/// One rank's view of the job's files.
+pub struct Client<L> {
+    link: L,
+    handles: BTreeMap<Handle, Opened>,
+    files: BTreeMap<FileId, Cached>,
+    handles_made: u64,
+    /// Answers to `Status` by path and whether links are followed, with the reuses that each has left.
+    lookups: BTreeMap<(Vec<u8>, bool), (Result<Status>, u32)>,
+    lookups_heard: u64,
+    /// Bytes written since the last reply.
+    unanswered: usize,
+}
+
+impl<L: Link> Client<L> {
+    /// A client that has sent nothing.
+    pub const fn new(link: L) -> Self {
+        Self {
+            link,
+            handles: BTreeMap::new(),
+            files: BTreeMap::new(),
+            handles_made: 0,
+            lookups: BTreeMap::new(),
+            lookups_heard: 0,
+            unanswered: 0,
+        }
+    }
+
+    /// Makes a request that does not touch an open file's contents, and waits for its answer if it has one.
+    pub fn request(&mut self, request: &Request) -> Result<Answer> {
+        if !matches!(request, Request::Access { .. } | Request::ReadLink { .. } | Request::List { .. }) {
+            self.lookups.clear();
+        }
+        if matches!(request, Request::Run { .. } | Request::SetMode { .. } | Request::SetTimes { .. }) {
+            self.doubt_contents(matches!(request, Request::Run { .. }));
+        }
+        self.exchange(request)
+    }
+
+    /// `stat` and `lstat`.
+    pub fn status_at(&mut self, path: &[u8], follow: bool) -> Result<Status> {
+        if self.lookups_heard != self.link.heard() || self.lookups.len() >= LOOKUPS_MAX {
+            self.lookups.clear();
+            self.lookups_heard = self.link.heard();
+        }
+        let key = (path.to_vec(), follow);
+        if let Some((found, reuses @ 1..)) = self.lookups.get_mut(&key) {
+            *reuses -= 1;
+            return *found;
+        }
+        let found = self.exchange(&Request::Status { path, follow }).map(|answer| match answer {
+            Answer::Status(status) => status,
+            other => unreachable!("{other:?} does not answer a request for status"),
+        });
+        let reuses = if found.is_ok_and(|status| status.is_folder()) { REUSES_FOLDER } else { REUSES_FILE };
+        self.lookups.insert(key, (found, reuses));
+        found
+    }
+
+    fn exchange(&mut self, request: &Request) -> Result<Answer> {
+        self.link.send(&wire::frame(request));
+        if request.is_one_way() {
+            return Ok(Answer::Done);
+        }
+        let mut header = [0; wire::HEADER];
+        self.link.receive(&mut header);
+        let mut body = vec![0; u32::from_le_bytes(header) as usize];
+        self.link.receive(&mut body);
+        self.unanswered = 0;
+        let reply: Reply = postcard::from_bytes(&body).expect("the launcher's replies are well formed");
+        reply.map_err(Errno::from_raw_os_error)
+    }
+}

@@ -1,0 +1,18 @@
+//! A job's files live with its launcher, and only the launcher touches them.
+//!
+//! Each rank has a [`client::Client`], which turns file calls into a deterministic stream of [`wire::Request`]s.
+//! The launcher's [`FileService`] is fed each byte of that stream exactly once, whatever happens to the rank, so
+//! every change is made exactly once; its replies are logged, so every read replays as it first happened.
+//!
+//! Writes are one-way, which could let a message overtake them: A writes, passes a barrier, and B reads too early.
+//! Two rules prevent that. A rank that had a file to itself when it last heard from the launcher is its *owner*, and
+//! the service flushes the owner's stream before anybody else's request on that file. Every other writer knows that
+//! it shares the file, and *settles* its writes with a round trip before it next sends a message.
+#![forbid(unsafe_code)]
+#![warn(missing_docs)]
+
+pub mod client;
+mod service;
+pub mod wire;
+
+pub use service::{Action, FileService};

@@ -1,0 +1,202 @@
+//! The launcher's side: takes each rank's requests in order, and holds back those that could overtake another's.
+
+mod disk;
+mod errands;
+mod open_files;
+
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+
+use rustix::process::{Resource, getrlimit, setrlimit};
+
+use crate::wire::{self, Reply, Request};
+use errands::Errands;
+use open_files::OpenFiles;
+
+/// Beyond this many different notices, the rest are dropped.
+const NOTICES_MAX: usize = 100;
+
+/// Something that the launcher must do for the service.
+#[derive(Debug, PartialEq)]
+pub enum Action {
+    /// Append `bytes` to the stream of replies to `rank`.
+    #[allow(missing_docs)]
+    Reply { rank: u32, bytes: Vec<u8> },
+    /// Feed everything that `rank` has ever written up to now, and then call [`FileService::flushed`].
+    #[allow(missing_docs)]
+    Flush { rank: u32 },
+    /// Tell the user.
+    Notice(String),
+    /// The job's output cannot be right: end the job with this message.
+    Failed(String),
+}
+
+/// Carries out the file requests of one job. Call [`Self::poll`] until it is `None` after every other call.
+pub struct FileService {
+    streams: HashMap<u32, Stream>,
+    files: OpenFiles,
+    errands: Errands,
+    actions: VecDeque<Action>,
+    notices: HashSet<String>,
+    /// Counts calls of `feed`, to tell whether a flush was asked for after a request arrived.
+    now: u64,
+}
+
+/// One rank's requests.
+#[derive(Default)]
+struct Stream {
+    inbox: Vec<u8>,
+    /// For each `feed` still in the inbox, where its bytes end and when they came.
+    arrivals: VecDeque<(usize, u64)>,
+    /// Its first request waits for a flush or an errand. The rank sends no message until that is done, so nothing
+    /// later in this stream comes before any other rank's request.
+    held: bool,
+    /// All that the rank wrote before this moment has been fed.
+    flushed_at: u64,
+    flush_asked_at: Option<u64>,
+    /// Ranks held until this one is flushed.
+    waiters: BTreeSet<u32>,
+}
+
+impl FileService {
+    /// `wake` is called from another thread when [`Self::poll`] has something new.
+    pub fn new(wake: impl Fn() + Send + Sync + 'static) -> Self {
+        // Every file that any rank has open is open here. If the limit cannot be raised, ranks see EMFILE.
+        let mut limit = getrlimit(Resource::Nofile);
+        limit.current = limit.maximum;
+        setrlimit(Resource::Nofile, limit).ok();
+        Self {
+            streams: HashMap::new(),
+            files: OpenFiles::default(),
+            errands: Errands::new(wake),
+            actions: VecDeque::new(),
+            notices: HashSet::new(),
+            now: 0,
+        }
+    }
+
+    /// Takes the next bytes of `rank`'s stream, cut anywhere.
+    pub fn feed(&mut self, rank: u32, bytes: &[u8]) {
+        self.now += 1;
+        let stream = self.streams.entry(rank).or_default();
+        stream.inbox.extend_from_slice(bytes);
+        stream.arrivals.push_back((stream.inbox.len(), self.now));
+        if !stream.held {
+            self.advance(rank);
+        }
+    }
+
+    /// Answers [`Action::Flush`].
+    pub fn flushed(&mut self, rank: u32) {
+        let stream = self.streams.entry(rank).or_default();
+        stream.flushed_at = stream.flush_asked_at.take().unwrap_or(stream.flushed_at);
+        for waiter in std::mem::take(&mut stream.waiters) {
+            self.advance(waiter);
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Action> {
+        while let Some((rank, reply)) = self.errands.poll_finished() {
+            self.reply(rank, &reply);
+            self.advance(rank);
+        }
+        self.actions.pop_front()
+    }
+
+    /// Whether every request fed so far has been carried out. The job's output is complete only then.
+    pub fn is_idle(&self) -> bool {
+        self.streams.values().all(|stream| !stream.held)
+    }
+
+    fn stream(&mut self, rank: u32) -> &mut Stream {
+        self.streams.entry(rank).or_default()
+    }
+
+    /// Carries out `rank`'s requests until they run out or one must wait.
+    fn advance(&mut self, rank: u32) {
+        let mut inbox = std::mem::take(&mut self.stream(rank).inbox);
+        let mut done = 0;
+        self.stream(rank).held = false;
+        while let Some(body) = wire::first_frame(&inbox[done..]) {
+            let end = done + wire::HEADER + body.len();
+            let Ok(request) = postcard::from_bytes::<Request>(body) else {
+                let text = format!("rank {rank} sent a malformed file request; is one Holdfast installed everywhere?");
+                self.actions.push_back(Action::Failed(text));
+                return;
+            };
+            let arrivals = &mut self.stream(rank).arrivals;
+            while arrivals.pop_front_if(|(arrival_end, _)| *arrival_end < end).is_some() {}
+            let (_, arrived_at) = arrivals[0];
+            if self.hold_for_owners(rank, &request, arrived_at) {
+                self.stream(rank).held = true;
+                break;
+            }
+            done = end;
+            self.carry_out(rank, &request);
+        }
+        inbox.drain(..done);
+        let stream = self.stream(rank);
+        stream.arrivals.retain(|(end, _)| *end > done);
+        stream.arrivals.iter_mut().for_each(|(end, _)| *end -= done);
+        if !inbox.is_empty() {
+            stream.inbox = inbox;
+        }
+    }
+
+    /// Whether `request` must wait for writes that other ranks made before it and that may not be here yet.
+    fn hold_for_owners(&mut self, rank: u32, request: &Request, arrived_at: u64) -> bool {
+        let mut awaited = None;
+        for owner in self.files.owners_concerned(rank, request) {
+            let stream = self.streams.entry(owner).or_default();
+            if stream.held || stream.flushed_at >= arrived_at {
+                continue;
+            }
+            if stream.flush_asked_at.is_none() {
+                stream.flush_asked_at = Some(self.now);
+                self.actions.push_back(Action::Flush { rank: owner });
+            }
+            awaited = Some(owner);
+        }
+        // Waiting on one list at a time means that a rank is never woken while it waits for something else.
+        awaited.map(|owner| self.stream(owner).waiters.insert(rank)).is_some()
+    }
+
+    fn carry_out(&mut self, rank: u32, request: &Request) {
+        match *request {
+            Request::Report { text } => self.notice(rank, text),
+            Request::Input => {
+                self.stream(rank).held = true;
+                self.errands.read_input(rank);
+            }
+            Request::Run { command, folder } => {
+                self.stream(rank).held = true;
+                self.errands.run(rank, command, folder);
+            }
+            _ => {
+                let outcome = self.files.carry_out(rank, request);
+                if let Some(text) = self.files.take_notice() {
+                    self.notice(rank, &text);
+                }
+                match outcome {
+                    _ if !request.is_one_way() => self.reply(rank, &outcome.map_err(|error| error.raw_os_error())),
+                    Ok(_) => {}
+                    // The rank was told long ago that this worked, so all that is left is to stop.
+                    Err(error) => self.actions.push_back(Action::Failed(format!(
+                        "cannot write {} for rank {rank}: {error}; put that right and run the job again",
+                        self.files.name(rank, request)
+                    ))),
+                }
+            }
+        }
+    }
+
+    fn reply(&mut self, rank: u32, reply: &Reply) {
+        self.actions.push_back(Action::Reply { rank, bytes: wire::frame(reply) });
+    }
+
+    fn notice(&mut self, rank: u32, text: &str) {
+        if self.notices.len() < NOTICES_MAX && self.notices.insert(text.to_owned()) {
+            self.actions.push_back(Action::Notice(format!("rank {rank} {text}")));
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! The files that ranks have open: who uses each, who owns it, and whose cache is out of date.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{self, FileType, Mode, OFlags};
+use rustix::io::{Errno, Result};
+
+use super::disk;
+use crate::wire::{Answer, FileId, Handle, Request, Target, View};
+
+#[derive(Default)]
+pub(super) struct OpenFiles {
+    handles: HashMap<(u32, Handle), Opened>,
+    files: HashMap<FileId, Usage>,
+    notice: Option<String>,
+}
+
+struct Opened {
+    file: File,
+    id: FileId,
+    name: String,
+    writable: bool,
+}
+
+#[derive(Default)]
+struct Usage {
+    users: HashMap<u32, User>,
+    /// The rank that may have writes on their way here although it has since sent messages.
+    owner: Option<u32>,
+    changes: u64,
+    /// The rank that last asked for an exclusive lock, while it has the file open.
+    locker: Option<u32>,
+}
+
+#[derive(Default)]
+struct User {
+    handles: u32,
+    writable_handles: u32,
+    /// The value of `changes` that its cache reflects.
+    changes_seen: u64,
+}
+
+impl OpenFiles {
+    /// The other ranks whose unsettled writes `request` could see or overwrite.
+    pub fn owners_concerned(&self, rank: u32, request: &Request) -> BTreeSet<u32> {
+        let id = match *request {
+            Request::Run { .. } => {
+                return self.files.values().filter_map(|usage| usage.owner).filter(|&owner| owner != rank).collect();
+            }
+            Request::Open { path, .. }
+            | Request::Status { path, .. }
+            | Request::Rename { from: path, .. }
+            | Request::SetTimes { target: Target::Path { path, .. }, .. } => {
+                disk::status_at(path, true).ok().map(|status| status.id)
+            }
+            Request::Close { .. } | Request::Lock { .. } => None,
+            _ => self.opened_by(rank, request).map(|opened| opened.id),
+        };
+        id.and_then(|id| self.files.get(&id)?.owner).filter(|&owner| owner != rank).into_iter().collect()
+    }
+
+    /// The name under which the file of `request` was opened.
+    pub fn name(&self, rank: u32, request: &Request) -> &str {
+        self.opened_by(rank, request).map_or("a file that is not open", |opened| &opened.name)
+    }
+
+    /// What the user should know about the last request.
+    pub fn take_notice(&mut self) -> Option<String> {
+        self.notice.take()
+    }
+
+    fn opened_by(&self, rank: u32, request: &Request) -> Option<&Opened> {
+        self.handles.get(&(rank, handle_of(request)?))
+    }
+
+    pub fn carry_out(&mut self, rank: u32, request: &Request) -> Result<Answer> {
+        match *request {
+            Request::Open { handle, path, flags, mode, prefetch } => {
+                self.open(rank, handle, path, OFlags::from_bits_retain(flags), mode)?;
+                self.view(rank, handle, 0, prefetch, false).inspect_err(|_| self.close(rank, handle))
+            }
+            Request::Read { handle, offset, length, if_changed } => self.view(rank, handle, offset, length, if_changed),
+            Request::Close { handle } => {
+                self.close(rank, handle);
+                Ok(Answer::Done)
+            }
+            _ => match handle_of(request) {
+                Some(handle) => self.carry_out_on_handle(rank, handle, request),
+                None => disk::carry_out(request),
+            },
+        }
+    }
+
+    fn carry_out_on_handle(&mut self, rank: u32, handle: Handle, request: &Request) -> Result<Answer> {
+        let Opened { file, id, name, .. } = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
+        let usage = self.files.get_mut(id).expect("an open file has a usage");
+        match *request {
+            // On a file opened to append, Linux ignores the offset.
+            Request::Write { offset, bytes, .. } => {
+                usage.changed_by(rank);
+                file.write_all_at(bytes, offset).map_err(disk::errno)?;
+            }
+            Request::Resize { size, grow_only, .. } => {
+                let status = disk::status(fs::fstat(file)?);
+                if FileType::from_raw_mode(status.mode).is_file() && !(grow_only && status.size >= size) {
+                    usage.changed_by(rank);
+                    fs::ftruncate(file, size)?;
+                }
+            }
+            Request::Lock { exclusive, .. } => {
+                if usage.locker.is_some_and(|locker| locker != rank) {
+                    self.notice = Some(format!(
+                        "locked {name} while another rank may hold its lock. Holdfast does not enforce file locks: \
+                         order the ranks with messages"
+                    ));
+                }
+                usage.locker = if exclusive { Some(rank) } else { usage.locker };
+            }
+            Request::Persist { .. } => fs::fsync(file)?,
+            Request::List { .. } => return disk::list(file),
+            Request::SetMode { mode, .. } => fs::fchmod(file, Mode::from_raw_mode(mode))?,
+            Request::SetTimes { accessed, modified, .. } => fs::futimens(file, &disk::timestamps(accessed, modified))?,
+            _ => return Err(Errno::INVAL),
+        }
+        Ok(Answer::Done)
+    }
+
+    fn open(&mut self, rank: u32, handle: Handle, path: &[u8], flags: OFlags, mode: u32) -> Result<()> {
+        let name = String::from_utf8_lossy(path).into_owned();
+        if let Ok(stat) = fs::stat(path) {
+            // A link to /dev/null is a usual way to be rid of an output file.
+            let is_null = FileType::from_raw_mode(stat.st_mode).is_char_device() && stat.st_rdev == fs::makedev(1, 3);
+            if !is_null && !matches!(FileType::from_raw_mode(stat.st_mode), FileType::RegularFile | FileType::Directory)
+            {
+                self.notice = Some(format!("was refused {name}: a pipe, socket or device cannot be replayed"));
+                return Err(Errno::NXIO);
+            }
+        }
+        // Direct and synchronous I/O would hold up the launcher and promise the rank nothing, since it does not wait.
+        let flags = flags.difference(OFlags::DIRECT | OFlags::SYNC) | OFlags::CLOEXEC | OFlags::NONBLOCK;
+        let file = File::from(fs::open(path, flags, Mode::from_raw_mode(mode))?);
+        let id = disk::status(fs::fstat(&file)?).id;
+        let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+        let usage = self.files.entry(id).or_default();
+        let user = usage.users.entry(rank).or_default();
+        user.handles += 1;
+        user.writable_handles += u32::from(writable);
+        usage.changes += u64::from(flags.contains(OFlags::TRUNC));
+        self.handles.insert((rank, handle), Opened { file, id, name, writable });
+        Ok(())
+    }
+
+    fn view(&mut self, rank: u32, handle: Handle, offset: u64, length: u32, if_changed: bool) -> Result<Answer> {
+        let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
+        let status = disk::status(fs::fstat(&opened.file)?);
+        let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
+        let alone = usage.users.len() == 1;
+        let user = usage.users.get_mut(&rank).expect("a handle has a user");
+        let changed = user.changes_seen != usage.changes;
+        let wanted = !status.is_folder() && (changed || !if_changed);
+        let length = if wanted { status.size.saturating_sub(offset).min(length.into()) } else { 0 };
+        let bytes = disk::read(&opened.file, offset, length)?.into();
+
+        // The rank learns its standing only from a view, so nothing may change here unless one is sent.
+        user.changes_seen = usage.changes;
+        if alone && user.writable_handles > 0 {
+            usage.owner = Some(rank);
+        } else if usage.owner == Some(rank) {
+            usage.owner = None;
+        }
+        Ok(Answer::View(View { status, changed, shared: usage.owner != Some(rank), bytes }))
+    }
+
+    fn close(&mut self, rank: u32, handle: Handle) {
+        let Some(opened) = self.handles.remove(&(rank, handle)) else { return };
+        let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
+        let user = usage.users.get_mut(&rank).expect("a handle has a user");
+        user.handles -= 1;
+        user.writable_handles -= u32::from(opened.writable);
+        if user.writable_handles == 0 {
+            usage.owner.take_if(|owner| *owner == rank);
+        }
+        if user.handles == 0 {
+            usage.users.remove(&rank);
+            usage.locker.take_if(|locker| *locker == rank);
+        }
+        if usage.users.is_empty() {
+            self.files.remove(&opened.id);
+        }
+    }
+}
+
+impl Usage {
+    /// A rank's cache follows its own changes, so they leave it as good as it was.
+    fn changed_by(&mut self, rank: u32) {
+        self.changes += 1;
+        self.users.get_mut(&rank).expect("a handle has a user").changes_seen += 1;
+    }
+}
+
+fn handle_of(request: &Request) -> Option<Handle> {
+    match *request {
+        Request::Read { handle, .. }
+        | Request::Write { handle, .. }
+        | Request::Resize { handle, .. }
+        | Request::Lock { handle, .. }
+        | Request::Close { handle }
+        | Request::Persist { handle }
+        | Request::List { handle }
+        | Request::SetMode { target: Target::Open(handle), .. }
+        | Request::SetTimes { target: Target::Open(handle), .. } => Some(handle),
+        _ => None,
+    }
+}

@@ -1,0 +1,242 @@
+//! What a rank and the launcher say to each other about files: frames of a 32-bit length and a postcard value.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+/// A rank's own number for something that it has open. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Handle(pub u64);
+
+/// A file's identity at the launcher, whatever its names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    /// `st_dev`.
+    pub device: u64,
+    /// `st_ino`.
+    pub inode: u64,
+}
+
+/// Seconds and nanoseconds, as in `struct timespec`.
+pub type Timestamp = (i64, i64);
+
+/// The fields of `struct stat`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Status {
+    pub id: FileId,
+    pub mode: u32,
+    pub links: u64,
+    pub user: u32,
+    pub group: u32,
+    pub size: u64,
+    pub blocks: u64,
+    pub accessed: Timestamp,
+    pub modified: Timestamp,
+    pub changed: Timestamp,
+}
+
+impl Status {
+    /// Whether this is a folder.
+    pub fn is_folder(&self) -> bool {
+        rustix::fs::FileType::from_raw_mode(self.mode).is_dir()
+    }
+}
+
+/// Something a rank asks of the launcher. Paths are absolute; flags and modes are Linux's.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Request<'a> {
+    /// Answered by a [`View`] with up to `prefetch` bytes from the start.
+    Open {
+        handle: Handle,
+        path: &'a [u8],
+        flags: u32,
+        mode: u32,
+        prefetch: u32,
+    },
+    /// Answered by a [`View`]. With `if_changed`, its bytes are left out unless the rank's cache is out of date.
+    Read {
+        handle: Handle,
+        offset: u64,
+        length: u32,
+        if_changed: bool,
+    },
+    /// One-way.
+    Write {
+        handle: Handle,
+        offset: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    /// One-way. With `grow_only`, a longer file is left alone.
+    Resize {
+        handle: Handle,
+        size: u64,
+        grow_only: bool,
+    },
+    /// One-way. Locks are not enforced, but contention is reported.
+    Lock {
+        handle: Handle,
+        exclusive: bool,
+    },
+    /// One-way.
+    Close {
+        handle: Handle,
+    },
+    /// `fsync`.
+    Persist {
+        handle: Handle,
+    },
+    /// Answered by [`Answer::Entries`].
+    List {
+        handle: Handle,
+    },
+    /// Answered by [`Answer::Status`].
+    Status {
+        path: &'a [u8],
+        follow: bool,
+    },
+    Access {
+        path: &'a [u8],
+        mode: u32,
+    },
+    /// Answered by the link's text.
+    ReadLink {
+        path: &'a [u8],
+    },
+    /// Answered by the folder's path without links or dots.
+    ResolveFolder {
+        path: &'a [u8],
+    },
+    /// Answered by [`Answer::Space`].
+    Space {
+        path: &'a [u8],
+    },
+    MakeFolder {
+        path: &'a [u8],
+        mode: u32,
+    },
+    Remove {
+        path: &'a [u8],
+        folder: bool,
+    },
+    Rename {
+        from: &'a [u8],
+        to: &'a [u8],
+        flags: u32,
+    },
+    Link {
+        from: &'a [u8],
+        to: &'a [u8],
+        flags: u32,
+    },
+    Symlink {
+        text: &'a [u8],
+        path: &'a [u8],
+    },
+    SetMode {
+        target: Target<'a>,
+        mode: u32,
+    },
+    SetTimes {
+        target: Target<'a>,
+        accessed: Timestamp,
+        modified: Timestamp,
+    },
+    /// The next bytes of the launcher's standard input; none at its end.
+    Input,
+    /// `system(3)`, answered by [`Answer::Ran`].
+    Run {
+        command: &'a [u8],
+        folder: &'a [u8],
+    },
+    /// One-way: something that the user must be told. Repeats from other ranks are dropped.
+    Report {
+        text: &'a str,
+    },
+}
+
+/// A file by name or by handle.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Target<'a> {
+    Path { path: &'a [u8], follow: bool },
+    Open(Handle),
+}
+
+impl Request<'_> {
+    /// Whether the launcher sends no [`Reply`] to this.
+    pub fn is_one_way(&self) -> bool {
+        use Request::{Close, Lock, Report, Resize, Write};
+        matches!(self, Write { .. } | Resize { .. } | Lock { .. } | Close { .. } | Report { .. })
+    }
+}
+
+/// An answer or an `errno`.
+pub type Reply = Result<Answer, i32>;
+
+/// What a request that succeeded gives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Answer {
+    Done,
+    View(View),
+    Status(Status),
+    Bytes(ByteBuf),
+    Entries(Vec<Entry>),
+    Space(Space),
+    Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf },
+}
+
+/// An open file as it is now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    /// Its attributes.
+    pub status: Status,
+    /// Another rank has changed it since this rank's last view.
+    pub changed: bool,
+    /// This rank is not its owner, and must settle its writes before it sends a message.
+    pub shared: bool,
+    /// What was asked for, cut short only by the end of the file.
+    pub bytes: ByteBuf,
+}
+
+/// One name in a folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its name.
+    pub name: ByteBuf,
+    /// `d_ino`.
+    pub inode: u64,
+    /// `d_type`.
+    pub kind: u8,
+}
+
+/// The room on a file system, in the terms of `struct statfs`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Space {
+    pub block_size: u64,
+    pub blocks: u64,
+    pub blocks_free: u64,
+    pub blocks_available: u64,
+    pub files: u64,
+    pub files_free: u64,
+}
+
+/// Bytes in a frame's length.
+pub const HEADER: usize = 4;
+
+/// Encodes one frame.
+pub fn frame(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_extend(value, vec![0; HEADER]).expect("a vector has room for any value");
+    let length = u32::try_from(bytes.len() - HEADER).expect("frames are under 4 GiB");
+    bytes[..HEADER].copy_from_slice(&length.to_le_bytes());
+    bytes
+}
+
+/// The body of the frame at the start of `bytes`, if all of it is there.
+pub fn first_frame(bytes: &[u8]) -> Option<&[u8]> {
+    let (header, rest) = bytes.split_first_chunk::<HEADER>()?;
+    rest.get(..u32::from_le_bytes(*header) as usize)
+}
