@@ -5,7 +5,7 @@ MPICC = mpicc.mpich
 CFLAGS = -std=c11 -O2 -g -ffp-contract=off -fno-math-errno -Wall -Wextra -Werror
 
 # Each landed crate that ships in dist/.
-SHIPPED = $(shell sed -sn '0,/^name = /s/^name = "\(.*\)"/-p \1/p' $(wildcard $(foreach crate,cli image libmpi rank,crates/$(crate)/Cargo.toml)))
+SHIPPED = $(shell sed -sn '0,/^name = /s/^name = "\(.*\)"/-p \1/p' $(wildcard $(foreach crate,cli restore libmpi rank,crates/$(crate)/Cargo.toml)))
 
 .PHONY: dist test lint demo packages clean
 
