@@ -1,0 +1,317 @@
+//! Parcels: large immutable blobs with a name, which the machine that wants one pulls from a machine that has it.
+
+mod outcome;
+mod pace;
+mod parcel;
+mod protocol;
+mod puller;
+mod server;
+mod shelf;
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::net::TcpStream;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use rustix::fs::MemfdFlags;
+
+pub use self::outcome::{Delivery, Origin, Place, PullError, Pulled};
+use self::parcel::Parcel;
+pub use self::parcel::Source;
+use self::protocol::Order;
+use self::puller::{Remote, Supply};
+use self::server::Turnstile;
+use self::shelf::{Draft, NAME_MAX, Shelf};
+use crate::handshake::Key;
+use crate::worker::{self, lock};
+
+/// Pulls that are not urgent and run at once: in all, and from one origin, so that a dead one cannot hold up the rest.
+const PULLING_MAX: usize = 4;
+const PULLING_PER_ORIGIN_MAX: usize = 2;
+
+/// Publishes, pulls, stores and serves parcels. Only [`Depot::open`] blocks; the work is done by threads that exist
+/// while there is any.
+///
+/// A name is any string of 1 to 80 bytes, and must always stand for the same bytes. The process must ignore `SIGPIPE`,
+/// as Rust programs do.
+pub struct Depot(Arc<Shared>);
+
+struct Shared {
+    key: Key,
+    shelf: Shelf,
+    turnstile: Turnstile,
+    /// Never held across I/O, since the event loop takes it.
+    state: Mutex<State>,
+    /// Held while a parcel's file gains or loses its name. Taken before `state`.
+    naming: Mutex<()>,
+    report: Box<dyn Fn(Pulled) + Send + Sync>,
+}
+
+#[derive(Default)]
+struct State {
+    published: HashMap<String, Arc<Parcel>>,
+    /// The parcels that are durable, with their sizes.
+    stored: HashMap<String, u64>,
+    waiting: Vec<Arc<Pull>>,
+    running: Vec<Arc<Pull>>,
+    /// Names whose files are to go, and whether a thread is seeing to them.
+    doomed: Vec<String>,
+    sweeping: bool,
+}
+
+struct Pull {
+    name: String,
+    from: Origin,
+    into: Place,
+    urgent: bool,
+    asked: Instant,
+    /// Set under the state's lock.
+    cancelled: AtomicBool,
+    /// Whether its file has taken the parcel's name. Set under the naming lock.
+    named: AtomicBool,
+}
+
+impl Depot {
+    /// Opens or makes the depot in `folder`, which nothing else may put files in.
+    ///
+    /// `report` is called, normally on a worker thread, once for each pull that is not cancelled.
+    pub fn open(
+        folder: impl AsRef<Path>,
+        secret: &[u8],
+        report: impl Fn(Pulled) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let (shelf, stored) = Shelf::open(folder.as_ref())?;
+        Ok(Self(Arc::new(Shared {
+            key: Key::new(secret),
+            shelf,
+            turnstile: Turnstile::default(),
+            state: Mutex::new(State { stored, ..State::default() }),
+            naming: Mutex::default(),
+            report: Box::new(report),
+        })))
+    }
+
+    /// Serves `source` as `name`, in preference to a stored copy. Whatever was published as `name` is withdrawn.
+    pub fn publish(&self, name: &str, source: Source) {
+        assert_valid(name);
+        let parcel = Arc::new(Parcel::published(source));
+        let replaced = lock(&self.0.state).published.insert(name.to_owned(), parcel);
+        replaced.inspect(|parcel| parcel.withdraw());
+    }
+
+    /// Stops serving a published parcel. Its bytes may be overwritten at once: transfers that still need them fail.
+    pub fn withdraw(&self, name: &str) {
+        let withdrawn = lock(&self.0.state).published.remove(name);
+        withdrawn.inspect(|parcel| parcel.withdraw());
+    }
+
+    /// Fetches and verifies a parcel, and reports a [`Pulled`] later. Nothing is retried.
+    ///
+    /// An urgent pull starts at once and runs at normal priority at both ends. The others run a few at a time and give
+    /// way to ranks; when one finds its origin unreachable, those queued for the same origin fail with it.
+    pub fn pull(&self, name: &str, from: Origin, into: Place, urgent: bool) {
+        assert_valid(name);
+        let (cancelled, named) = Default::default();
+        let pull = Pull { name: name.to_owned(), from, into, urgent, asked: Instant::now(), cancelled, named };
+        lock(&self.0.state).waiting.push(Arc::new(pull));
+        self.0.start_pulls();
+    }
+
+    /// Ends every pull of `name` without a report. One that had just finished is still reported.
+    pub fn cancel(&self, name: &str) {
+        lock(&self.0.state).cancel(|pull| pull.name == name);
+    }
+
+    /// Deletes the stored parcel, and cancels pulls of it to disk. Transfers that are reading it finish.
+    /// After a crash it may be listed again, and may then prove corrupt.
+    pub fn remove(&self, name: &str) {
+        let mut state = lock(&self.0.state);
+        state.cancel(|pull| pull.name == name && pull.into == Place::Disk);
+        if state.stored.remove(name).is_some() {
+            self.0.doom(&mut state, name);
+        }
+    }
+
+    /// The names of the parcels on disk, sorted. Their bytes are checked only when they are pulled.
+    pub fn stored(&self) -> Vec<String> {
+        let mut names: Vec<_> = lock(&self.0.state).stored.keys().cloned().collect();
+        names.sort();
+        names
+    }
+
+    /// Serves the connection of a [`LinkEvent::Bulk`](crate::LinkEvent::Bulk).
+    pub fn serve(&self, stream: TcpStream) {
+        let shared = self.0.clone();
+        // Any failure closes the connection, which tells the puller.
+        let _ = worker::spawn("depot-serve", move || {
+            let _ = server::serve(&stream, &shared.turnstile, |name| shared.find(name));
+        });
+    }
+}
+
+impl Drop for Depot {
+    fn drop(&mut self) {
+        let mut state = lock(&self.0.state);
+        state.cancel(|_| true);
+        state.published.drain().for_each(|(_, parcel)| parcel.withdraw());
+    }
+}
+
+fn assert_valid(name: &str) {
+    assert!((1..=NAME_MAX).contains(&name.len()), "the parcel name {name:?} is empty or too long");
+}
+
+impl State {
+    fn cancel(&mut self, matches: impl Fn(&Pull) -> bool) {
+        self.waiting.retain(|pull| !matches(pull));
+        self.running.iter().filter(|pull| matches(pull)).for_each(|pull| pull.cancelled.store(true, Ordering::Relaxed));
+    }
+
+    /// Moves the first pull that may start to `running`.
+    fn next_pull(&mut self) -> Option<Arc<Pull>> {
+        let polite = || self.running.iter().filter(|pull| !pull.urgent);
+        let has_room = |from: &Origin| polite().filter(|pull| pull.from == *from).count() < PULLING_PER_ORIGIN_MAX;
+        let full = polite().count() >= PULLING_MAX;
+        let index = self.waiting.iter().position(|pull| pull.urgent || (!full && has_room(&pull.from)))?;
+        self.running.push(self.waiting.remove(index));
+        self.running.last().cloned()
+    }
+
+    /// Whether the file with this name is a stored parcel, or about to be one.
+    fn needs_file(&self, name: &str) -> bool {
+        self.stored.contains_key(name)
+            || self.running.iter().any(|pull| pull.name == name && pull.named.load(Ordering::Relaxed))
+    }
+}
+
+impl Shared {
+    fn find(&self, name: &str) -> Result<Arc<Parcel>, PullError> {
+        let published = lock(&self.state).published.get(name).cloned();
+        published.map_or_else(|| self.find_stored(name).map(Arc::new), Ok)
+    }
+
+    fn find_stored(&self, name: &str) -> Result<Parcel, PullError> {
+        let is_stored = lock(&self.state).stored.contains_key(name);
+        if is_stored { self.shelf.read(name) } else { Err(PullError::Missing) }
+    }
+
+    fn start_pulls(self: &Arc<Self>) {
+        let next = || lock(&self.state).next_pull();
+        while let Some(pull) = next() {
+            let (shared, running) = (self.clone(), pull.clone());
+            let started = worker::spawn("depot-pull", move || {
+                shared.finish(&running, shared.fetch(&running));
+                shared.start_pulls();
+            });
+            if let Err(error) = started {
+                self.finish(&pull, Err(PullError::Failed(error.to_string())));
+            }
+        }
+    }
+
+    fn fetch(&self, pull: &Pull) -> Result<Delivery, PullError> {
+        match &pull.from {
+            Origin::Address(address) => {
+                let order = Order { name: pull.name.clone(), urgent: pull.urgent, age: pull.asked.elapsed() };
+                self.copy(pull, Supply::Remote(Remote::order(address, &self.key, &order, &pull.cancelled)?))
+            }
+            Origin::Local if pull.into == Place::Readable && !lock(&self.state).published.contains_key(&pull.name) => {
+                let parcel = self.find_stored(&pull.name)?;
+                pull.drain(&Supply::Local(&parcel), None)?;
+                Ok(Delivery { length: parcel.length, file: parcel.into_file().map(Into::into) })
+            }
+            Origin::Local => self.copy(pull, Supply::Local(&*self.find(&pull.name)?)),
+        }
+    }
+
+    fn copy(&self, pull: &Pull, supply: Supply) -> Result<Delivery, PullError> {
+        let length = supply.length();
+        if pull.into == Place::Disk {
+            let draft = self.shelf.draft(length).map_err(PullError::writing)?;
+            let checksum = pull.drain(&supply, Some(&draft.file))?;
+            drop(supply);
+            draft.seal(length, checksum).map_err(PullError::writing)?;
+            self.shelve(pull, draft)?;
+            return Ok(Delivery { length, file: None });
+        }
+        let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC);
+        let memory = File::from(memory.map_err(|error| PullError::Failed(error.to_string()))?);
+        pull.drain(&supply, Some(&memory))?;
+        Ok(Delivery { length, file: Some(memory.into()) })
+    }
+
+    fn shelve(&self, pull: &Pull, draft: Draft) -> Result<(), PullError> {
+        let naming = lock(&self.naming);
+        puller::check(&pull.cancelled)?;
+        self.shelf.name(draft, &pull.name).map_err(PullError::writing)?;
+        pull.named.store(true, Ordering::Relaxed);
+        drop(naming);
+        self.shelf.sync().map_err(PullError::writing)
+    }
+
+    fn finish(self: &Arc<Self>, pull: &Arc<Pull>, result: Result<Delivery, PullError>) {
+        let mut state = lock(&self.state);
+        state.running.retain(|other| !Arc::ptr_eq(other, pull));
+        let wanted = !pull.cancelled.load(Ordering::Relaxed);
+        let mut reports = Vec::new();
+        match &result {
+            Ok(delivery) if wanted && pull.into == Place::Disk => {
+                state.stored.insert(pull.name.clone(), delivery.length);
+            }
+            _ if pull.named.load(Ordering::Relaxed) => self.doom(&mut state, &pull.name),
+            Err(error @ PullError::Unreachable(_)) if wanted => {
+                let behind = state.waiting.extract_if(.., |other| other.from == pull.from && !other.urgent);
+                reports.extend(behind.map(|other| other.outcome(Err(error.clone()))));
+            }
+            _ => {}
+        }
+        drop(state);
+        if wanted {
+            (self.report)(pull.outcome(result));
+        }
+        reports.into_iter().for_each(&self.report);
+    }
+
+    fn doom(self: &Arc<Self>, state: &mut State, name: &str) {
+        state.doomed.push(name.to_owned());
+        if !state.sweeping {
+            let shared = self.clone();
+            // If no thread can start, the next removal tries again.
+            state.sweeping = worker::spawn("depot-sweep", move || shared.sweep()).is_ok();
+        }
+    }
+
+    fn sweep(&self) {
+        loop {
+            let naming = lock(&self.naming);
+            let mut state = lock(&self.state);
+            let Some(name) = state.doomed.pop() else {
+                state.sweeping = false;
+                return;
+            };
+            let (needed, stored_bytes) = (state.needs_file(&name), state.stored.values().sum::<u64>());
+            drop(state);
+            if !needed {
+                self.shelf.retire(&name);
+            }
+            drop(naming);
+            // Enough for the next generation of what is stored, and nothing once the depot is empty.
+            self.shelf.trim_spares(stored_bytes + stored_bytes / 8);
+        }
+    }
+}
+
+impl Pull {
+    fn drain(&self, supply: &Supply, sink: Option<&File>) -> Result<u64, PullError> {
+        let polite_until = pace::polite_until(self.urgent, self.asked.elapsed(), supply.length());
+        supply.drain(&self.name, sink, polite_until, &self.cancelled)
+    }
+
+    fn outcome(&self, result: Result<Delivery, PullError>) -> Pulled {
+        Pulled { name: self.name.clone(), into: self.into, result }
+    }
+}

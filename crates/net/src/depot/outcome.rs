@@ -1,0 +1,84 @@
+//! What a pull is asked for, and how it ends.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+
+/// Where to pull a parcel from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The depot of the agent at this "host:port".
+    Address(String),
+    /// This depot: what it publishes, or else what it stores.
+    Local,
+}
+
+/// Where to pull a parcel to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// Durably into the depot's folder, from where it is served from then on, also after a restart.
+    Disk,
+    /// Into a new memfd for the caller.
+    Memory,
+    /// Into any descriptor that the caller can read. A parcel on this depot's own disk is checked and handed over where
+    /// it lies, several times faster than a copy: read-only, longer than the parcel, and unchanging while the
+    /// descriptor is open. Any other is pulled as for `Memory`.
+    Readable,
+}
+
+/// The end of a pull.
+#[derive(Debug)]
+pub struct Pulled {
+    /// The parcel's name.
+    pub name: String,
+    /// As given to the pull, since one parcel may be on its way to several places.
+    pub into: Place,
+    /// The verified parcel, or why there is none.
+    pub result: Result<Delivery, PullError>,
+}
+
+/// A parcel whose bytes are the ones that were first published under its name.
+#[derive(Debug)]
+pub struct Delivery {
+    /// Its length in bytes.
+    pub length: u64,
+    /// Holds it from offset 0, and is closed on exec. `None` for [`Place::Disk`].
+    pub file: Option<OwnedFd>,
+}
+
+/// Why a pull failed. The messages read well after the parcel's name and a colon.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PullError {
+    /// The server refused, broke off or sent nothing for 3 s.
+    #[error("the machine that has it cannot be reached ({0})")]
+    Unreachable(String),
+    /// The server has no such parcel, or has withdrawn it.
+    #[error("there is no such copy")]
+    Missing,
+    /// The bytes are not the ones that were published under this name.
+    #[error("the copy is damaged")]
+    Corrupt,
+    /// There is no room for it here.
+    #[error("this machine's disk is full; free some space")]
+    DiskFull,
+    /// Something else went wrong on this machine.
+    #[error("this machine cannot take it ({0})")]
+    Failed(String),
+}
+
+impl PullError {
+    pub(super) fn reading(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::NotFound => Self::Missing,
+            ErrorKind::UnexpectedEof => Self::Corrupt,
+            _ if error.raw_os_error() == Some(libc::EIO) => Self::Corrupt,
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+
+    pub(super) fn writing(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! A parcel's bytes and checksum, wherever they lie.
+
+use std::fs::File;
+use std::hash::Hasher;
+use std::io::{self, ErrorKind, IoSlice};
+use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use rustix::net::{SendAncillaryBuffer, SendFlags};
+use twox_hash::XxHash3_64;
+
+/// Bytes are moved and hashed in steps of this size, so that the hash finds them in the processor's cache.
+pub(super) const STEP: usize = 256 << 10;
+
+/// The bytes of a parcel that is published from memory. They must not change until it is withdrawn.
+#[derive(Debug)]
+pub enum Source {
+    /// The start of a memfd or any other file. Its file position is not used.
+    File {
+        /// The descriptor, which the depot closes when it is done.
+        file: OwnedFd,
+        /// The parcel's length.
+        length: u64,
+    },
+    /// These ranges, one after the other. [`Bytes::from_owner`] makes a range of memory that something else owns.
+    Ranges(Vec<Bytes>),
+}
+
+/// Seeded by the name, so that one parcel cannot pass for another.
+pub(super) struct Checksum(XxHash3_64);
+
+impl Checksum {
+    pub fn new(name: &str) -> Self {
+        Self(XxHash3_64::with_seed(XxHash3_64::oneshot(name.as_bytes())))
+    }
+
+    pub fn add(&mut self, bytes: &[u8]) {
+        self.0.write(bytes);
+    }
+
+    pub fn value(&self) -> u64 {
+        self.0.finish()
+    }
+}
+
+enum Contents {
+    File(File),
+    /// Each range with the offset at which it ends.
+    Ranges(Vec<(u64, Bytes)>),
+}
+
+/// A parcel that can be read: a published one, or an open stored one.
+pub(super) struct Parcel {
+    contents: Contents,
+    pub length: u64,
+    /// Read with a stored parcel. For a published one, the first transfer to finish works it out on the way.
+    checksum: OnceLock<u64>,
+    withdrawn: AtomicBool,
+}
+
+impl Parcel {
+    pub fn published(source: Source) -> Self {
+        let (contents, length) = match source {
+            Source::File { file, length } => (Contents::File(file.into()), length),
+            Source::Ranges(ranges) => {
+                let mut end = 0;
+                let ranges = ranges.into_iter().filter(|range| !range.is_empty()).map(|range| {
+                    end += range.len() as u64;
+                    (end, range)
+                });
+                (Contents::Ranges(ranges.collect()), end)
+            }
+        };
+        Self { contents, length, checksum: OnceLock::new(), withdrawn: AtomicBool::new(false) }
+    }
+
+    pub fn stored(file: File, length: u64, checksum: u64) -> Self {
+        Self { contents: Contents::File(file), length, checksum: checksum.into(), withdrawn: AtomicBool::new(false) }
+    }
+
+    pub fn into_file(self) -> Option<File> {
+        match self.contents {
+            Contents::File(file) => Some(file),
+            Contents::Ranges(_) => None,
+        }
+    }
+
+    pub fn withdraw(&self) {
+        self.withdrawn.store(true, Ordering::SeqCst);
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.withdrawn.load(Ordering::SeqCst)
+    }
+
+    pub fn has_checksum(&self) -> bool {
+        self.checksum.get().is_some()
+    }
+
+    /// The checksum for a transfer that has read all the bytes, or `None` if they may have changed under it.
+    /// `computed` is that transfer's own sum, which counts only if there is none yet.
+    pub fn vouch(&self, computed: &Checksum) -> Option<u64> {
+        std::sync::atomic::fence(Ordering::SeqCst);
+        (!self.is_withdrawn()).then(|| *self.checksum.get_or_init(|| computed.value()))
+    }
+
+    /// Passes `length` bytes from `offset` to `visit` in order. A file's pass through `buffer`.
+    pub fn visit(
+        &self,
+        offset: u64,
+        length: usize,
+        buffer: &mut Vec<u8>,
+        mut visit: impl FnMut(&[u8]),
+    ) -> io::Result<()> {
+        match &self.contents {
+            Contents::File(file) => {
+                buffer.resize(length, 0);
+                file.read_exact_at(buffer, offset)?;
+                visit(buffer);
+            }
+            Contents::Ranges(ranges) => pieces(ranges, offset, length).for_each(visit),
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        match &self.contents {
+            Contents::File(file) => file.read_exact_at(buffer, offset),
+            Contents::Ranges(ranges) => {
+                pieces(ranges, offset, buffer.len()).try_for_each(|piece| io::Write::write_all(&mut buffer, piece))
+            }
+        }
+    }
+
+    /// Sends at most `length` bytes from `offset` with one system call, and says how many.
+    pub fn send(&self, stream: &TcpStream, mut offset: u64, length: usize) -> io::Result<usize> {
+        let sent = match &self.contents {
+            Contents::File(file) => rustix::fs::sendfile(stream, file, Some(&mut offset), length)?,
+            Contents::Ranges(ranges) => {
+                let pieces: Vec<_> = pieces(ranges, offset, length).take(1024).map(IoSlice::new).collect();
+                rustix::net::sendmsg(stream, &pieces, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?
+            }
+        };
+        if sent == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(sent) }
+    }
+}
+
+/// The parts of `ranges` that lie within `length` bytes from `offset`.
+fn pieces(ranges: &[(u64, Bytes)], offset: u64, length: usize) -> impl Iterator<Item = &[u8]> {
+    let limit = offset + length as u64;
+    ranges[ranges.partition_point(|(end, _)| *end <= offset)..].iter().map_while(move |(end, range)| {
+        let start = end - range.len() as u64;
+        (start < limit).then(|| &range[offset.saturating_sub(start) as usize..(limit.min(*end) - start) as usize])
+    })
+}

@@ -1,0 +1,86 @@
+//! What is said on a bulk connection, after the handshake.
+//!
+//! The puller sends an [`Order`]. The server answers `Queued` any number of times, then `Length`, then the bytes in
+//! steps with `Step` before each. Once the puller has them all it sends one byte, and only then does the server send
+//! `Checksum`: until that moment the kernel may still read the publisher's pages, so only then can the server know that
+//! they were not withdrawn too early. `Missing` or `Corrupt` may stand in for any answer, and ends the transfer.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use rustix::net::SendFlags;
+
+use super::PullError;
+
+/// How often a server that is queueing says so.
+pub(super) const QUEUED_EVERY: Duration = Duration::from_millis(500);
+
+pub(super) struct Order {
+    pub name: String,
+    pub urgent: bool,
+    /// How long ago the pull was asked for.
+    pub age: Duration,
+}
+
+impl Order {
+    pub fn write(&self, mut stream: &TcpStream) -> io::Result<()> {
+        let age = u32::try_from(self.age.as_millis()).unwrap_or(u32::MAX).to_le_bytes();
+        stream.write_all(&[&[self.urgent.into(), self.name.len() as u8][..], &age, self.name.as_bytes()].concat())
+    }
+
+    pub fn read(mut stream: impl Read) -> io::Result<Self> {
+        let mut header = [0; 6];
+        stream.read_exact(&mut header)?;
+        let [urgent, name_length, age @ ..] = header;
+        let mut name = vec![0; name_length.into()];
+        stream.read_exact(&mut name)?;
+        let name = String::from_utf8(name).map_err(|_| ErrorKind::InvalidData)?;
+        Ok(Self { name, urgent: urgent != 0, age: Duration::from_millis(u32::from_le_bytes(age).into()) })
+    }
+}
+
+pub(super) enum Answer {
+    Queued,
+    Length(u64),
+    Step,
+    Checksum(u64),
+    Missing,
+    Corrupt,
+}
+
+impl Answer {
+    pub const LEN: usize = 9;
+
+    pub fn write(self, mut stream: &TcpStream) -> io::Result<()> {
+        // A step's announcement shares a packet with its bytes.
+        let more = if matches!(self, Self::Step) { SendFlags::MORE } else { SendFlags::empty() };
+        let (code, value) = match self {
+            Self::Queued => (0, 0),
+            Self::Length(length) => (1, length),
+            Self::Checksum(checksum) => (2, checksum),
+            Self::Missing => (3, 0),
+            Self::Step => (4, 0),
+            Self::Corrupt => (5, 0),
+        };
+        let answer = [&[code][..], &value.to_le_bytes()].concat();
+        let sent = rustix::io::retry_on_intr(|| rustix::net::send(stream, &answer, more | SendFlags::NOSIGNAL))?;
+        stream.write_all(&answer[sent..])
+    }
+
+    /// What this answer means to a puller that expected another.
+    pub fn into_error(self) -> PullError {
+        if matches!(self, Self::Missing) { PullError::Missing } else { PullError::Corrupt }
+    }
+
+    pub fn decode([code, value @ ..]: [u8; Self::LEN]) -> Self {
+        match (code, u64::from_le_bytes(value)) {
+            (0, _) => Self::Queued,
+            (1, length) if length < 1 << 48 => Self::Length(length),
+            (2, checksum) => Self::Checksum(checksum),
+            (3, _) => Self::Missing,
+            (4, _) => Self::Step,
+            _ => Self::Corrupt,
+        }
+    }
+}

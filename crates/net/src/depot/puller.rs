@@ -1,0 +1,150 @@
+//! The receiving end of a transfer: the one place where bytes are checked against their checksum.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use super::PullError;
+use super::parcel::{Checksum, Parcel, STEP};
+use super::protocol::{Answer, Order};
+use crate::handshake::{Key, Kind};
+use crate::{client, worker};
+
+/// How long the server may send nothing.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A waiting puller wakes this many times within its patience, to see whether it was cancelled. Counting wake-ups
+/// rather than time also keeps a pause of our own from being blamed on the server.
+const LOOKS: u32 = 12;
+
+/// Where a pull's bytes come from.
+pub(super) enum Supply<'a> {
+    Local(&'a Parcel),
+    Remote(Remote<'a>),
+}
+
+impl Supply<'_> {
+    pub fn length(&self) -> u64 {
+        match self {
+            Self::Local(parcel) => parcel.length,
+            Self::Remote(remote) => remote.length,
+        }
+    }
+
+    /// Reads all the bytes, writes them to `sink` if there is one, and returns their checksum if it is the publisher's.
+    pub fn drain(
+        &self,
+        name: &str,
+        sink: Option<&File>,
+        polite_until: Instant,
+        cancelled: &AtomicBool,
+    ) -> Result<u64, PullError> {
+        let length = self.length();
+        let mut buffer = vec![0; length.min(STEP as u64) as usize];
+        let mut checksum = Checksum::new(name);
+        let mut offset = 0;
+        worker::repeat(polite_until, || {
+            check(cancelled)?;
+            let bytes = &mut buffer[..(length - offset).min(STEP as u64) as usize];
+            match self {
+                Self::Local(parcel) if parcel.is_withdrawn() => return Err(PullError::Missing),
+                Self::Local(parcel) => parcel.read(offset, bytes).map_err(PullError::reading)?,
+                Self::Remote(remote) => remote.step(bytes)?,
+            }
+            checksum.add(bytes);
+            if let Some(sink) = sink {
+                sink.write_all_at(bytes, offset).map_err(PullError::writing)?;
+            }
+            offset += bytes.len() as u64;
+            Ok(offset < length)
+        })?;
+        let expected = match self {
+            Self::Local(parcel) => parcel.vouch(&checksum).ok_or(PullError::Missing)?,
+            Self::Remote(remote) => remote.checksum()?,
+        };
+        if expected == checksum.value() { Ok(expected) } else { Err(PullError::Corrupt) }
+    }
+}
+
+/// A connection on which a parcel is about to arrive.
+pub(super) struct Remote<'a> {
+    stream: TcpStream,
+    length: u64,
+    cancelled: &'a AtomicBool,
+}
+
+impl<'a> Remote<'a> {
+    /// Places the order and waits for its turn.
+    pub fn order(address: &str, key: &Key, order: &Order, cancelled: &'a AtomicBool) -> Result<Self, PullError> {
+        let stream =
+            client::connect(address, key, Kind::Bulk, Instant::now() + PATIENCE).map_err(|error| match error {
+                client::AskError::Unreachable(cause) => PullError::Unreachable(cause.to_string()),
+                other => PullError::Unreachable(other.to_string()),
+            })?;
+        stream.set_read_timeout(Some(PATIENCE / LOOKS)).map_err(broken)?;
+        stream.set_write_timeout(Some(PATIENCE)).map_err(broken)?;
+        order.write(&stream).map_err(broken)?;
+        let remote = Self { stream, length: 0, cancelled };
+        loop {
+            match remote.answer()? {
+                Answer::Queued => check(cancelled)?,
+                Answer::Length(length) => return Ok(Self { length, ..remote }),
+                other => return Err(other.into_error()),
+            }
+        }
+    }
+
+    fn step(&self, bytes: &mut [u8]) -> Result<(), PullError> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        match self.answer()? {
+            Answer::Step => self.read(bytes),
+            other => Err(other.into_error()),
+        }
+    }
+
+    fn checksum(&self) -> Result<u64, PullError> {
+        (&self.stream).write_all(&[0]).map_err(broken)?;
+        match self.answer()? {
+            Answer::Checksum(checksum) => Ok(checksum),
+            other => Err(other.into_error()),
+        }
+    }
+
+    fn answer(&self) -> Result<Answer, PullError> {
+        let mut answer = [0; Answer::LEN];
+        self.read(&mut answer).map(|()| Answer::decode(answer))
+    }
+
+    fn read(&self, mut buffer: &mut [u8]) -> Result<(), PullError> {
+        let mut idle_looks = 0;
+        while !buffer.is_empty() {
+            match (&self.stream).read(buffer) {
+                Ok(0) => return Err(PullError::Unreachable("the connection was closed".to_owned())),
+                Ok(count) => (buffer, idle_looks) = (&mut buffer[count..], 0),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    check(self.cancelled)?;
+                    idle_looks += 1;
+                    if idle_looks == LOOKS {
+                        return Err(broken(ErrorKind::TimedOut.into()));
+                    }
+                }
+                Err(error) => return Err(broken(error)),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn broken(error: io::Error) -> PullError {
+    PullError::Unreachable(error.to_string())
+}
+
+/// Ends a cancelled pull. The error is never reported.
+pub(super) fn check(cancelled: &AtomicBool) -> Result<(), PullError> {
+    if cancelled.load(Ordering::Relaxed) { Err(PullError::Failed("cancelled".to_owned())) } else { Ok(()) }
+}

@@ -1,0 +1,106 @@
+//! The sending end of a transfer.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read};
+use std::net::TcpStream;
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::{Duration, Instant};
+
+use super::parcel::{Checksum, Parcel, STEP};
+use super::protocol::{Answer, Order, QUEUED_EVERY};
+use super::{PullError, pace};
+use crate::worker::{self, lock};
+
+/// Transfers that are not urgent and are served at once.
+const SERVING_MAX: usize = 4;
+/// How long a puller may take nothing. It is longer than the puller's own patience, as it covers the puller's disk.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Lets a few transfers run at a time, in order of arrival.
+#[derive(Default)]
+pub(super) struct Turnstile {
+    /// The last ticket given out, and those present. The first `SERVING_MAX` run.
+    line: Mutex<(u64, VecDeque<u64>)>,
+    moved: Condvar,
+}
+
+struct Ticket<'a>(&'a Turnstile, u64);
+
+impl Turnstile {
+    /// Waits for a turn, and keeps telling the puller so.
+    fn enter(&self, stream: &TcpStream) -> io::Result<Ticket<'_>> {
+        let ticket = {
+            let (last, present) = &mut *lock(&self.line);
+            *last += 1;
+            present.push_back(*last);
+            Ticket(self, *last)
+        };
+        loop {
+            let behind =
+                |(_, present): &mut (u64, VecDeque<u64>)| !present.iter().take(SERVING_MAX).any(|t| *t == ticket.1);
+            let waited = self.moved.wait_timeout_while(lock(&self.line), QUEUED_EVERY, behind);
+            if !waited.map(|(_, wait)| wait.timed_out()).expect("a worker thread panicked") {
+                return Ok(ticket);
+            }
+            Answer::Queued.write(stream)?;
+        }
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.line).1.retain(|ticket| *ticket != self.1);
+        self.0.moved.notify_all();
+    }
+}
+
+/// Serves one order. A failure needs no report: the puller sees it too.
+pub(super) fn serve(
+    mut stream: &TcpStream,
+    turnstile: &Turnstile,
+    find: impl FnOnce(&str) -> Result<Arc<Parcel>, PullError>,
+) -> io::Result<()> {
+    stream.set_nonblocking(false)?;
+    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.set_write_timeout(Some(PATIENCE))?;
+    let order = Order::read(stream)?;
+    let arrived = Instant::now();
+    let parcel = match find(&order.name) {
+        Ok(parcel) => parcel,
+        Err(PullError::Missing) => return Answer::Missing.write(stream),
+        Err(PullError::Corrupt) => return Answer::Corrupt.write(stream),
+        Err(other) => return Err(io::Error::other(other)),
+    };
+    let _turn = if order.urgent { None } else { Some(turnstile.enter(stream)?) };
+    if !order.urgent {
+        pace::limit_queueing(stream);
+    }
+    Answer::Length(parcel.length).write(stream)?;
+
+    let mut checksum = Checksum::new(&order.name);
+    let (mut offset, mut buffer) = (0, Vec::new());
+    worker::repeat(pace::polite_until(order.urgent, order.age + arrived.elapsed(), parcel.length), || {
+        if offset == parcel.length || parcel.is_withdrawn() {
+            return Ok(false);
+        }
+        let end = parcel.length.min(offset + STEP as u64);
+        // Once another transfer has finished the sum, ours is not needed and will not be used.
+        if !parcel.has_checksum() {
+            let hashed = parcel.visit(offset, (end - offset) as usize, &mut buffer, |bytes| checksum.add(bytes));
+            hashed.inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
+        }
+        Answer::Step.write(stream)?;
+        while offset < end {
+            match parcel.send(stream, offset, (end - offset) as usize) {
+                Ok(count) => offset += count as u64,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(offset < parcel.length)
+    })?;
+    if offset == parcel.length {
+        stream.read_exact(&mut [0])?;
+    }
+    parcel.vouch(&checksum).map_or(Answer::Missing, Answer::Checksum).write(stream)
+}

@@ -1,0 +1,27 @@
+//! How Holdfast's machines exchange opaque bytes. One TCP port and one handshake serve three kinds of traffic:
+//!
+//! - [`Links`]: reliable, ordered frames between nodes, driven by the caller's event loop;
+//! - [`ask`]: one request to whoever is at an address, and its reply;
+//! - [`Depot`]: large immutable parcels, pulled into memory or onto disk by worker threads.
+//!
+//! [`Scribe`] makes small writes durable off the event loop.
+//!
+//! The handshake proves that both ends know the pool's secret. The bytes after it are neither encrypted nor signed.
+
+#![warn(missing_docs)]
+
+mod client;
+mod depot;
+mod handshake;
+mod links;
+mod scribe;
+mod worker;
+
+pub use bytes::Bytes;
+pub use client::{AskError, ask};
+pub use depot::{Delivery, Depot, Origin, Place, PullError, Pulled, Source};
+pub use links::{LinkEvent, Links, RequestId};
+pub use scribe::{Scribe, Synced};
+
+/// The largest frame, request or reply, in bytes.
+pub const FRAME_MAX: usize = 64 << 20;

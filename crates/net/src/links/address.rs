@@ -1,0 +1,47 @@
+//! A peer's address. Names are resolved on a thread of their own, since a resolver can block for seconds.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::time::{Duration, Instant};
+
+/// How long an answer, or the lack of one, is used before the name is looked up again.
+const ANSWER_LIFE: Duration = Duration::from_secs(2);
+
+pub(super) struct Address {
+    pub text: String,
+    known: Vec<SocketAddr>,
+    lookup: Option<Receiver<Vec<SocketAddr>>>,
+    answered: Option<Instant>,
+}
+
+impl Address {
+    pub fn new(text: &str) -> Self {
+        Self { text: text.to_owned(), known: Vec::new(), lookup: None, answered: None }
+    }
+
+    /// What the address stands for, as far as is known by now.
+    pub fn candidates(&mut self, now: Instant) -> &[SocketAddr] {
+        if let Ok(literal) = self.text.parse() {
+            self.known = vec![literal];
+        } else if let Some(lookup) = &self.lookup {
+            match lookup.try_recv() {
+                Err(TryRecvError::Empty) => return &self.known,
+                Ok(answer) => self.known = answer,
+                // A resolver that is down does not make the last answer wrong.
+                Err(TryRecvError::Disconnected) => {}
+            }
+            (self.lookup, self.answered) = (None, Some(now));
+        } else if self.answered.is_none_or(|answered| now >= answered + ANSWER_LIFE) {
+            let (sender, receiver) = mpsc::channel();
+            let text = self.text.clone();
+            self.lookup = Some(receiver);
+            // A thread that cannot start drops the sender, like a failed lookup.
+            let _ = crate::worker::spawn("resolve", move || {
+                if let Ok(answer) = text.to_socket_addrs() {
+                    let _ = sender.send(answer.collect());
+                }
+            });
+        }
+        &self.known
+    }
+}

@@ -1,0 +1,94 @@
+//! An outgoing connection during its handshake.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+
+use super::sockets::{Owner, Socket, Sockets};
+use crate::handshake::{self, Author, GREETING_LEN, Greetings, Key, Kind, NOTE_LEN, Note, Position};
+
+/// How long a dial may wait for the peer's greeting.
+const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+/// How long it waits for the welcome, beyond the time that the greeting took.
+const WELCOME_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(PartialEq)]
+enum Stage {
+    Connecting,
+    AwaitingGreeting,
+    AwaitingWelcome,
+}
+
+pub(super) enum Step {
+    Pending,
+    /// The path works and an agent is at its end. Call [`Dial::say_hello`].
+    Greeted,
+    Welcomed(Position),
+    /// The peer is certainly not at this address.
+    Refused,
+    Failed,
+}
+
+pub(super) struct Dial {
+    pub socket: Socket,
+    pub deadline: Instant,
+    started: Instant,
+    stage: Stage,
+    greetings: Greetings,
+    welcome: [u8; NOTE_LEN],
+    filled: usize,
+}
+
+impl Dial {
+    pub fn start(sockets: &mut Sockets, peer: u64, address: SocketAddr, now: Instant) -> io::Result<Self> {
+        Ok(Self {
+            socket: sockets.adopt(TcpStream::connect(address)?, Owner::Link(peer))?,
+            deadline: now + GREETING_PATIENCE,
+            started: now,
+            stage: Stage::Connecting,
+            greetings: Greetings { dialer: handshake::greeting(), acceptor: [0; GREETING_LEN] },
+            welcome: [0; NOTE_LEN],
+            filled: 0,
+        })
+    }
+
+    pub fn has_said_hello(&self) -> bool {
+        self.stage == Stage::AwaitingWelcome
+    }
+
+    pub fn say_hello(&mut self, key: &Key, hello: Note, now: Instant) -> io::Result<()> {
+        (self.stage, self.filled) = (Stage::AwaitingWelcome, 0);
+        self.deadline = now + WELCOME_PATIENCE + now.saturating_duration_since(self.started);
+        self.socket.write_whole(&key.seal(&self.greetings, Author::Dialer, hello))
+    }
+
+    pub fn advance(&mut self, key: &Key, peer: u64) -> Step {
+        self.try_advance(key, peer).unwrap_or_else(|error| match error.kind() {
+            ErrorKind::WouldBlock => Step::Pending,
+            ErrorKind::ConnectionRefused => Step::Refused,
+            _ => Step::Failed,
+        })
+    }
+
+    fn try_advance(&mut self, key: &Key, peer: u64) -> io::Result<Step> {
+        if self.stage == Stage::Connecting {
+            self.socket.write_whole(&self.greetings.dialer)?;
+            self.stage = Stage::AwaitingGreeting;
+        }
+        if self.stage == Stage::AwaitingGreeting {
+            let read = self.socket.fill(&mut self.greetings.acceptor, &mut self.filled);
+            if handshake::check_greeting(&self.greetings.acceptor[..self.filled]).is_err() {
+                return Ok(Step::Refused);
+            }
+            return read.map(|()| Step::Greeted);
+        }
+        self.socket.fill(&mut self.welcome, &mut self.filled)?;
+        Ok(match key.open(&self.greetings, Author::Acceptor, &self.welcome) {
+            Some(Note { kind: Kind::Accepted, from, position, .. }) if from == peer => Step::Welcomed(position),
+            Some(Note { kind: Kind::Superseded, .. }) => Step::Failed,
+            _ => Step::Refused,
+        })
+    }
+}

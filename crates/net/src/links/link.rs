@@ -1,0 +1,352 @@
+//! All that one node keeps about one peer: the two streams, the connection that carries them, and dials for the next.
+//!
+//! A connection is *stalled* when we wait for an acknowledgement and nothing at all arrives. We then dial beside it,
+//! and give it up only when a dial is greeted first. A slow path or a paused peer delays the dials just as much, so
+//! neither costs the connection.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use mio::Token;
+use mio::event::Event;
+
+use super::LinkEvent;
+use super::address::Address;
+use super::dial::{Dial, Step};
+use super::inbox::Inbox;
+use super::sockets::{Owner, Socket, Sockets};
+use super::wire::{Flow, Reader, Streams, Writer};
+use crate::handshake::{Author, Greetings, Key, Kind, Note, Position};
+
+const STALL_AFTER: Duration = Duration::from_secs(1);
+/// An acknowledgement waits this long for a frame to ride on, unless it covers `ACKNOWLEDGE_BYTES`.
+const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(200);
+const ACKNOWLEDGE_BYTES: u64 = 64 << 10;
+/// A node that cannot be dialled checks a quiet connection this often, since its peer cannot repair it.
+const PROBE_AFTER: Duration = Duration::from_secs(1);
+/// The pause after a failed dial doubles between these. Unanswered dials follow each other at the longer one.
+const REDIAL_MIN: Duration = Duration::from_millis(20);
+const REDIAL_MAX: Duration = Duration::from_millis(500);
+
+/// What all of a node's links share.
+pub(super) struct Node {
+    pub id: u64,
+    pub key: Key,
+    pub sockets: Sockets,
+    pub buffer: BytesMut,
+    pub listens: bool,
+    /// The last serial or session that was handed out.
+    pub counter: u64,
+}
+
+impl Node {
+    fn next_number(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+}
+
+struct Connection {
+    socket: Socket,
+    reader: Reader,
+    writer: Writer,
+    /// Whether the poll will tell us when to write on.
+    awaits_poll: bool,
+    heard: Instant,
+    /// Since when we have expected an answer and heard nothing.
+    waiting_since: Option<Instant>,
+    /// Since when there have been bytes to acknowledge.
+    owing_since: Option<Instant>,
+}
+
+pub(super) struct Link {
+    peer: u64,
+    session: u64,
+    peer_session: u64,
+    /// The serial of the peer's latest note. Hellos from before it are stale.
+    peer_serial: u64,
+    pub streams: Streams,
+    connection: Option<Connection>,
+    /// At most two: the oldest, which a slow path will answer, and the newest, which a healed one will.
+    dials: Vec<Dial>,
+    next_dial: Option<Instant>,
+    /// Dials since the last connection.
+    attempts: usize,
+    /// Refusals in a row, and how many it takes to have tried all that the address stands for.
+    refusals: usize,
+    candidates: usize,
+    /// Whether the link is on the list for the next flush, and on the list for ticks.
+    pub dirty: bool,
+    pub watched: bool,
+}
+
+impl Link {
+    pub fn new(node: &mut Node, peer: u64) -> Self {
+        Self {
+            peer,
+            session: node.next_number(),
+            peer_session: 0,
+            peer_serial: 0,
+            streams: Streams::default(),
+            connection: None,
+            dials: Vec::new(),
+            next_dial: None,
+            attempts: 0,
+            refusals: 0,
+            candidates: 0,
+            dirty: false,
+            watched: false,
+        }
+    }
+
+    pub fn close(&mut self, node: &mut Node) {
+        self.disconnect(node);
+        self.cancel_dials(node);
+    }
+
+    fn disconnect(&mut self, node: &mut Node) {
+        if let Some(connection) = self.connection.take() {
+            node.sockets.release(connection.socket);
+        }
+    }
+
+    fn cancel_dials(&mut self, node: &mut Node) {
+        for dial in std::mem::take(&mut self.dials) {
+            node.sockets.release(dial.socket);
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.connection.is_some()
+    }
+
+    fn wants_connection(&self, node: &Node) -> bool {
+        self.streams.outbox.unacknowledged() > 0 || !node.listens
+    }
+
+    pub fn needs_flush(&self, node: &Node) -> bool {
+        match &self.connection {
+            Some(connection) => !connection.awaits_poll && connection.writer.has_work(&self.streams.outbox),
+            None => self.dials.is_empty() && self.wants_connection(node),
+        }
+    }
+
+    pub fn needs_ticks(&self, node: &Node) -> bool {
+        let owing = self.connection.as_ref().is_some_and(|connection| connection.owing_since.is_some());
+        owing || self.wants_connection(node) || !self.dials.is_empty()
+    }
+
+    /// Writes what is queued, or dials if there is no connection.
+    pub fn flush(&mut self, node: &mut Node, address: Option<&mut Address>, now: Instant) {
+        if self.write(node, now).is_err() {
+            self.disconnect(node);
+        }
+        if let Some(address) = address.filter(|_| self.connection.is_none() && self.wants_connection(node)) {
+            self.dial(node, address, now);
+        }
+    }
+
+    fn write(&mut self, node: &Node, now: Instant) -> io::Result<()> {
+        let Some(connection) = &mut self.connection else { return Ok(()) };
+        if self.streams.outbox.unacknowledged() > 0 || connection.writer.probe_wanted {
+            connection.waiting_since.get_or_insert(now);
+        }
+        if connection.awaits_poll || !connection.writer.has_work(&self.streams.outbox) {
+            return Ok(());
+        }
+        let flow = connection.writer.write(&connection.socket.stream, &mut self.streams)?;
+        connection.awaits_poll = flow != Flow::Done;
+        if connection.writer.acknowledged == self.streams.inbox.received() {
+            connection.owing_since = None;
+        }
+        if flow == Flow::More { node.sockets.rearm(&mut connection.socket) } else { Ok(()) }
+    }
+
+    pub fn tick(&mut self, node: &mut Node, mut address: Option<&mut Address>, now: Instant) {
+        for dial in self.dials.extract_if(.., |dial| now >= dial.deadline) {
+            node.sockets.release(dial.socket);
+            self.refusals = 0;
+        }
+        if let Some(connection) = &mut self.connection {
+            let passed = |since: Option<Instant>, wait| since.is_some_and(|since| now >= since + wait);
+            connection.writer.header_wanted |= passed(connection.owing_since, ACKNOWLEDGE_AFTER);
+            connection.writer.probe_wanted |=
+                !node.listens && connection.waiting_since.is_none() && now >= connection.heard + PROBE_AFTER;
+            if passed(connection.waiting_since, STALL_AFTER) {
+                match &mut address {
+                    Some(address) => self.dial(node, address, now),
+                    // Closing is the only way to make the peer dial.
+                    None => self.disconnect(node),
+                }
+            }
+        }
+        self.flush(node, address, now);
+    }
+
+    fn dial(&mut self, node: &mut Node, address: &mut Address, now: Instant) {
+        if self.next_dial.is_some_and(|next| now < next) || self.dials.iter().any(Dial::has_said_hello) {
+            return;
+        }
+        let candidates = address.candidates(now);
+        if candidates.is_empty() {
+            return;
+        }
+        if self.dials.len() == 2 {
+            node.sockets.release(self.dials.remove(1).socket);
+        }
+        self.dials.extend(Dial::start(&mut node.sockets, self.peer, candidates[self.attempts % candidates.len()], now));
+        self.candidates = candidates.len();
+        self.attempts += 1;
+        self.next_dial = Some(now + REDIAL_MAX);
+    }
+
+    pub fn handle_event(&mut self, node: &mut Node, event: &Event, now: Instant, emit: &mut impl FnMut(LinkEvent)) {
+        if self.connection.as_ref().is_none_or(|connection| connection.socket.token != event.token()) {
+            self.advance_dial(node, event.token(), now, emit);
+        } else if self.read(node, event, now, emit).is_err() {
+            self.disconnect(node);
+        }
+    }
+
+    fn read(
+        &mut self,
+        node: &mut Node,
+        event: &Event,
+        now: Instant,
+        emit: &mut impl FnMut(LinkEvent),
+    ) -> io::Result<()> {
+        let Some(connection) = &mut self.connection else { return Ok(()) };
+        connection.awaits_poll &= !event.is_writable();
+        let ending = event.is_read_closed() || event.is_error();
+        if !event.is_readable() && !ending {
+            return Ok(());
+        }
+        let peer = self.peer;
+        let deliver = &mut |frame| emit(LinkEvent::Frame(peer, frame));
+        let flow = connection.reader.read(&connection.socket.stream, &mut node.buffer, &mut self.streams, deliver)?;
+        if flow == Flow::Blocked {
+            return Ok(());
+        }
+        emit(LinkEvent::Heard(peer));
+        connection.heard = now;
+        connection.waiting_since = (self.streams.outbox.unacknowledged() > 0).then_some(now);
+        let owed = self.streams.inbox.received().wrapping_sub(connection.writer.acknowledged);
+        if owed > 0 {
+            connection.owing_since.get_or_insert(now);
+        }
+        connection.writer.header_wanted |= std::mem::take(&mut connection.reader.probed) || owed >= ACKNOWLEDGE_BYTES;
+        // A short read saves the call that would find the socket empty, but must not hide the end of the stream.
+        if flow == Flow::More || ending {
+            node.sockets.rearm(&mut connection.socket)?;
+        }
+        self.cancel_dials(node);
+        Ok(())
+    }
+
+    fn advance_dial(&mut self, node: &mut Node, token: Token, now: Instant, emit: &mut impl FnMut(LinkEvent)) {
+        let Some(index) = self.dials.iter().position(|dial| dial.socket.token == token) else { return };
+        match self.dials[index].advance(&node.key, self.peer) {
+            Step::Pending => {}
+            Step::Greeted => {
+                let mut dial = self.dials.remove(index);
+                // The old connection ends here, so the position in the hello stays true until the welcome.
+                self.close(node);
+                let hello = self.note(node, Kind::Link);
+                match dial.say_hello(&node.key, hello, now) {
+                    Ok(()) => self.dials.push(dial),
+                    Err(_) => self.abandon(node, dial, now),
+                }
+            }
+            Step::Welcomed(theirs) => {
+                let dial = self.dials.remove(index);
+                if self.resume(theirs) {
+                    self.establish(node, dial.socket, now, emit);
+                } else {
+                    self.abandon(node, dial, now);
+                }
+            }
+            step @ (Step::Refused | Step::Failed) => {
+                let dial = self.dials.remove(index);
+                self.abandon(node, dial, now);
+                self.refusals = if matches!(step, Step::Refused) { self.refusals + 1 } else { 0 };
+                if self.refusals >= self.candidates {
+                    emit(LinkEvent::Refused(self.peer));
+                }
+            }
+        }
+    }
+
+    fn abandon(&mut self, node: &mut Node, dial: Dial, now: Instant) {
+        node.sockets.release(dial.socket);
+        self.next_dial = Some(now + REDIAL_MAX.min(REDIAL_MIN * (1 << self.attempts.min(8))));
+    }
+
+    /// Answers the peer's hello, and makes its connection ours unless a better one exists or is under way.
+    pub fn accept(
+        &mut self,
+        node: &mut Node,
+        (socket, greetings): (Socket, Greetings),
+        theirs: Position,
+        now: Instant,
+        emit: &mut impl FnMut(LinkEvent),
+    ) {
+        // When two hellos cross, both ends keep the one from the lower id.
+        let crossed = node.id < self.peer && self.dials.iter().any(Dial::has_said_hello);
+        let mut accepted = !crossed && theirs.serial > self.peer_serial;
+        if accepted {
+            self.close(node);
+            accepted = self.resume(theirs);
+        }
+        let welcome = self.note(node, if accepted { Kind::Accepted } else { Kind::Superseded });
+        if socket.write_whole(&node.key.seal(&greetings, Author::Acceptor, welcome)).is_ok() && accepted {
+            node.sockets.transfer(&socket, Owner::Link(self.peer));
+            self.establish(node, socket, now, emit);
+        } else {
+            node.sockets.release(socket);
+        }
+    }
+
+    fn note(&self, node: &mut Node, kind: Kind) -> Note {
+        let position = Position {
+            serial: node.next_number(),
+            session: self.session,
+            peer_session: self.peer_session,
+            received: self.streams.inbox.received(),
+            retained: self.streams.outbox.retained(),
+        };
+        Note { kind, from: node.id, to: self.peer, position }
+    }
+
+    /// Lines both streams up with the peer's. False if it claims to have bytes that we never had.
+    fn resume(&mut self, theirs: Position) -> bool {
+        self.peer_serial = theirs.serial;
+        // Either condition means that one of us has forgotten the link.
+        if theirs.session != self.peer_session || theirs.retained > self.streams.inbox.received() {
+            self.peer_session = theirs.session;
+            self.streams.inbox = Inbox::starting_at(theirs.retained);
+        }
+        self.streams.outbox.rewind(if theirs.peer_session == self.session { theirs.received } else { 0 })
+    }
+
+    fn establish(&mut self, node: &mut Node, mut socket: Socket, now: Instant, emit: &mut impl FnMut(LinkEvent)) {
+        // Segments may have arrived with the end of the handshake, and their event is spent.
+        if node.sockets.rearm(&mut socket).is_err() {
+            node.sockets.release(socket);
+            return;
+        }
+        let mut writer = Writer::default();
+        writer.acknowledged = self.streams.inbox.received();
+        self.connection = Some(Connection {
+            socket,
+            reader: Reader::default(),
+            writer,
+            awaits_poll: false,
+            heard: now,
+            waiting_since: None,
+            owing_since: None,
+        });
+        (self.attempts, self.refusals, self.next_dial) = (0, 0, Some(now + REDIAL_MIN));
+        emit(LinkEvent::Heard(self.peer));
+    }
+}

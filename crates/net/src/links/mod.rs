@@ -1,0 +1,310 @@
+//! Reliable frames between nodes, and the listening port, on the caller's event loop.
+
+mod address;
+mod dial;
+mod guest;
+pub(crate) mod inbox;
+mod link;
+mod outbox;
+mod sockets;
+pub(crate) mod wire;
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bytes::{Bytes, BytesMut};
+use mio::event::Event;
+use mio::net::TcpListener;
+use mio::{Interest, Registry, Token};
+
+use self::address::Address;
+use self::guest::{Guest, Visit};
+use self::link::{Link, Node};
+use self::sockets::{Owner, Sockets};
+use crate::FRAME_MAX;
+use crate::handshake::{Author, Key, Kind, Note};
+
+const TICK: Duration = Duration::from_millis(50);
+const ACCEPTS_PER_EVENT: usize = 32;
+/// Beyond this many guests, each new one displaces the oldest that has not proved itself.
+const GUESTS_MAX: usize = 512;
+/// Room for a whole pool that dials at once, or for the dials that pile up while we are paused.
+const LISTEN_BACKLOG: i32 = 4096;
+
+/// Names a request until it is answered by [`Links::reply`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct RequestId(u64);
+
+/// What [`Links::handle_event`] reports.
+#[derive(Debug)]
+pub enum LinkEvent {
+    /// The peer's next frame. One of 4 KiB or more may share a 256 KiB buffer: copy it to keep it for long.
+    Frame(u64, Bytes),
+    /// Bytes arrived from the peer, if only an acknowledgement or part of a frame. It follows the frames they completed.
+    Heard(u64),
+    /// Nothing listens at the peer's address, or something that is not the peer. Repeats while frames wait for it.
+    Refused(u64),
+    /// An authenticated connection that wants a parcel. Pass it to [`Depot::serve`](crate::Depot::serve).
+    Bulk(std::net::TcpStream),
+    /// What a client sent with [`ask`](crate::ask).
+    Request(RequestId, Bytes),
+}
+
+/// One node's links to its peers. No call blocks, and each does a bounded amount of work a link.
+///
+/// Frames between two ids arrive exactly once and in order, over any number of broken or stalled connections, as long
+/// as neither end calls [`forget`](Self::forget). An id must never be used again by a later process.
+///
+/// Each turn of the event loop polls until [`deadline`](Self::deadline) at the latest, passes the events in our token
+/// range to [`handle_event`](Self::handle_event), calls [`tick`](Self::tick), and ends with [`flush`](Self::flush).
+pub struct Links {
+    node: Node,
+    listener: Option<TcpListener>,
+    listener_token: Token,
+    /// Set when accepting failed, as it does without free descriptors. No event will remind us.
+    accept_again: bool,
+    addresses: HashMap<u64, Address>,
+    links: HashMap<u64, Link>,
+    agenda: Agenda,
+    /// By order of arrival.
+    guests: BTreeMap<u64, Guest>,
+    guests_max: usize,
+    guests_seen: u64,
+    next_tick: Instant,
+}
+
+/// The links that have something to do, so that idle ones cost nothing.
+#[derive(Default)]
+struct Agenda {
+    dirty: Vec<u64>,
+    watched: Vec<u64>,
+}
+
+impl Agenda {
+    fn update(&mut self, node: &Node, peer: u64, link: &mut Link) {
+        if !link.dirty && link.needs_flush(node) {
+            link.dirty = true;
+            self.dirty.push(peer);
+        }
+        if !link.watched && link.needs_ticks(node) {
+            link.watched = true;
+            self.watched.push(peer);
+        }
+    }
+}
+
+impl Links {
+    /// Takes one of `tokens` for each open socket; a range of 2^20 costs nothing.
+    ///
+    /// A node without a listener keeps a connection open to every peer that it has sent to, so that they can reach it.
+    pub fn new(
+        registry: &Registry,
+        tokens: Range<usize>,
+        me: u64,
+        listener: Option<std::net::TcpListener>,
+        secret: &[u8],
+    ) -> io::Result<Self> {
+        let listener_token = Token(tokens.start);
+        let listener = listener.map(|listener| {
+            listener.set_nonblocking(true)?;
+            rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+            let mut listener = TcpListener::from_std(listener);
+            registry.register(&mut listener, listener_token, Interest::READABLE).map(|()| listener)
+        });
+        let node = Node {
+            id: me,
+            key: Key::new(secret),
+            sockets: Sockets::new(registry.try_clone()?, tokens.start + 1..tokens.end),
+            buffer: BytesMut::new(),
+            listens: listener.is_some(),
+            counter: 0,
+        };
+        Ok(Self {
+            node,
+            listener: listener.transpose()?,
+            listener_token,
+            accept_again: false,
+            addresses: HashMap::new(),
+            links: HashMap::new(),
+            agenda: Agenda::default(),
+            guests: BTreeMap::new(),
+            guests_max: GUESTS_MAX.min(tokens.len() / 2),
+            guests_seen: 0,
+            next_tick: Instant::now(),
+        })
+    }
+
+    /// Becomes another node: drops every link with its frames. Addresses and unanswered requests stay.
+    pub fn set_identity(&mut self, me: u64) {
+        self.links.drain().for_each(|(_, mut link)| link.close(&mut self.node));
+        self.agenda = Agenda::default();
+        self.node.id = me;
+    }
+
+    /// Says where `peer` listens, as "host:port". Frames for a peer without an address wait until it dials us.
+    pub fn set_address(&mut self, peer: u64, address: &str) {
+        if self.addresses.get(&peer).is_none_or(|known| known.text != address) {
+            self.addresses.insert(peer, Address::new(address));
+            if let Some(link) = self.links.get_mut(&peer) {
+                self.agenda.update(&self.node, peer, link);
+            }
+        }
+    }
+
+    /// Queues a frame of at most [`FRAME_MAX`] bytes for another node. Nothing is written before [`Self::flush`].
+    pub fn send(&mut self, peer: u64, frame: impl Into<Bytes>) {
+        let frame = frame.into();
+        assert!(frame.len() <= FRAME_MAX, "a frame of {} bytes is too large", frame.len());
+        assert_ne!(peer, self.node.id, "a node has no link to itself");
+        let link = self.links.entry(peer).or_insert_with(|| Link::new(&mut self.node, peer));
+        link.streams.outbox.push(frame);
+        self.agenda.update(&self.node, peer, link);
+    }
+
+    /// Writes queued frames with one system call a link, and dials where needed. What does not fit causes an event
+    /// later, and leaves with the flush after that.
+    pub fn flush(&mut self) {
+        if self.agenda.dirty.is_empty() {
+            return;
+        }
+        let now = Instant::now();
+        for peer in self.agenda.dirty.drain(..) {
+            let link = self.links.get_mut(&peer).expect("the agenda lists only existing links");
+            link.dirty = false;
+            let address = if link.is_connected() { None } else { self.addresses.get_mut(&peer) };
+            link.flush(&mut self.node, address, now);
+        }
+    }
+
+    /// Bytes queued for `peer` that it has not acknowledged, counting 4 more for each frame.
+    ///
+    /// The last 64 KiB may be acknowledged 250 ms late, so a flow-control window should be several times that size.
+    pub fn backlog(&self, peer: u64) -> usize {
+        self.links.get(&peer).map_or(0, |link| link.streams.outbox.unacknowledged())
+    }
+
+    /// Drops the peer's address, connection and queued frames.
+    ///
+    /// A peer that still lives may dial again. Whole frames then flow in order as before, but those that were in flight
+    /// may be lost (ours) or repeated (its own).
+    pub fn forget(&mut self, peer: u64) {
+        self.addresses.remove(&peer);
+        if let Some(mut link) = self.links.remove(&peer) {
+            link.close(&mut self.node);
+            self.agenda.dirty.retain(|other| *other != peer);
+            self.agenda.watched.retain(|other| *other != peer);
+        }
+    }
+
+    /// Answers a request, at any time after it came. Does nothing if its client has left.
+    pub fn reply(&mut self, RequestId(id): RequestId, reply: impl AsRef<[u8]>) {
+        let reply = reply.as_ref();
+        assert!(reply.len() <= FRAME_MAX, "a reply of {} bytes is too large", reply.len());
+        let Some(guest) = self.guests.get_mut(&id) else { return };
+        guest.set_reply(reply);
+        if matches!(guest.advance(&self.node.key, &self.node.sockets), Visit::Over) {
+            self.dismiss(id);
+        }
+    }
+
+    /// When [`Self::tick`] next has work, if ever. Ask after flushing.
+    pub fn deadline(&self) -> Option<Instant> {
+        (self.accept_again || !self.agenda.watched.is_empty() || !self.guests.is_empty()).then_some(self.next_tick)
+    }
+
+    /// Sends overdue acknowledgements, redials, and drops slow strangers. It costs nothing before the deadline.
+    pub fn tick(&mut self, now: Instant) {
+        if now < self.next_tick {
+            return;
+        }
+        self.next_tick = now + TICK;
+        self.agenda.watched.retain(|peer| {
+            let link = self.links.get_mut(peer).expect("the agenda lists only existing links");
+            link.tick(&mut self.node, self.addresses.get_mut(peer), now);
+            link.watched = link.needs_ticks(&self.node);
+            link.watched
+        });
+        for (_, guest) in self.guests.extract_if(.., |_, guest| now >= guest.deadline) {
+            self.node.sockets.release(guest.socket);
+        }
+        if self.accept_again {
+            self.accept(now);
+        }
+    }
+
+    /// Handles one event of the poll. Events outside our token range are ignored.
+    pub fn handle_event(&mut self, event: &Event, now: Instant, emit: &mut impl FnMut(LinkEvent)) {
+        match self.node.sockets.owner(event.token()) {
+            Some(Owner::Link(peer)) => {
+                let link = self.links.get_mut(&peer).expect("a link releases its sockets before it goes");
+                link.handle_event(&mut self.node, event, now, emit);
+                self.agenda.update(&self.node, peer, link);
+            }
+            Some(Owner::Guest(id)) => self.attend(id, now, emit),
+            None if event.token() == self.listener_token => self.accept(now),
+            None => {}
+        }
+    }
+
+    fn accept(&mut self, now: Instant) {
+        for _ in 0..ACCEPTS_PER_EVENT {
+            let Some(listener) = &self.listener else { return };
+            match listener.accept() {
+                Ok((stream, _)) => self.admit(stream, now),
+                Err(error) => {
+                    self.accept_again = error.kind() != ErrorKind::WouldBlock;
+                    return;
+                }
+            }
+        }
+        if let Some(listener) = &mut self.listener {
+            let rearmed = self.node.sockets.registry.reregister(listener, self.listener_token, Interest::READABLE);
+            self.accept_again = rearmed.is_err();
+        }
+    }
+
+    fn admit(&mut self, stream: mio::net::TcpStream, now: Instant) {
+        if self.guests.len() >= self.guests_max
+            && let Some((&oldest, _)) = self.guests.iter().find(|(_, guest)| guest.is_stranger())
+        {
+            self.dismiss(oldest);
+        }
+        self.guests_seen += 1;
+        if let Ok(socket) = self.node.sockets.adopt(stream, Owner::Guest(self.guests_seen)) {
+            self.guests.insert(self.guests_seen, Guest::greet(socket, now));
+        }
+    }
+
+    fn take_guest(&mut self, id: u64) -> Guest {
+        self.guests.remove(&id).expect("the guest is present")
+    }
+
+    fn dismiss(&mut self, id: u64) -> mio::net::TcpStream {
+        let guest = self.take_guest(id);
+        self.node.sockets.release(guest.socket)
+    }
+
+    fn attend(&mut self, id: u64, now: Instant, emit: &mut impl FnMut(LinkEvent)) {
+        let guest = self.guests.get_mut(&id).expect("a guest's socket is released when it goes");
+        match guest.advance(&self.node.key, &self.node.sockets) {
+            Visit::Pending => {}
+            Visit::Over => drop(self.dismiss(id)),
+            Visit::Request(request) => emit(LinkEvent::Request(RequestId(id), request)),
+            Visit::Bulk => emit(LinkEvent::Bulk(self.dismiss(id).into())),
+            Visit::Link(hello) if hello.to != self.node.id || hello.from == self.node.id => {
+                let refusal = self.node.key.seal(&guest.greetings, Author::Acceptor, Note::bare(Kind::Elsewhere));
+                // If this fails, the dialer learns the same from its next attempt.
+                let _ = guest.socket.write_whole(&refusal);
+                self.dismiss(id);
+            }
+            Visit::Link(Note { from: peer, position, .. }) => {
+                let guest = self.take_guest(id);
+                let link = self.links.entry(peer).or_insert_with(|| Link::new(&mut self.node, peer));
+                link.accept(&mut self.node, (guest.socket, guest.greetings), position, now, emit);
+                self.agenda.update(&self.node, peer, link);
+            }
+        }
+    }
+}

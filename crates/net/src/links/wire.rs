@@ -1,0 +1,188 @@
+//! One established connection of a link. It carries *segments*: a header with an acknowledgement, then a stretch of
+//! the stream. Segments ignore frame boundaries, so acknowledgements keep flowing during the largest frame.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::os::fd::{AsFd, AsRawFd};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use rustix::net::{SendAncillaryBuffer, SendFlags};
+
+use super::inbox::{Inbox, Violation};
+use super::outbox::Outbox;
+
+/// The segment's length with `PROBE`, as a u32, then the offset received.
+const HEADER_LEN: usize = 12;
+/// Asks for an acknowledgement although the segment may be empty.
+const PROBE: u32 = 1 << 31;
+/// The most that one call writes or reads in place, which bounds the time that a link keeps the event loop.
+const SEGMENT_MAX: usize = 1 << 20;
+const PIECES_MAX: usize = 128;
+/// The size of the read buffer that all links share.
+const BUFFER_LEN: usize = 256 << 10;
+
+/// What a read or a write left behind.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Flow {
+    /// All that was there has been handled.
+    Done,
+    /// The socket could do nothing more, and will report when it can.
+    Blocked,
+    /// The call's budget ran out first. The socket will not report again by itself.
+    More,
+}
+
+/// The two directions of a link's stream, which outlive its connections.
+#[derive(Default)]
+pub(crate) struct Streams {
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+}
+
+/// Decodes a connection's segments.
+#[derive(Default)]
+pub(crate) struct Reader {
+    header: [u8; HEADER_LEN],
+    header_filled: usize,
+    /// Stream bytes of the current segment that are still to come.
+    left: usize,
+    /// Set by a probe; the link clears it.
+    pub probed: bool,
+}
+
+impl Reader {
+    /// One system call. The rest of a frame in progress lands in place, and all else in `buffer`.
+    pub fn read(
+        &mut self,
+        socket: impl AsFd,
+        buffer: &mut BytesMut,
+        streams: &mut Streams,
+        deliver: &mut impl FnMut(Bytes),
+    ) -> io::Result<Flow> {
+        if !buffer.try_reclaim(BUFFER_LEN) && buffer.capacity() < BUFFER_LEN / 4 {
+            *buffer = BytesMut::with_capacity(BUFFER_LEN);
+        }
+        let rooms = [streams.inbox.room(self.left), buffer.spare_capacity_mut()];
+        let [in_place, buffered] =
+            rooms.map(|room| libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() });
+        // SAFETY: both vectors describe spare capacity that we hold exclusively until the call returns.
+        let count = match unsafe { libc::readv(socket.as_fd().as_raw_fd(), [in_place, buffered].as_ptr(), 2) } {
+            0 => return Err(ErrorKind::UnexpectedEof.into()),
+            ..0 => return blocked(io::Error::last_os_error()),
+            count => count as usize,
+        };
+        let placed = count.min(in_place.iov_len);
+        self.left -= placed;
+        // SAFETY: the kernel initialised `count` bytes, filling the inbox's room before the (empty) buffer.
+        unsafe {
+            streams.inbox.fill(placed, deliver);
+            buffer.set_len(count - placed);
+        }
+        self.decode(buffer.split().freeze(), streams, deliver).map_err(|Violation| ErrorKind::InvalidData)?;
+        Ok(if count == in_place.iov_len + buffered.iov_len { Flow::More } else { Flow::Done })
+    }
+
+    pub fn decode(
+        &mut self,
+        mut bytes: Bytes,
+        streams: &mut Streams,
+        deliver: &mut impl FnMut(Bytes),
+    ) -> Result<(), Violation> {
+        while !bytes.is_empty() {
+            if self.left > 0 {
+                let count = self.left.min(bytes.len());
+                self.left -= count;
+                streams.inbox.feed(bytes.split_to(count), deliver)?;
+                continue;
+            }
+            let count = bytes.len().min(HEADER_LEN - self.header_filled);
+            bytes.copy_to_slice(&mut self.header[self.header_filled..][..count]);
+            self.header_filled = (self.header_filled + count) % HEADER_LEN;
+            if self.header_filled == 0 {
+                let mut header = &self.header[..];
+                let word = header.get_u32_le();
+                self.probed |= word & PROBE != 0;
+                self.left = (word & !PROBE) as usize;
+                if self.left > SEGMENT_MAX || !streams.outbox.acknowledge(header.get_u64_le()) {
+                    return Err(Violation);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Encodes a connection's segments.
+#[derive(Default)]
+pub(crate) struct Writer {
+    header: [u8; HEADER_LEN],
+    header_left: usize,
+    /// Stream bytes that the current segment has promised and not yet written.
+    left: usize,
+    /// The offset in the latest header.
+    pub acknowledged: u64,
+    /// Whether to send a header even without data. Any header clears it.
+    pub header_wanted: bool,
+    /// Whether the next header is a probe.
+    pub probe_wanted: bool,
+}
+
+impl Writer {
+    fn in_segment(&self) -> bool {
+        self.header_left + self.left > 0
+    }
+
+    pub fn has_work(&self, outbox: &Outbox) -> bool {
+        self.in_segment() || self.header_wanted || self.probe_wanted || outbox.has_unsent()
+    }
+
+    /// One system call, which starts a segment or continues one.
+    pub fn write(&mut self, socket: impl AsFd, streams: &mut Streams) -> io::Result<Flow> {
+        let limit = if self.in_segment() { self.left } else { SEGMENT_MAX };
+        let mut pieces = [IoSlice::new(&[]); 1 + PIECES_MAX];
+        let (mut used, mut length) = (1, 0);
+        for piece in streams.outbox.unsent().take(PIECES_MAX) {
+            if length == limit {
+                break;
+            }
+            pieces[used] = IoSlice::new(&piece[..piece.len().min(limit - length)]);
+            length += pieces[used].len();
+            used += 1;
+        }
+        if !self.in_segment() {
+            self.start_segment(length, streams.inbox.received());
+        }
+        pieces[0] = IoSlice::new(&self.header[HEADER_LEN - self.header_left..]);
+        let offered = self.header_left + length;
+        let no_control = &mut SendAncillaryBuffer::default();
+        let count = match rustix::net::sendmsg(socket, &pieces[..used], no_control, SendFlags::NOSIGNAL) {
+            Ok(count) => count,
+            Err(error) => return blocked(error.into()),
+        };
+        let of_header = count.min(self.header_left);
+        self.header_left -= of_header;
+        self.left -= count - of_header;
+        streams.outbox.mark_sent(count - of_header);
+        Ok(match self.has_work(&streams.outbox) {
+            _ if count < offered => Flow::Blocked,
+            true => Flow::More,
+            false => Flow::Done,
+        })
+    }
+
+    fn start_segment(&mut self, length: usize, received: u64) {
+        let mut header = &mut self.header[..];
+        header.put_u32_le(length as u32 | if self.probe_wanted { PROBE } else { 0 });
+        header.put_u64_le(received);
+        *self = Self {
+            header: self.header,
+            header_left: HEADER_LEN,
+            left: length,
+            acknowledged: received,
+            ..Self::default()
+        };
+    }
+}
+
+fn blocked(error: io::Error) -> io::Result<Flow> {
+    if error.kind() == ErrorKind::WouldBlock { Ok(Flow::Blocked) } else { Err(error) }
+}

@@ -1,0 +1,257 @@
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use holdfast_net::{Bytes, Depot, Origin, Place, PullError, Pulled, Source};
+use tempfile::TempDir;
+
+use crate::node::{Node, Running, dead_address};
+use crate::proxy::Proxy;
+use crate::{PATIENCE, SECRET, noise, wait_until};
+
+const MB: usize = 1 << 20;
+
+struct Machine {
+    depot: Arc<Depot>,
+    pulled: mpsc::Receiver<Pulled>,
+    port: Running,
+    folder: TempDir,
+}
+
+impl Machine {
+    fn new() -> Self {
+        Self::in_folder(tempfile::tempdir().unwrap())
+    }
+
+    fn in_folder(folder: TempDir) -> Self {
+        let (sender, pulled) = mpsc::channel();
+        let depot = Arc::new(Depot::open(folder.path(), SECRET, move |pulled| drop(sender.send(pulled))).unwrap());
+        let server = depot.clone();
+        let port =
+            Node::listening(1).run(move |node| node.bulk.drain(..).for_each(|stream: TcpStream| server.serve(stream)));
+        Self { depot, pulled, port, folder }
+    }
+
+    fn origin(&self) -> Origin {
+        Origin::Address(self.port.address.clone())
+    }
+
+    fn behind_proxy(&self) -> (Proxy, Origin) {
+        let proxy = Proxy::to(&self.port.address);
+        let origin = Origin::Address(proxy.address.clone());
+        (proxy, origin)
+    }
+
+    /// Publishes from a memfd that is longer than the parcel, as a reused buffer is.
+    fn publish(&self, name: &str, bytes: &[u8]) -> File {
+        let mut file = File::from(rustix::fs::memfd_create("test", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+        file.write_all(&[bytes, b"left over"].concat()).unwrap();
+        self.depot.publish(name, Source::File { file: file.try_clone().unwrap().into(), length: bytes.len() as u64 });
+        file
+    }
+
+    fn store(&self, name: &str, bytes: &[u8]) {
+        self.publish(name, bytes);
+        self.pull(name, Origin::Local, Place::Disk).unwrap();
+        self.depot.withdraw(name);
+    }
+
+    fn next(&self) -> Pulled {
+        self.pulled.recv_timeout(PATIENCE).unwrap()
+    }
+
+    /// The parcel's bytes, or none if it went to disk.
+    fn pull(&self, name: &str, from: Origin, into: Place) -> Result<Vec<u8>, PullError> {
+        self.depot.pull(name, from, into, false);
+        let pulled = self.next();
+        assert_eq!((pulled.name.as_str(), pulled.into), (name, into));
+        let delivery = pulled.result?;
+        let mut bytes = Vec::new();
+        if let Some(file) = delivery.file {
+            File::from(file).take(delivery.length).read_to_end(&mut bytes).unwrap();
+        }
+        Ok(bytes)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn files(&self) -> usize {
+        fs::read_dir(self.folder.path()).unwrap().count()
+    }
+}
+
+#[test]
+fn a_parcel_travels_from_memory_over_a_disk_and_a_restart_to_any_place() {
+    for length in [0, 1, 256 << 10, 3 * MB + 17] {
+        let (owner, holder, bytes) = (Machine::new(), Machine::new(), noise(1, length));
+        owner.publish("../image 7", &bytes);
+        let ranges = bytes.chunks(length / 3000 + 1).flat_map(|range| [Bytes::copy_from_slice(range), Bytes::new()]);
+        owner.depot.publish("log", Source::Ranges(ranges.collect()));
+        for name in ["../image 7", "log"] {
+            holder.pull(name, owner.origin(), Place::Disk).unwrap();
+            assert!(owner.pull(name, Origin::Local, Place::Readable).unwrap() == bytes);
+        }
+        fs::write(holder.path(".scratch-9"), "a draft that a crash left").unwrap();
+        let holder = Machine::in_folder(holder.folder);
+        assert_eq!(holder.depot.stored(), ["../image 7", "log"]);
+        assert_eq!(holder.files(), 2);
+        assert_eq!(holder.path("log").metadata().unwrap().mode() & 0o077, 0);
+        for name in ["../image 7", "log"] {
+            for place in [Place::Memory, Place::Readable] {
+                assert!(holder.pull(name, Origin::Local, place).unwrap() == bytes);
+                assert!(owner.pull(name, holder.origin(), place).unwrap() == bytes);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_changed_truncated_or_swapped_file_is_never_delivered() {
+    let (holder, other) = (Machine::new(), Machine::new());
+    holder.store("neighbour", &noise(1, MB));
+    let damages: [&dyn Fn(&File); 5] = [
+        &|file| file.write_all_at(b"rot", 500_000).unwrap(),
+        &|file| file.write_all_at(b"rot", MB as u64 + 9).unwrap(),
+        &|file| file.set_len(MB as u64 / 2).unwrap(),
+        &|file| file.set_len(0).unwrap(),
+        &|file| file.write_all_at(&fs::read(holder.path("neighbour")).unwrap(), 0).unwrap(),
+    ];
+    for damage in damages {
+        holder.store("image", &noise(2, MB));
+        assert!(holder.pull("image", Origin::Local, Place::Readable).is_ok());
+        damage(&File::options().write(true).open(holder.path("image")).unwrap());
+        for place in [Place::Disk, Place::Memory, Place::Readable] {
+            assert_eq!(holder.pull("image", Origin::Local, place).err(), Some(PullError::Corrupt));
+            assert_eq!(other.pull("image", holder.origin(), place).err(), Some(PullError::Corrupt));
+        }
+    }
+    assert!(other.depot.stored().is_empty() && other.files() == 0);
+}
+
+#[test]
+fn a_bit_that_flips_on_the_wire_is_noticed() {
+    let (owner, holder) = (Machine::new(), Machine::new());
+    let (proxy, origin) = owner.behind_proxy();
+    proxy.faults().flip_at = Some(700_000);
+    owner.publish("image", &noise(1, MB));
+    assert_eq!(holder.pull("image", origin, Place::Disk), Err(PullError::Corrupt));
+}
+
+#[test]
+fn a_parcel_that_is_withdrawn_and_overwritten_midway_is_missing() {
+    // The small one has left the server entirely, though not its pages, when it is withdrawn.
+    for length in [100_000, 32 * MB] {
+        let (owner, holder) = (Machine::new(), Machine::new());
+        let (proxy, origin) = owner.behind_proxy();
+        proxy.faults().throttle = Some((Duration::ZERO, 10_000));
+        proxy.faults().hold_at = Some(20_000);
+        let buffer = owner.publish("image", &noise(1, length));
+        holder.depot.pull("image", origin, Place::Disk, true);
+        wait_until(|| proxy.faults().forwarded >= 20_000);
+        owner.depot.withdraw("image");
+        buffer.write_all_at(&noise(2, length), 0).unwrap();
+        proxy.faults().hold_at = None;
+        assert_eq!(holder.next().result.err(), Some(PullError::Missing));
+        assert_eq!(holder.pull("image", owner.origin(), Place::Disk), Err(PullError::Missing));
+        assert_eq!(holder.files(), 0);
+    }
+}
+
+#[test]
+fn a_server_that_falls_silent_fails_its_whole_queue_at_once_and_holds_up_no_other() {
+    let (owner, holder) = (Machine::new(), Machine::new());
+    let (proxy, silent) = owner.behind_proxy();
+    proxy.faults().hold_at = Some(MB);
+    owner.publish("image", &noise(1, 8 * MB));
+    let started = Instant::now();
+    (0..16).for_each(|_| holder.depot.pull("image", silent.clone(), Place::Disk, false));
+    assert!(holder.pull("image", owner.origin(), Place::Memory).is_ok());
+    (0..16).for_each(|_| assert!(matches!(holder.next().result, Err(PullError::Unreachable(_)))));
+    assert!((3..10).contains(&started.elapsed().as_secs()), "it took {:?}", started.elapsed());
+    proxy.faults().hold_at = None;
+    let refused = holder.pull("image", Origin::Address(dead_address()), Place::Disk);
+    assert!(matches!(refused, Err(PullError::Unreachable(_))));
+}
+
+#[test]
+fn a_busy_server_queues_pulls_past_their_patience_but_serves_urgent_ones_at_once() {
+    let owner = Machine::new();
+    owner.publish("slow", &noise(1, 600_000));
+    owner.publish("quick", b"quick");
+    let (proxy, crawling) = owner.behind_proxy();
+    proxy.faults().throttle = Some((Duration::from_millis(100), 10_000));
+    let hogs: Vec<_> = (0..4).map(|_| Machine::new()).collect();
+    hogs.iter().for_each(|hog| hog.depot.pull("slow", crawling.clone(), Place::Memory, false));
+    wait_until(|| proxy.faults().forwarded > 200_000);
+
+    let (late, started) = (Machine::new(), Instant::now());
+    late.depot.pull("quick", owner.origin(), Place::Disk, false);
+    late.depot.pull("quick", owner.origin(), Place::Memory, true);
+    for place in [Place::Memory, Place::Disk] {
+        let pulled = late.next();
+        assert!(pulled.into == place && pulled.result.is_ok(), "{pulled:?}");
+    }
+    assert!(started.elapsed() > Duration::from_secs(3), "the pull was never queued");
+    assert!(hogs.iter().all(|hog| hog.next().result.is_ok()));
+}
+
+#[test]
+fn a_cancelled_or_removed_pull_leaves_no_report_and_no_file() {
+    let (owner, holder) = (Machine::new(), Machine::new());
+    owner.publish("image", &noise(1, 8 * MB));
+    for stop in [Depot::cancel, Depot::remove] {
+        let (proxy, origin) = owner.behind_proxy();
+        proxy.faults().hold_at = Some(MB);
+        (0..5).for_each(|_| holder.depot.pull("image", origin.clone(), Place::Disk, false));
+        wait_until(|| holder.files() > 0);
+        stop(&holder.depot, "image");
+        proxy.faults().hold_at = None;
+        wait_until(|| holder.files() == 0);
+    }
+    assert_eq!(holder.pull("other", owner.origin(), Place::Disk), Err(PullError::Missing));
+    assert!(holder.depot.stored().is_empty());
+}
+
+#[test]
+fn removed_files_are_reused_unless_someone_reads_them_and_go_with_the_last_parcel() {
+    let holder = Machine::new();
+    holder.store("kept", &noise(0, 4 * MB));
+    holder.store("lent", &noise(1, MB));
+    holder.store("old", &noise(2, MB + 5000));
+    // While this is open, a new file cannot be given the same inode.
+    let old = File::open(holder.path("old")).unwrap();
+    holder.depot.pull("lent", Origin::Local, Place::Readable, true);
+    let lent = File::from(holder.next().result.unwrap().file.unwrap());
+    for name in ["old", "lent"] {
+        holder.depot.remove(name);
+        wait_until(|| !holder.path(name).exists());
+    }
+    holder.store("new", &noise(3, MB));
+    holder.store("newer", &noise(4, MB));
+    assert_eq!(holder.path("new").metadata().unwrap().ino(), old.metadata().unwrap().ino());
+    assert!(holder.pull("new", Origin::Local, Place::Memory).unwrap() == noise(3, MB));
+    let mut bytes = vec![0; MB];
+    lent.read_exact_at(&mut bytes, 0).unwrap();
+    assert!(bytes == noise(1, MB));
+
+    holder.depot.stored().iter().for_each(|name| holder.depot.remove(name));
+    wait_until(|| holder.files() == 0);
+}
+
+#[test]
+fn a_removal_never_takes_the_file_of_a_later_pull() {
+    let holder = Machine::new();
+    for round in 0..100 {
+        holder.publish("image", b"bytes");
+        holder.depot.remove("image");
+        holder.pull("image", Origin::Local, Place::Disk).unwrap();
+        holder.depot.withdraw("image");
+        assert_eq!(holder.pull("image", Origin::Local, Place::Memory).unwrap(), b"bytes", "round {round}");
+    }
+}
