@@ -61,10 +61,10 @@ pub enum Request<'a> {
         length: u32,
         if_changed: bool,
     },
-    /// One-way.
+    /// One-way. With no offset, it appends.
     Write {
         handle: Handle,
-        offset: u64,
+        offset: Option<u64>,
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },

@@ -169,7 +169,7 @@ proptest! {
                 (Step::Close, Some(_)) => job.ranks[rank].close(open[rank].pop().unwrap().0),
                 (Step::Write(offset, length), Some((handle, append))) => {
                     let bytes: Vec<u8> = (0..length).map(|index| (index % 251 + number) as u8).collect();
-                    job.ranks[rank].write(handle, offset, &bytes).unwrap();
+                    job.ranks[rank].write(handle, (!append).then_some(offset), &bytes).unwrap();
                     let start = if append { model.len() } else { offset as usize };
                     model.resize(model.len().max(start + length), 0);
                     model[start..start + length].copy_from_slice(&bytes);
@@ -197,7 +197,7 @@ fn a_log_of_ones_own_costs_one_round_trip_however_long_it_is_kept() {
     let mut job = Job::new();
     let log = job.open(0, "log", OFlags::WRONLY | OFlags::APPEND);
     for _ in 0..100 {
-        job.ranks[0].write(log, 0, b"step\n").unwrap();
+        job.ranks[0].write(log, None, b"step\n").unwrap();
         job.message(0, 1);
         job.message(1, 0);
     }
@@ -234,7 +234,7 @@ fn a_rank_that_polls_for_a_file_sees_it_without_a_message() {
 fn a_command_sees_what_other_ranks_wrote_before_it() {
     let mut job = Job::new();
     let part = job.open(1, "part", OFlags::WRONLY);
-    job.ranks[1].write(part, 0, b"from one").unwrap();
+    job.ranks[1].write(part, Some(0), b"from one").unwrap();
     job.message(1, 0);
     let folder = job.path("");
     let answer = job.ranks[0].request(&Request::Run { command: b"cat part; exit 3", folder: &folder }).unwrap();
@@ -246,7 +246,7 @@ fn a_write_that_fails_at_the_launcher_ends_the_job_and_names_the_file() {
     let mut job = Job::new();
     let log = job.open(0, "log", OFlags::WRONLY);
     job.launcher.borrow_mut().unfed[0] =
-        holdfast_files::wire::frame(&Request::Write { handle: log, offset: u64::MAX - 9, bytes: b"x" });
+        holdfast_files::wire::frame(&Request::Write { handle: log, offset: Some(u64::MAX - 9), bytes: b"x" });
     job.finish();
     assert!(matches!(&job.launcher.borrow().told[..], [Action::Failed(text)] if text.contains("/log for rank 0")));
 }

@@ -4,6 +4,7 @@
 //! One thread calls them at a time.
 
 mod heap;
+mod hooks;
 mod journal;
 mod link;
 mod runtime;
@@ -14,11 +15,12 @@ pub use heap::PrivateHeap;
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
-pub use runtime::{Hooks, World, attach, recording, under_agent};
+pub use hooks::{Hooks, arm_before_send, heard, set_hooks};
+pub use runtime::{Caller, World, attach, caller, recording, under_agent};
 
 use holdfast_protocol::Rank;
 use holdfast_shm::Note;
-use runtime::{enter, try_enter};
+use runtime::{enter, try_enter, visit};
 use std::path::PathBuf;
 
 const FILES: Port = Port { peer: Rank::LAUNCHER.0, lane: Lane::Files };
@@ -28,15 +30,10 @@ const WALL_TIME: u8 = 255;
 /// Starts a message; `payload` is its first bytes, usually all. Never waits for the receiver.
 #[inline]
 pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
-    let tick = {
-        let mut runtime = enter();
-        runtime.safe_point();
-        runtime.send(port, envelope, payload);
-        runtime.tick_due()
-    };
-    if let Some(tick) = tick {
-        tick();
-    }
+    hooks::before_send();
+    let mut runtime = enter();
+    runtime.safe_point();
+    runtime.send(port, envelope, payload);
 }
 
 /// The rest of a payload, in pieces, until the envelope's length is written.
@@ -47,7 +44,9 @@ pub fn send_more(port: Port, payload: &[u8]) {
 /// Waits for the next message on `port`. Exactly its length must be [`read`] afterwards.
 #[inline]
 pub fn next(port: Port) -> Envelope {
-    enter().next(port)
+    let envelope = enter().next(port);
+    hooks::count_message();
+    envelope
 }
 
 /// Waits for the next piece of the payload.
@@ -115,24 +114,18 @@ pub fn wall_time() -> f64 {
 }
 
 /// Appends to the stream that the launcher's file service reads. It sees each byte once, when every outcome before
-/// it is durable.
+/// it is durable. Any thread may call this and [`from_launcher`].
 pub fn to_launcher(bytes: &[u8]) {
-    enter().write(FILES, &[], bytes);
+    visit().write(FILES, &[], bytes);
 }
 
-/// Waits for the file service's replies, which replay. No checkpoint is taken meanwhile.
+/// Waits for the file service's replies, which replay. This is a safe point for the thread that uses MPI.
 pub fn from_launcher(into: &mut [u8]) {
-    let mut runtime = enter();
-    runtime.snapshots_barred = true;
+    let barred = !recording();
+    let mut runtime = visit();
+    runtime.snapshots_barred = barred;
     runtime.read(FILES, into);
     runtime.snapshots_barred = false;
-}
-
-/// Sets what runs around snapshots.
-pub fn set_hooks(hooks: Hooks) {
-    if under_agent() {
-        enter().hooks = Some(hooks);
-    }
 }
 
 /// A private folder on this machine. After a restore it is another, and empty.

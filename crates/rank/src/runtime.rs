@@ -6,6 +6,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 
+use crate::hooks;
 use crate::journal::Journal;
 use crate::link::Link;
 use crate::streams::Ports;
@@ -17,31 +18,21 @@ pub struct World {
     pub size: u32,
 }
 
-/// What runs around snapshots. The first two run inside the runtime, and must not call it.
-#[derive(Clone, Copy)]
-pub struct Hooks {
-    pub before_snapshot: fn(),
-    pub after_restore: fn(),
-    /// Runs after every 1,024th send, which is the same place on every replay.
-    pub tick: fn(),
-}
-
 pub(crate) struct Runtime {
     pub link: Link,
     pub ports: Ports,
     pub journal: Journal,
-    pub hooks: Option<Hooks>,
     pub snapshot_wanted: bool,
     pub snapshots_barred: bool,
     pub halted: bool,
     /// Bytes that the message being sent still lacks.
     pub unsent: u64,
-    sends: u64,
 }
 
 struct Shared {
     attached: AtomicBool,
-    busy: AtomicBool,
+    /// The thread that is inside the runtime, or 0.
+    busy: AtomicUsize,
     /// The thread whose outcomes are recorded: the last to use MPI.
     thread: AtomicUsize,
     runtime: UnsafeCell<Option<Runtime>>,
@@ -52,7 +43,7 @@ unsafe impl Sync for Shared {}
 
 static SHARED: Shared = Shared {
     attached: AtomicBool::new(false),
-    busy: AtomicBool::new(false),
+    busy: AtomicUsize::new(0),
     thread: AtomicUsize::new(0),
     runtime: UnsafeCell::new(None),
 };
@@ -83,12 +74,10 @@ pub fn attach() -> World {
             link,
             ports: Ports::default(),
             journal: Journal::default(),
-            hooks: None,
             snapshot_wanted: false,
             snapshots_barred: false,
             halted: false,
             unsent: 0,
-            sends: 0,
         };
         // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
         unsafe {
@@ -97,6 +86,7 @@ pub fn attach() -> World {
         }
         SHARED.thread.store(this_thread(), Relaxed);
         SHARED.attached.store(true, Release);
+        hooks::run(|hooks| (hooks.after_attach)(world));
         world
     })
 }
@@ -107,37 +97,62 @@ pub fn under_agent() -> bool {
     SHARED.attached.load(Acquire)
 }
 
-/// Whether the caller's outcomes are recorded: it is the thread that uses MPI, and not inside the runtime.
+/// On whose behalf the calling thread runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    /// The process has not attached to an agent, or is a forked child.
+    Outsider,
+    /// The runtime itself.
+    Runtime,
+    /// The program, on the thread that last used MPI. Only its outcomes are recorded.
+    MpiThread,
+    /// The program, on any other thread.
+    OtherThread,
+}
+
+/// Who is calling.
+#[inline]
+pub fn caller() -> Caller {
+    if !under_agent() {
+        return Caller::Outsider;
+    }
+    match this_thread() {
+        thread if SHARED.busy.load(Relaxed) == thread => Caller::Runtime,
+        thread if SHARED.thread.load(Relaxed) == thread => Caller::MpiThread,
+        _ => Caller::OtherThread,
+    }
+}
+
+/// Whether the caller's outcomes are recorded.
 #[inline]
 pub fn recording() -> bool {
-    under_agent() && SHARED.thread.load(Relaxed) == this_thread() && !SHARED.busy.load(Relaxed)
+    caller() == Caller::MpiThread
 }
 
 /// Sole use of the runtime.
 pub(crate) struct Entered(&'static mut Runtime);
 
+/// Enters without becoming the thread whose outcomes are recorded.
 #[inline]
-fn try_lock() -> Option<Entered> {
+pub(crate) fn visit() -> Entered {
+    assert!(under_agent(), "MPI was used in a forked child, or before MPI_Init");
+    while SHARED.busy.compare_exchange(0, this_thread(), Acquire, Relaxed).is_err() {
+        rustix::thread::sched_yield();
+    }
     // SAFETY: `busy` has just been taken.
-    let runtime = (!SHARED.busy.swap(true, Acquire)).then(|| unsafe { &mut *SHARED.runtime.get() })?;
-    Some(Entered(runtime.as_mut().expect("attached")))
+    Entered(unsafe { &mut *SHARED.runtime.get() }.as_mut().expect("attached"))
 }
 
 #[inline]
 pub(crate) fn enter() -> Entered {
-    assert!(under_agent(), "MPI was used in a forked child, or before MPI_Init");
-    loop {
-        if let Some(entered) = try_lock() {
-            SHARED.thread.store(this_thread(), Relaxed);
-            return entered;
-        }
-        rustix::thread::sched_yield();
-    }
+    let entered = visit();
+    SHARED.thread.store(this_thread(), Relaxed);
+    entered
 }
 
 #[inline]
 pub(crate) fn try_enter() -> Option<Entered> {
-    if recording() { try_lock() } else { None }
+    recording().then(visit)
 }
 
 impl Deref for Entered {
@@ -159,7 +174,7 @@ impl DerefMut for Entered {
 impl Drop for Entered {
     #[inline]
     fn drop(&mut self) {
-        SHARED.busy.store(false, Release);
+        SHARED.busy.store(0, Release);
     }
 }
 
@@ -169,12 +184,6 @@ pub(crate) fn exit(code: i32) -> ! {
 }
 
 impl Runtime {
-    #[inline]
-    pub fn tick_due(&mut self) -> Option<fn()> {
-        self.sends += 1;
-        self.hooks.filter(|_| self.sends.is_multiple_of(1024)).map(|hooks| hooks.tick)
-    }
-
     pub fn abort(&mut self, code: i32, message: &str) -> ! {
         self.link.note(&Note::Abort { code, message: message.into() });
         exit(code)

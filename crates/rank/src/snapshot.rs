@@ -3,6 +3,7 @@
 use holdfast_shm::{Mail, Note};
 use std::time::Duration;
 
+use crate::hooks;
 use crate::link::Link;
 use crate::runtime::{Runtime, exit};
 
@@ -52,9 +53,7 @@ impl Runtime {
     }
 
     fn snapshot(&mut self) {
-        if let Some(hooks) = self.hooks {
-            (hooks.before_snapshot)();
-        }
+        hooks::run(|hooks| (hooks.before_snapshot)());
         self.link.note(&Note::CannotSnapshot("this build has no checkpointer".into()));
     }
 
@@ -81,8 +80,6 @@ impl Runtime {
             end.cursor = None;
         }
         self.read_mail();
-        if let Some(hooks) = self.hooks {
-            (hooks.after_restore)();
-        }
+        hooks::run(|hooks| (hooks.after_restore)());
     }
 }

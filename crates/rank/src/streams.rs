@@ -246,7 +246,10 @@ impl Runtime {
     fn spin(&self, ready: impl Fn(&Self) -> bool) -> bool {
         let micros = self.link.arena.spin_micros().load(Relaxed);
         let mut until = None;
-        while micros > 0 {
+        if micros == 0 {
+            return false;
+        }
+        loop {
             for _ in 0..128 {
                 if ready(self) || self.link.has_mail() {
                     return true;

@@ -5,7 +5,7 @@ use rustix::io::{Errno, Result};
 
 use super::pages::{PAGE, Pages};
 use super::{Client, Link};
-use crate::wire::{Answer, Handle, Request, Status, View};
+use crate::wire::{Answer, FileId, Handle, Request, Status, View};
 
 /// What comes with an open, and the least that a read fetches. Each fetch that follows the last is four times larger.
 const FETCH_MIN: u64 = 128 << 10;
@@ -21,10 +21,9 @@ const UNANSWERED_MAX: usize = 32 << 20;
 const ENDS_MAX: u32 = 3;
 
 pub(super) struct Opened {
-    id: crate::wire::FileId,
+    id: FileId,
     readable: bool,
     writable: bool,
-    appends: bool,
 }
 
 #[derive(Default)]
@@ -57,7 +56,7 @@ impl<L: Link> Client<L> {
         let prefetch = if readable { FETCH_MIN } else { 0 };
         let view = as_view(self.exchange(&Request::Open { handle, path, flags, mode, prefetch: prefetch as u32 })?);
         let id = view.status.id;
-        self.handles.insert(handle, Opened { id, readable, writable, appends: parsed.contains(OFlags::APPEND) });
+        self.handles.insert(handle, Opened { id, readable, writable });
         let cached = self.files.entry(id).or_default();
         cached.handles += 1;
         cached.last_fetch = (prefetch, FETCH_MIN);
@@ -115,18 +114,17 @@ impl<L: Link> Client<L> {
         }
     }
 
-    /// `pwrite`, which gives the offset after the last byte written. A file opened to append ignores `offset`.
-    pub fn write(&mut self, handle: Handle, offset: u64, bytes: &[u8]) -> Result<u64> {
-        let Opened { writable, appends, .. } = self.handles[&handle];
-        if !writable {
+    /// `pwrite`, which gives the offset after the last byte written. With no offset, it appends.
+    pub fn write(&mut self, handle: Handle, at: Option<u64>, bytes: &[u8]) -> Result<u64> {
+        if !self.handles[&handle].writable {
             return Err(Errno::BADF);
         }
-        let mut offset = if appends { self.cached(handle).status.size } else { offset };
+        let mut offset = at.unwrap_or(self.cached(handle).status.size);
         if offset.saturating_add(bytes.len() as u64) > i64::MAX as u64 {
             return Err(Errno::FBIG);
         }
         for bytes in bytes.chunks(WRITE_MAX) {
-            let cached = self.change(handle, &Request::Write { handle, offset, bytes });
+            let cached = self.change(handle, &Request::Write { handle, offset: at.and(Some(offset)), bytes });
             let keep_below = if cached.ever_read { u64::MAX } else { UNREAD_KEPT };
             cached.pages.write(offset, bytes, cached.status.size, keep_below);
             offset += bytes.len() as u64;

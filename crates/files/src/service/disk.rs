@@ -2,11 +2,12 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
+use std::io::IoSlice;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{self, Access, AtFlags, CWD, Mode, RenameFlags, Stat, Timespec, Timestamps};
-use rustix::io::{Errno, Result};
+use rustix::io::{Errno, ReadWriteFlags, Result};
 
 use crate::wire::{Answer, Entry, FileId, Request, Space, Status, Target, Timestamp};
 
@@ -111,6 +112,16 @@ pub(super) fn read(file: &File, offset: u64, length: u64) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-pub(super) fn errno(error: std::io::Error) -> Errno {
+pub(super) fn write(file: &File, offset: Option<u64>, mut bytes: &[u8]) -> Result<()> {
+    if let Some(offset) = offset {
+        return file.write_all_at(bytes, offset).map_err(errno);
+    }
+    while !bytes.is_empty() {
+        bytes = &bytes[rustix::io::pwritev2(file, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND)?..];
+    }
+    Ok(())
+}
+
+fn errno(error: std::io::Error) -> Errno {
     Errno::from_io_error(&error).unwrap_or(Errno::IO)
 }

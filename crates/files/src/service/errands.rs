@@ -1,15 +1,19 @@
 //! Requests that may take any time, and so get a thread: reading standard input and running a command.
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
+use serde_bytes::ByteBuf;
 
+use super::disk;
 use crate::wire::{Answer, Reply};
 
 const INPUT_CHUNK: usize = 1 << 20;
@@ -49,9 +53,11 @@ impl Errands {
         let mut shell = Command::new("/bin/sh");
         shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
         self.start(rank, move || {
-            let output = shell.output()?;
-            let wait_status = output.status.into_raw();
-            Ok(Answer::Ran { wait_status, stdout: output.stdout.into(), stderr: output.stderr.into() })
+            // Files rather than pipes, or a command that leaves something running would never be seen to end.
+            let (stdout, stderr) = (unnamed_file()?, unnamed_file()?);
+            shell.stdin(Stdio::null()).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
+            let wait_status = shell.status()?.into_raw();
+            Ok(Answer::Ran { wait_status, stdout: contents(&stdout)?, stderr: contents(&stderr)? })
         });
     }
 
@@ -70,4 +76,12 @@ impl Errands {
             finish(Err(error));
         }
     }
+}
+
+fn unnamed_file() -> std::io::Result<File> {
+    Ok(memfd_create("command output", MemfdFlags::CLOEXEC)?.into())
+}
+
+fn contents(file: &File) -> std::io::Result<ByteBuf> {
+    Ok(disk::read(file, 0, file.metadata()?.len())?.into())
 }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 
 use rustix::fs::{self, FileType, Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -97,10 +96,9 @@ impl OpenFiles {
         let Opened { file, id, name, .. } = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
         let usage = self.files.get_mut(id).expect("an open file has a usage");
         match *request {
-            // On a file opened to append, Linux ignores the offset.
             Request::Write { offset, bytes, .. } => {
                 usage.changed_by(rank);
-                file.write_all_at(bytes, offset).map_err(disk::errno)?;
+                disk::write(file, offset, bytes)?;
             }
             Request::Resize { size, grow_only, .. } => {
                 let status = disk::status(fs::fstat(file)?);
@@ -139,7 +137,8 @@ impl OpenFiles {
             }
         }
         // Direct and synchronous I/O would hold up the launcher and promise the rank nothing, since it does not wait.
-        let flags = flags.difference(OFlags::DIRECT | OFlags::SYNC) | OFlags::CLOEXEC | OFlags::NONBLOCK;
+        let flags =
+            flags.difference(OFlags::DIRECT | OFlags::SYNC | OFlags::APPEND) | OFlags::CLOEXEC | OFlags::NONBLOCK;
         let file = File::from(fs::open(path, flags, Mode::from_raw_mode(mode))?);
         let id = disk::status(fs::fstat(&file)?).id;
         let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);

@@ -1,0 +1,56 @@
+//! Where the code that stands in for libc's clocks and files meets the runtime.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use crate::runtime::World;
+
+/// What the runtime calls.
+#[derive(Clone, Copy)]
+pub struct Hooks {
+    /// Runs once, when the process has joined a job under an agent.
+    pub after_attach: fn(World),
+    /// Runs inside the runtime, and must not call it.
+    pub before_snapshot: fn(),
+    /// Runs inside the runtime, and must not call it.
+    pub after_restore: fn(),
+    /// Runs before the first message that is sent after [`arm_before_send`].
+    pub before_send: fn(),
+}
+
+static HOOKS: OnceLock<Hooks> = OnceLock::new();
+static ARMED: AtomicBool = AtomicBool::new(false);
+static HEARD: AtomicU64 = AtomicU64::new(0);
+
+/// Sets the hooks, once and before attaching.
+pub fn set_hooks(hooks: Hooks) {
+    assert!(HOOKS.set(hooks).is_ok(), "hooks are set once");
+}
+
+/// Asks for one call of [`Hooks::before_send`].
+pub fn arm_before_send() {
+    ARMED.store(true, Relaxed);
+}
+
+/// How many messages this rank has received.
+pub fn heard() -> u64 {
+    HEARD.load(Relaxed)
+}
+
+pub(crate) fn run(hook: impl FnOnce(&Hooks)) {
+    HOOKS.get().map(hook);
+}
+
+#[inline]
+pub(crate) fn before_send() {
+    if ARMED.load(Relaxed) {
+        ARMED.store(false, Relaxed);
+        run(|hooks| (hooks.before_send)());
+    }
+}
+
+/// One thread receives at a time, so this needs no locked instruction.
+#[inline]
+pub(crate) fn count_message() {
+    HEARD.store(heard() + 1, Relaxed);
+}
