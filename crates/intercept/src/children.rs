@@ -1,0 +1,59 @@
+//! Child processes and sockets, whose effects no replay can repeat or undo. `system` is made safe; the rest is named.
+
+use libc::{FILE, c_char, c_int, pid_t, posix_spawn_file_actions_t as Actions, posix_spawnattr_t as Attributes};
+use std::ffi::CStr;
+
+use crate::files;
+use crate::kernel::{interpose, returned};
+
+type Strings = *const *mut c_char;
+
+fn child_notice(what: &str) -> String {
+    format!(
+        "started a child process ({what}). It runs on the rank's machine, and again on a replay; Holdfast does not \
+         protect what it reads or writes. A command given to system() runs exactly once, in the launcher's directory"
+    )
+}
+
+pub(crate) extern "C" fn before_fork() {
+    files::report(|| child_notice("by fork"));
+}
+
+/// Runs `spawn` with files left to the kernel: its child calls libc while it still shares this process's memory.
+///
+/// # Safety
+/// `name` must be a C string.
+unsafe fn spawning<T>(name: *const c_char, spawn: impl FnOnce() -> T) -> T {
+    // SAFETY: the caller says so.
+    files::report(|| child_notice(&unsafe { CStr::from_ptr(name) }.to_string_lossy()));
+    let _suspended = files::enter();
+    spawn()
+}
+
+interpose! {
+    fn system(command: *const c_char) -> c_int = |real| {
+        let ran = (!command.is_null()).then(|| files::run_at_launcher(CStr::from_ptr(command).to_bytes()));
+        ran.flatten().map_or_else(|| real(command), |status| returned(status) as c_int)
+    };
+
+    fn popen(command: *const c_char, mode: *const c_char) -> *mut FILE =
+        |real| spawning(command, || real(command, mode));
+
+    fn posix_spawn(
+        pid: *mut pid_t, path: *const c_char, actions: *const Actions, attributes: *const Attributes,
+        arguments: Strings, environment: Strings
+    ) -> c_int = |real| spawning(path, || real(pid, path, actions, attributes, arguments, environment));
+
+    fn posix_spawnp(
+        pid: *mut pid_t, name: *const c_char, actions: *const Actions, attributes: *const Attributes,
+        arguments: Strings, environment: Strings
+    ) -> c_int = |real| spawning(name, || real(pid, name, actions, attributes, arguments, environment));
+
+    // Not redirected, because libc opens sockets to look names up, or not, depending on the machine.
+    fn socket(domain: c_int, kind: c_int, protocol: c_int) -> c_int = |real| {
+        if matches!(domain, libc::AF_INET | libc::AF_INET6) {
+            files::report(|| "opened a network socket; what passes through it is neither recorded nor replayed".into());
+        }
+        real(domain, kind, protocol)
+    };
+}

@@ -1,0 +1,284 @@
+//! Clocks: recorded on the thread that uses MPI, and on every thread continuous across a change of machine.
+
+use holdfast_rank::outcome;
+use libc::{c_int, clock_t, clockid_t, rusage, time_t, timespec, timeval};
+use rustix::io::{Errno, Result};
+use rustix::time::ClockId;
+use std::ffi::c_void;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use crate::kernel::{self, Plain, hidden, interpose, returned};
+use crate::{Kind, from_program};
+
+pub(crate) const SECOND: i64 = 1_000_000_000;
+/// The unit of `times`, which is the same on every Linux.
+const TICK: i64 = SECOND / 100;
+
+/// A clock whose zero belongs to a machine or a process, made to go on from where it last was. In nanoseconds.
+struct Steady {
+    offset: AtomicI64,
+    latest: AtomicI64,
+}
+
+impl Steady {
+    const fn new() -> Self {
+        Self { offset: AtomicI64::new(0), latest: AtomicI64::new(0) }
+    }
+
+    fn now(&self, real: impl FnOnce() -> i64) -> i64 {
+        // Read first, so that another thread's later reading is not taken for a step back.
+        let latest = self.latest.load(Relaxed);
+        let real = real();
+        let now = real + self.offset.load(Relaxed);
+        if now < latest {
+            self.offset.store(latest - real, Relaxed);
+        }
+        self.latest.fetch_max(now, Relaxed).max(now)
+    }
+
+    /// Goes on from `reading`, which was made elsewhere.
+    fn resume(&self, reading: i64, real: i64) {
+        self.offset.store(self.latest.fetch_max(reading, Relaxed).max(reading) - real, Relaxed);
+    }
+}
+
+/// Where a steady clock gets its time.
+#[derive(Clone, Copy)]
+enum Source {
+    Clock(clockid_t),
+    UserTime,
+    SystemTime,
+}
+
+const SOURCES: [Source; 8] = [
+    Source::Clock(libc::CLOCK_MONOTONIC),
+    Source::Clock(libc::CLOCK_MONOTONIC_RAW),
+    Source::Clock(libc::CLOCK_MONOTONIC_COARSE),
+    Source::Clock(libc::CLOCK_BOOTTIME),
+    Source::Clock(libc::CLOCK_PROCESS_CPUTIME_ID),
+    Source::Clock(libc::CLOCK_THREAD_CPUTIME_ID),
+    Source::UserTime,
+    Source::SystemTime,
+];
+
+/// The time of day is each machine's own, but is held still rather than let run backwards.
+static LATEST_TIME_OF_DAY: AtomicI64 = AtomicI64::new(0);
+
+impl Source {
+    fn real(self) -> i64 {
+        match self {
+            Source::Clock(clock) => real_time(clock).expect("Linux has this clock"),
+            Source::UserTime => from_timeval(real_usage(libc::RUSAGE_SELF).ru_utime),
+            Source::SystemTime => from_timeval(real_usage(libc::RUSAGE_SELF).ru_stime),
+        }
+    }
+
+    fn with_steady<T>(self, act: impl FnOnce(&Steady) -> T) -> Option<T> {
+        static SHARED: [Steady; 10] = [const { Steady::new() }; 10];
+        thread_local!(static THREAD: Steady = const { Steady::new() });
+        match self {
+            Source::Clock(libc::CLOCK_THREAD_CPUTIME_ID) => Some(THREAD.with(act)),
+            Source::Clock(
+                clock @ (libc::CLOCK_MONOTONIC
+                | libc::CLOCK_MONOTONIC_RAW
+                | libc::CLOCK_MONOTONIC_COARSE
+                | libc::CLOCK_BOOTTIME
+                | libc::CLOCK_PROCESS_CPUTIME_ID),
+            ) => Some(act(&SHARED[clock as usize])),
+            Source::Clock(_) => None,
+            Source::UserTime => Some(act(&SHARED[8])),
+            Source::SystemTime => Some(act(&SHARED[9])),
+        }
+    }
+
+    fn resume(self, reading: i64) {
+        self.with_steady(|steady| steady.resume(reading, self.real()));
+    }
+}
+
+pub(crate) fn before_snapshot() {
+    for source in SOURCES {
+        source.with_steady(|steady| steady.now(|| source.real()));
+    }
+}
+
+pub(crate) fn after_restore() {
+    SOURCES.into_iter().for_each(|source| source.resume(0));
+}
+
+fn real_time(clock: clockid_t) -> Result<i64> {
+    let mut time = to_timespec(0);
+    // SAFETY: that is the function's type, and `time` is valid.
+    match unsafe { hidden!("clock_gettime", unsafe extern "C" fn(clockid_t, *mut timespec) -> c_int)(clock, &mut time) }
+    {
+        0 => Ok(from_timespec(time)),
+        _ => Err(kernel::last_error()),
+    }
+}
+
+fn real_usage(who: c_int) -> rusage {
+    let mut usage = rusage::zeroed();
+    // SAFETY: `usage` is valid.
+    unsafe { kernel::call(libc::SYS_getrusage, [who as usize, &raw mut usage as usize, 0, 0, 0, 0]) }.ok();
+    usage
+}
+
+/// What the program would be told now, without recording it.
+pub(crate) fn unrecorded(clock: clockid_t) -> Result<i64> {
+    let source = Source::Clock(clock);
+    match clock {
+        libc::CLOCK_REALTIME => real_time(clock).map(|now| LATEST_TIME_OF_DAY.load(Relaxed).max(now)),
+        _ => source.with_steady(|steady| steady.now(|| source.real())).map_or_else(|| real_time(clock), Ok),
+    }
+}
+
+/// Makes sure that `clock` never again reads less than `reading`.
+pub(crate) fn advance_to(clock: clockid_t, reading: i64) {
+    Source::Clock(clock).with_steady(|steady| steady.latest.fetch_max(reading, Relaxed));
+}
+
+pub(crate) fn read(clock: clockid_t) -> Result<i64> {
+    let mut replayed = true;
+    let reading = i64::from_le_bytes(outcome(Kind::Clock as u8, || {
+        replayed = false;
+        unrecorded(clock).unwrap_or_else(|error| -i64::from(error.raw_os_error())).to_le_bytes()
+    }));
+    if reading < 0 {
+        return Err(Errno::from_raw_os_error(-reading as i32));
+    }
+    if clock == libc::CLOCK_REALTIME {
+        LATEST_TIME_OF_DAY.fetch_max(reading, Relaxed);
+    } else if replayed {
+        Source::Clock(clock).resume(reading);
+    }
+    Ok(reading)
+}
+
+fn usage(who: c_int) -> rusage {
+    let mut replayed = true;
+    let bytes: [u8; size_of::<rusage>()] = outcome(Kind::Usage as u8, || {
+        replayed = false;
+        let mut usage = real_usage(who);
+        let steadied = |source: Source, real| source.with_steady(|steady| steady.now(|| real)).map(to_timeval);
+        if who == libc::RUSAGE_SELF {
+            usage.ru_utime = steadied(Source::UserTime, from_timeval(usage.ru_utime)).expect("it is steady");
+            usage.ru_stime = steadied(Source::SystemTime, from_timeval(usage.ru_stime)).expect("it is steady");
+        } else if who == libc::RUSAGE_THREAD {
+            // One steady clock a thread is kept, so all of its time counts as the user's.
+            usage.ru_utime = to_timeval(unrecorded(libc::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock"));
+            usage.ru_stime = to_timeval(0);
+        }
+        usage.bytes().try_into().expect("it has that size")
+    });
+    let mut usage = rusage::zeroed();
+    usage.bytes().copy_from_slice(&bytes);
+    if replayed && who == libc::RUSAGE_SELF {
+        Source::UserTime.resume(from_timeval(usage.ru_utime));
+        Source::SystemTime.resume(from_timeval(usage.ru_stime));
+    } else if replayed && who == libc::RUSAGE_THREAD {
+        Source::Clock(libc::CLOCK_THREAD_CPUTIME_ID).resume(from_timeval(usage.ru_utime));
+    }
+    usage
+}
+
+fn time_of_day() -> i64 {
+    read(libc::CLOCK_REALTIME).expect("Linux has this clock")
+}
+
+/// The machine's own time of day, which its kernel's timers go by.
+pub(crate) fn real_time_of_day() -> i64 {
+    let now = rustix::time::clock_gettime(ClockId::Realtime);
+    now.tv_sec * SECOND + now.tv_nsec
+}
+
+pub(crate) fn from_timespec(time: timespec) -> i64 {
+    time.tv_sec.saturating_mul(SECOND).saturating_add(time.tv_nsec)
+}
+
+pub(crate) fn to_timespec(nanoseconds: i64) -> timespec {
+    timespec { tv_sec: nanoseconds / SECOND, tv_nsec: nanoseconds % SECOND }
+}
+
+fn from_timeval(time: timeval) -> i64 {
+    time.tv_sec * SECOND + time.tv_usec * 1000
+}
+
+fn to_timeval(nanoseconds: i64) -> timeval {
+    timeval { tv_sec: nanoseconds / SECOND, tv_usec: nanoseconds % SECOND / 1000 }
+}
+
+interpose! {
+    fn clock_gettime(clock: clockid_t, into: *mut timespec) -> c_int = |real| {
+        if !from_program() {
+            return real(clock, into);
+        }
+        returned(read(clock).map(|now| into.write(to_timespec(now))).map(|()| 0)) as c_int
+    };
+
+    fn gettimeofday(into: *mut timeval, zone: *mut c_void) -> c_int = |real| {
+        if !from_program() || into.is_null() {
+            return real(into, zone);
+        }
+        into.write(to_timeval(time_of_day()));
+        if zone.is_null() { 0 } else { real(&mut to_timeval(0), zone) }
+    };
+
+    fn time(into: *mut time_t) -> time_t = |real| {
+        if !from_program() {
+            return real(into);
+        }
+        let now = time_of_day() / SECOND;
+        if let Some(into) = into.as_mut() {
+            *into = now;
+        }
+        now
+    };
+
+    fn timespec_get(into: *mut timespec, base: c_int) -> c_int = |real| {
+        const TIME_UTC: c_int = 1;
+        if !from_program() || base != TIME_UTC {
+            return real(into, base);
+        }
+        into.write(to_timespec(time_of_day()));
+        base
+    };
+
+    fn clock() -> clock_t = |real| {
+        if from_program() { read(libc::CLOCK_PROCESS_CPUTIME_ID).map_or(-1, |used| used / 1000) } else { real() }
+    };
+
+    fn getrusage(who: c_int, into: *mut rusage) -> c_int = |real| {
+        if !from_program() || !matches!(who, libc::RUSAGE_SELF | libc::RUSAGE_CHILDREN | libc::RUSAGE_THREAD) {
+            return real(who, into);
+        }
+        into.write(usage(who));
+        0
+    };
+
+    fn times(into: *mut libc::tms) -> clock_t = |real| {
+        if !from_program() {
+            return real(into);
+        }
+        if let Some(into) = into.as_mut() {
+            let used = usage(libc::RUSAGE_SELF);
+            let [tms_utime, tms_stime] = [used.ru_utime, used.ru_stime].map(|time| from_timeval(time) / TICK);
+            *into = libc::tms { tms_utime, tms_stime, tms_cutime: 0, tms_cstime: 0 };
+        }
+        read(libc::CLOCK_MONOTONIC).map_or(-1, |now| now / TICK)
+    };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Steady;
+
+    #[test]
+    fn a_steady_clock_goes_on_at_full_speed_on_a_machine_that_is_behind_or_ahead() {
+        let clock = Steady::new();
+        assert_eq!(clock.now(|| 5_000), 5_000);
+        assert_eq!(clock.now(|| 20), 5_000);
+        assert_eq!(clock.now(|| 27), 5_007);
+        clock.resume(6_000, 9_000_000);
+        assert_eq!(clock.now(|| 9_000_003), 6_003);
+    }
+}

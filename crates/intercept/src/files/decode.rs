@@ -1,0 +1,223 @@
+//! From a system call's registers to what it means. Past this module, file calls are safe Rust.
+
+use holdfast_files::wire::Timestamp;
+use libc::{AT_FDCWD, c_char, c_int, c_long};
+use rustix::io::Errno;
+use std::ffi::CStr;
+use std::ops::RangeInclusive;
+
+use super::descriptors::{Operation, is_ours};
+use super::names::{Name, NameOperation};
+use super::structures::StatusInto;
+use crate::kernel::Arguments;
+
+pub(super) enum Call<'a> {
+    OnDescriptor(c_int, Operation<'a>),
+    OnName(Name<'a>, NameOperation<'a>),
+    WorkingFolder(&'a mut [u8]),
+    /// The kernel is about to close these descriptors, some of which may be ours.
+    Replacing(RangeInclusive<u32>),
+    /// `fchdir` to a descriptor of the kernel's.
+    LocalFolder(c_int),
+    Fails(Errno),
+}
+
+/// What the call means, unless it is certainly the kernel's alone.
+///
+/// # Safety
+/// The arguments must be valid for the call, and the result must not outlive it.
+#[inline]
+pub(super) unsafe fn decode<'a>(number: c_long, arguments: Arguments) -> Option<Call<'a>> {
+    let [a, b, c, ..] = arguments;
+    let ours = |argument: usize| is_ours(argument as c_int);
+    // SAFETY: the caller says so.
+    unsafe {
+        match number {
+            libc::SYS_mmap => on_mapping(arguments),
+            libc::SYS_getcwd => Some(Call::WorkingFolder(bytes(a, b))),
+            libc::SYS_fchdir if !ours(a) => Some(Call::LocalFolder(a as c_int)),
+            libc::SYS_dup2 | libc::SYS_dup3 if !ours(a) && ours(b) => Some(Call::Replacing(b as u32..=b as u32)),
+            libc::SYS_close_range if c as u32 & libc::CLOSE_RANGE_CLOEXEC == 0 => {
+                Some(Call::Replacing(a as u32..=b as u32))
+            }
+            // These are the errors on which callers fall back to reading and writing.
+            libc::SYS_sendfile if ours(a) || ours(b) => Some(Call::Fails(Errno::INVAL)),
+            libc::SYS_splice if ours(a) || ours(c) => Some(Call::Fails(Errno::INVAL)),
+            libc::SYS_copy_file_range if ours(a) || ours(c) => Some(Call::Fails(Errno::XDEV)),
+            _ => match ours(a).then(|| on_descriptor(number, arguments)).flatten() {
+                Some(operation) => Some(Call::OnDescriptor(a as c_int, operation)),
+                None => on_name(number, arguments),
+            },
+        }
+    }
+}
+
+fn on_mapping<'a>([address, length, access, flags, descriptor, offset]: Arguments) -> Option<Call<'a>> {
+    let (access, flags, descriptor) = (access as c_int, flags as c_int, descriptor as c_int);
+    let operation = Operation::Map { address, length, access, flags, offset: offset as u64 };
+    (flags & libc::MAP_ANONYMOUS == 0 && is_ours(descriptor)).then_some(Call::OnDescriptor(descriptor, operation))
+}
+
+/// # Safety
+/// As for [`decode`].
+unsafe fn on_descriptor<'a>(number: c_long, [_, b, c, d, e, f]: Arguments) -> Option<Operation<'a>> {
+    use Operation::*;
+    let unless_current = (d as i64 != -1).then_some(d as i64);
+    // SAFETY: each arm uses the arguments as the kernel would.
+    Some(unsafe {
+        let is_empty = |path: usize| path == 0 || *(path as *const u8) == 0;
+        let pieces = || list(b, c).map(|piece| bytes(piece.iov_base as usize, piece.iov_len)).collect();
+        let pieces_out = || list(b, c).map(|piece| view(piece.iov_base as usize, piece.iov_len)).collect();
+        match number {
+            libc::SYS_read => Read { into: vec![bytes(b, c)], at: None },
+            libc::SYS_pread64 => Read { into: vec![bytes(b, c)], at: Some(d as i64) },
+            libc::SYS_readv => Read { into: pieces(), at: None },
+            libc::SYS_preadv | libc::SYS_preadv2 => Read { into: pieces(), at: unless_current },
+            libc::SYS_write => Write { from: vec![view(b, c)], at: None, append: false },
+            libc::SYS_pwrite64 => Write { from: vec![view(b, c)], at: Some(d as i64), append: false },
+            libc::SYS_writev => Write { from: pieces_out(), at: None, append: false },
+            libc::SYS_pwritev => Write { from: pieces_out(), at: Some(d as i64), append: false },
+            libc::SYS_pwritev2 => {
+                Write { from: pieces_out(), at: unless_current, append: f as c_int & libc::RWF_APPEND != 0 }
+            }
+            libc::SYS_lseek => Seek { offset: b as i64, from: c as c_int },
+            libc::SYS_close => Close,
+            libc::SYS_fstat => Status(stat(b)),
+            libc::SYS_newfstatat if is_empty(b) && d as c_int & libc::AT_EMPTY_PATH != 0 => Status(stat(c)),
+            libc::SYS_statx if is_empty(b) && c as c_int & libc::AT_EMPTY_PATH != 0 => Status(statx(e)),
+            libc::SYS_fstatfs => Space(&mut *(b as *mut libc::statfs)),
+            libc::SYS_getdents64 => List(bytes(b, c)),
+            libc::SYS_ftruncate => Resize { size: b as i64, grow_only: false },
+            libc::SYS_fallocate if b as c_int == 0 => {
+                Resize { size: (c as i64).saturating_add(d as i64), grow_only: true }
+            }
+            libc::SYS_fallocate => Fail(Errno::OPNOTSUPP),
+            libc::SYS_fsync | libc::SYS_fdatasync => Persist,
+            libc::SYS_fchmod => SetMode(b as u32),
+            libc::SYS_fchown => Fail(Errno::PERM),
+            libc::SYS_utimensat if b == 0 => SetTimes(times(c, 1)),
+            libc::SYS_fchdir => Enter,
+            libc::SYS_dup => Duplicate { at_least: 0, close_on_exec: false },
+            libc::SYS_dup2 => DuplicateTo { target: b as c_int, close_on_exec: false },
+            libc::SYS_dup3 => DuplicateTo { target: b as c_int, close_on_exec: c as c_int & libc::O_CLOEXEC != 0 },
+            libc::SYS_flock if b as c_int & libc::LOCK_UN != 0 => Nothing,
+            libc::SYS_flock => Lock { exclusive: b as c_int & libc::LOCK_EX != 0 },
+            libc::SYS_fcntl => match b as c_int {
+                libc::F_DUPFD => Duplicate { at_least: c as c_int, close_on_exec: false },
+                libc::F_DUPFD_CLOEXEC => Duplicate { at_least: c as c_int, close_on_exec: true },
+                libc::F_GETFL => GetFlags,
+                libc::F_SETFL => SetFlags(c as c_int),
+                libc::F_GETLK | libc::F_OFD_GETLK => TestLock(&mut *(c as *mut libc::flock)),
+                libc::F_SETLK | libc::F_SETLKW | libc::F_OFD_SETLK | libc::F_OFD_SETLKW => {
+                    match c_int::from((*(c as *const libc::flock)).l_type) {
+                        libc::F_UNLCK => Nothing,
+                        kind => Lock { exclusive: kind == libc::F_WRLCK },
+                    }
+                }
+                _ => return None,
+            },
+            _ => return None,
+        }
+    })
+}
+
+/// # Safety
+/// As for [`decode`].
+#[inline]
+unsafe fn on_name<'a>(number: c_long, arguments: Arguments) -> Option<Call<'a>> {
+    use NameOperation::*;
+    let [_, b, c, d, e, _] = arguments;
+    let follows = |flags: usize| flags as c_int & libc::AT_SYMLINK_NOFOLLOW == 0;
+    // SAFETY: each arm uses the arguments as the kernel would.
+    let (name, operation) = unsafe {
+        // A missing or empty path is left to the kernel, which knows what that means to each call.
+        let name = |folder, argument: usize| {
+            let text = (arguments[argument] as *const c_char).as_ref().map(|first| CStr::from_ptr(first).to_bytes());
+            text.filter(|text| !text.is_empty()).map(|text| Name { folder, text, argument })
+        };
+        let path = |argument| name(AT_FDCWD, argument);
+        let at = |argument: usize| name(arguments[argument - 1] as c_int, argument);
+        match number {
+            libc::SYS_open => (path(0)?, Open { flags: b as c_int, mode: c as u32 }),
+            libc::SYS_openat => (at(1)?, Open { flags: c as c_int, mode: d as u32 }),
+            libc::SYS_creat => {
+                (path(0)?, Open { flags: libc::O_CREAT | libc::O_WRONLY | libc::O_TRUNC, mode: b as u32 })
+            }
+            libc::SYS_stat => (path(0)?, Status { follow: true, into: stat(b) }),
+            libc::SYS_lstat => (path(0)?, Status { follow: false, into: stat(b) }),
+            libc::SYS_newfstatat => (at(1)?, Status { follow: follows(d), into: stat(c) }),
+            libc::SYS_statx => (at(1)?, Status { follow: follows(c), into: statx(e) }),
+            libc::SYS_statfs => (path(0)?, Space(&mut *(b as *mut libc::statfs))),
+            libc::SYS_access => (path(0)?, Access(b as u32)),
+            libc::SYS_faccessat | libc::SYS_faccessat2 => (at(1)?, Access(c as u32)),
+            libc::SYS_readlink => (path(0)?, ReadLink(bytes(b, c))),
+            libc::SYS_readlinkat => (at(1)?, ReadLink(bytes(c, d))),
+            libc::SYS_chdir => (path(0)?, Enter),
+            libc::SYS_truncate => (path(0)?, Resize(b as i64)),
+            libc::SYS_mkdir => (path(0)?, MakeFolder(b as u32)),
+            libc::SYS_mkdirat => (at(1)?, MakeFolder(c as u32)),
+            libc::SYS_mknodat => (at(1)?, MakeSpecial),
+            libc::SYS_rmdir => (path(0)?, Remove { folder: true }),
+            libc::SYS_unlink => (path(0)?, Remove { folder: false }),
+            libc::SYS_unlinkat => (at(1)?, Remove { folder: c as c_int & libc::AT_REMOVEDIR != 0 }),
+            libc::SYS_rename => (path(1)?, Rename { from: path(0)?, flags: 0 }),
+            libc::SYS_renameat => (at(3)?, Rename { from: at(1)?, flags: 0 }),
+            libc::SYS_renameat2 => (at(3)?, Rename { from: at(1)?, flags: e as u32 }),
+            libc::SYS_link => (path(1)?, Link { from: path(0)?, flags: 0 }),
+            libc::SYS_linkat => (at(3)?, Link { from: at(1)?, flags: e as u32 }),
+            libc::SYS_symlink => (path(1)?, Symlink(path(0)?.text)),
+            libc::SYS_symlinkat => (at(2)?, Symlink(path(0)?.text)),
+            libc::SYS_chmod => (path(0)?, SetMode(b as u32)),
+            libc::SYS_fchmodat => (at(1)?, SetMode(c as u32)),
+            libc::SYS_utime => (path(0)?, SetTimes { follow: true, times: whole_seconds(b) }),
+            libc::SYS_utimes => (path(0)?, SetTimes { follow: true, times: times(b, 1000) }),
+            libc::SYS_utimensat => (at(1)?, SetTimes { follow: follows(d), times: times(c, 1) }),
+            libc::SYS_chown | libc::SYS_lchown => (path(0)?, Unsupported(Errno::PERM)),
+            libc::SYS_fchownat => (at(1)?, Unsupported(Errno::PERM)),
+            libc::SYS_listxattr | libc::SYS_getxattr | libc::SYS_setxattr => (path(0)?, Unsupported(Errno::NOTSUP)),
+            _ => return None,
+        }
+    };
+    Some(Call::OnName(name, operation))
+}
+
+// Each function below is unsafe because `address` must hold what it is taken for.
+
+unsafe fn bytes<'a>(address: usize, length: usize) -> &'a mut [u8] {
+    // SAFETY: see above.
+    if length == 0 { &mut [] } else { unsafe { std::slice::from_raw_parts_mut(address as *mut u8, length) } }
+}
+
+unsafe fn view<'a>(address: usize, length: usize) -> &'a [u8] {
+    // SAFETY: see above.
+    if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(address as *const u8, length) } }
+}
+
+unsafe fn list(address: usize, count: usize) -> impl Iterator<Item = libc::iovec> {
+    // SAFETY: see above.
+    (0..count as c_int).map(move |index| unsafe { (address as *const libc::iovec).add(index as usize).read() })
+}
+
+unsafe fn stat<'a>(address: usize) -> StatusInto<'a> {
+    // SAFETY: see above.
+    StatusInto::Stat(unsafe { &mut *(address as *mut libc::stat) })
+}
+
+unsafe fn statx<'a>(address: usize) -> StatusInto<'a> {
+    // SAFETY: see above.
+    StatusInto::Statx(unsafe { &mut *(address as *mut libc::statx) })
+}
+
+const NOW: [Timestamp; 2] = [(0, libc::UTIME_NOW); 2];
+
+/// Two pairs of seconds and a fraction in units of `nanoseconds`, or none for now.
+unsafe fn times(address: usize, nanoseconds: i64) -> [Timestamp; 2] {
+    // SAFETY: see above.
+    let given = unsafe { (address as *const [[i64; 2]; 2]).as_ref() };
+    given.map_or(NOW, |pairs| pairs.map(|[seconds, fraction]| (seconds, fraction.saturating_mul(nanoseconds))))
+}
+
+unsafe fn whole_seconds(address: usize) -> [Timestamp; 2] {
+    // SAFETY: see above.
+    unsafe { (address as *const [i64; 2]).as_ref() }.map_or(NOW, |pair| pair.map(|seconds| (seconds, 0)))
+}

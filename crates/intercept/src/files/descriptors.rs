@@ -1,0 +1,329 @@
+//! The descriptors that are ours rather than the kernel's, and the calls on them.
+
+use holdfast_files::wire::{Answer, Entry, Handle, Request, Target, Timestamp};
+use libc::c_int;
+use rustix::fs::{FileType, Mode, OFlags};
+use rustix::io::{Errno, Result};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::io::Read;
+use std::ops::RangeInclusive;
+use std::os::fd::{BorrowedFd, IntoRawFd};
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use super::Files;
+use super::names::{NameOperation, shown};
+use super::structures::{self, StatusInto};
+use crate::{Kind, kernel, random};
+
+/// One bit a descriptor, so that a call on one of the kernel's takes no lock.
+static OURS: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
+
+#[inline]
+pub(super) fn is_ours(descriptor: c_int) -> bool {
+    OURS.get(descriptor as u32 as usize / 64).is_some_and(|word| word.load(Relaxed) >> (descriptor % 64) & 1 != 0)
+}
+
+pub(super) type Descriptors = BTreeMap<c_int, Rc<RefCell<Description>>>;
+
+/// What duplicates of a descriptor share.
+pub(super) struct Description {
+    backing: Backing,
+    flags: c_int,
+    position: u64,
+}
+
+pub(super) enum Backing {
+    Job {
+        handle: Handle,
+        path: Vec<u8>,
+        entries: Option<Vec<Entry>>,
+    },
+    /// A file of the machine's, recorded whenever it is read from its start.
+    Changing {
+        path: Vec<u8>,
+        contents: Vec<u8>,
+    },
+    Random,
+    /// The launcher's standard input.
+    Input(VecDeque<u8>),
+}
+
+pub(super) enum Operation<'a> {
+    Read { into: Vec<&'a mut [u8]>, at: Option<i64> },
+    Write { from: Vec<&'a [u8]>, at: Option<i64>, append: bool },
+    Seek { offset: i64, from: c_int },
+    Map { address: usize, length: usize, access: c_int, flags: c_int, offset: u64 },
+    List(&'a mut [u8]),
+    Status(StatusInto<'a>),
+    Space(&'a mut libc::statfs),
+    Resize { size: i64, grow_only: bool },
+    Persist,
+    SetMode(u32),
+    SetTimes([Timestamp; 2]),
+    Enter,
+    Lock { exclusive: bool },
+    TestLock(&'a mut libc::flock),
+    GetFlags,
+    SetFlags(c_int),
+    Duplicate { at_least: c_int, close_on_exec: bool },
+    DuplicateTo { target: c_int, close_on_exec: bool },
+    Close,
+    Nothing,
+    Fail(Errno),
+}
+
+pub(super) fn borrowed(descriptor: c_int) -> Result<BorrowedFd<'static>> {
+    // SAFETY: it is used for one call, which merely fails if the descriptor is not open.
+    (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) }).ok_or(Errno::BADF)
+}
+
+fn on_placeholder(number: libc::c_long, [a, b, c]: [c_int; 3]) -> Result<usize> {
+    // SAFETY: the callers' system calls take integers alone, and act on descriptors as the program asked.
+    unsafe { kernel::call(number, [a as usize, b as usize, c as usize, 0, 0, 0]) }
+}
+
+fn unsigned(offset: i64) -> Result<u64> {
+    u64::try_from(offset).or(Err(Errno::INVAL))
+}
+
+impl Files {
+    /// Takes over standard input if it `is_input` of the job, and names the files that were opened too early for us.
+    pub(super) fn review_inherited(&mut self, is_input: bool) {
+        let null = rustix::fs::makedev(1, 3);
+        if is_input && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == null) {
+            let input = Description { backing: Backing::Input(VecDeque::new()), flags: libc::O_RDONLY, position: 0 };
+            self.bind(0, Rc::new(input.into())).ok();
+        }
+        // Programs open few files before MPI_Init, and the lowest numbers are given out first.
+        for descriptor in (0..32).filter_map(|number| borrowed(number).ok()) {
+            let Ok(flags) = rustix::fs::fcntl_getfl(descriptor) else { continue };
+            let is_named_file =
+                |stat: rustix::fs::Stat| FileType::from_raw_mode(stat.st_mode).is_file() && stat.st_nlink > 0;
+            if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && rustix::fs::fstat(descriptor).is_ok_and(is_named_file)
+            {
+                let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&descriptor));
+                let path = std::fs::read_link(link).unwrap_or_default();
+                self.report(format!(
+                    "writes to {}, which was opened before it joined the job, perhaps by a script. That file stays on \
+                     the rank's machine and is not protected",
+                    path.file_name().unwrap_or_default().display()
+                ));
+            }
+        }
+    }
+
+    /// Gives `backing` a descriptor.
+    pub(super) fn install(&mut self, backing: Backing, flags: c_int) -> Result<usize> {
+        let close_on_exec = OFlags::from_bits_retain(flags as u32) & OFlags::CLOEXEC;
+        let placeholder = rustix::fs::open(c"/dev/null", close_on_exec, Mode::empty())?.into_raw_fd();
+        let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
+        self.bind(placeholder, Rc::new(Description { backing, flags, position: 0 }.into()))
+    }
+
+    fn bind(&mut self, descriptor: c_int, description: Rc<RefCell<Description>>) -> Result<usize> {
+        let Some(word) = OURS.get(descriptor as usize / 64) else {
+            on_placeholder(libc::SYS_close, [descriptor, 0, 0])?;
+            return Err(Errno::MFILE);
+        };
+        self.forget(descriptor as u32..=descriptor as u32);
+        self.descriptors.insert(descriptor, description);
+        word.fetch_or(1 << (descriptor % 64), Relaxed);
+        Ok(descriptor as usize)
+    }
+
+    /// Drops those of our descriptors that are in `range`, and leaves their placeholders alone.
+    pub(super) fn forget(&mut self, range: RangeInclusive<u32>) {
+        for (descriptor, description) in self.descriptors.extract_if(.., |&number, _| range.contains(&(number as u32)))
+        {
+            OURS[descriptor as usize / 64].fetch_and(!(1 << (descriptor % 64)), Relaxed);
+            if let Some(Backing::Job { handle, .. }) = Rc::into_inner(description).map(|last| last.into_inner().backing)
+            {
+                self.client.close(handle);
+            }
+        }
+    }
+
+    pub(super) fn duplicate(&mut self, descriptor: c_int, at_least: c_int, close_on_exec: bool) -> Result<usize> {
+        let description = self.descriptors.get(&descriptor).ok_or(Errno::BADF)?.clone();
+        let command = if close_on_exec { libc::F_DUPFD_CLOEXEC } else { libc::F_DUPFD };
+        self.bind(on_placeholder(libc::SYS_fcntl, [descriptor, command, at_least])? as c_int, description)
+    }
+
+    pub(super) fn path_of(&self, descriptor: c_int) -> Option<Vec<u8>> {
+        match &self.descriptors.get(&descriptor)?.borrow().backing {
+            Backing::Job { path, .. } => Some(path.clone()),
+            _ => None,
+        }
+    }
+
+    pub(super) fn operate(&mut self, descriptor: c_int, operation: Operation) -> Result<usize> {
+        if let Operation::Close = operation {
+            self.forget(descriptor as u32..=descriptor as u32);
+            return on_placeholder(libc::SYS_close, [descriptor, 0, 0]);
+        }
+        let shared = self.descriptors.get(&descriptor).ok_or(Errno::BADF)?.clone();
+        match operation {
+            Operation::Duplicate { at_least, close_on_exec } => self.duplicate(descriptor, at_least, close_on_exec),
+            Operation::DuplicateTo { target, .. } if target == descriptor => Ok(target as usize),
+            Operation::DuplicateTo { target, close_on_exec } => {
+                let flags = if close_on_exec { libc::O_CLOEXEC } else { 0 };
+                on_placeholder(libc::SYS_dup3, [descriptor, target, flags])?;
+                self.bind(target, shared)
+            }
+            _ => self.operate_on(&mut shared.borrow_mut(), operation),
+        }
+    }
+
+    fn operate_on(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {
+        match operation {
+            Operation::Read { into, at } => {
+                let start = at.map_or(Ok(description.position), unsigned)?;
+                let mut total = 0;
+                for piece in into {
+                    let count = self.read(&mut description.backing, start + total as u64, piece)?;
+                    total += count;
+                    if count < piece.len() {
+                        break;
+                    }
+                }
+                description.position += if at.is_none() { total as u64 } else { 0 };
+                Ok(total)
+            }
+            Operation::Write { from, at, append } => {
+                let Backing::Job { handle, .. } = description.backing else { return Err(Errno::BADF) };
+                let append = append || description.flags & libc::O_APPEND != 0;
+                let start = at.map_or(Ok(description.position), unsigned)?;
+                // The pieces of one call go as one, or another rank's append could come between them.
+                let joined;
+                let bytes = if let [only] = from[..] {
+                    only
+                } else {
+                    joined = from.concat();
+                    &joined
+                };
+                let end = self.client.write(handle, (!append).then_some(start), bytes)?;
+                description.position = if at.is_none() { end } else { description.position };
+                Ok(bytes.len())
+            }
+            Operation::Seek { offset, from } => self.seek(description, offset, from),
+            Operation::GetFlags => Ok(description.flags as usize),
+            Operation::SetFlags(flags) => {
+                const SETTABLE: c_int = libc::O_APPEND | libc::O_NONBLOCK;
+                description.flags = description.flags & !SETTABLE | flags & SETTABLE;
+                Ok(0)
+            }
+            Operation::TestLock(lock) => {
+                lock.l_type = libc::F_UNLCK as _;
+                Ok(0)
+            }
+            Operation::Nothing => Ok(0),
+            Operation::Fail(error) => Err(error),
+            _ => match (&mut description.backing, operation) {
+                (Backing::Job { handle, entries, .. }, Operation::List(into)) => {
+                    if entries.is_none() || description.position == 0 {
+                        let answer = self.client.request(&Request::List { handle: *handle })?;
+                        let Answer::Entries(listed) = answer else { unreachable!("a listing gives entries") };
+                        *entries = Some(listed);
+                    }
+                    structures::put_entries(entries.as_deref().unwrap_or_default(), &mut description.position, into)
+                }
+                (Backing::Job { handle, path, .. }, operation) => self.operate_on_job_file(*handle, path, operation),
+                (Backing::Changing { .. } | Backing::Random | Backing::Input(_), Operation::Status(into)) => {
+                    let mode = libc::S_IFCHR | 0o444;
+                    Ok(into.put(holdfast_files::wire::Status { mode, links: 1, ..Default::default() }))
+                }
+                _ => Err(Errno::INVAL),
+            },
+        }
+    }
+
+    fn operate_on_job_file(&mut self, handle: Handle, path: &[u8], operation: Operation) -> Result<usize> {
+        let target = Target::Open(handle);
+        let request = match operation {
+            Operation::Status(into) => return Ok(into.put(self.client.status(handle)?)),
+            Operation::Space(into) => return self.at_launcher(path, NameOperation::Space(into)),
+            Operation::Enter => return self.at_launcher(path, NameOperation::Enter),
+            Operation::Resize { size, grow_only } => {
+                return self.client.resize(handle, unsigned(size)?, grow_only).map(|()| 0);
+            }
+            Operation::Map { access, flags, .. } if flags & libc::MAP_SHARED != 0 && access & libc::PROT_WRITE != 0 => {
+                self.report(format!("cannot map {} for writing; use read and write on it", shown(path)));
+                return Err(Errno::NODEV);
+            }
+            Operation::Map { address, length, access, flags, offset } => {
+                return map_copy(address, length, access, flags, |into| self.client.read(handle, offset, into));
+            }
+            Operation::Persist => Request::Persist { handle },
+            Operation::SetMode(mode) => Request::SetMode { target, mode },
+            Operation::SetTimes([accessed, modified]) => Request::SetTimes { target, accessed, modified },
+            Operation::Lock { exclusive } => Request::Lock { handle, exclusive },
+            _ => unreachable!("the rest are alike for every backing"),
+        };
+        self.client.request(&request).map(|_| 0)
+    }
+
+    fn read(&mut self, backing: &mut Backing, offset: u64, into: &mut [u8]) -> Result<usize> {
+        match backing {
+            Backing::Job { handle, .. } => self.client.read(*handle, offset, into),
+            Backing::Changing { path, contents } => {
+                if offset == 0 {
+                    let path = <std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(path);
+                    let read = || std::fs::read(path).unwrap_or_default();
+                    *contents = holdfast_rank::outcome_bytes(Kind::MachineFile as u8, read);
+                }
+                contents.get(offset as usize..).unwrap_or_default().read(into).or(Err(Errno::IO))
+            }
+            Backing::Random => {
+                random::fill(into);
+                Ok(into.len())
+            }
+            Backing::Input(waiting) => {
+                if waiting.is_empty() && !into.is_empty() {
+                    *waiting = self.request_bytes(&Request::Input)?.into();
+                }
+                waiting.read(into).or(Err(Errno::IO))
+            }
+        }
+    }
+
+    fn seek(&mut self, description: &mut Description, offset: i64, from: c_int) -> Result<usize> {
+        let mut size = || match description.backing {
+            Backing::Job { handle, .. } => self.client.status(handle).map(|status| status.size),
+            _ => Ok(0),
+        };
+        let position = match from {
+            _ if matches!(description.backing, Backing::Input(_)) => return Err(Errno::SPIPE),
+            libc::SEEK_SET => u64::try_from(offset).ok(),
+            libc::SEEK_CUR => description.position.checked_add_signed(offset),
+            libc::SEEK_END => size()?.checked_add_signed(offset),
+            libc::SEEK_DATA | libc::SEEK_HOLE if unsigned(offset)? >= size()? => return Err(Errno::NXIO),
+            libc::SEEK_DATA => Some(offset as u64),
+            libc::SEEK_HOLE => Some(size()?),
+            _ => None,
+        };
+        description.position = position.filter(|&position| position <= i64::MAX as u64).ok_or(Errno::INVAL)?;
+        Ok(description.position as usize)
+    }
+}
+
+/// Maps memory that holds what `read` puts there: a copy of a file, which later changes to it do not reach.
+fn map_copy(
+    address: usize,
+    length: usize,
+    access: c_int,
+    flags: c_int,
+    read: impl FnOnce(&mut [u8]) -> Result<usize>,
+) -> Result<usize> {
+    let flags = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+    let writable = (libc::PROT_READ | libc::PROT_WRITE) as usize;
+    // SAFETY: the program asked for a mapping here, and nothing else uses it until it is returned.
+    unsafe {
+        let start = kernel::call(libc::SYS_mmap, [address, length, writable, flags as usize, usize::MAX, 0])?;
+        read(std::slice::from_raw_parts_mut(start as *mut u8, length))
+            .and_then(|_| kernel::call(libc::SYS_mprotect, [start, length, access as usize, 0, 0, 0]))
+            .inspect_err(|_| _ = kernel::call(libc::SYS_munmap, [start, length, 0, 0, 0, 0]))
+            .map(|_| start)
+    }
+}

@@ -1,0 +1,210 @@
+//! The program's file calls. Those on the job's files go to the launcher; the rest go to this machine's kernel.
+//!
+//! An open job file is an object in this process's memory, so a checkpoint holds it and a restore has nothing to
+//! reopen. The kernel knows only a placeholder that keeps its number taken.
+
+mod decode;
+mod descriptors;
+mod names;
+mod places;
+mod structures;
+
+use holdfast_files::client::{Client, Link};
+use holdfast_files::wire::{Answer, Request};
+use libc::c_long;
+use rustix::io::Result;
+use std::cell::UnsafeCell;
+use std::collections::BTreeSet;
+use std::ops::{Deref, DerefMut};
+use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::{AtomicUsize, Ordering::*};
+use std::time::Duration;
+
+use crate::kernel::{self, Arguments};
+use crate::{from_program, random};
+use decode::Call;
+use descriptors::Descriptors;
+use names::Verdict;
+use places::Places;
+
+struct Launcher;
+
+impl Link for Launcher {
+    fn send(&mut self, bytes: &[u8]) {
+        holdfast_rank::to_launcher(bytes);
+    }
+
+    fn receive(&mut self, into: &mut [u8]) {
+        holdfast_rank::from_launcher(into);
+    }
+
+    fn heard(&self) -> u64 {
+        holdfast_rank::heard()
+    }
+}
+
+/// All that the process knows of files.
+pub(crate) struct Files {
+    client: Client<Launcher>,
+    descriptors: Descriptors,
+    places: Places,
+    /// The program's working directory, which need not exist on this machine.
+    folder: Vec<u8>,
+    reported: BTreeSet<String>,
+    /// What the next temporary name is made from.
+    name_seed: u64,
+}
+
+struct Shared {
+    /// The thread that is using `files`, or 0.
+    user: AtomicUsize,
+    files: UnsafeCell<Option<Files>>,
+}
+
+// SAFETY: `files` is reached only by the thread in `user`.
+unsafe impl Sync for Shared {}
+
+static SHARED: Shared = Shared { user: AtomicUsize::new(0), files: UnsafeCell::new(None) };
+
+/// Sole use of [`Files`]. While it lasts, this thread's file calls go to the kernel.
+pub(crate) struct Entered(&'static mut Option<Files>);
+
+fn lock() -> Option<Entered> {
+    // SAFETY: it has no preconditions.
+    let thread = unsafe { libc::pthread_self() } as usize;
+    while let Err(user) = SHARED.user.compare_exchange(0, thread, Acquire, Relaxed) {
+        if user == thread {
+            return None;
+        }
+        std::thread::sleep(Duration::from_micros(100));
+    }
+    // SAFETY: this thread has just become the user.
+    Some(Entered(unsafe { &mut *SHARED.files.get() }))
+}
+
+/// The files, if the caller is the program and is not in the middle of a file call.
+pub(crate) fn enter() -> Option<Entered> {
+    from_program().then(lock).flatten().filter(|entered| entered.0.is_some())
+}
+
+impl Deref for Entered {
+    type Target = Files;
+
+    fn deref(&self) -> &Files {
+        self.0.as_ref().expect("started")
+    }
+}
+
+impl DerefMut for Entered {
+    fn deref_mut(&mut self) -> &mut Files {
+        self.0.as_mut().expect("started")
+    }
+}
+
+impl Drop for Entered {
+    fn drop(&mut self) {
+        if self.0.as_ref().is_some_and(|files| files.client.is_unsettled()) {
+            holdfast_rank::arm_before_send();
+        }
+        SHARED.user.store(0, Release);
+    }
+}
+
+pub(crate) fn start(rank: u32) {
+    let variable = |name| std::env::var_os(name).unwrap_or_default().as_bytes().to_vec();
+    let launched_in = variable("HOLDFAST_DIR");
+    let here = rustix::process::getcwd([]).map(std::ffi::CString::into_bytes).unwrap_or_default();
+    // Where the launcher's directory is missing, the agent starts ranks in a folder of its own. Anywhere else is where
+    // a wrapper script has gone.
+    let at_start = here.is_empty() || here.starts_with(holdfast_rank::scratch_dir().as_os_str().as_bytes());
+    let mut files = Files {
+        client: Client::new(Launcher),
+        descriptors: Descriptors::default(),
+        places: Places::new(&launched_in, &variable("HOLDFAST_LOCAL_PATHS")),
+        name_seed: random::mix((variable("HOLDFAST_JOB"), &launched_in, rank)),
+        folder: if at_start { launched_in } else { here },
+        reported: BTreeSet::new(),
+    };
+    files.review_inherited(rank == 0);
+    *lock().expect("nothing has used files yet").0 = Some(files);
+}
+
+/// Carries out any system call, and those on the job's files at the launcher.
+///
+/// # Safety
+/// The arguments must be valid for the call.
+pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Result<usize> {
+    // SAFETY: the caller says so.
+    let call = unsafe { decode::decode(number, arguments) };
+    let verdict = match call.and_then(|call| Some((call, enter()?))) {
+        Some((Call::OnDescriptor(descriptor, operation), mut files)) => return files.operate(descriptor, operation),
+        Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
+        Some((Call::WorkingFolder(into), files)) => return structures::put_path(&files.folder, into),
+        Some((Call::Replacing(descriptors), mut files)) => {
+            // SAFETY: the caller says so.
+            return unsafe { kernel::call(number, arguments) }.inspect(|_| files.forget(descriptors));
+        }
+        Some((Call::LocalFolder(descriptor), mut files)) => return files.enter_local_folder(descriptor),
+        Some((Call::Fails(error), _)) => return Err(error),
+        None => Verdict::Kernel,
+    };
+    match &verdict {
+        Verdict::Done(result) => return Ok(*result),
+        Verdict::Kernel => {}
+        Verdict::KernelAt { argument, path } => arguments[*argument] = path.as_ptr() as usize,
+    }
+    // SAFETY: the caller says so, and a path that was put in is a C string that outlives the call.
+    unsafe { kernel::call(number, arguments) }
+}
+
+/// Waits until writes to files that other ranks share have been made.
+pub(crate) fn settle() {
+    if let Some(mut files) = lock() {
+        files.client.settle();
+    }
+}
+
+/// Tells the user, once, what this rank did that cannot be made safe. The text goes on from "rank 3 ".
+pub(crate) fn report(text: impl FnOnce() -> String) {
+    if let Some(mut files) = enter() {
+        files.report(text());
+    }
+}
+
+/// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
+pub(crate) fn run_at_launcher(command: &[u8]) -> Option<Result<usize>> {
+    let mut files = enter()?;
+    let Files { client, folder, .. } = &mut *files;
+    let answer = client.request(&Request::Run { command, folder });
+    drop(files);
+    Some(answer.map(|answer| {
+        let Answer::Ran { wait_status, stdout, stderr } = answer else { unreachable!("it answers a command") };
+        // Through this rank's own streams, so that it is printed once and in its place.
+        std::io::Write::write_all(&mut std::io::stdout(), &stdout).ok();
+        std::io::Write::flush(&mut std::io::stdout()).ok();
+        std::io::Write::write_all(&mut std::io::stderr(), &stderr).ok();
+        wait_status as usize
+    }))
+}
+
+/// Six letters for a temporary file, which are the same on a replay.
+pub(crate) fn temporary_name() -> [u8; 6] {
+    const LETTERS: &[u8] = b"abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
+    let seed = match enter() {
+        Some(mut files) => {
+            files.name_seed = random::mix(files.name_seed);
+            files.name_seed
+        }
+        None => random::mix((crate::clocks::real_time_of_day(), std::process::id())),
+    };
+    std::array::from_fn(|index| LETTERS[(seed >> (10 * index)) as usize % LETTERS.len()])
+}
+
+impl Files {
+    fn report(&mut self, text: String) {
+        if !self.reported.contains(&text) {
+            self.client.request(&Request::Report { text: &text }).ok();
+            self.reported.insert(text);
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Calls that name a file by its path.
+
+use holdfast_files::wire::{Answer, Request, Target, Timestamp};
+use libc::c_int;
+use rustix::io::{Errno, Result};
+use std::ffi::CString;
+
+use super::Files;
+use super::descriptors::{Backing, borrowed, is_ours};
+use super::places::{self, Place};
+use super::structures::{self, StatusInto};
+use crate::identity;
+
+/// A path as the program gave it.
+#[derive(Clone, Copy)]
+pub(super) struct Name<'a> {
+    /// The descriptor that it is relative to, or `AT_FDCWD`.
+    pub folder: c_int,
+    pub text: &'a [u8],
+    /// Which of the call's arguments it is.
+    pub argument: usize,
+}
+
+pub(super) enum NameOperation<'a> {
+    Open { flags: c_int, mode: u32 },
+    Status { follow: bool, into: StatusInto<'a> },
+    Space(&'a mut libc::statfs),
+    Access(u32),
+    ReadLink(&'a mut [u8]),
+    Enter,
+    Resize(i64),
+    MakeFolder(u32),
+    MakeSpecial,
+    Remove { folder: bool },
+    Rename { from: Name<'a>, flags: u32 },
+    Link { from: Name<'a>, flags: u32 },
+    Symlink(&'a [u8]),
+    SetMode(u32),
+    SetTimes { follow: bool, times: [Timestamp; 2] },
+    Unsupported(Errno),
+}
+
+pub(super) enum Verdict {
+    Done(usize),
+    Kernel,
+    /// The kernel is to carry the call out, but on another path.
+    KernelAt {
+        argument: usize,
+        path: CString,
+    },
+}
+
+impl NameOperation<'_> {
+    fn changes_something(&self) -> bool {
+        use NameOperation::*;
+        match self {
+            Open { flags, .. } => flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != 0,
+            Status { .. } | Space(_) | Access(_) | ReadLink(_) | Enter | Unsupported(_) => false,
+            _ => true,
+        }
+    }
+}
+
+impl Files {
+    pub(super) fn operate_on_name(&mut self, name: Name, operation: NameOperation) -> Result<Verdict> {
+        let path = self.absolute(name)?;
+        let place = self.places.of(&path);
+        let changes = operation.changes_something();
+        match (place, operation) {
+            (Place::Job, operation) => return self.at_launcher(&path, operation).map(Verdict::Done),
+            (_, NameOperation::Rename { from, .. } | NameOperation::Link { from, .. })
+                if self.places.of(&self.absolute(from)?) == Place::Job =>
+            {
+                return Err(Errno::XDEV);
+            }
+            (Place::Installed | Place::Changing, operation) if changes => return Err(self.refuse(&path, &operation)),
+            (Place::Changing, NameOperation::Open { flags, .. }) => {
+                let backing = Backing::Changing { path: path.clone(), contents: Vec::new() };
+                return self.install(backing, flags).map(Verdict::Done);
+            }
+            (Place::Random, NameOperation::Open { flags, .. }) => {
+                return self.install(Backing::Random, flags).map(Verdict::Done);
+            }
+            (Place::Descriptor(descriptor), NameOperation::Open { flags, .. }) if is_ours(descriptor) => {
+                return self.duplicate(descriptor, 0, flags & libc::O_CLOEXEC != 0).map(Verdict::Done);
+            }
+            (Place::Machine, NameOperation::Open { .. }) if !places::is_harmless(&path, changes) => {
+                self.report(format!(
+                    "opened {}, which belongs to its machine: it is not recorded, and does not follow the rank",
+                    shown(&path)
+                ));
+            }
+            (_, NameOperation::Enter) => {
+                rustix::process::chdir(&path[..])?;
+                self.folder = rustix::process::getcwd([])?.into_bytes();
+                return Ok(Verdict::Done(0));
+            }
+            _ => {}
+        }
+        if path == name.text {
+            return Ok(Verdict::Kernel);
+        }
+        Ok(Verdict::KernelAt { argument: name.argument, path: CString::new(path).expect("made of C strings") })
+    }
+
+    /// The error for a change to installed software, which would be made on some machines and not on others.
+    fn refuse(&mut self, path: &[u8], operation: &NameOperation) -> Errno {
+        let exists = rustix::fs::stat(path).is_ok();
+        if exists && matches!(operation, NameOperation::MakeFolder(_)) {
+            return Errno::EXIST;
+        }
+        // Python tries to store what it compiles, and Fortran opens every file for writing first. Both carry on.
+        let is_probe = matches!(operation, NameOperation::Open { flags, .. }
+            if exists && flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDWR);
+        if !is_probe && !places::is_bytecode(path) {
+            let name = shown(path);
+            self.report(format!("may not change {name}, which is among installed files; write it somewhere else"));
+        }
+        Errno::ROFS
+    }
+
+    pub(super) fn enter_local_folder(&mut self, descriptor: c_int) -> Result<usize> {
+        rustix::process::fchdir(borrowed(descriptor)?)?;
+        self.folder = rustix::process::getcwd([])?.into_bytes();
+        Ok(0)
+    }
+
+    fn absolute(&self, name: Name) -> Result<Vec<u8>> {
+        let base = match name.folder {
+            _ if name.text.starts_with(b"/") => {
+                return Ok(identity::own_proc_path(name.text).unwrap_or_else(|| name.text.to_vec()));
+            }
+            libc::AT_FDCWD => self.folder.clone(),
+            folder if is_ours(folder) => self.path_of(folder).ok_or(Errno::NOTDIR)?,
+            folder => rustix::fs::readlink(format!("/proc/self/fd/{folder}"), []).or(Err(Errno::BADF))?.into_bytes(),
+        };
+        Ok([&base, &b"/"[..], name.text].concat())
+    }
+
+    pub(super) fn at_launcher(&mut self, path: &[u8], operation: NameOperation) -> Result<usize> {
+        use NameOperation::*;
+        let source;
+        let request = match operation {
+            Open { flags, mode } => {
+                // Without these flags the mode is whatever lay in a register, which a replay would not repeat.
+                let creates = flags & libc::O_CREAT != 0 || flags & libc::O_TMPFILE == libc::O_TMPFILE;
+                let handle = self.client.open(path, flags as u32, if creates { mode & 0o7777 } else { 0 })?;
+                let backing = Backing::Job { handle, path: path.to_vec(), entries: None };
+                return self.install(backing, flags).inspect_err(|_| self.client.close(handle));
+            }
+            Status { follow, into } => return Ok(into.put(self.client.status_at(path, follow)?)),
+            Access(0) => return self.client.status_at(path, true).map(|_| 0),
+            Access(mode) => Request::Access { path, mode },
+            Space(into) => {
+                let Answer::Space(space) = self.client.request(&Request::Space { path })? else { unreachable!() };
+                return Ok(structures::put_space(space, into));
+            }
+            ReadLink(into) => {
+                let text = self.request_bytes(&Request::ReadLink { path })?;
+                let length = text.len().min(into.len());
+                into[..length].copy_from_slice(&text[..length]);
+                return Ok(length);
+            }
+            Enter => {
+                self.folder = self.request_bytes(&Request::ResolveFolder { path })?;
+                // Libraries are loaded, and children started, from the kernel's working directory.
+                rustix::process::chdir(&self.folder[..]).ok();
+                return Ok(0);
+            }
+            Resize(size) => {
+                let size = u64::try_from(size).or(Err(Errno::INVAL))?;
+                let handle = self.client.open(path, libc::O_WRONLY as u32, 0)?;
+                let resized = self.client.resize(handle, size, false);
+                self.client.close(handle);
+                return resized.map(|()| 0);
+            }
+            MakeFolder(mode) => Request::MakeFolder { path, mode },
+            MakeSpecial => {
+                self.report(format!("was refused {}: a pipe or device cannot be replayed", shown(path)));
+                return Err(Errno::PERM);
+            }
+            Remove { folder } => Request::Remove { path, folder },
+            Rename { from, flags } => {
+                source = self.job_path(from)?;
+                Request::Rename { from: &source, to: path, flags }
+            }
+            Link { from, flags } => {
+                source = self.job_path(from)?;
+                Request::Link { from: &source, to: path, flags }
+            }
+            Symlink(text) => Request::Symlink { text, path },
+            SetMode(mode) => Request::SetMode { target: Target::Path { path, follow: true }, mode },
+            SetTimes { follow, times: [accessed, modified] } => {
+                Request::SetTimes { target: Target::Path { path, follow }, accessed, modified }
+            }
+            Unsupported(error) => return Err(error),
+        };
+        self.client.request(&request).map(|_| 0)
+    }
+
+    fn job_path(&self, name: Name) -> Result<Vec<u8>> {
+        let path = self.absolute(name)?;
+        if self.places.of(&path) == Place::Job { Ok(path) } else { Err(Errno::XDEV) }
+    }
+
+    pub(super) fn request_bytes(&mut self, request: &Request) -> Result<Vec<u8>> {
+        let Answer::Bytes(bytes) = self.client.request(request)? else { unreachable!("{request:?} gives bytes") };
+        Ok(bytes.into_vec())
+    }
+}
+
+pub(super) fn shown(path: &[u8]) -> std::borrow::Cow<'_, str> {
+    String::from_utf8_lossy(path)
+}

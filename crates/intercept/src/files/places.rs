@@ -1,0 +1,166 @@
+//! Whose file a path names.
+
+/// Installed software and its settings, which every machine of a pool has alike.
+const INSTALLED: [&str; 16] = [
+    "/usr",
+    "/lib",
+    "/lib32",
+    "/lib64",
+    "/libx32",
+    "/bin",
+    "/sbin",
+    "/etc",
+    "/opt",
+    "/nix",
+    "/snap",
+    "/gnu",
+    "/boot",
+    "/var/lib",
+    "/var/cache",
+    "/var/db",
+];
+const MACHINE: [&str; 5] = ["/proc", "/sys", "/dev", "/run", "/var/run"];
+/// Files that change by themselves, and that programs read to print or share.
+const CHANGING: [&str; 13] = [
+    "/proc/self/status",
+    "/proc/self/stat",
+    "/proc/self/statm",
+    "/proc/self/io",
+    "/proc/self/smaps_rollup",
+    "/proc/meminfo",
+    "/proc/stat",
+    "/proc/uptime",
+    "/proc/loadavg",
+    "/proc/sys/kernel/hostname",
+    "/proc/sys/kernel/random/uuid",
+    "/proc/sys/kernel/random/boot_id",
+    "/etc/hostname",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Place {
+    /// At the launcher.
+    Job,
+    /// Read here, and never written.
+    Installed,
+    /// This machine's own.
+    Machine,
+    /// Read here, and recorded.
+    Changing,
+    Random,
+    /// Another name for one of the process's descriptors.
+    Descriptor(i32),
+}
+
+pub(super) struct Places {
+    launched_in: Vec<u8>,
+    /// Folders that the user says are alike on every machine.
+    declared_local: Vec<Vec<u8>>,
+}
+
+impl Places {
+    pub fn new(launched_in: &[u8], declared_local: &[u8]) -> Self {
+        let declared = declared_local.split(|&byte| byte == b':').filter(|path| path.starts_with(b"/"));
+        Self { launched_in: tidy(launched_in), declared_local: declared.map(tidy).collect() }
+    }
+
+    /// The place of an absolute path, by its text alone, so that the answer is the same on every machine.
+    pub fn of(&self, path: &[u8]) -> Place {
+        let path = tidy(path);
+        if let Some(descriptor) = descriptor_named(&path) {
+            return Place::Descriptor(descriptor);
+        }
+        // A job that is launched inside such a folder, as in /usr/src/app, still has its own files there.
+        let ours = |root: &[u8]| is_within(&path, &self.launched_in) && self.launched_in.len() > root.len();
+        let within =
+            |roots: &[&str]| roots.iter().any(|root| is_within(&path, root.as_bytes()) && !ours(root.as_bytes()));
+        match &path[..] {
+            b"/dev/urandom" | b"/dev/random" => Place::Random,
+            _ if CHANGING.iter().any(|name| name.as_bytes() == path) => Place::Changing,
+            _ if within(&MACHINE) => Place::Machine,
+            _ if within(&INSTALLED) || is_python_library(&path) => Place::Installed,
+            _ if self.declared_local.iter().any(|root| is_within(&path, root) && !ours(root)) => Place::Installed,
+            _ => Place::Job,
+        }
+    }
+}
+
+/// Without `.`, `..` or doubled slashes. The root comes out empty.
+fn tidy(path: &[u8]) -> Vec<u8> {
+    let mut tidied = Vec::with_capacity(path.len());
+    for part in parts(path) {
+        match part {
+            b"" | b"." => {}
+            b".." => tidied.truncate(tidied.iter().rposition(|&byte| byte == b'/').unwrap_or(0)),
+            _ => {
+                tidied.push(b'/');
+                tidied.extend_from_slice(part);
+            }
+        }
+    }
+    tidied
+}
+
+fn parts(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    path.split(|&byte| byte == b'/')
+}
+
+fn is_within(path: &[u8], root: &[u8]) -> bool {
+    matches!(path.strip_prefix(root), Some([] | [b'/', ..]))
+}
+
+/// Whether the path is in a Python installation or virtual environment, wherever that is, or is compiled Python.
+fn is_python_library(path: &[u8]) -> bool {
+    let standard = |(outer, inner): (&[u8], &[u8])| matches!(outer, b"lib" | b"lib64") && inner.starts_with(b"python3");
+    is_bytecode(path)
+        || parts(path).any(|part| matches!(part, b"site-packages" | b"dist-packages"))
+        || parts(path).zip(parts(path).skip(1)).any(standard)
+}
+
+pub(super) fn is_bytecode(path: &[u8]) -> bool {
+    parts(path).any(|part| part == b"__pycache__")
+}
+
+fn descriptor_named(path: &[u8]) -> Option<i32> {
+    let standard = [&b"/dev/stdin"[..], b"/dev/stdout", b"/dev/stderr"].iter().position(|name| *name == path);
+    let numbered = path.strip_prefix(b"/dev/fd/").or_else(|| path.strip_prefix(b"/proc/self/fd/"));
+    standard.map(|number| number as i32).or_else(|| str::from_utf8(numbered?).ok()?.parse().ok())
+}
+
+/// Whether opening this file of the machine's is safe to do again on a replay.
+pub(super) fn is_harmless(path: &[u8], writes: bool) -> bool {
+    let path = tidy(path);
+    let is_device = path.starts_with(b"/dev/") && !is_within(&path, b"/dev/shm") && path != b"/dev/fd";
+    let is_sink = matches!(&path[..], b"/dev/null" | b"/dev/zero" | b"/dev/full" | b"/dev/tty");
+    is_sink || is_within(&path, b"/proc/self") || !(is_device || writes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Place, Places};
+
+    #[test]
+    fn a_path_belongs_to_the_job_unless_it_is_software_or_the_machines() {
+        let places = Places::new(b"/usr/src/app/", b"/data/forcing:relative");
+        for (path, place) in [
+            ("/usr/src/app/out.nc", Place::Job),
+            ("/usr/src/app/../other", Place::Installed),
+            ("/usr/src/app/venv/lib/python3.11/os.py", Place::Installed),
+            ("/usrdata/x", Place::Job),
+            ("/tmp//./scratch", Place::Job),
+            ("/data/forcing/wind.bin", Place::Installed),
+            ("/data/forcing2", Place::Job),
+            ("/proc/self/maps", Place::Machine),
+            ("/proc/self/status", Place::Changing),
+            ("/dev/urandom", Place::Random),
+            ("/dev/fd/7", Place::Descriptor(7)),
+        ] {
+            assert_eq!(places.of(path.as_bytes()), place, "{path}");
+        }
+    }
+
+    #[test]
+    fn launching_in_the_root_does_not_make_system_files_the_jobs() {
+        assert_eq!(Places::new(b"/", b"").of(b"/usr/lib/libm.so"), Place::Installed);
+    }
+}

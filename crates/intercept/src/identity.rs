@@ -1,0 +1,74 @@
+//! The process's id and its machine's name: recorded when first asked for, and the same for ever after.
+
+use holdfast_rank::{outcome, recording};
+use libc::{pid_t, utsname};
+use std::sync::OnceLock;
+
+use crate::kernel::{self, Plain, interpose};
+use crate::{Kind, from_program};
+
+static PID: OnceLock<pid_t> = OnceLock::new();
+static PARENT: OnceLock<pid_t> = OnceLock::new();
+static HOST: OnceLock<[u8; size_of::<utsname>()]> = OnceLock::new();
+
+/// Only a recorded answer is kept: another thread that asks first gets the truth of the moment.
+fn first_answer<T: Copy>(kept: &OnceLock<T>, record: impl FnOnce() -> T) -> T {
+    match kept.get() {
+        Some(answer) => *answer,
+        None if recording() => *kept.get_or_init(record),
+        None => record(),
+    }
+}
+
+fn first_pid(kept: &OnceLock<pid_t>, real: impl FnOnce() -> pid_t) -> pid_t {
+    if !from_program() {
+        return real();
+    }
+    first_answer(kept, || pid_t::from_le_bytes(outcome(Kind::Pid as u8, || real().to_le_bytes())))
+}
+
+fn real_pid() -> pid_t {
+    rustix::process::getpid().as_raw_nonzero().get()
+}
+
+pub(crate) fn pid() -> pid_t {
+    first_pid(&PID, real_pid)
+}
+
+/// The kernel's name for the process that the program calls `pid`.
+pub(crate) fn to_kernel(pid: pid_t) -> pid_t {
+    if PID.get() == Some(&pid) && from_program() { real_pid() } else { pid }
+}
+
+/// `path` with `self` for the program's own id, if it is in that folder of `/proc`.
+pub(crate) fn own_proc_path(path: &[u8]) -> Option<Vec<u8>> {
+    let rest = path.strip_prefix(b"/proc/")?.strip_prefix(PID.get()?.to_string().as_bytes())?;
+    matches!(rest, [] | [b'/', ..]).then(|| [b"/proc/self", rest].concat())
+}
+
+pub(crate) fn host() -> utsname {
+    let bytes = first_answer(&HOST, || {
+        outcome(Kind::Host as u8, || {
+            let mut bytes = [0; size_of::<utsname>()];
+            // SAFETY: `bytes` has room for the structure.
+            unsafe { kernel::call(libc::SYS_uname, [bytes.as_mut_ptr() as usize, 0, 0, 0, 0, 0]) }.ok();
+            bytes
+        })
+    });
+    let mut host = utsname::zeroed();
+    host.bytes().copy_from_slice(&bytes);
+    host
+}
+
+// Not redirected, because libc itself needs the real id to signal its threads.
+interpose! {
+    fn getpid() -> pid_t = |_| pid();
+
+    fn getppid() -> pid_t = |_| first_pid(&PARENT, || rustix::process::Pid::as_raw(rustix::process::getppid()));
+
+    fn sched_getaffinity(pid: pid_t, size: usize, into: *mut libc::cpu_set_t) -> libc::c_int =
+        |real| real(to_kernel(pid), size, into);
+
+    fn sigqueue(pid: pid_t, signal: libc::c_int, value: libc::sigval) -> libc::c_int =
+        |real| real(to_kernel(pid), signal, value);
+}

@@ -1,0 +1,36 @@
+//! Stands in for the libc calls whose results must replay: clocks, randomness, identity and files.
+//!
+//! There are two ways in. Functions that need libc's own version behind them are *interposed*: exported under libc's
+//! name, which preloading makes win. Thin wrappers of system calls are *redirected*: once the process has attached,
+//! their entry points in libc jump to [`system_calls`], which also catches libc's calls to itself, as from stdio.
+//! In a process that never attaches, such as a wrapper script, the first kind pass through and the second do not exist.
+
+mod children;
+mod clocks;
+mod files;
+mod identity;
+mod kernel;
+mod random;
+mod redirect;
+mod startup;
+mod system_calls;
+mod waits;
+
+use holdfast_rank::Caller;
+
+/// The kinds of outcome, which are checked on replay.
+#[derive(Clone, Copy)]
+enum Kind {
+    Clock = 1,
+    Usage,
+    Random,
+    Pid,
+    Host,
+    MachineFile,
+}
+
+/// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.
+#[inline]
+fn from_program() -> bool {
+    matches!(holdfast_rank::caller(), Caller::MpiThread | Caller::OtherThread)
+}

@@ -1,0 +1,108 @@
+//! Random bytes from the system, which are recorded.
+
+use holdfast_rank::{outcome_bytes, under_agent};
+use libc::{c_int, c_uint, c_void};
+use rustix::rand::GetRandomFlags;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::kernel::interpose;
+use crate::{Kind, from_program};
+
+/// The state of the generator that stands in before attaching, or 0.
+static STAND_IN: AtomicU64 = AtomicU64::new(0);
+
+/// Until the process attaches, its random bytes will follow from `seed`, so that they replay without a record.
+pub(crate) fn derive_from(seed: impl Hash) {
+    STAND_IN.store(mix(seed) | 1, Relaxed);
+}
+
+/// A forked child must not repeat its parent's bytes.
+pub(crate) extern "C" fn stop_deriving() {
+    STAND_IN.store(0, Relaxed);
+}
+
+/// A hash that is the same in every process.
+pub(crate) fn mix(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+fn is_ours() -> bool {
+    from_program() || (!under_agent() && STAND_IN.load(Relaxed) != 0)
+}
+
+pub(crate) fn fill(into: &mut [u8]) {
+    if !under_agent() {
+        for word in into.chunks_mut(8) {
+            word.copy_from_slice(&mix(STAND_IN.fetch_add(2, Relaxed)).to_le_bytes()[..word.len()]);
+        }
+        return;
+    }
+    into.copy_from_slice(&outcome_bytes(Kind::Random as u8, || {
+        let mut bytes = vec![0; into.len()];
+        let mut filled = 0;
+        while filled < bytes.len() {
+            let draw = || rustix::rand::getrandom(&mut bytes[filled..], GetRandomFlags::empty());
+            filled += rustix::io::retry_on_intr(draw).expect("the kernel gives random bytes");
+        }
+        bytes
+    }));
+}
+
+/// # Safety
+/// `into` must have room for `length` bytes.
+pub(crate) unsafe fn fill_raw(into: *mut c_void, length: usize) {
+    if length > 0 {
+        // SAFETY: the caller says so.
+        fill(unsafe { std::slice::from_raw_parts_mut(into.cast(), length) });
+    }
+}
+
+fn word() -> u32 {
+    let mut bytes = [0; 4];
+    fill(&mut bytes);
+    u32::from_le_bytes(bytes)
+}
+
+interpose! {
+    fn getrandom(into: *mut c_void, length: usize, flags: c_uint) -> isize = |real| {
+        if !is_ours() {
+            return real(into, length, flags);
+        }
+        fill_raw(into, length);
+        length as isize
+    };
+
+    fn getentropy(into: *mut c_void, length: usize) -> c_int = |real| {
+        if !is_ours() || length > 256 {
+            return real(into, length);
+        }
+        fill_raw(into, length);
+        0
+    };
+
+    fn arc4random() -> u32 = |real| if is_ours() { word() } else { real() };
+
+    fn arc4random_buf(into: *mut c_void, length: usize) -> () =
+        |real| if is_ours() { fill_raw(into, length) } else { real(into, length) };
+
+    fn arc4random_uniform(bound: u32) -> u32 = |real| {
+        if !is_ours() || bound < 2 {
+            return real(bound);
+        }
+        // The lowest few values would make the small results likelier.
+        std::iter::repeat_with(word).find(|&value| value >= bound.wrapping_neg() % bound).expect("endless") % bound
+    };
+}
+
+/// `std::random_device::operator()`, which would ask the processor itself. The library that defines it may be out of
+/// reach from here, so it is replaced even in a process that has not attached.
+#[unsafe(export_name = "_ZNSt13random_device9_M_getvalEv")]
+extern "C" fn random_device_value(_device: *mut c_void) -> u32 {
+    let mut value = 0_u32;
+    // SAFETY: `value` has room for four bytes, which the kernel always gives in full.
+    unsafe { getrandom((&raw mut value).cast(), 4, 0) };
+    value
+}

@@ -1,0 +1,251 @@
+//! Makes libc's wrappers of system calls jump to ours.
+//!
+//! Each wrapper is replaced whole, so nothing ever returns into the bytes that are overwritten. glibc starts every
+//! function on a 16-byte boundary, which leaves room for the jump and lets one store write it.
+
+use libc::{AT_FDCWD, c_char, c_long};
+use rustix::io::Errno;
+use rustix::mm::{MprotectFlags, mprotect};
+use std::arch::x86_64::{__m128i, _mm_loadu_si128};
+use std::ffi::CStr;
+
+use crate::files;
+use crate::kernel::{Arguments, returned};
+use crate::system_calls::dispatch;
+
+const PAGE: usize = 4096;
+const CWD: usize = AT_FDCWD as usize;
+
+/// Every replacement takes as many integers as any caller passes, and ignores those that it was not given.
+type Replacement = unsafe extern "C" fn(usize, usize, usize, usize, usize, usize, usize) -> isize;
+
+/// A replacement that is `$body`, a `Result<usize>`, with its arguments bound to the patterns.
+macro_rules! replacement {
+    (|$($argument:pat_param),*| $body:expr) => {{
+        unsafe extern "C" fn replacement(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize, g: usize) -> isize {
+            let [$($argument,)* ..] = [a, b, c, d, e, f, g];
+            // SAFETY: the caller keeps the contract of the function that this replaces.
+            returned(unsafe { $body })
+        }
+        replacement as Replacement
+    }};
+}
+
+/// A replacement for a wrapper that has the arguments of its system call.
+macro_rules! same {
+    ($number:ident) => {
+        replacement!(|a, b, c, d, e, f| dispatch(libc::$number, [a, b, c, d, e, f]))
+    };
+}
+
+/// # Safety
+/// As for the system call.
+unsafe fn call<const N: usize>(number: c_long, given: [usize; N]) -> rustix::io::Result<usize> {
+    let mut arguments: Arguments = [0; 6];
+    arguments[..N].copy_from_slice(&given);
+    // SAFETY: the caller says so.
+    unsafe { dispatch(number, arguments) }
+}
+
+/// libc's names, and what each becomes. Names of one function, such as `open` and `open64`, are listed once.
+#[rustfmt::skip]
+fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
+    use libc::*;
+    vec![
+        (&[c"open", c"__open_nocancel"], same!(SYS_open)),
+        (&[c"openat"], same!(SYS_openat)),
+        (&[c"creat"], same!(SYS_creat)),
+        (&[c"close", c"__close_nocancel"], same!(SYS_close)),
+        (&[c"close_range"], same!(SYS_close_range)),
+        (&[c"read", c"__read_nocancel"], same!(SYS_read)),
+        (&[c"write", c"__write_nocancel"], same!(SYS_write)),
+        (&[c"pread", c"__pread64_nocancel"], same!(SYS_pread64)),
+        (&[c"pwrite"], same!(SYS_pwrite64)),
+        (&[c"readv"], same!(SYS_readv)),
+        (&[c"writev"], same!(SYS_writev)),
+        (&[c"preadv"], same!(SYS_preadv)),
+        (&[c"pwritev"], same!(SYS_pwritev)),
+        (&[c"preadv2"], replacement!(|fd, list, count, at, flags| call(SYS_preadv2, [fd, list, count, at, 0, flags]))),
+        (&[c"pwritev2"], replacement!(|fd, list, count, at, flags| call(SYS_pwritev2, [fd, list, count, at, 0, flags]))),
+        (&[c"sendfile"], same!(SYS_sendfile)),
+        (&[c"splice"], same!(SYS_splice)),
+        (&[c"copy_file_range"], same!(SYS_copy_file_range)),
+        (&[c"lseek"], same!(SYS_lseek)),
+        (&[c"mmap"], same!(SYS_mmap)),
+        (&[c"dup"], same!(SYS_dup)),
+        (&[c"dup2"], same!(SYS_dup2)),
+        (&[c"dup3"], same!(SYS_dup3)),
+        (&[c"fcntl"], same!(SYS_fcntl)),
+        (&[c"flock"], same!(SYS_flock)),
+        (&[c"fsync"], same!(SYS_fsync)),
+        (&[c"fdatasync"], same!(SYS_fdatasync)),
+        (&[c"truncate"], same!(SYS_truncate)),
+        (&[c"ftruncate"], same!(SYS_ftruncate)),
+        (&[c"fallocate"], same!(SYS_fallocate)),
+        (&[c"posix_fallocate", c"posix_fallocate64"], replacement!(|fd, at, length| {
+            call(SYS_fallocate, [fd, 0, at, length]).or_else(|error| Ok(error.raw_os_error() as usize))
+        })),
+        (&[c"getdents64"], same!(SYS_getdents64)),
+        (&[c"fstatat"], same!(SYS_newfstatat)),
+        // What programs built before glibc 2.33 call for `stat` and its kin.
+        (&[c"__xstat"], replacement!(|_, path, into| call(SYS_stat, [path, into]))),
+        (&[c"__lxstat"], replacement!(|_, path, into| call(SYS_lstat, [path, into]))),
+        (&[c"__fxstat"], replacement!(|_, fd, into| call(SYS_fstat, [fd, into]))),
+        (&[c"__fxstatat"], replacement!(|_, fd, path, into, flags| call(SYS_newfstatat, [fd, path, into, flags]))),
+        (&[c"stat"], same!(SYS_stat)),
+        (&[c"lstat"], same!(SYS_lstat)),
+        (&[c"fstat"], same!(SYS_fstat)),
+        (&[c"statx"], same!(SYS_statx)),
+        (&[c"statfs"], same!(SYS_statfs)),
+        (&[c"fstatfs"], same!(SYS_fstatfs)),
+        (&[c"access"], same!(SYS_access)),
+        (&[c"faccessat"], replacement!(|fd, path, mode, flags| {
+            call(if flags as c_int == 0 { SYS_faccessat } else { SYS_faccessat2 }, [fd, path, mode, flags])
+        })),
+        (&[c"readlink"], same!(SYS_readlink)),
+        (&[c"readlinkat"], same!(SYS_readlinkat)),
+        (&[c"mkdir"], same!(SYS_mkdir)),
+        (&[c"mkdirat"], same!(SYS_mkdirat)),
+        (&[c"mknodat"], same!(SYS_mknodat)),
+        (&[c"rmdir"], same!(SYS_rmdir)),
+        (&[c"unlink"], same!(SYS_unlink)),
+        (&[c"unlinkat"], same!(SYS_unlinkat)),
+        (&[c"rename"], same!(SYS_rename)),
+        (&[c"renameat"], same!(SYS_renameat)),
+        (&[c"renameat2"], same!(SYS_renameat2)),
+        (&[c"link"], same!(SYS_link)),
+        (&[c"linkat"], same!(SYS_linkat)),
+        (&[c"symlink"], same!(SYS_symlink)),
+        (&[c"symlinkat"], same!(SYS_symlinkat)),
+        (&[c"chmod"], same!(SYS_chmod)),
+        (&[c"fchmod"], same!(SYS_fchmod)),
+        (&[c"fchmodat"], same!(SYS_fchmodat)),
+        (&[c"chown"], same!(SYS_chown)),
+        (&[c"lchown"], same!(SYS_lchown)),
+        (&[c"fchown"], same!(SYS_fchown)),
+        (&[c"fchownat"], same!(SYS_fchownat)),
+        (&[c"utime"], same!(SYS_utime)),
+        (&[c"utimes"], same!(SYS_utimes)),
+        (&[c"utimensat"], same!(SYS_utimensat)),
+        (&[c"futimens"], replacement!(|fd, times| call(SYS_utimensat, [fd, 0, times]))),
+        (&[c"listxattr"], same!(SYS_listxattr)),
+        (&[c"getxattr"], same!(SYS_getxattr)),
+        (&[c"setxattr"], same!(SYS_setxattr)),
+        (&[c"chdir"], same!(SYS_chdir)),
+        (&[c"fchdir"], same!(SYS_fchdir)),
+        (&[c"getcwd"], working_folder),
+        // libc would make these names from an address and the time.
+        (&[c"mkstemp"], replacement!(|name| make_temporary(name, 0, Some(0)))),
+        (&[c"mkostemp"], replacement!(|name, flags| make_temporary(name, 0, Some(flags)))),
+        (&[c"mkstemps"], replacement!(|name, suffix| make_temporary(name, suffix, Some(0)))),
+        (&[c"mkostemps"], replacement!(|name, suffix, flags| make_temporary(name, suffix, Some(flags)))),
+        (&[c"mkdtemp"], make_temporary_folder),
+        (&[c"uname"], same!(SYS_uname)),
+        (&[c"kill"], same!(SYS_kill)),
+        (&[c"tgkill"], same!(SYS_tgkill)),
+        (&[c"getpgid"], same!(SYS_getpgid)),
+        (&[c"getsid"], same!(SYS_getsid)),
+        (&[c"sched_setaffinity"], same!(SYS_sched_setaffinity)),
+        // The child of a real vfork would change this process's table of files.
+        (&[c"vfork"], replacement!(|_| usize::try_from(fork()).map_err(|_| crate::kernel::last_error()))),
+        (&[c"syscall"], replacement!(|number, a, b, c, d, e, f| dispatch(number as c_long, [a, b, c, d, e, f]))),
+    ]
+}
+
+/// Redirects every wrapper.
+pub(crate) fn install() -> Result<(), String> {
+    // SAFETY: this finds a library that is loaded, and runs nothing.
+    let library = unsafe { libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD) };
+    let mut jumps = Vec::new();
+    for (names, replacement) in replacements() {
+        for name in names {
+            // SAFETY: the handle and the name are valid.
+            match unsafe { libc::dlsym(library, name.as_ptr()) } as usize {
+                entry if entry == 0 || entry % 16 != 0 => return Err(format!("this libc's {name:?} is not glibc's")),
+                entry => jumps.push((entry, replacement)),
+            }
+        }
+    }
+    let entries = || jumps.iter().map(|(entry, _)| *entry);
+    let start = entries().min().expect("there are some") / PAGE * PAGE;
+    let length = (entries().max().expect("there are some") + 16).next_multiple_of(PAGE) - start;
+    let code = MprotectFlags::READ | MprotectFlags::EXEC;
+    let refused = |error| format!("libc's code cannot be made writable ({error})");
+    // SAFETY: the range is libc's code, which stays executable, and each jump stays within its function's slot.
+    unsafe {
+        mprotect(start as _, length, code | MprotectFlags::WRITE).map_err(refused)?;
+        for (entry, replacement) in jumps {
+            let mut slot = (entry as *const [u8; 16]).read();
+            // mov rax, replacement; jmp rax
+            slot[..2].copy_from_slice(&[0x48, 0xb8]);
+            slot[2..10].copy_from_slice(&(replacement as usize).to_le_bytes());
+            slot[10..12].copy_from_slice(&[0xff, 0xe0]);
+            (entry as *mut __m128i).write_volatile(_mm_loadu_si128(slot.as_ptr().cast()));
+        }
+        mprotect(start as _, length, code).map_err(refused)
+    }
+}
+
+/// Makes a file, or with no `flags` a folder, named by filling in the six X's before the suffix.
+///
+/// # Safety
+/// `name` must be a C string that may be written.
+unsafe fn make_temporary(name: usize, suffix: usize, flags: Option<usize>) -> rustix::io::Result<usize> {
+    // SAFETY: the caller says so.
+    let text = unsafe { CStr::from_ptr(name as *const c_char) }.to_bytes();
+    let stem = text.len().checked_sub(suffix as u32 as usize).and_then(|end| text[..end].strip_suffix(b"XXXXXX"));
+    let blank = (name + stem.ok_or(Errno::INVAL)?.len()) as *mut [u8; 6];
+    loop {
+        // SAFETY: the blank is within the string.
+        let made = unsafe {
+            blank.write(files::temporary_name());
+            let new = (libc::O_RDWR | libc::O_CREAT | libc::O_EXCL) as usize;
+            match flags {
+                Some(flags) => call(libc::SYS_openat, [CWD, name, flags & !(libc::O_ACCMODE as usize) | new, 0o600]),
+                None => call(libc::SYS_mkdir, [name, 0o700]),
+            }
+        };
+        if made != Err(Errno::EXIST) {
+            return made;
+        }
+    }
+}
+
+unsafe extern "C" fn make_temporary_folder(
+    name: usize,
+    _: usize,
+    _: usize,
+    _: usize,
+    _: usize,
+    _: usize,
+    _: usize,
+) -> isize {
+    // SAFETY: the caller passes a template.
+    returned(unsafe { make_temporary(name, 0, None) }.map(|_| name)).max(0)
+}
+
+unsafe extern "C" fn working_folder(
+    into: usize,
+    size: usize,
+    _: usize,
+    _: usize,
+    _: usize,
+    _: usize,
+    _: usize,
+) -> isize {
+    let mut path = [0_u8; libc::PATH_MAX as usize];
+    // SAFETY: `path` has that much room.
+    let found = unsafe { call(libc::SYS_getcwd, [path.as_mut_ptr() as usize, path.len()]) };
+    let copied = found.and_then(|length| {
+        if size < length && (into != 0 || size != 0) {
+            return Err(if size == 0 { Errno::INVAL } else { Errno::RANGE });
+        }
+        // SAFETY: either the caller or malloc gives room for `length` bytes.
+        unsafe {
+            let into = if into == 0 { libc::malloc(size.max(length)).cast() } else { into as *mut u8 };
+            std::ptr::NonNull::new(into).ok_or(Errno::NOMEM)?.as_ptr().copy_from(path.as_ptr(), length);
+            Ok(into as usize)
+        }
+    });
+    returned(copied).max(0)
+}
