@@ -1,0 +1,105 @@
+//! Destroys and replaces a pool's machines while a job runs, and watches their memory and disks.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use holdfast_testbed::job::Job;
+use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::wait;
+
+use crate::stall::Loss;
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(5);
+/// A job that prints nothing for longer than a replacement takes, and this too, has hung.
+const SILENCE: Duration = Duration::from_secs(120);
+
+/// One machine's use of memory and disk, in bytes.
+pub struct Sample {
+    /// Seconds since the launch.
+    pub time: f64,
+    pub machine: String,
+    pub memory: u64,
+    pub disk: u64,
+}
+
+/// Losses at Poisson times, drawn from all machines alike.
+pub struct Churn {
+    random: fastrand::Rng,
+    mean_gap: f64,
+    replace_after: Duration,
+    replacements: VecDeque<(Instant, Hardware)>,
+    pub losses: Vec<Loss>,
+    pub samples: Vec<Sample>,
+}
+
+impl Churn {
+    pub fn new(seed: u64, mean_gap: f64, replace_after: Duration) -> Churn {
+        let random = fastrand::Rng::with_seed(seed);
+        Churn {
+            random,
+            mean_gap,
+            replace_after,
+            replacements: VecDeque::new(),
+            losses: Vec::new(),
+            samples: Vec::new(),
+        }
+    }
+
+    fn gap(&mut self) -> f64 {
+        -self.mean_gap * (1.0 - self.random.f64()).ln()
+    }
+
+    fn destroy_one(&mut self, pool: &mut Pool) {
+        let Some(machine) = self.random.choice(pool.machines()) else { return };
+        self.replacements.push_back((Instant::now() + self.replace_after, pool.hardware(&machine).clone()));
+        let time = wait::unix_time();
+        pool.destroy(&[&machine]);
+        eprintln!("loss {}: destroyed {machine}", self.losses.len() + 1);
+        self.losses.push(Loss { time, machine });
+    }
+
+    /// Goes on until the job, which was launched just now, ends.
+    pub fn run(&mut self, pool: &mut Pool, job: &mut Job) -> Result<(), String> {
+        let start = Instant::now();
+        let (mut next_loss, mut next_sweep) = (self.gap(), start);
+        let mut unsampled = Vec::new();
+        let (mut printed, mut printed_at) = (0, start);
+        while !job.ended() {
+            let now = Instant::now();
+            if start.elapsed().as_secs_f64() >= next_loss {
+                self.destroy_one(pool);
+                next_loss += self.gap();
+            } else if let Some((_, hardware)) = self.replacements.pop_front_if(|(due, _)| *due <= now) {
+                pool.add(&hardware);
+            } else if let Some(machine) = unsampled.pop() {
+                // One at a time, so that neither a loss nor the job's end is noticed late.
+                if pool.machines().contains(&machine) {
+                    let (memory, disk) = (pool.host(&machine).memory(), pool.disk_usage(&machine));
+                    self.samples.push(Sample { time: start.elapsed().as_secs_f64(), machine, memory, disk });
+                }
+            } else if now >= next_sweep {
+                (unsampled, next_sweep) = (pool.machines(), now + SAMPLE_EVERY);
+                let length = job.stdout().len();
+                if length > printed {
+                    (printed, printed_at) = (length, now);
+                } else if now - printed_at > self.replace_after + SILENCE {
+                    return Err(format!("the job has printed nothing for {:.0?}", now - printed_at));
+                }
+            } else {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts the replacements that are still to come, and waits for them.
+    pub fn refill(&mut self, pool: &mut Pool) {
+        for (_, hardware) in self.replacements.drain(..) {
+            pool.add(&hardware);
+        }
+        let machines = pool.machines();
+        pool.until_status("the pool to be whole again", |status| {
+            status.machines.len() == machines.len() && status.machines.iter().all(|live| machines.contains(&live.name))
+        });
+    }
+}

@@ -1,0 +1,135 @@
+//! The main measurement: unprotected time over protected time under churn.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crate::churn::{Churn, Sample};
+use crate::report::{self, Run, Supply};
+use crate::workload::{self, Timing, Workload};
+
+/// Use is flat if the last quarter's mean is within this factor of the third's.
+const FLAT: f64 = 1.1;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    workload: workload::Options,
+    #[command(flatten)]
+    supply: Supply,
+    /// About how long the job takes unprotected
+    #[arg(long, default_value_t = 35.0, conflicts_with = "steps")]
+    minutes: f64,
+    /// The job's length in steps instead
+    #[arg(long)]
+    steps: Option<u64>,
+    /// Mean seconds between losses; `inf` for none
+    #[arg(long, default_value_t = 70.0)]
+    loss_gap: f64,
+    #[arg(long, default_value = "log", value_parser = ["log", "global"])]
+    protect: String,
+    /// Repeats an earlier run's losses [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Times the unprotected runs over only so many steps, and scales them up
+    #[arg(long)]
+    timing_steps: Option<u64>,
+    /// The right output, from an earlier run's expected.out; with --timing-steps it saves a full run of MPICH
+    #[arg(long, requires = "steps")]
+    expected: Option<PathBuf>,
+}
+
+pub fn measure(options: &Options) -> Result<(), String> {
+    let seed = options.seed.unwrap_or_else(|| fastrand::u64(..1 << 32));
+    let mut expected = options.expected.as_deref().map(report::read).transpose()?;
+    let mut workload = Workload::start(&options.workload, options.supply.spares)?;
+    if options.supply.spares > (workload.machines / 100).max(6) {
+        return Err("the benchmark allows 6 spares, or 1% if that is more".to_owned());
+    }
+    let logs = workload.pool.site.keep_logs();
+    let steps = options.steps.unwrap_or_else(|| workload.steps_for(options.minutes * 60.0));
+    println!(
+        "{steps} steps, --protect {}, a loss every {} s, replaced after {} s, seed {seed}; logs in {}",
+        options.protect,
+        options.loss_gap,
+        options.supply.replace_after,
+        logs.display()
+    );
+
+    let timing_steps = options.timing_steps.unwrap_or(steps).min(steps);
+    let time_both = |workload: &Workload| [workload.time_stock(timing_steps), workload.time_unprotected(timing_steps)];
+    let mut timings = Vec::from(time_both(&workload));
+
+    let mut churn = Churn::new(seed, options.loss_gap, Duration::from_secs_f64(options.supply.replace_after));
+    let mut job = workload.launch(&options.protect, steps);
+    let ended = churn.run(&mut workload.pool, &mut job);
+    write_records(&churn, &logs);
+    ended?;
+    let outcome = job.finish();
+    if outcome.code != Some(0) {
+        return Err(format!("the job failed after {} losses:\n{}", churn.losses.len(), outcome.stderr));
+    }
+    println!("protected, {steps} steps: {:.2} s", outcome.elapsed.as_secs_f64());
+
+    churn.refill(&mut workload.pool);
+    timings.extend(time_both(&workload));
+    if timings.iter().any(|timing| timing.stdout != timings[0].stdout) {
+        return Err("the unprotected runs disagree with each other".to_owned());
+    }
+    let mut unprotected = fastest(&timings, steps as f64 / timing_steps as f64);
+    if timing_steps == steps {
+        expected = Some(timings.swap_remove(0).stdout);
+    } else {
+        println!("scaled from {timing_steps} steps, the fastest of those takes {unprotected:.1} s");
+    }
+    let expected = expected.unwrap_or_else(|| {
+        let whole = workload.time_stock(steps);
+        unprotected = unprotected.min(whole.seconds);
+        whole.stdout
+    });
+    std::fs::write(logs.join("expected.out"), &expected).expect("the folder is ours");
+
+    let run = Run {
+        output_is_right: outcome.stdout == expected,
+        promises_apply: options.protect == "log",
+        seconds: outcome.elapsed.as_secs_f64(),
+        history: outcome.history,
+        losses: churn.losses,
+        machines: workload.machines,
+        supply: options.supply,
+    };
+    run.print_stalls();
+    print_use(&churn.samples, run.seconds);
+    run.check()?;
+    run.print_goodput(unprotected);
+    Ok(())
+}
+
+fn fastest(timings: &[Timing], factor: f64) -> f64 {
+    timings.iter().map(|timing| timing.scaled(factor)).fold(f64::INFINITY, f64::min)
+}
+
+/// The losses in the form that `analyse` reads, and the samples for plotting.
+fn write_records(churn: &Churn, folder: &Path) {
+    let losses: String = churn.losses.iter().map(|loss| format!("{:.3} {}\n", loss.time, loss.machine)).collect();
+    let row = |Sample { time, machine, memory, disk }: &Sample| format!("{time:.1},{machine},{memory},{disk}\n");
+    let samples = "seconds,machine,memory,disk\n".to_owned() + &churn.samples.iter().map(row).collect::<String>();
+    for (name, text) in [("losses.txt", losses), ("use.csv", samples)] {
+        std::fs::write(folder.join(name), text).expect("the folder is ours");
+    }
+}
+
+fn print_use(samples: &[Sample], seconds: f64) {
+    println!("\nMB a machine in each quarter of the run, mean (most)");
+    let print = |name: &str, bytes: fn(&Sample) -> u64| {
+        let quarters = [0, 1, 2, 3].map(|quarter| {
+            let within = samples.iter().filter(|sample| (sample.time / seconds * 4.0) as usize == quarter);
+            let used: Vec<_> = within.map(|sample| bytes(sample) as f64 / 1e6).collect();
+            (used.iter().sum::<f64>() / used.len() as f64, used.iter().copied().fold(0.0, f64::max))
+        });
+        let cells = quarters.map(|(mean, most)| format!("{mean:7.0} ({most:5.0})")).concat();
+        let verdict = if quarters[3].0 <= FLAT * quarters[2].0 { "flat" } else { "NOT FLAT" };
+        println!("{name:>8}{cells}   {verdict} over the second half");
+    };
+    print("memory", |sample| sample.memory);
+    print("disk", |sample| sample.disk);
+}

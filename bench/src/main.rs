@@ -1,0 +1,47 @@
+//! The benchmarks. Each prints its report on stdout and its progress on stderr.
+
+mod churn;
+mod goodput;
+mod latency;
+mod report;
+mod stall;
+mod statistics;
+mod undisturbed;
+mod workload;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Measures the build in dist/, or the one that HOLDFAST_DIST names.
+#[derive(Parser)]
+#[command(name = "bench/run")]
+enum Benchmark {
+    /// Goodput of the solver on a pool that silently loses machines
+    Goodput(goodput::Options),
+    /// Stalls, promises and goodput of a run made elsewhere, from its events and a list of its losses
+    Analyse(report::Options),
+    /// The solver, protected but undisturbed, against stock MPICH
+    Undisturbed(undisturbed::Options),
+    /// One-way times inside a machine against MPICH, and between machines against Open MPI over TCP
+    Pingpong(latency::Options),
+    /// The time that `holdfast run -n 8` takes for an empty program
+    Launch(latency::Options),
+}
+
+fn main() -> ExitCode {
+    let verdict = match Benchmark::parse() {
+        Benchmark::Goodput(options) => goodput::measure(&options),
+        Benchmark::Analyse(options) => report::analyse(&options),
+        Benchmark::Undisturbed(options) => undisturbed::measure(&options),
+        Benchmark::Pingpong(options) => latency::pingpong(&options),
+        Benchmark::Launch(options) => latency::launch(&options),
+    };
+    verdict.map_or_else(
+        |problem| {
+            eprintln!("bench: {problem}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}

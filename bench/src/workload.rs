@@ -1,0 +1,163 @@
+//! The solver at some size, the machines that it runs on, and its time without protection.
+
+use std::time::Instant;
+
+use holdfast_testbed::job::{Job, Outcome};
+use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::site::Site;
+use holdfast_testbed::{cores, programs};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The solver's profile
+    #[arg(long, default_value = "main", value_parser = ["main", "fine", "heavy", "small"])]
+    profile: String,
+    /// Machines that the job fills [default: as many as have 24 cores in all]
+    #[arg(long)]
+    machines: Option<usize>,
+    /// Cores of each machine [default: 8 for fine and heavy, otherwise 1]
+    #[arg(long)]
+    cores_each: Option<usize>,
+    /// Further options for `holdfast run`, in one argument; a headline figure has none
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    run_options: String,
+}
+
+/// A run without protection or faults.
+pub struct Timing {
+    pub stdout: String,
+    pub seconds: f64,
+    /// The part of that which the solver spent on its steps.
+    stepping: f64,
+}
+
+impl Timing {
+    fn of(outcome: &Outcome) -> Timing {
+        let stepping =
+            outcome.stderr.split_once(" ranks in ").and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
+        let stepping = stepping.expect("the solver reports its time");
+        Timing { stdout: outcome.stdout.clone(), seconds: outcome.elapsed.as_secs_f64(), stepping }
+    }
+
+    /// The time for `factor` times the steps. Start-up happens only once.
+    pub fn scaled(&self, factor: f64) -> f64 {
+        self.seconds + self.stepping * (factor - 1.0)
+    }
+}
+
+/// A pool whose every machine has cores of its own, and a solver that fills it but for the spares.
+pub struct Workload {
+    pub pool: Pool,
+    pub machines: usize,
+    pub ranks: usize,
+    profile: String,
+    run_options: String,
+    /// As many cores as the job's machines have.
+    cores: Vec<usize>,
+}
+
+/// Founds a pool of machines with cores of their own. The desk gets the cores that are left, or shares the last.
+pub fn pinned_pool(machines: usize, cores_each: usize, slots: usize) -> Result<Pool, String> {
+    let (all, needed) = (cores::available(), machines * cores_each);
+    if needed > all.len() {
+        return Err(format!("{machines} machines need {needed} cores and there are {}; use fewer", all.len()));
+    }
+    let hardware = |cores: &[usize]| Hardware {
+        cores: cores.to_vec(),
+        agent_options: format!("--slots {slots}"),
+        disk_size: None,
+    };
+    let founders: Vec<_> = all[..needed].chunks(cores_each).map(hardware).collect();
+    Ok(Pool::found(Site::open(&all[needed.min(all.len() - 1)..]), &founders))
+}
+
+/// Says what gave the figures.
+pub fn describe_host() -> String {
+    let info = std::fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    let model =
+        info.lines().find_map(|line| line.strip_prefix("model name")?.split_once(": ")).map_or("", |(_, name)| name);
+    let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    let load = load.split(' ').next().unwrap_or_default();
+    format!("one host, {} cores of {model}, at load {load} beforehand", cores::available().len())
+}
+
+/// Each core's busy time so far, in hundredths of a second.
+fn busy_ticks() -> Vec<f64> {
+    let table = std::fs::read_to_string("/proc/stat").expect("/proc is mounted");
+    let busy = |line: &str| {
+        let ticks: Vec<f64> = line.split(' ').filter_map(|number| number.parse().ok()).collect();
+        // User, nice, system, and the two kinds of interrupt.
+        [0, 1, 2, 5, 6].iter().map(|&column| ticks[column]).sum()
+    };
+    table.lines().skip(1).take_while(|line| line.starts_with("cpu")).map(busy).collect()
+}
+
+impl Workload {
+    pub fn start(options: &Options, spares: usize) -> Result<Workload, String> {
+        let (ranks_per_core, usual_cores) =
+            if matches!(&*options.profile, "fine" | "heavy") { (1, 8) } else { (16, 1) };
+        let cores_each = options.cores_each.unwrap_or(usual_cores);
+        let machines = options.machines.unwrap_or(24 / cores_each);
+        let slots = ranks_per_core * cores_each;
+        println!("{}", describe_host());
+        println!(
+            "ocean {}: {machines} machines and {spares} spares, each of {cores_each} cores and {slots} ranks",
+            options.profile
+        );
+        if !options.run_options.is_empty() {
+            println!("not the default settings: {}", options.run_options);
+        }
+        Ok(Workload {
+            pool: pinned_pool(machines + spares, cores_each, slots)?,
+            machines,
+            ranks: machines * slots,
+            profile: options.profile.clone(),
+            run_options: options.run_options.clone(),
+            cores: cores::available()[..machines * cores_each].to_vec(),
+        })
+    }
+
+    fn ocean(&self, steps: u64) -> String {
+        format!("{} --profile {} --grid-for {} --steps {steps}", programs::shipped("ocean"), self.profile, self.ranks)
+    }
+
+    /// Launches the solver on the pool.
+    pub fn launch(&self, protect: &str, steps: u64) -> Job {
+        let (ranks, options) = (self.ranks, &self.run_options);
+        self.pool.holdfast("run", &format!("-n {ranks} --protect {protect} {options} {}", self.ocean(steps)))
+    }
+
+    /// Times stock MPICH on the same grid and cores, with one rank a core since it spins.
+    pub fn time_stock(&self, steps: u64) -> Timing {
+        let mut command = std::process::Command::new("mpiexec.mpich");
+        command.args(["-n", &self.cores.len().to_string(), "-bind-to", &format!("user:{}", cores::list(&self.cores))]);
+        let outcome = self.pool.site.start("stock", command.args(self.ocean(steps).split(' '))).finish().succeeded();
+        println!("stock MPICH, {steps} steps: {:.2} s", outcome.elapsed.as_secs_f64());
+        Timing::of(&outcome)
+    }
+
+    /// Times `--protect none`, and prints the load that it puts on its machines.
+    pub fn time_unprotected(&self, steps: u64) -> Timing {
+        let (start, before) = (Instant::now(), busy_ticks());
+        let outcome = self.launch("none", steps).finish().succeeded();
+        let (seconds, after) = (start.elapsed().as_secs_f64(), busy_ticks());
+        let used = self.pool.machines().into_iter().filter(|machine| !outcome.history.ranks_on(machine).is_empty());
+        let cores: Vec<_> = used.flat_map(|machine| self.pool.hardware(&machine).cores.clone()).collect();
+        let busy = cores.iter().map(|&core| after[core] - before[core]).sum::<f64>() / cores.len() as f64 / seconds;
+        println!("--protect none, {steps} steps: {:.2} s, cores {busy:.0}% busy", outcome.elapsed.as_secs_f64());
+        outcome.stderr.lines().filter(|line| line.starts_with("ocean:")).for_each(|line| println!("    {line}"));
+        Timing::of(&outcome)
+    }
+
+    /// The number of steps that stock MPICH gets through in about so many seconds.
+    pub fn steps_for(&self, seconds: f64) -> u64 {
+        let mut steps = 10;
+        loop {
+            let stepping = self.time_stock(steps).stepping;
+            if stepping > 2.0 {
+                return (seconds / stepping * steps as f64).ceil() as u64;
+            }
+            steps *= 5;
+        }
+    }
+}

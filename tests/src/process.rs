@@ -1,0 +1,102 @@
+//! Processes as `/proc` shows them to the real host.
+
+use std::collections::HashMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+pub use rustix::process::Signal;
+
+/// A live process.
+#[derive(Clone, Debug)]
+pub struct Process {
+    /// Its id on the real host.
+    pub id: u32,
+    /// Its id as it sees it, and as events give it.
+    pub own_id: u32,
+    /// Its parent's id on the real host.
+    pub parent: u32,
+    /// Its command's name.
+    pub name: String,
+    /// Whether a signal has stopped it.
+    pub stopped: bool,
+}
+
+impl Process {
+    /// The process with this id, unless it has ended.
+    pub fn with_id(id: u32) -> Option<Process> {
+        let status = fs::read_to_string(format!("/proc/{id}/status")).ok()?;
+        let state = value(&status, "State:").filter(|state| !state.starts_with(['Z', 'X']))?;
+        Some(Process {
+            id,
+            own_id: value(&status, "NSpid:")?.split_whitespace().last()?.parse().ok()?,
+            parent: value(&status, "PPid:")?.parse().ok()?,
+            name: value(&status, "Name:")?.to_owned(),
+            stopped: state.starts_with('T'),
+        })
+    }
+
+    /// Sends a signal. That the process has ended meanwhile is no error.
+    pub fn signal(&self, signal: Signal) {
+        let _ = rustix::process::kill_process(self.pid(), signal);
+    }
+
+    /// Signals the process group that this process leads, as a terminal does.
+    pub fn signal_group(&self, signal: Signal) {
+        rustix::process::kill_process_group(self.pid(), signal).expect("it leads a group");
+    }
+
+    fn pid(&self) -> rustix::process::Pid {
+        rustix::process::Pid::from_raw(self.id as i32).expect("ids are positive")
+    }
+}
+
+fn value<'a>(table: &'a str, key: &str) -> Option<&'a str> {
+    table.lines().find_map(|line| line.strip_prefix(key)).map(str::trim)
+}
+
+fn all_ids() -> impl Iterator<Item = u32> {
+    fs::read_dir("/proc")
+        .expect("/proc is mounted")
+        .flatten()
+        .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
+
+/// Some child of the process with this id.
+pub(crate) fn child_of(parent: u32) -> Option<Process> {
+    all_ids().filter_map(Process::with_id).find(|process| process.parent == parent)
+}
+
+/// Names the process-id namespace that a process is in.
+pub(crate) fn namespace_of(id: u32) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/{id}/ns/pid")).ok()
+}
+
+/// The processes in one process-id namespace.
+pub(crate) fn in_namespace(namespace: &PathBuf) -> Vec<Process> {
+    all_ids().filter(|&id| namespace_of(id).as_ref() == Some(namespace)).filter_map(Process::with_id).collect()
+}
+
+/// Bytes of private and shared memory that these processes hold together, without the page cache.
+pub(crate) fn memory(processes: &[Process]) -> u64 {
+    let (mut private, mut mapped) = (0, 0);
+    let mut held = HashMap::new();
+    for process in processes {
+        let sizes = fs::read_to_string(format!("/proc/{}/smaps_rollup", process.id)).unwrap_or_default();
+        let bytes = |key| value(&sizes, key).and_then(|size| size.trim_end_matches(" kB").parse::<u64>().ok());
+        private += bytes("Pss_Anon:").unwrap_or(0) * 1024;
+        mapped += bytes("Pss_Shmem:").unwrap_or(0) * 1024;
+
+        // Shared memory also lives on unmapped, for as long as a descriptor holds it.
+        for descriptor in fs::read_dir(format!("/proc/{}/fd", process.id)).into_iter().flatten().flatten() {
+            let target = fs::read_link(descriptor.path()).unwrap_or_default();
+            let target = target.to_string_lossy();
+            if (target.starts_with("/memfd:") || target.starts_with("/dev/shm/"))
+                && let Ok(file) = fs::metadata(descriptor.path())
+            {
+                held.insert((file.dev(), file.ino()), file.blocks() * 512);
+            }
+        }
+    }
+    private + mapped.max(held.values().sum())
+}
