@@ -1,0 +1,113 @@
+//! Unprivileged snapshots of a whole x86-64 Linux process.
+//!
+//! [`capture`] writes an image of the calling process; `holdfast-restore FD` turns into that process, on this machine
+//! or another, and the same call returns a second time.
+//!
+//! Other threads are stopped wherever they happen to be, perhaps holding a lock. So nothing here allocates or takes a
+//! lock while they stand still, and system calls are made directly.
+
+#![warn(missing_docs)]
+
+mod attributes;
+mod buffer;
+mod context;
+mod descriptors;
+mod draft;
+mod error;
+mod inheritance;
+mod maps;
+mod memory;
+mod pages;
+mod procfs;
+mod scratch;
+mod threads;
+
+use std::ops::Range;
+use std::os::fd::{BorrowedFd, RawFd};
+
+use holdfast_image_format::addresses::RESERVED;
+use holdfast_image_format::kernel::RESTORE_FAILED;
+use holdfast_image_format::syscall;
+
+use crate::attributes::Attributes;
+use crate::draft::Draft;
+pub use crate::error::Error;
+use crate::error::{Context, Failure};
+use crate::scratch::Scratch;
+use crate::threads::{Standstill, Woke};
+
+/// What belongs to the runtime and not to the process: neither saved nor complained about.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Exclusions<'a> {
+    /// Addresses. A restored process has nothing mapped there.
+    pub ranges: &'a [Range<usize>],
+    /// Descriptors. A restored process has at these numbers whatever the restorer was started with.
+    pub descriptors: &'a [RawFd],
+}
+
+/// Which of its two returns [`capture`] is making.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Capture {
+    /// This is the process that was captured.
+    Taken {
+        /// The image is this many bytes at the start of the buffer, which may be longer.
+        length: u64,
+    },
+    /// This is a new process, made from the image.
+    Restored,
+}
+
+/// Writes an image of this process into `buffer`, a memfd. Returns once here, and once in each process restored from it.
+///
+/// A buffer that is used again is filled at the speed of `memcpy`; the last two stay mapped for that. The buffer
+/// itself is no part of the image. Only one thread may call this at a time.
+pub fn capture(buffer: BorrowedFd, exclusions: &Exclusions) -> Result<Capture, Error> {
+    let standstill = Standstill::begin()?;
+    let outcome = capture_still(&standstill, buffer, exclusions);
+    drop(standstill);
+    Ok(outcome?)
+}
+
+fn capture_still(standstill: &Standstill, buffer: BorrowedFd, exclusions: &Exclusions) -> Result<Capture, Failure> {
+    let attributes = Attributes::save()?;
+    let woke = standstill.while_marked(|resume| {
+        let scratch = Scratch::new();
+        let mut draft = Draft::new(buffer, &scratch)?;
+        descriptors::save(&mut draft, exclusions.descriptors)?;
+        let vdso_identity = memory::save(&mut draft, exclusions.ranges)?;
+        draft.finish(resume, vdso_identity)
+    });
+    match woke {
+        Woke::Here(length) => Ok(Capture::Taken { length: length? }),
+        Woke::Restored => {
+            settle_in(&attributes).unwrap_or_else(|failure| give_up(failure));
+            Ok(Capture::Restored)
+        }
+    }
+}
+
+/// Finishes what the restorer began.
+fn settle_in(attributes: &Attributes) -> Result<(), Failure> {
+    // SAFETY: only the restorer lies there, and it has done its work.
+    unsafe { syscall!(libc::SYS_munmap, RESERVED.start, RESERVED.end - RESERVED.start) }.to("unmap the restorer")?;
+    buffer::forget_mappings();
+    inheritance::renew_streams();
+    attributes.restore()
+}
+
+/// Ends a restored process that cannot go on, as the restorer itself would.
+fn give_up(failure: Failure) -> ! {
+    use std::io::Write;
+    let mut line = std::io::Cursor::new([0; 256]);
+    let _ = match failure {
+        Failure::System { action, errno } => writeln!(line, "holdfast-restore: cannot {action}: os error {errno}"),
+        other => writeln!(line, "holdfast-restore: {other:?}"),
+    };
+    loop {
+        // SAFETY: writes what the cursor holds, and ends the process.
+        unsafe {
+            let _ = syscall!(libc::SYS_write, 2, line.get_ref().as_ptr(), line.position());
+            let _ = syscall!(libc::SYS_exit_group, RESTORE_FAILED);
+        }
+    }
+}

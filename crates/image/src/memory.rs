@@ -1,0 +1,235 @@
+//! Saving the address space.
+//!
+//! Programs, libraries and system files are at the same path on every machine, so of those only written pages are
+//! saved. Any other file may be missing or changed by the time of a restore, so what is mapped of it is saved whole.
+
+use std::ffi::CStr;
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+
+use holdfast_image_format::addresses::{FILE_WINDOW, PAGE, RESERVED, USER_END, WINDOW};
+use holdfast_image_format::{Backing, Region, Source, SourceKind, Span, identity};
+use rustix::fs::FileType;
+use rustix::io::Errno;
+use rustix::mm::{MapFlags, ProtFlags};
+
+use crate::draft::Draft;
+use crate::error::{Context, Failure};
+use crate::maps::{self, Mapping};
+use crate::pages::PageMap;
+use crate::procfs;
+
+const MAPS_BYTES_MAX: usize = 32 << 20;
+const BOUNCE_BYTES: usize = 256 << 10;
+const SYSTEM_FOLDERS: [&[u8]; 3] = [b"/usr/lib/", b"/usr/lib64/", b"/usr/share/"];
+
+/// What of a mapping goes into the image.
+#[derive(Clone, Copy, PartialEq)]
+enum Contents {
+    Nothing,
+    /// Written pages, over a file.
+    Written,
+    /// Written pages, over zeros.
+    WrittenUnlessZero,
+    /// Every page, over zeros.
+    AllUnlessZero,
+}
+
+struct Saver<'a, 'b> {
+    draft: &'a mut Draft<'b>,
+    /// `/proc/self/mem`, which reads protected pages too, and gives an error where a load would give `SIGBUS`.
+    own_memory: OwnedFd,
+    bounce: &'b mut [u8],
+    /// Sources from this index on were met as mappings, and have no contents of their own.
+    first_mapped_source: u64,
+}
+
+/// Saves all but `excluded` and our own addresses. Returns the identity of the vDSO.
+pub fn save(draft: &mut Draft, excluded: &[Range<usize>]) -> Result<u64, Failure> {
+    let scratch = draft.scratch;
+    let mut pages = PageMap::open(scratch)?;
+    let mut saver = Saver {
+        own_memory: procfs::open(c"/proc/self/mem").to("open /proc/self/mem")?,
+        bounce: scratch.bytes(BOUNCE_BYTES)?,
+        first_mapped_source: draft.sources.len() as u64,
+        draft,
+    };
+    let listing = procfs::read(c"/proc/self/maps", scratch.bytes(MAPS_BYTES_MAX)?)
+        .and_then(|listing| if listing.len() < MAPS_BYTES_MAX { Ok(listing) } else { Err(Errno::NOBUFS) })
+        .to("read /proc/self/maps")?;
+    let mut vdso_identity = 0;
+    for mapping in maps::parse(listing) {
+        if mapping.name == b"[vdso]" {
+            let Span { start, length } = mapping.addresses;
+            // SAFETY: the vDSO is readable, and nothing writes to it.
+            vdso_identity = identity(unsafe { std::slice::from_raw_parts(start as *const u8, length as usize) });
+        }
+        let mut rest = mapping.addresses;
+        while let Some(addresses) = first_included(rest, excluded) {
+            let offset = mapping.offset + (addresses.start - mapping.addresses.start);
+            saver.save(Mapping { addresses, offset, ..mapping }, &mut pages)?;
+            rest = Span::between(addresses.end(), rest.end());
+        }
+    }
+    Ok(vdso_identity)
+}
+
+/// The first stretch of `addresses` that nothing excludes. The kernel may have joined excluded memory to other memory.
+fn first_included(addresses: Span, excluded: &[Range<usize>]) -> Option<Span> {
+    let whole_pages =
+        |range: &Range<usize>| range.start as u64 / PAGE * PAGE..(range.end as u64).next_multiple_of(PAGE);
+    let holes =
+        excluded.iter().filter(|range| !range.is_empty()).map(whole_pages).chain([RESERVED, USER_END..u64::MAX]);
+    let mut start = addresses.start;
+    while let Some(hole) = holes.clone().find(|hole| hole.contains(&start)) {
+        start = hole.end;
+    }
+    let end = holes.map(|hole| hole.start).filter(|&next| next > start).fold(addresses.end(), u64::min);
+    (start < end).then(|| Span::between(start, end))
+}
+
+impl Saver<'_, '_> {
+    fn save(&mut self, mapping: Mapping, pages: &mut PageMap) -> Result<(), Failure> {
+        let (backing, source, contents) = self.classify(mapping)?;
+        let readable = mapping.protection & libc::PROT_READ as u64 != 0;
+        let keep_zeros = contents == Contents::Written;
+        match contents {
+            Contents::Nothing => {}
+            Contents::AllUnlessZero => self.save_gently(mapping.addresses, keep_zeros, mapping.inode != 0)?,
+            _ if !readable => {
+                pages.each_written(mapping.addresses, &mut |run| self.save_gently(run, keep_zeros, false))?
+            }
+            // SAFETY: the pages are readable, and have been written so they are not beyond the end of a file.
+            _ => pages.each_written(mapping.addresses, &mut |run| unsafe {
+                save_pages(self.draft, run.start, run, keep_zeros)
+            })?,
+        }
+        let offset = if matches!(backing, Backing::Private | Backing::Shared) { mapping.offset } else { 0 };
+        let Mapping { addresses, protection, .. } = mapping;
+        self.draft.add_region(Region { addresses, protection, backing, source, offset, runs: Span::default() })
+    }
+
+    fn classify(&mut self, mapping: Mapping) -> Result<(Backing, u64, Contents), Failure> {
+        let name = mapping.name;
+        let refuse = |what| Err(Failure::Mapping { address: mapping.addresses.start, what });
+        let is_nameless = name.ends_with(b" (deleted)") || name.starts_with(b"[anon_shmem:");
+        if name == b"[vdso]" || name.starts_with(b"[vvar") {
+            Ok((Backing::Kernel, 0, Contents::Nothing))
+        } else if name == b"[uprobes]" {
+            refuse("a tracer's probes")
+        } else if name == b"[stack]" {
+            Ok((Backing::Stack, 0, Contents::WrittenUnlessZero))
+        } else if !mapping.shared && (mapping.inode == 0 || name == b"/dev/zero") {
+            Ok((Backing::Anonymous, 0, Contents::WrittenUnlessZero))
+        } else if name.starts_with(b"/SYSV") {
+            refuse("System V shared memory")
+        } else if is_nameless && name != b"/[aio] (deleted)" {
+            if mapping.shared {
+                self.shared_nameless(mapping)
+            } else {
+                Ok((Backing::Anonymous, 0, Contents::AllUnlessZero))
+            }
+        } else if !name.starts_with(b"/") || is_nameless {
+            refuse("a mapping of a kernel object")
+        } else if mapping.shared && mapping.protection & libc::PROT_WRITE as u64 != 0 {
+            refuse("a writable shared mapping of a file")
+        } else {
+            Ok(match self.installed(mapping)? {
+                Some(source) if mapping.shared => (Backing::Shared, source, Contents::Nothing),
+                Some(source) => (Backing::Private, source, Contents::Written),
+                None => (Backing::Anonymous, 0, Contents::AllUnlessZero),
+            })
+        }
+    }
+
+    fn shared_nameless(&mut self, mapping: Mapping) -> Result<(Backing, u64, Contents), Failure> {
+        let index = match self.draft.find_source(SourceKind::Nameless, mapping.inode, mapping.name) {
+            Some(open) if open < self.first_mapped_source => return Ok((Backing::Shared, open, Contents::Nothing)),
+            Some(mapped) => mapped,
+            None => {
+                let source = Source { kind: SourceKind::Nameless, mode: 0o600, ..Source::default() };
+                self.draft.add_source(mapping.inode, mapping.name, source)?
+            }
+        };
+        // With no descriptor, all that the process can still reach of the file is what it has mapped.
+        let size = &mut self.draft.sources[index as usize].size;
+        *size = (*size).max(mapping.offset + mapping.addresses.length);
+        Ok((Backing::Shared, index, Contents::AllUnlessZero))
+    }
+
+    /// The source for a mapped file, if it is one that every machine should have.
+    fn installed(&mut self, mapping: Mapping) -> Result<Option<u64>, Failure> {
+        if let Some(known) = self.draft.find_source(SourceKind::Installed, mapping.inode, mapping.name) {
+            return Ok(Some(known));
+        }
+        self.bounce[..mapping.name.len()].copy_from_slice(mapping.name);
+        self.bounce[mapping.name.len()] = 0;
+        let path = CStr::from_bytes_until_nul(self.bounce).expect("a zero has just been written");
+        let Ok(status) = rustix::fs::stat(path) else { return Ok(None) };
+        if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
+            return Err(Failure::Mapping { address: mapping.addresses.start, what: "a mapping of a device" });
+        }
+        let size = status.st_size as u64;
+        let Ok(file) = procfs::open(path) else { return Ok(None) };
+        if status.st_ino != mapping.inode || !(1..WINDOW).contains(&size) {
+            return Ok(None);
+        }
+        let flags = MapFlags::PRIVATE | MapFlags::FIXED;
+        // SAFETY: the window is ours, and the slice is not used after it is unmapped.
+        let identity = unsafe {
+            let window = rustix::mm::mmap(FILE_WINDOW as _, size as usize, ProtFlags::READ, flags, &file, 0)
+                .to("read a mapped file")?;
+            let contents = std::slice::from_raw_parts(window.cast::<u8>(), size as usize);
+            let is_system_file = SYSTEM_FOLDERS.iter().any(|folder| mapping.name.starts_with(folder));
+            let identity = (is_system_file || contents.starts_with(b"\x7fELF")).then(|| identity(contents));
+            rustix::mm::munmap(window, size as usize).to("read a mapped file")?;
+            identity
+        };
+        let source = |identity| Source { kind: SourceKind::Installed, size, identity, ..Source::default() };
+        identity.map(|identity| self.draft.add_source(mapping.inode, mapping.name, source(identity))).transpose()
+    }
+
+    /// Saves pages that a plain load might fault on. Those beyond the end of a file have no contents to lose.
+    fn save_gently(&mut self, addresses: Span, keep_zeros: bool, file_may_end: bool) -> Result<(), Failure> {
+        let mut position = addresses.start;
+        while position < addresses.end() {
+            let wanted = BOUNCE_BYTES.min((addresses.end() - position) as usize);
+            let length = match rustix::io::pread(&self.own_memory, &mut self.bounce[..wanted], position) {
+                Err(Errno::IO) if file_may_end => break,
+                read => read.to("read protected memory")? as u64,
+            };
+            // SAFETY: the bounce buffer is readable.
+            unsafe {
+                save_pages(self.draft, position, Span { start: self.bounce.as_ptr() as u64, length }, keep_zeros)
+            }?;
+            position += length;
+        }
+        Ok(())
+    }
+}
+
+/// # Safety
+/// The pages must be readable.
+unsafe fn save_pages(draft: &mut Draft, position: u64, pages: Span, keep_zeros: bool) -> Result<(), Failure> {
+    // SAFETY: the caller's promise.
+    let mut save = |start: u64, end| unsafe { draft.save(position + (start - pages.start), Span::between(start, end)) };
+    let mut unsaved = pages.start;
+    for page in (pages.start..pages.end()).step_by(PAGE as usize) {
+        // SAFETY: the caller's promise.
+        if !keep_zeros && unsafe { is_zero(page) } {
+            save(unsaved, page)?;
+            unsaved = page + PAGE;
+        }
+    }
+    save(unsaved, pages.end())
+}
+
+/// A page in use nearly always shows it in its first cache line, so this costs little more than that line.
+///
+/// # Safety
+/// The page must be readable.
+unsafe fn is_zero(page: u64) -> bool {
+    // SAFETY: the caller's promise. Lines are read by value, since the page may be this very stack.
+    let line = |index| unsafe { (page as *const [u64; 8]).add(index).read() };
+    (0..PAGE as usize / 64).all(|index| line(index).iter().fold(0, |bits, word| bits | word) == 0)
+}

@@ -1,0 +1,210 @@
+//! Stopping the other threads for a snapshot, and bringing them back in a restored process.
+//!
+//! Each is sent a signal, marks its place inside the handler, and waits there. The restorer resumes the main thread,
+//! which starts a new thread at every other mark. All wait again until the capturing thread lets them go.
+
+mod frame;
+mod interrupted;
+mod own_state;
+mod roster;
+mod tids;
+
+use std::ffi::c_void;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use holdfast_image_format::{Resume, syscall};
+use rustix::io::Errno;
+
+use self::own_state::{OwnState, SignalMask};
+use self::roster::{ROSTER, Seat, Stage};
+use crate::attributes::Action;
+use crate::error::{Context, Failure};
+use crate::{context, give_up, procfs};
+
+/// glibc keeps this signal for `setuid`, and leaves it out of every mask that a program sets. So it reaches threads
+/// that block all signals, and takes none away from the program.
+const STOP_SIGNAL: i32 = 33;
+/// A thread in the kernel, reading from a slow disk say, takes its signal only afterwards.
+const PATIENCE: Duration = Duration::from_secs(10);
+const RECHECK: Duration = Duration::from_millis(2);
+
+static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
+
+/// Where a thread finds itself after its mark.
+pub enum Woke<T> {
+    Here(T),
+    Restored,
+}
+
+/// While this lives, no other thread runs and this one takes no signals.
+pub struct Standstill {
+    own_seat: &'static Seat,
+    _mask: SignalMask,
+}
+
+impl Standstill {
+    pub fn begin() -> Result<Standstill, Failure> {
+        let _mask = SignalMask::block_all();
+        let standstill = Standstill { own_seat: ROSTER.begin_round(rustix::thread::gettid().as_raw_pid()), _mask };
+        // A thread may start another before it stops, and a listing may skip one while others end.
+        while thread_count()? != ROSTER.present().count() {
+            install_handler();
+            let mut asked = Ok(());
+            procfs::each_number(c"/proc/self/task", |tid| asked = asked.and_then(|()| ask_to_stop(tid)))
+                .to("list threads")?;
+            asked?;
+            ROSTER
+                .present()
+                .filter(|seat| !std::ptr::eq(*seat, standstill.own_seat))
+                .try_for_each(wait_until_stopped)?;
+        }
+        Ok(standstill)
+    }
+
+    /// Runs `body` with the place where the main thread would resume. In a restored process, returns instead once
+    /// every thread is back.
+    pub fn while_marked<T>(&self, mut body: impl FnMut(Resume) -> T) -> Woke<T> {
+        let woke = take_seat(self.own_seat, || body(ROSTER.main().resume()));
+        if let Woke::Restored = woke {
+            for seat in ROSTER.present() {
+                while !seat.wait_for(Stage::Revived, PATIENCE) {}
+            }
+        }
+        woke
+    }
+}
+
+impl Drop for Standstill {
+    fn drop(&mut self) {
+        ROSTER.end_round();
+    }
+}
+
+fn thread_count() -> Result<usize, Failure> {
+    Ok(rustix::fs::stat(c"/proc/self/task").to("count threads")?.st_nlink as usize - 2)
+}
+
+fn install_handler() {
+    const SA_RESTORER: u64 = 0x0400_0000;
+    let (old, handler) = (Action::get(STOP_SIGNAL), on_stop_signal as *const () as usize);
+    if old.handler != handler {
+        GLIBC_HANDLER.store(old.handler, SeqCst);
+        let flags = (libc::SA_SIGINFO | libc::SA_RESTART) as u64 | SA_RESTORER;
+        let restorer = frame::return_from_signal as *const () as usize;
+        // SAFETY: the handler takes these arguments, and passes glibc's own signals on.
+        unsafe { Action { handler, flags, restorer, mask: u64::MAX }.set(STOP_SIGNAL) };
+    }
+}
+
+/// `siginfo_t`, as `sigqueue` fills it.
+#[repr(C)]
+#[derive(Default)]
+struct Request {
+    signal: i32,
+    errno: i32,
+    code: i32,
+    sender: [i32; 3],
+    seat: u32,
+    round: u32,
+    unused: [u64; 12],
+}
+
+fn ask_to_stop(tid: i32) -> Result<(), Failure> {
+    if ROSTER.present().any(|seat| seat.tid() == tid) {
+        return Ok(());
+    }
+    let (seat, round) = ROSTER.add(tid).ok_or(Errno::NOBUFS).to("stop so many threads")?;
+    let request = Request { signal: STOP_SIGNAL, code: libc::SI_QUEUE, seat, round, ..Request::default() };
+    let pid = rustix::process::getpid().as_raw_pid();
+    // SAFETY: the kernel reads one `siginfo_t`.
+    match unsafe { syscall!(libc::SYS_rt_tgsigqueueinfo, pid, tid, STOP_SIGNAL, &raw const request) } {
+        Err(errno) if errno.0 == libc::ESRCH => Ok(()),
+        sent => sent.map(drop).to("signal a thread"),
+    }
+}
+
+fn wait_until_stopped(seat: &Seat) -> Result<(), Failure> {
+    let pid = rustix::process::getpid().as_raw_pid();
+    for _ in 0..PATIENCE.div_duration_f64(RECHECK) as u32 {
+        if seat.wait_for(Stage::Stopped, RECHECK) {
+            return Ok(());
+        }
+        // SAFETY: signal 0 is only a question.
+        if unsafe { syscall!(libc::SYS_tgkill, pid, seat.tid(), 0) }.is_err() {
+            seat.advance(Stage::Gone);
+            return Ok(());
+        }
+    }
+    if seat.withdraw() {
+        return Err(Failure::StubbornThread { tid: seat.tid() });
+    }
+    wait_until_stopped(seat)
+}
+
+unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interrupted: *mut libc::ucontext_t) {
+    // SAFETY: the kernel passes a whole `siginfo_t`.
+    let Request { code, seat, round, .. } = unsafe { request.read() };
+    if code != libc::SI_QUEUE {
+        let handler = GLIBC_HANDLER.load(SeqCst);
+        if handler > libc::SIG_IGN {
+            // SAFETY: glibc installed it for this signal, with SA_SIGINFO.
+            let handler: extern "C" fn(i32, *const c_void, *mut c_void) = unsafe { std::mem::transmute(handler) };
+            handler(signal, request.cast(), interrupted.cast());
+        }
+        return;
+    }
+    let layout = frame::Layout::of_this_processor();
+    let woke = ROSTER.claim(seat, round).map(|seat| take_seat(seat, || ROSTER.wait_for_end_of(round)));
+    // SAFETY: this is the context that the kernel gave to this handler, which holds nothing that needs dropping.
+    unsafe {
+        if let Some(Woke::Restored) = woke {
+            ROSTER.wait_for_end_of(round);
+            interrupted::begin_again(interrupted);
+            frame::return_on_this_processor(interrupted, layout);
+        }
+        interrupted::carry_on(interrupted);
+    }
+}
+
+/// Marks the calling thread's place and runs `body`.
+fn take_seat<T>(seat: &Seat, mut body: impl FnMut() -> T) -> Woke<T> {
+    let state = OwnState::save();
+    let is_main = rustix::thread::gettid() == rustix::process::getpid();
+    let stayed = context::mark(|resume| {
+        seat.stop_at(resume, is_main);
+        body()
+    });
+    stayed.map(Woke::Here).unwrap_or_else(|| {
+        if is_main {
+            tids::forget_all();
+            let others = ROSTER.present().filter(|other| !std::ptr::eq(*other, seat));
+            others.map(Seat::resume).try_for_each(start_thread).unwrap_or_else(|failure| give_up(failure));
+        }
+        state.restore().unwrap_or_else(|failure| give_up(failure));
+        seat.advance(Stage::Revived);
+        Woke::Restored
+    })
+}
+
+fn start_thread(at: Resume) -> Result<(), Failure> {
+    use libc::{CLONE_FILES, CLONE_FS, CLONE_SETTLS, CLONE_SIGHAND, CLONE_SYSVSEM, CLONE_THREAD, CLONE_VM};
+    let flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM | CLONE_SETTLS;
+    let result: i64;
+    // SAFETY: the new thread goes straight to a mark whose stack is in place, and never comes back here.
+    unsafe {
+        std::arch::asm!(
+            "syscall",
+            "test rax, rax",
+            "jnz 2f",
+            "jmp r9",
+            "2:",
+            inlateout("rax") libc::SYS_clone => result,
+            in("rdi") flags as u64, in("rsi") at.stack_pointer, in("rdx") 0u64, in("r10") 0u64,
+            in("r8") at.thread_pointer, in("r9") at.instruction_pointer,
+            lateout("rcx") _, lateout("r11") _,
+            options(nostack),
+        );
+    }
+    if result < 0 { Err(Failure::System { action: "start a thread", errno: -result as i32 }) } else { Ok(()) }
+}

@@ -1,0 +1,84 @@
+//! What the kernel keeps for one thread, apart from its registers. Each thread saves and restores its own.
+
+use holdfast_image_format::syscall;
+
+use super::tids;
+use crate::context::thread_pointer;
+use crate::error::{Context, Failure};
+
+unsafe extern "C" {
+    /// Where glibc keeps each thread's restartable-sequence area, from the thread pointer.
+    safe static __rseq_offset: isize;
+    /// How much of that area is in use; zero if glibc registered none.
+    safe static __rseq_size: u32;
+}
+
+/// Puts the thread's signal mask back when it is dropped.
+pub struct SignalMask(u64);
+
+impl SignalMask {
+    pub fn block_all() -> SignalMask {
+        SignalMask(swap_mask(u64::MAX))
+    }
+}
+
+impl Drop for SignalMask {
+    fn drop(&mut self) {
+        swap_mask(self.0);
+    }
+}
+
+pub fn swap_mask(mask: u64) -> u64 {
+    let mut old = 0;
+    // SAFETY: both sets are eight bytes long.
+    let _ = unsafe { syscall!(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &raw const mask, &raw mut old, 8) };
+    old
+}
+
+pub struct OwnState {
+    name: [u8; 16],
+    /// Where glibc caches the thread's id. The kernel clears it when the thread ends, which is how a join returns.
+    cached_tid: u64,
+    robust_list: u64,
+    robust_list_length: u64,
+    alternate_stack: libc::stack_t,
+}
+
+impl OwnState {
+    pub fn save() -> OwnState {
+        // SAFETY: all zeros are a valid value, and each call writes no more than the field that it is given.
+        unsafe {
+            let mut state: OwnState = std::mem::zeroed();
+            let _ = syscall!(libc::SYS_prctl, libc::PR_GET_NAME, &raw mut state.name);
+            let _ = syscall!(libc::SYS_prctl, libc::PR_GET_TID_ADDRESS, &raw mut state.cached_tid);
+            let _ =
+                syscall!(libc::SYS_get_robust_list, 0, &raw mut state.robust_list, &raw mut state.robust_list_length);
+            let _ = syscall!(libc::SYS_sigaltstack, 0, &raw mut state.alternate_stack);
+            state
+        }
+    }
+
+    pub fn restore(&self) -> Result<(), Failure> {
+        const RSEQ_SIGNATURE: u64 = 0x5305_3053;
+        const RSEQ_SIZE_MIN: u32 = 32;
+        let flags = self.alternate_stack.ss_flags & !libc::SS_ONSTACK;
+        let alternate_stack = libc::stack_t { ss_flags: flags, ..self.alternate_stack };
+        // SAFETY: the kernel is given the addresses that it had for this thread, and the same memory is there.
+        unsafe {
+            syscall!(libc::SYS_prctl, libc::PR_SET_NAME, self.name.as_ptr()).to("name a thread")?;
+            syscall!(libc::SYS_set_tid_address, self.cached_tid).to("make a thread joinable")?;
+            syscall!(libc::SYS_sigaltstack, &raw const alternate_stack, 0).to("set a signal stack")?;
+            if self.robust_list != 0 {
+                syscall!(libc::SYS_set_robust_list, self.robust_list, self.robust_list_length)
+                    .to("set a robust list")?;
+            }
+            if __rseq_size != 0 {
+                let area = thread_pointer().wrapping_add_signed(__rseq_offset as i64);
+                // Without it `sched_getcpu` is stale, which is all that glibc uses it for.
+                let _ = syscall!(libc::SYS_rseq, area, __rseq_size.max(RSEQ_SIZE_MIN), 0, RSEQ_SIGNATURE);
+            }
+            tids::note_revived(self.cached_tid);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,149 @@
+//! The list of threads in a snapshot, shared with their signal handlers and so made of atomics alone.
+
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use holdfast_image_format::Resume;
+use rustix::thread::futex::{self, Flags, Timespec};
+
+pub const THREADS_MAX: usize = 4096;
+const STAGE_BITS: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub enum Stage {
+    /// It has been sent the signal.
+    Asked,
+    /// It is in the handler.
+    Stopping,
+    /// It has marked its place.
+    Stopped,
+    /// It runs in a restored process.
+    Revived,
+    /// It ended without stopping, or we gave up on it.
+    Gone,
+}
+
+pub struct Seat {
+    /// The round, then the stage. The round keeps a signal that comes too late from claiming another's seat.
+    state: AtomicU32,
+    tid: AtomicI32,
+    resume: [AtomicU64; 3],
+}
+
+pub struct Roster {
+    /// Counts snapshots. Stopped threads wait for it to change.
+    round: AtomicU32,
+    count: AtomicUsize,
+    main: AtomicUsize,
+    seats: [Seat; THREADS_MAX],
+}
+
+pub static ROSTER: Roster = Roster {
+    round: AtomicU32::new(0),
+    count: AtomicUsize::new(0),
+    main: AtomicUsize::new(0),
+    seats: [const { Seat { state: AtomicU32::new(0), tid: AtomicI32::new(0), resume: [const { AtomicU64::new(0) }; 3] } };
+        THREADS_MAX],
+};
+
+fn state(round: u32, stage: Stage) -> u32 {
+    round << STAGE_BITS | stage as u32
+}
+
+fn this_round(stage: Stage) -> u32 {
+    state(ROSTER.round.load(SeqCst), stage)
+}
+
+impl Roster {
+    /// Empties the roster but for the capturing thread, whose seat it returns.
+    pub fn begin_round(&self, tid: i32) -> &Seat {
+        self.count.store(0, SeqCst);
+        self.add(tid);
+        &self.seats[0]
+    }
+
+    pub fn end_round(&self) {
+        // Whoever has been asked in a round that failed must have sat down, or never will, before seats are reused.
+        for seat in self.present().skip(1).filter(|seat| !seat.withdraw()) {
+            while seat.state.load(SeqCst) == this_round(Stage::Stopping) {
+                rustix::thread::sched_yield();
+            }
+        }
+        self.round.fetch_add(1, SeqCst);
+        let _ = futex::wake(&self.round, Flags::PRIVATE, i32::MAX as u32);
+    }
+
+    pub fn wait_for_end_of(&self, round: u32) {
+        while self.round.load(SeqCst) == round {
+            let _ = futex::wait(&self.round, Flags::PRIVATE, round, None);
+        }
+    }
+
+    /// Gives a thread a seat. Returns the index and round with which to claim it.
+    pub fn add(&self, tid: i32) -> Option<(u32, u32)> {
+        let index = self.count.load(SeqCst);
+        let seat = self.seats.get(index)?;
+        seat.tid.store(tid, SeqCst);
+        seat.state.store(this_round(Stage::Asked), SeqCst);
+        self.count.store(index + 1, SeqCst);
+        Some((index as u32, self.round.load(SeqCst)))
+    }
+
+    pub fn claim(&self, index: u32, round: u32) -> Option<&Seat> {
+        let (asked, stopping) = (state(round, Stage::Asked), state(round, Stage::Stopping));
+        self.seats
+            .get(index as usize)
+            .filter(|seat| seat.state.compare_exchange(asked, stopping, SeqCst, SeqCst).is_ok())
+    }
+
+    /// The seats of threads that have not ended.
+    pub fn present(&self) -> impl Iterator<Item = &Seat> {
+        self.seats[..self.count.load(SeqCst)].iter().filter(|seat| seat.state.load(SeqCst) != this_round(Stage::Gone))
+    }
+
+    /// The main thread's seat, once all have stopped.
+    pub fn main(&self) -> &Seat {
+        &self.seats[self.main.load(SeqCst)]
+    }
+}
+
+impl Seat {
+    /// The thread's id when it was asked to stop.
+    pub fn tid(&self) -> i32 {
+        self.tid.load(SeqCst)
+    }
+
+    pub fn resume(&self) -> Resume {
+        let [stack_pointer, instruction_pointer, thread_pointer] = self.resume.each_ref().map(|word| word.load(SeqCst));
+        Resume { stack_pointer, instruction_pointer, thread_pointer }
+    }
+
+    pub fn stop_at(&self, resume: Resume, is_main: bool) {
+        let words = [resume.stack_pointer, resume.instruction_pointer, resume.thread_pointer];
+        self.resume.iter().zip(words).for_each(|(word, value)| word.store(value, SeqCst));
+        if is_main {
+            ROSTER.main.store(ROSTER.seats.element_offset(self).expect("every seat is in the roster"), SeqCst);
+        }
+        self.advance(Stage::Stopped);
+    }
+
+    pub fn advance(&self, stage: Stage) {
+        self.state.store(this_round(stage), SeqCst);
+        let _ = futex::wake(&self.state, Flags::PRIVATE, 1);
+    }
+
+    /// Takes back the request to stop, unless the thread has begun to.
+    pub fn withdraw(&self) -> bool {
+        self.state.compare_exchange(this_round(Stage::Asked), this_round(Stage::Gone), SeqCst, SeqCst).is_ok()
+    }
+
+    /// Waits once, for at most `limit`, and says whether the seat is then at `stage`.
+    pub fn wait_for(&self, stage: Stage, limit: Duration) -> bool {
+        let seen = self.state.load(SeqCst);
+        if seen != this_round(stage) {
+            let limit = Timespec { tv_sec: limit.as_secs() as i64, tv_nsec: limit.subsec_nanos().into() };
+            let _ = futex::wait(&self.state, Flags::PRIVATE, seen, Some(&limit));
+        }
+        self.state.load(SeqCst) == this_round(stage)
+    }
+}

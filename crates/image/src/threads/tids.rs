@@ -1,0 +1,201 @@
+//! Thread ids after a restore.
+//!
+//! glibc caches each thread's id, and uses it in two ways: as the owner of a recursive mutex or a write lock, and to
+//! name the thread to the kernel. A restored thread has a new id. Were the cache patched, a lock held across the
+//! snapshot could never be released, and we cannot find such locks. So the cache keeps the old id, and the few calls
+//! that hand it to the kernel are interposed here.
+
+use std::ffi::{CStr, c_int, c_void};
+use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+
+use holdfast_image_format::syscall;
+use libc::{cpu_set_t, pthread_attr_t, pthread_t};
+
+use super::roster::THREADS_MAX;
+use crate::context::thread_pointer;
+
+/// A thread whose cached id is not the kernel's.
+struct Renamed {
+    thread: AtomicU64,
+    cached: AtomicI32,
+    real: AtomicI32,
+}
+
+static RENAMED: [Renamed; THREADS_MAX] =
+    [const { Renamed { thread: AtomicU64::new(0), cached: AtomicI32::new(0), real: AtomicI32::new(0) } }; THREADS_MAX];
+static COUNT: AtomicUsize = AtomicUsize::new(0);
+/// Where in a `pthread_t` the id is cached.
+static CACHE_OFFSET: AtomicU64 = AtomicU64::new(0);
+
+fn renamed() -> &'static [Renamed] {
+    &RENAMED[..COUNT.load(SeqCst).min(THREADS_MAX)]
+}
+
+/// # Safety
+/// The thread must exist, and some thread must have been revived.
+unsafe fn cache(thread: pthread_t) -> &'static AtomicI32 {
+    // SAFETY: the caller's promise; glibc and the kernel treat this word as atomic.
+    unsafe { AtomicI32::from_ptr((thread + CACHE_OFFSET.load(SeqCst)) as *mut i32) }
+}
+
+fn note_own(cached: i32) {
+    if let Some(entry) = RENAMED.get(COUNT.fetch_add(1, SeqCst)) {
+        entry.cached.store(cached, SeqCst);
+        entry.real.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
+        entry.thread.store(thread_pointer(), SeqCst);
+    }
+}
+
+/// Begins a restored process's list.
+pub fn forget_all() {
+    COUNT.store(0, SeqCst);
+}
+
+/// Notes the calling thread's new id.
+///
+/// # Safety
+/// `cached_tid` must be the address at which its old one is cached, or zero.
+pub unsafe fn note_revived(cached_tid: u64) {
+    if cached_tid != 0 {
+        CACHE_OFFSET.store(cached_tid.wrapping_sub(thread_pointer()), SeqCst);
+        // SAFETY: the caller's promise.
+        note_own(unsafe { cache(thread_pointer()) }.load(SeqCst));
+    }
+}
+
+/// The kernel's id for a thread, if it is not the cached one.
+///
+/// # Safety
+/// The thread must exist.
+unsafe fn real_tid(thread: pthread_t) -> Option<i32> {
+    let entry = renamed().iter().rfind(|entry| entry.thread.load(SeqCst) == thread)?;
+    // A later thread may have been given the same memory, and a forked child has its own id cached.
+    // SAFETY: the caller's promise.
+    (unsafe { cache(thread) }.load(SeqCst) == entry.cached.load(SeqCst)).then(|| entry.real.load(SeqCst))
+}
+
+/// glibc's own version of an interposed function.
+macro_rules! next {
+    ($name:literal as $type:ty) => {{
+        static ADDRESS: AtomicUsize = AtomicUsize::new(0);
+        std::mem::transmute::<usize, $type>(look_up(&ADDRESS, $name))
+    }};
+}
+
+fn look_up(address: &AtomicUsize, name: &CStr) -> usize {
+    if address.load(SeqCst) == 0 {
+        // SAFETY: the name ends with a zero.
+        address.store(unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize, SeqCst);
+    }
+    address.load(SeqCst)
+}
+
+fn error_number(result: Result<u64, holdfast_image_format::kernel::Errno>) -> c_int {
+    result.err().map_or(0, |errno| errno.0)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
+    // SAFETY: the caller keeps to the C function's contract.
+    unsafe {
+        match real_tid(thread) {
+            Some(tid) => error_number(syscall!(libc::SYS_tgkill, rustix::process::getpid().as_raw_pid(), tid, signal)),
+            None => next!(c"pthread_kill" as extern "C" fn(pthread_t, c_int) -> c_int)(thread, signal),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_setaffinity_np(thread: pthread_t, size: usize, set: *const cpu_set_t) -> c_int {
+    type Function = extern "C" fn(pthread_t, usize, *const cpu_set_t) -> c_int;
+    // SAFETY: the caller keeps to the C function's contract.
+    unsafe {
+        match real_tid(thread) {
+            Some(tid) => error_number(syscall!(libc::SYS_sched_setaffinity, tid, size, set)),
+            None => next!(c"pthread_setaffinity_np" as Function)(thread, size, set),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_getaffinity_np(thread: pthread_t, size: usize, set: *mut cpu_set_t) -> c_int {
+    type Function = extern "C" fn(pthread_t, usize, *mut cpu_set_t) -> c_int;
+    // SAFETY: the caller keeps to the C function's contract.
+    unsafe {
+        let Some(tid) = real_tid(thread) else {
+            return next!(c"pthread_getaffinity_np" as Function)(thread, size, set);
+        };
+        set.cast::<u8>().write_bytes(0, size);
+        error_number(syscall!(libc::SYS_sched_getaffinity, tid, size, set))
+    }
+}
+
+/// Run-time systems ask this of their own thread, to find its stack; glibc adds the affinity, by the cached id.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthread_attr_t) -> c_int {
+    // SAFETY: the caller keeps to the C function's contract. A thread's own cache can be changed for a moment, since
+    // it takes no lock meanwhile that it will still hold afterwards.
+    unsafe {
+        let glibc = next!(c"pthread_getattr_np" as extern "C" fn(pthread_t, *mut pthread_attr_t) -> c_int);
+        let Some(tid) = real_tid(thread).filter(|_| thread == thread_pointer()) else {
+            return glibc(thread, attributes);
+        };
+        let _no_snapshot_meanwhile = super::own_state::SignalMask::block_all();
+        let cached = cache(thread).swap(tid, SeqCst);
+        let result = glibc(thread, attributes);
+        cache(thread).store(cached, SeqCst);
+        result
+    }
+}
+
+type Routine = unsafe extern "C-unwind" fn(*mut c_void) -> *mut c_void;
+
+/// The kernel may give a new thread the id that a restored one has cached, and each would then take the other's locks
+/// for its own. So in a restored process a new thread checks its id first.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_create(
+    thread: *mut pthread_t,
+    attributes: *const pthread_attr_t,
+    routine: Routine,
+    argument: *mut c_void,
+) -> c_int {
+    type Function = extern "C" fn(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int;
+    // SAFETY: the caller keeps to the C function's contract, and `begin` takes the box that is made here.
+    unsafe {
+        let glibc = next!(c"pthread_create" as Function);
+        if renamed().is_empty() {
+            return glibc(thread, attributes, routine, argument);
+        }
+        let start = Box::into_raw(Box::new(Start { routine, argument }));
+        let result = glibc(thread, attributes, begin, start.cast());
+        if result != 0 {
+            drop(Box::from_raw(start));
+        }
+        result
+    }
+}
+
+#[repr(C)]
+struct Start {
+    routine: Routine,
+    argument: *mut c_void,
+}
+
+/// Jumps to the routine, so that `pthread_exit` and cancellation have no Rust frame to unwind.
+#[unsafe(naked)]
+unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
+    std::arch::naked_asm!("push rax", "call {}", "pop rcx", "mov rdi, rdx", "jmp rax", sym avoid_cached_ids)
+}
+
+extern "C" fn avoid_cached_ids(start: Box<Start>) -> Start {
+    /// Above every id that the kernel gives, and below the bits that a mutex keeps for flags.
+    static NEXT_ALIAS: AtomicI32 = AtomicI32::new(1 << 23);
+    // SAFETY: this is the calling thread, and `pthread_create` saw that one was revived.
+    let own = unsafe { cache(thread_pointer()) };
+    if renamed().iter().any(|entry| entry.cached.load(SeqCst) == own.load(SeqCst)) {
+        let alias = NEXT_ALIAS.fetch_add(1, SeqCst);
+        note_own(alias);
+        own.store(alias, SeqCst);
+    }
+    *start
+}

@@ -1,0 +1,13 @@
+//! Links the restorer without a C library, at an address that no image uses.
+
+#[allow(dead_code)]
+#[path = "../image-format/src/addresses.rs"]
+mod addresses;
+
+fn main() {
+    let base = format!("-Wl,--image-base={:#x}", addresses::RESTORER);
+    for argument in ["-nostartfiles", "-static", "-no-pie", &base] {
+        println!("cargo::rustc-link-arg-bins={argument}");
+    }
+    println!("cargo::rerun-if-changed=../image-format/src/addresses.rs");
+}
