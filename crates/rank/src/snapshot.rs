@@ -1,10 +1,11 @@
 //! Safe points: where the rank reads its mail, is captured, and wakes up restored.
 
-use holdfast_shm::{Mail, Note};
+use holdfast_image::{Capture, Exclusions, capture};
+use holdfast_shm::{Arena, Mail, Note, descriptors};
 use std::time::Duration;
 
 use crate::hooks;
-use crate::link::Link;
+use crate::link::{Link, inherited};
 use crate::runtime::{Runtime, exit};
 
 impl Runtime {
@@ -54,10 +55,14 @@ impl Runtime {
 
     fn snapshot(&mut self) {
         hooks::run(|hooks| (hooks.before_snapshot)());
-        self.link.note(&Note::CannotSnapshot("this build has no checkpointer".into()));
+        let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors::ALL };
+        match capture(inherited(descriptors::SNAPSHOT), &exclusions) {
+            Ok(Capture::Taken { length }) => self.stand_still(length),
+            Ok(Capture::Restored) => self.rejoin(),
+            Err(error) => self.link.note(&Note::CannotSnapshot(error.to_string())),
+        }
     }
 
-    #[expect(dead_code)]
     fn stand_still(&mut self, length: u64) {
         let (sent, received) = (self.ports.logs.offsets(), self.ports.sources.offsets());
         self.halted = true;
@@ -68,7 +73,6 @@ impl Runtime {
         }
     }
 
-    #[expect(dead_code)]
     fn rejoin(&mut self) {
         let link = Link::open().unwrap_or_else(|problem| {
             eprintln!("holdfast: {problem}");
