@@ -5,6 +5,7 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use crate::FRAME_MAX;
+use crate::channel::Channel;
 use crate::handshake::{self, Author, GREETING_LEN, Greetings, Key, Kind, Mismatch, NOTE_LEN, Note, VERSION};
 
 /// Why an address gave no reply. The messages read well after the address and a colon.
@@ -38,8 +39,8 @@ pub enum AskError {
 pub fn ask(address: &str, secret: &[u8], request: &[u8], timeout: Duration) -> Result<Vec<u8>, AskError> {
     assert!(request.len() <= FRAME_MAX, "a request of {} bytes is too large", request.len());
     let deadline = Instant::now() + timeout;
-    let stream = connect(address, &Key::new(secret), Kind::Request, deadline)?;
-    exchange(Timed { stream: &stream, deadline }, request).map_err(AskError::NoReply)
+    let channel = connect(address, &Key::new(secret), Kind::Request, deadline)?;
+    exchange(Timed { channel, deadline }, request).map_err(AskError::NoReply)
 }
 
 fn exchange(mut stream: Timed, request: &[u8]) -> io::Result<Vec<u8>> {
@@ -56,11 +57,11 @@ fn exchange(mut stream: Timed, request: &[u8]) -> io::Result<Vec<u8>> {
 }
 
 /// Connects and shakes hands. The caller sets the stream's timeouts afterwards.
-pub(crate) fn connect(address: &str, key: &Key, kind: Kind, deadline: Instant) -> Result<TcpStream, AskError> {
+pub(crate) fn connect(address: &str, key: &Key, kind: Kind, deadline: Instant) -> Result<Channel<TcpStream>, AskError> {
     use AskError::Unreachable;
     let stream = dial(address, deadline).map_err(Unreachable)?;
     stream.set_nodelay(true).map_err(Unreachable)?;
-    let mut timed = Timed { stream: &stream, deadline };
+    let mut timed = Timed { channel: Channel::plain(stream), deadline };
     let mut greetings = Greetings { dialer: handshake::greeting(), acceptor: [0; GREETING_LEN] };
     timed.write_all(&greetings.dialer).map_err(Unreachable)?;
     let mut filled = 0;
@@ -75,7 +76,13 @@ pub(crate) fn connect(address: &str, key: &Key, kind: Kind, deadline: Instant) -
     let mut welcome = [0; NOTE_LEN];
     timed.read_exact(&mut welcome).map_err(Unreachable)?;
     key.open(&greetings, Author::Acceptor, &welcome).ok_or(AskError::WrongSecret)?;
-    Ok(stream)
+    if kind != Kind::PlainBulk {
+        timed.channel.secure(key, &greetings, Author::Dialer);
+    }
+    while timed.channel.is_handshaking() {
+        timed.attempt(|channel| channel.advance().map(usize::from)).map_err(Unreachable)?;
+    }
+    Ok(timed.channel)
 }
 
 fn dial(address: &str, deadline: Instant) -> io::Result<TcpStream> {
@@ -96,36 +103,39 @@ fn time_left(deadline: Instant) -> io::Result<Duration> {
     if left.is_zero() { Err(ErrorKind::TimedOut.into()) } else { Ok(left) }
 }
 
-/// A stream with one deadline for all its calls, on which the end of input is an error.
-struct Timed<'a> {
-    stream: &'a TcpStream,
+/// A channel with one deadline for all its calls, on which the end of input is an error. Reading flushes it.
+struct Timed {
+    channel: Channel<TcpStream>,
     deadline: Instant,
 }
 
-impl Timed<'_> {
-    fn attempt(&self, mut call: impl FnMut(&TcpStream, Duration) -> io::Result<usize>) -> io::Result<usize> {
+impl Timed {
+    fn attempt(&mut self, mut call: impl FnMut(&mut Channel<TcpStream>) -> io::Result<usize>) -> io::Result<usize> {
         loop {
-            match call(self.stream, time_left(self.deadline)?) {
+            let left = Some(time_left(self.deadline)?);
+            self.channel.stream.set_read_timeout(left)?;
+            self.channel.stream.set_write_timeout(left)?;
+            match call(&mut self.channel) {
                 Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed")),
-                Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 result => return result,
             }
         }
     }
 }
 
-impl Read for Timed<'_> {
+impl Read for Timed {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.attempt(|mut stream, left| stream.set_read_timeout(Some(left)).and_then(|()| stream.read(buffer)))
+        self.attempt(|channel| channel.read(buffer))
     }
 }
 
-impl Write for Timed<'_> {
+impl Write for Timed {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.attempt(|mut stream, left| stream.set_write_timeout(Some(left)).and_then(|()| stream.write(bytes)))
+        self.attempt(|channel| channel.write(bytes))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        self.channel.flush()
     }
 }

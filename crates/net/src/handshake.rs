@@ -2,7 +2,7 @@
 //!
 //! Both ends send a *greeting* (magic, version, nonce) at once. The dialer then sends a *hello* and the acceptor a
 //! *welcome*, each signed with the secret over both nonces. The acceptor signs nothing for a stranger, who therefore
-//! gets no material to guess the secret against. All three have a fixed size.
+//! gets no material to guess the secret against. All three have a fixed size, and travel in the clear.
 
 use bytes::{Buf, BufMut};
 use hmac::{Hmac, Mac};
@@ -57,6 +57,8 @@ pub(crate) enum Kind {
     Link = 1,
     Request,
     Bulk,
+    /// Bulk without TLS.
+    PlainBulk,
     Accepted,
     /// The acceptor is not the node that was dialled.
     Elsewhere,
@@ -111,15 +113,28 @@ pub(crate) struct Greetings {
 
 /// The pool's secret.
 #[derive(Clone)]
-pub(crate) struct Key(Hmac<Sha256>);
+pub(crate) struct Key {
+    mac: Hmac<Sha256>,
+    secret: bool,
+}
 
 impl Key {
     pub fn new(secret: &[u8]) -> Self {
-        Self(Hmac::new_from_slice(secret).expect("HMAC takes keys of any length"))
+        Self { mac: Hmac::new_from_slice(secret).expect("HMAC takes keys of any length"), secret: !secret.is_empty() }
+    }
+
+    /// False for the empty secret, with which encryption would protect nothing.
+    pub fn is_secret(&self) -> bool {
+        self.secret
+    }
+
+    /// Key material for one end of one connection. No note is as short as the label, so no signature gives it away.
+    pub fn derive(&self, greetings: &Greetings, author: Author) -> [u8; 32] {
+        self.signature(greetings, author, b"tls identity").finalize().into_bytes().into()
     }
 
     fn signature(&self, greetings: &Greetings, author: Author, body: &[u8]) -> Hmac<Sha256> {
-        let signature = self.0.clone().chain_update([author as u8]);
+        let signature = self.mac.clone().chain_update([author as u8]);
         signature.chain_update(greetings.dialer).chain_update(greetings.acceptor).chain_update(body)
     }
 
@@ -141,7 +156,8 @@ impl Key {
         let (mut body, signature) = sealed.split_at(BODY_LEN);
         self.signature(greetings, author, body).verify_slice(signature).ok()?;
         let code = body.get_u8();
-        let kinds = [Kind::Link, Kind::Request, Kind::Bulk, Kind::Accepted, Kind::Elsewhere, Kind::Superseded];
+        let kinds =
+            [Kind::Link, Kind::Request, Kind::Bulk, Kind::PlainBulk, Kind::Accepted, Kind::Elsewhere, Kind::Superseded];
         let kind = kinds.into_iter().find(|kind| *kind as u8 == code)?;
         let [from, to, serial, session, peer_session, received, retained] = std::array::from_fn(|_| body.get_u64_le());
         Some(Note { kind, from, to, position: Position { serial, session, peer_session, received, retained } })

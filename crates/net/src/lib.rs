@@ -6,18 +6,22 @@
 //!
 //! [`Scribe`] makes small writes durable off the event loop.
 //!
-//! The handshake proves that both ends know the pool's secret. The bytes after it are neither encrypted nor signed.
+//! The handshake proves that both ends know the pool's secret. Unless that is empty, TLS protects all that follows;
+//! [`Depot::set_encryption`] exempts parcels.
 
 #![warn(missing_docs)]
 
+mod channel;
 mod client;
 mod depot;
 mod handshake;
 mod links;
 mod scribe;
+mod tls;
 mod worker;
 
 pub use bytes::Bytes;
+pub use channel::BulkStream;
 pub use client::{AskError, ask};
 pub use depot::{Delivery, Depot, Origin, Place, PullError, Pulled, Source};
 pub use links::{LinkEvent, Links, RequestId};

@@ -11,7 +11,6 @@ mod shelf;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
-use std::net::TcpStream;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -26,7 +25,8 @@ use self::protocol::Order;
 use self::puller::{Remote, Supply};
 use self::server::Turnstile;
 use self::shelf::{Draft, NAME_MAX, Shelf};
-use crate::handshake::Key;
+use crate::channel::BulkStream;
+use crate::handshake::{Key, Kind};
 use crate::worker::{self, lock};
 
 /// Pulls that are not urgent and run at once: in all, and from one origin, so that a dead one cannot hold up the rest.
@@ -42,6 +42,7 @@ pub struct Depot(Arc<Shared>);
 
 struct Shared {
     key: Key,
+    encrypted: AtomicBool,
     shelf: Shelf,
     turnstile: Turnstile,
     /// Never held across I/O, since the event loop takes it.
@@ -87,12 +88,19 @@ impl Depot {
         let (shelf, stored) = Shelf::open(folder.as_ref())?;
         Ok(Self(Arc::new(Shared {
             key: Key::new(secret),
+            encrypted: AtomicBool::new(true),
             shelf,
             turnstile: Turnstile::default(),
             state: Mutex::new(State { stored, ..State::default() }),
             naming: Mutex::default(),
             report: Box::new(report),
         })))
+    }
+
+    /// Whether the parcels that this depot pulls are encrypted on the way, as they are by default if there is a secret.
+    /// Switching it off saves processor time on a trusted network. The handshake and the checksum remain.
+    pub fn set_encryption(&self, encrypted: bool) {
+        self.0.encrypted.store(encrypted, Ordering::Relaxed);
     }
 
     /// Serves `source` as `name`, in preference to a stored copy. Whatever was published as `name` is withdrawn.
@@ -144,11 +152,11 @@ impl Depot {
     }
 
     /// Serves the connection of a [`LinkEvent::Bulk`](crate::LinkEvent::Bulk).
-    pub fn serve(&self, stream: TcpStream) {
+    pub fn serve(&self, mut stream: BulkStream) {
         let shared = self.0.clone();
         // Any failure closes the connection, which tells the puller.
         let _ = worker::spawn("depot-serve", move || {
-            let _ = server::serve(&stream, &shared.turnstile, |name| shared.find(name));
+            let _ = server::serve(&mut stream.0, &shared.turnstile, |name| shared.find(name));
         });
     }
 }
@@ -217,22 +225,23 @@ impl Shared {
         match &pull.from {
             Origin::Address(address) => {
                 let order = Order { name: pull.name.clone(), urgent: pull.urgent, age: pull.asked.elapsed() };
-                self.copy(pull, Supply::Remote(Remote::order(address, &self.key, &order, &pull.cancelled)?))
+                let kind = if self.encrypted.load(Ordering::Relaxed) { Kind::Bulk } else { Kind::PlainBulk };
+                self.copy(pull, Supply::Remote(Remote::order(address, (&self.key, kind), &order, &pull.cancelled)?))
             }
             Origin::Local if pull.into == Place::Readable && !lock(&self.state).published.contains_key(&pull.name) => {
                 let parcel = self.find_stored(&pull.name)?;
-                pull.drain(&Supply::Local(&parcel), None)?;
+                pull.drain(&mut Supply::Local(&parcel), None)?;
                 Ok(Delivery { length: parcel.length, file: parcel.into_file().map(Into::into) })
             }
             Origin::Local => self.copy(pull, Supply::Local(&*self.find(&pull.name)?)),
         }
     }
 
-    fn copy(&self, pull: &Pull, supply: Supply) -> Result<Delivery, PullError> {
+    fn copy(&self, pull: &Pull, mut supply: Supply) -> Result<Delivery, PullError> {
         let length = supply.length();
         if pull.into == Place::Disk {
             let draft = self.shelf.draft(length).map_err(PullError::writing)?;
-            let checksum = pull.drain(&supply, Some(&draft.file))?;
+            let checksum = pull.drain(&mut supply, Some(&draft.file))?;
             drop(supply);
             draft.seal(length, checksum).map_err(PullError::writing)?;
             self.shelve(pull, draft)?;
@@ -240,7 +249,7 @@ impl Shared {
         }
         let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC);
         let memory = File::from(memory.map_err(|error| PullError::Failed(error.to_string()))?);
-        pull.drain(&supply, Some(&memory))?;
+        pull.drain(&mut supply, Some(&memory))?;
         Ok(Delivery { length, file: Some(memory.into()) })
     }
 
@@ -306,7 +315,7 @@ impl Shared {
 }
 
 impl Pull {
-    fn drain(&self, supply: &Supply, sink: Option<&File>) -> Result<u64, PullError> {
+    fn drain(&self, supply: &mut Supply, sink: Option<&File>) -> Result<u64, PullError> {
         let polite_until = pace::polite_until(self.urgent, self.asked.elapsed(), supply.length());
         supply.drain(&self.name, sink, polite_until, &self.cancelled)
     }

@@ -2,15 +2,13 @@
 
 use std::fs::File;
 use std::hash::Hasher;
-use std::io::{self, ErrorKind, IoSlice};
-use std::net::TcpStream;
+use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use rustix::net::{SendAncillaryBuffer, SendFlags};
 use twox_hash::XxHash3_64;
 
 /// Bytes are moved and hashed in steps of this size, so that the hash finds them in the processor's cache.
@@ -82,6 +80,13 @@ impl Parcel {
         Self { contents: Contents::File(file), length, checksum: checksum.into(), withdrawn: AtomicBool::new(false) }
     }
 
+    pub fn file(&self) -> Option<&File> {
+        match &self.contents {
+            Contents::File(file) => Some(file),
+            Contents::Ranges(_) => None,
+        }
+    }
+
     pub fn into_file(self) -> Option<File> {
         match self.contents {
             Contents::File(file) => Some(file),
@@ -108,44 +113,13 @@ impl Parcel {
         (!self.is_withdrawn()).then(|| *self.checksum.get_or_init(|| computed.value()))
     }
 
-    /// Passes `length` bytes from `offset` to `visit` in order. A file's pass through `buffer`.
-    pub fn visit(
-        &self,
-        offset: u64,
-        length: usize,
-        buffer: &mut Vec<u8>,
-        mut visit: impl FnMut(&[u8]),
-    ) -> io::Result<()> {
-        match &self.contents {
-            Contents::File(file) => {
-                buffer.resize(length, 0);
-                file.read_exact_at(buffer, offset)?;
-                visit(buffer);
-            }
-            Contents::Ranges(ranges) => pieces(ranges, offset, length).for_each(visit),
-        }
-        Ok(())
-    }
-
     pub fn read(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         match &self.contents {
             Contents::File(file) => file.read_exact_at(buffer, offset),
             Contents::Ranges(ranges) => {
-                pieces(ranges, offset, buffer.len()).try_for_each(|piece| io::Write::write_all(&mut buffer, piece))
+                pieces(ranges, offset, buffer.len()).try_for_each(|piece| buffer.write_all(piece))
             }
         }
-    }
-
-    /// Sends at most `length` bytes from `offset` with one system call, and says how many.
-    pub fn send(&self, stream: &TcpStream, mut offset: u64, length: usize) -> io::Result<usize> {
-        let sent = match &self.contents {
-            Contents::File(file) => rustix::fs::sendfile(stream, file, Some(&mut offset), length)?,
-            Contents::Ranges(ranges) => {
-                let pieces: Vec<_> = pieces(ranges, offset, length).take(1024).map(IoSlice::new).collect();
-                rustix::net::sendmsg(stream, &pieces, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?
-            }
-        };
-        if sent == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(sent) }
     }
 }
 

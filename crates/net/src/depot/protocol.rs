@@ -6,10 +6,7 @@
 //! they were not withdrawn too early. `Missing` or `Corrupt` may stand in for any answer, and ends the transfer.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
 use std::time::Duration;
-
-use rustix::net::SendFlags;
 
 use super::PullError;
 
@@ -24,7 +21,7 @@ pub(super) struct Order {
 }
 
 impl Order {
-    pub fn write(&self, mut stream: &TcpStream) -> io::Result<()> {
+    pub fn write(&self, stream: &mut impl Write) -> io::Result<()> {
         let age = u32::try_from(self.age.as_millis()).unwrap_or(u32::MAX).to_le_bytes();
         stream.write_all(&[&[self.urgent.into(), self.name.len() as u8][..], &age, self.name.as_bytes()].concat())
     }
@@ -52,9 +49,7 @@ pub(super) enum Answer {
 impl Answer {
     pub const LEN: usize = 9;
 
-    pub fn write(self, mut stream: &TcpStream) -> io::Result<()> {
-        // A step's announcement shares a packet with its bytes.
-        let more = if matches!(self, Self::Step) { SendFlags::MORE } else { SendFlags::empty() };
+    pub fn write(self, stream: &mut impl Write) -> io::Result<()> {
         let (code, value) = match self {
             Self::Queued => (0, 0),
             Self::Length(length) => (1, length),
@@ -63,9 +58,9 @@ impl Answer {
             Self::Step => (4, 0),
             Self::Corrupt => (5, 0),
         };
-        let answer = [&[code][..], &value.to_le_bytes()].concat();
-        let sent = rustix::io::retry_on_intr(|| rustix::net::send(stream, &answer, more | SendFlags::NOSIGNAL))?;
-        stream.write_all(&answer[sent..])
+        stream.write_all(&[&[code][..], &value.to_le_bytes()].concat())?;
+        // A step's announcement leaves with its bytes.
+        if matches!(self, Self::Step) { Ok(()) } else { stream.flush() }
     }
 
     /// What this answer means to a puller that expected another.

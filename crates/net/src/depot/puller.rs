@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use super::PullError;
 use super::parcel::{Checksum, Parcel, STEP};
 use super::protocol::{Answer, Order};
+use crate::channel::Channel;
 use crate::handshake::{Key, Kind};
 use crate::{client, worker};
 
@@ -35,7 +36,7 @@ impl Supply<'_> {
 
     /// Reads all the bytes, writes them to `sink` if there is one, and returns their checksum if it is the publisher's.
     pub fn drain(
-        &self,
+        &mut self,
         name: &str,
         sink: Option<&File>,
         polite_until: Instant,
@@ -70,23 +71,28 @@ impl Supply<'_> {
 
 /// A connection on which a parcel is about to arrive.
 pub(super) struct Remote<'a> {
-    stream: TcpStream,
+    channel: Channel<TcpStream>,
     length: u64,
     cancelled: &'a AtomicBool,
 }
 
 impl<'a> Remote<'a> {
     /// Places the order and waits for its turn.
-    pub fn order(address: &str, key: &Key, order: &Order, cancelled: &'a AtomicBool) -> Result<Self, PullError> {
-        let stream =
-            client::connect(address, key, Kind::Bulk, Instant::now() + PATIENCE).map_err(|error| match error {
+    pub fn order(
+        address: &str,
+        (key, kind): (&Key, Kind),
+        order: &Order,
+        cancelled: &'a AtomicBool,
+    ) -> Result<Self, PullError> {
+        let mut channel =
+            client::connect(address, key, kind, Instant::now() + PATIENCE).map_err(|error| match error {
                 client::AskError::Unreachable(cause) => PullError::Unreachable(cause.to_string()),
                 other => PullError::Unreachable(other.to_string()),
             })?;
-        stream.set_read_timeout(Some(PATIENCE / LOOKS)).map_err(broken)?;
-        stream.set_write_timeout(Some(PATIENCE)).map_err(broken)?;
-        order.write(&stream).map_err(broken)?;
-        let remote = Self { stream, length: 0, cancelled };
+        channel.stream.set_read_timeout(Some(PATIENCE / LOOKS)).map_err(broken)?;
+        channel.stream.set_write_timeout(Some(PATIENCE)).map_err(broken)?;
+        order.write(&mut channel).map_err(broken)?;
+        let mut remote = Self { channel, length: 0, cancelled };
         loop {
             match remote.answer()? {
                 Answer::Queued => check(cancelled)?,
@@ -96,7 +102,7 @@ impl<'a> Remote<'a> {
         }
     }
 
-    fn step(&self, bytes: &mut [u8]) -> Result<(), PullError> {
+    fn step(&mut self, bytes: &mut [u8]) -> Result<(), PullError> {
         if bytes.is_empty() {
             return Ok(());
         }
@@ -106,26 +112,26 @@ impl<'a> Remote<'a> {
         }
     }
 
-    fn checksum(&self) -> Result<u64, PullError> {
-        (&self.stream).write_all(&[0]).map_err(broken)?;
+    fn checksum(&mut self) -> Result<u64, PullError> {
+        self.channel.write_all(&[0]).map_err(broken)?;
         match self.answer()? {
             Answer::Checksum(checksum) => Ok(checksum),
             other => Err(other.into_error()),
         }
     }
 
-    fn answer(&self) -> Result<Answer, PullError> {
+    fn answer(&mut self) -> Result<Answer, PullError> {
         let mut answer = [0; Answer::LEN];
         self.read(&mut answer).map(|()| Answer::decode(answer))
     }
 
-    fn read(&self, mut buffer: &mut [u8]) -> Result<(), PullError> {
+    fn read(&mut self, mut buffer: &mut [u8]) -> Result<(), PullError> {
         let mut idle_looks = 0;
         while !buffer.is_empty() {
-            match (&self.stream).read(buffer) {
+            match self.channel.read(buffer) {
                 Ok(0) => return Err(PullError::Unreachable("the connection was closed".to_owned())),
                 Ok(count) => (buffer, idle_looks) = (&mut buffer[count..], 0),
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::InvalidData => return Err(PullError::Corrupt),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     check(self.cancelled)?;
                     idle_looks += 1;

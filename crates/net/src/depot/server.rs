@@ -1,7 +1,8 @@
 //! The sending end of a transfer.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 use super::parcel::{Checksum, Parcel, STEP};
 use super::protocol::{Answer, Order, QUEUED_EVERY};
 use super::{PullError, pace};
+use crate::channel::Channel;
 use crate::worker::{self, lock};
 
 /// Transfers that are not urgent and are served at once.
@@ -28,7 +30,7 @@ struct Ticket<'a>(&'a Turnstile, u64);
 
 impl Turnstile {
     /// Waits for a turn, and keeps telling the puller so.
-    fn enter(&self, stream: &TcpStream) -> io::Result<Ticket<'_>> {
+    fn enter(&self, stream: &mut impl Write) -> io::Result<Ticket<'_>> {
         let ticket = {
             let (last, present) = &mut *lock(&self.line);
             *last += 1;
@@ -56,14 +58,14 @@ impl Drop for Ticket<'_> {
 
 /// Serves one order. A failure needs no report: the puller sees it too.
 pub(super) fn serve(
-    mut stream: &TcpStream,
+    stream: &mut Channel<TcpStream>,
     turnstile: &Turnstile,
     find: impl FnOnce(&str) -> Result<Arc<Parcel>, PullError>,
 ) -> io::Result<()> {
-    stream.set_nonblocking(false)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
-    let order = Order::read(stream)?;
+    stream.stream.set_nonblocking(false)?;
+    stream.stream.set_read_timeout(Some(PATIENCE))?;
+    stream.stream.set_write_timeout(Some(PATIENCE))?;
+    let order = Order::read(&mut *stream)?;
     let arrived = Instant::now();
     let parcel = match find(&order.name) {
         Ok(parcel) => parcel,
@@ -73,7 +75,7 @@ pub(super) fn serve(
     };
     let _turn = if order.urgent { None } else { Some(turnstile.enter(stream)?) };
     if !order.urgent {
-        pace::limit_queueing(stream);
+        pace::limit_queueing(&stream.stream);
     }
     Answer::Length(parcel.length).write(stream)?;
 
@@ -83,24 +85,39 @@ pub(super) fn serve(
         if offset == parcel.length || parcel.is_withdrawn() {
             return Ok(false);
         }
-        let end = parcel.length.min(offset + STEP as u64);
+        let length = (parcel.length - offset).min(STEP as u64) as usize;
+        let direct = parcel.file().filter(|_| !stream.is_encrypted());
         // Once another transfer has finished the sum, ours is not needed and will not be used.
-        if !parcel.has_checksum() {
-            let hashed = parcel.visit(offset, (end - offset) as usize, &mut buffer, |bytes| checksum.add(bytes));
-            hashed.inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
+        let hashing = !parcel.has_checksum();
+        if hashing || direct.is_none() {
+            buffer.resize(length, 0);
+            parcel.read(offset, &mut buffer).inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
+        }
+        if hashing {
+            checksum.add(&buffer);
         }
         Answer::Step.write(stream)?;
-        while offset < end {
-            match parcel.send(stream, offset, (end - offset) as usize) {
-                Ok(count) => offset += count as u64,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
+        match direct {
+            Some(file) => send_file(&stream.stream, file, offset, length)?,
+            None => stream.write_all(&buffer).and_then(|()| stream.flush())?,
         }
-        Ok(offset < parcel.length)
+        offset += length as u64;
+        io::Result::Ok(offset < parcel.length)
     })?;
     if offset == parcel.length {
         stream.read_exact(&mut [0])?;
     }
     parcel.vouch(&checksum).map_or(Answer::Missing, Answer::Checksum).write(stream)
+}
+
+/// Sends a part of a file without copying it.
+fn send_file(stream: &TcpStream, file: &File, mut offset: u64, length: usize) -> io::Result<()> {
+    let end = offset + length as u64;
+    while offset < end {
+        let left = (end - offset) as usize;
+        if rustix::io::retry_on_intr(|| rustix::fs::sendfile(stream, file, Some(&mut offset), left))? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
 }

@@ -26,6 +26,9 @@ const SCRATCH_PREFIX: &str = ".scratch-";
 /// Smaller files are not worth keeping.
 const SPARE_MIN: u64 = 256 << 10;
 
+/// Parcels leave this much of the disk, or a fiftieth of a small one, for small writes.
+const RESERVE_MAX: u64 = 64 << 20;
+
 /// The longest name of a parcel, in bytes. Escaped, it still fits in a file name.
 pub(super) const NAME_MAX: usize = 80;
 
@@ -122,6 +125,13 @@ impl Shelf {
         let path = self.take_spare(size).unwrap_or_else(|| self.scratch_path());
         let file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         let draft = Draft { file, path: Some(path) };
+        // A failing `fallocate` would first take every free block, and so fail the journals' writes too.
+        let disk = rustix::fs::fstatvfs(&draft.file)?;
+        let reserve = RESERVE_MAX.min(disk.f_blocks.saturating_mul(disk.f_frsize) / 50);
+        let growth = size.saturating_sub(draft.file.metadata()?.len());
+        if growth > 0 && disk.f_blocks > 0 && growth + reserve > disk.f_bavail.saturating_mul(disk.f_frsize) {
+            return Err(ErrorKind::StorageFull.into());
+        }
         draft.file.set_len(size)?;
         match rustix::fs::fallocate(&draft.file, FallocateFlags::empty(), 0, size) {
             Ok(()) | Err(Errno::OPNOTSUPP | Errno::INTR) => Ok(draft),

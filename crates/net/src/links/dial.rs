@@ -86,7 +86,10 @@ impl Dial {
         }
         self.socket.fill(&mut self.welcome, &mut self.filled)?;
         Ok(match key.open(&self.greetings, Author::Acceptor, &self.welcome) {
-            Some(Note { kind: Kind::Accepted, from, position, .. }) if from == peer => Step::Welcomed(position),
+            Some(Note { kind: Kind::Accepted, from, position, .. }) if from == peer => {
+                self.socket.channel.secure(key, &self.greetings, Author::Dialer);
+                Step::Welcomed(position)
+            }
             Some(Note { kind: Kind::Superseded, .. }) => Step::Failed,
             _ => Step::Refused,
         })

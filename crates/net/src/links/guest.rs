@@ -1,6 +1,6 @@
 //! An incoming connection until it has said what it is for, and for the whole life of a one-shot request.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -43,7 +43,7 @@ pub(super) struct Guest {
 }
 
 impl Guest {
-    pub fn greet(socket: Socket, now: Instant) -> Self {
+    pub fn greet(mut socket: Socket, now: Instant) -> Self {
         let greetings = Greetings { dialer: [0; GREETING_LEN], acceptor: handshake::greeting() };
         // A connection that is already broken shows so at its first read.
         let _ = socket.write_whole(&greetings.acceptor);
@@ -111,9 +111,12 @@ impl Guest {
                 return Ok(Some(Visit::Request(request.into())));
             }
             // Anything that can be read now, the end included, means that the client has given up.
-            Stage::AwaitingReply => return (&self.socket.stream).read(&mut [0]).map(|_| Some(Visit::Over)),
+            Stage::AwaitingReply => return self.socket.channel.read(&mut [0]).map(|_| Some(Visit::Over)),
             Stage::Reply(reply) => {
-                self.done += self.socket.write(&reply[self.done..reply.len().min(self.done + STEP_MAX)])?;
+                if self.done < reply.len() {
+                    self.done += self.socket.channel.write(&reply[self.done..reply.len().min(self.done + STEP_MAX)])?;
+                }
+                self.socket.channel.flush()?;
                 if self.done == reply.len() {
                     return Ok(Some(Visit::Over));
                 }
@@ -124,17 +127,20 @@ impl Guest {
     }
 
     fn answer(&mut self, key: &Key, hello: Option<Note>) -> io::Result<Option<Visit>> {
-        let welcome = || key.seal(&self.greetings, Author::Acceptor, Note::bare(Kind::Accepted));
-        match hello {
-            Some(hello @ Note { kind: Kind::Link, .. }) => Ok(Some(Visit::Link(hello))),
-            Some(Note { kind: Kind::Bulk, .. }) => self.socket.write_whole(&welcome()).map(|()| Some(Visit::Bulk)),
-            Some(Note { kind: Kind::Request, .. }) => {
-                self.socket.write_whole(&welcome())?;
-                self.deadline += REQUEST_PATIENCE;
-                self.enter(Stage::Length([0; 4]));
-                Ok(None)
-            }
-            _ => self.socket.write_whole(&REBUFF).map(|()| Some(Visit::Over)),
+        let kind = match hello {
+            Some(hello @ Note { kind: Kind::Link, .. }) => return Ok(Some(Visit::Link(hello))),
+            Some(Note { kind: kind @ (Kind::Request | Kind::Bulk | Kind::PlainBulk), .. }) => kind,
+            _ => return self.socket.write_whole(&REBUFF).map(|()| Some(Visit::Over)),
+        };
+        self.socket.write_whole(&key.seal(&self.greetings, Author::Acceptor, Note::bare(Kind::Accepted)))?;
+        if kind != Kind::PlainBulk {
+            self.socket.channel.secure(key, &self.greetings, Author::Acceptor);
         }
+        if kind != Kind::Request {
+            return Ok(Some(Visit::Bulk));
+        }
+        self.deadline += REQUEST_PATIENCE;
+        self.enter(Stage::Length([0; 4]));
+        Ok(None)
     }
 }

@@ -1,17 +1,14 @@
 //! The incoming half of a link: turns the stream's bytes back into frames. A partial frame outlives its connection.
 
+use std::io::{self, ErrorKind};
 use std::mem::{self, MaybeUninit};
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 
 use crate::FRAME_MAX;
 
 /// Smaller frames are copied out, so that keeping one does not keep the whole read buffer alive.
 const COPY_BELOW: usize = 4096;
-
-/// The peer broke the protocol.
-#[derive(Debug)]
-pub(crate) struct Violation;
 
 #[derive(Default)]
 pub(crate) struct Inbox {
@@ -38,26 +35,25 @@ impl Inbox {
         (self.prefix_filled == 4).then(|| u32::from_le_bytes(self.prefix) as usize)
     }
 
-    pub fn feed(&mut self, mut bytes: Bytes, deliver: &mut impl FnMut(Bytes)) -> Result<(), Violation> {
-        while !bytes.is_empty() {
-            let count = bytes.len().min(4 - self.prefix_filled);
+    pub fn feed(&mut self, mut bytes: impl Buf, deliver: &mut impl FnMut(Bytes)) -> io::Result<()> {
+        while bytes.has_remaining() {
+            let count = bytes.remaining().min(4 - self.prefix_filled);
             bytes.copy_to_slice(&mut self.prefix[self.prefix_filled..][..count]);
             self.prefix_filled += count;
             self.received = self.received.wrapping_add(count as u64);
             let Some(length) = self.length() else { break };
             if length > FRAME_MAX {
-                return Err(Violation);
+                return Err(ErrorKind::InvalidData.into());
             }
             let missing = length - self.body.len();
-            let count = missing.min(bytes.len());
+            let count = missing.min(bytes.remaining());
             self.received = self.received.wrapping_add(count as u64);
             if count == length && length >= COPY_BELOW {
                 self.prefix_filled = 0;
-                deliver(bytes.split_to(length));
+                deliver(bytes.copy_to_bytes(length));
             } else {
                 self.body.reserve_exact(missing);
-                self.body.extend_from_slice(&bytes[..count]);
-                bytes.advance(count);
+                self.body.put((&mut bytes).take(count));
                 self.deliver_if_complete(deliver);
             }
         }

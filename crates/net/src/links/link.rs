@@ -60,6 +60,12 @@ struct Connection {
     owing_since: Option<Instant>,
 }
 
+impl Connection {
+    fn has_work(&self, streams: &Streams) -> bool {
+        self.socket.channel.needs_flush() || self.writer.has_work(&streams.outbox)
+    }
+}
+
 pub(super) struct Link {
     peer: u64,
     session: u64,
@@ -127,7 +133,7 @@ impl Link {
 
     pub fn needs_flush(&self, node: &Node) -> bool {
         match &self.connection {
-            Some(connection) => !connection.awaits_poll && connection.writer.has_work(&self.streams.outbox),
+            Some(connection) => !connection.awaits_poll && connection.has_work(&self.streams),
             None => self.dials.is_empty() && self.wants_connection(node),
         }
     }
@@ -152,10 +158,10 @@ impl Link {
         if self.streams.outbox.unacknowledged() > 0 || connection.writer.probe_wanted {
             connection.waiting_since.get_or_insert(now);
         }
-        if connection.awaits_poll || !connection.writer.has_work(&self.streams.outbox) {
+        if connection.awaits_poll || !connection.has_work(&self.streams) {
             return Ok(());
         }
-        let flow = connection.writer.write(&connection.socket.stream, &mut self.streams)?;
+        let flow = connection.writer.write(&mut connection.socket.channel, &mut self.streams)?;
         connection.awaits_poll = flow != Flow::Done;
         if connection.writer.acknowledged == self.streams.inbox.received() {
             connection.owing_since = None;
@@ -224,7 +230,8 @@ impl Link {
         }
         let peer = self.peer;
         let deliver = &mut |frame| emit(LinkEvent::Frame(peer, frame));
-        let flow = connection.reader.read(&connection.socket.stream, &mut node.buffer, &mut self.streams, deliver)?;
+        let flow =
+            connection.reader.read(&mut connection.socket.channel, &mut node.buffer, &mut self.streams, deliver)?;
         if flow == Flow::Blocked {
             return Ok(());
         }
@@ -232,7 +239,7 @@ impl Link {
         connection.heard = now;
         connection.waiting_since = (self.streams.outbox.unacknowledged() > 0).then_some(now);
         let owed = self.streams.inbox.received().wrapping_sub(connection.writer.acknowledged);
-        if owed > 0 {
+        if owed > 0 || connection.reader.inconclusive {
             connection.owing_since.get_or_insert(now);
         }
         connection.writer.header_wanted |= std::mem::take(&mut connection.reader.probed) || owed >= ACKNOWLEDGE_BYTES;
@@ -286,7 +293,7 @@ impl Link {
     pub fn accept(
         &mut self,
         node: &mut Node,
-        (socket, greetings): (Socket, Greetings),
+        (mut socket, greetings): (Socket, Greetings),
         theirs: Position,
         now: Instant,
         emit: &mut impl FnMut(LinkEvent),
@@ -300,6 +307,7 @@ impl Link {
         }
         let welcome = self.note(node, if accepted { Kind::Accepted } else { Kind::Superseded });
         if socket.write_whole(&node.key.seal(&greetings, Author::Acceptor, welcome)).is_ok() && accepted {
+            socket.channel.secure(&node.key, &greetings, Author::Acceptor);
             node.sockets.transfer(&socket, Owner::Link(self.peer));
             self.establish(node, socket, now, emit);
         } else {

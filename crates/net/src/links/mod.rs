@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use mio::event::Event;
-use mio::net::TcpListener;
+use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 
 use self::address::Address;
@@ -24,6 +24,7 @@ use self::guest::{Guest, Visit};
 use self::link::{Link, Node};
 use self::sockets::{Owner, Sockets};
 use crate::FRAME_MAX;
+use crate::channel::{BulkStream, Channel};
 use crate::handshake::{Author, Key, Kind, Note};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -46,8 +47,8 @@ pub enum LinkEvent {
     Heard(u64),
     /// Nothing listens at the peer's address, or something that is not the peer. Repeats while frames wait for it.
     Refused(u64),
-    /// An authenticated connection that wants a parcel. Pass it to [`Depot::serve`](crate::Depot::serve).
-    Bulk(std::net::TcpStream),
+    /// A connection that wants a parcel. Pass it to [`Depot::serve`](crate::Depot::serve).
+    Bulk(BulkStream),
     /// What a client sent with [`ask`](crate::ask).
     Request(RequestId, Bytes),
 }
@@ -265,7 +266,7 @@ impl Links {
         }
     }
 
-    fn admit(&mut self, stream: mio::net::TcpStream, now: Instant) {
+    fn admit(&mut self, stream: TcpStream, now: Instant) {
         if self.guests.len() >= self.guests_max
             && let Some((&oldest, _)) = self.guests.iter().find(|(_, guest)| guest.is_stranger())
         {
@@ -281,7 +282,7 @@ impl Links {
         self.guests.remove(&id).expect("the guest is present")
     }
 
-    fn dismiss(&mut self, id: u64) -> mio::net::TcpStream {
+    fn dismiss(&mut self, id: u64) -> Channel<TcpStream> {
         let guest = self.take_guest(id);
         self.node.sockets.release(guest.socket)
     }
@@ -292,7 +293,7 @@ impl Links {
             Visit::Pending => {}
             Visit::Over => drop(self.dismiss(id)),
             Visit::Request(request) => emit(LinkEvent::Request(RequestId(id), request)),
-            Visit::Bulk => emit(LinkEvent::Bulk(self.dismiss(id).into())),
+            Visit::Bulk => emit(LinkEvent::Bulk(BulkStream::new(self.dismiss(id)))),
             Visit::Link(hello) if hello.to != self.node.id || hello.from == self.node.id => {
                 let refusal = self.node.key.seal(&guest.greetings, Author::Acceptor, Note::bare(Kind::Elsewhere));
                 // If this fails, the dialer learns the same from its next attempt.

@@ -1,11 +1,12 @@
 //! Hands out the caller's tokens, and remembers whose socket each one is.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::ops::Range;
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use rustix::net::SendFlags;
+
+use crate::channel::Channel;
 
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
@@ -17,24 +18,20 @@ pub(super) enum Owner {
 
 /// A registered stream. It must be given back through [`Sockets::release`].
 pub(super) struct Socket {
-    pub stream: TcpStream,
+    pub channel: Channel<TcpStream>,
     pub token: Token,
 }
 
 impl Socket {
     /// Writes a piece of the handshake, for which a fresh connection always has room.
-    pub fn write_whole(&self, bytes: &[u8]) -> io::Result<()> {
-        if self.write(bytes)? == bytes.len() { Ok(()) } else { Err(ErrorKind::WriteZero.into()) }
-    }
-
-    pub fn write(&self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(&self.stream, bytes, SendFlags::NOSIGNAL)?)
+    pub fn write_whole(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.channel.write(bytes)? == bytes.len() { Ok(()) } else { Err(ErrorKind::WriteZero.into()) }
     }
 
     /// Reads until `buffer` is full, and never beyond it. `WouldBlock` means that more must arrive first.
-    pub fn fill(&self, buffer: &mut [u8], filled: &mut usize) -> io::Result<()> {
+    pub fn fill(&mut self, buffer: &mut [u8], filled: &mut usize) -> io::Result<()> {
         while *filled < buffer.len() {
-            match (&self.stream).read(&mut buffer[*filled..])? {
+            match self.channel.read(&mut buffer[*filled..])? {
                 0 => return Err(ErrorKind::UnexpectedEof.into()),
                 count => *filled += count,
             }
@@ -68,7 +65,7 @@ impl Sockets {
             self.owners.push(None);
         }
         self.owners[index] = Some(owner);
-        Ok(Socket { stream, token })
+        Ok(Socket { channel: Channel::plain(stream), token })
     }
 
     pub fn owner(&self, token: Token) -> Option<Owner> {
@@ -81,15 +78,15 @@ impl Sockets {
 
     /// Has the poll report the socket again if it is still ready. This is how work is put off to the loop's next turn.
     pub fn rearm(&self, socket: &mut Socket) -> io::Result<()> {
-        self.registry.reregister(&mut socket.stream, socket.token, INTEREST)
+        self.registry.reregister(&mut socket.channel.stream, socket.token, INTEREST)
     }
 
-    pub fn release(&mut self, Socket { mut stream, token }: Socket) -> TcpStream {
+    pub fn release(&mut self, Socket { mut channel, token }: Socket) -> Channel<TcpStream> {
         // Closing is not enough while a forked child holds a copy. A failure leaves only spurious events.
-        let _ = self.registry.deregister(&mut stream);
+        let _ = self.registry.deregister(&mut channel.stream);
         let index = token.0 - self.tokens.start;
         self.owners[index] = None;
         self.free.push(index);
-        stream
+        channel
     }
 }

@@ -1,14 +1,14 @@
 //! One established connection of a link. It carries *segments*: a header with an acknowledgement, then a stretch of
 //! the stream. Segments ignore frame boundaries, so acknowledgements keep flowing during the largest frame.
 
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::fd::{AsFd, AsRawFd};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use rustix::net::{SendAncillaryBuffer, SendFlags};
 
-use super::inbox::{Inbox, Violation};
+use super::inbox::Inbox;
 use super::outbox::Outbox;
+use crate::channel::Channel;
 
 /// The segment's length with `PROBE`, as a u32, then the offset received.
 const HEADER_LEN: usize = 12;
@@ -47,13 +47,15 @@ pub(crate) struct Reader {
     left: usize,
     /// Set by a probe; the link clears it.
     pub probed: bool,
+    /// Whether the last read brought only part of a TLS record. The sender must hear of that progress too.
+    pub inconclusive: bool,
 }
 
 impl Reader {
-    /// One system call. The rest of a frame in progress lands in place, and all else in `buffer`.
+    /// One system call. Without encryption the rest of a frame in progress lands in place. All else goes through `buffer`.
     pub fn read(
         &mut self,
-        socket: impl AsFd,
+        channel: &mut Channel<impl AsFd>,
         buffer: &mut BytesMut,
         streams: &mut Streams,
         deliver: &mut impl FnMut(Bytes),
@@ -61,11 +63,12 @@ impl Reader {
         if !buffer.try_reclaim(BUFFER_LEN) && buffer.capacity() < BUFFER_LEN / 4 {
             *buffer = BytesMut::with_capacity(BUFFER_LEN);
         }
-        let rooms = [streams.inbox.room(self.left), buffer.spare_capacity_mut()];
+        let rooms =
+            [streams.inbox.room(if channel.is_encrypted() { 0 } else { self.left }), buffer.spare_capacity_mut()];
         let [in_place, buffered] =
             rooms.map(|room| libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() });
         // SAFETY: both vectors describe spare capacity that we hold exclusively until the call returns.
-        let count = match unsafe { libc::readv(socket.as_fd().as_raw_fd(), [in_place, buffered].as_ptr(), 2) } {
+        let count = match unsafe { libc::readv(channel.stream.as_fd().as_raw_fd(), [in_place, buffered].as_ptr(), 2) } {
             0 => return Err(ErrorKind::UnexpectedEof.into()),
             ..0 => return blocked(io::Error::last_os_error()),
             count => count as usize,
@@ -77,24 +80,31 @@ impl Reader {
             streams.inbox.fill(placed, deliver);
             buffer.set_len(count - placed);
         }
-        self.decode(buffer.split().freeze(), streams, deliver).map_err(|Violation| ErrorKind::InvalidData)?;
+        let received = buffer.split().freeze();
+        self.inconclusive = !received.is_empty();
+        if channel.is_encrypted() {
+            channel.decrypt(&received, |plaintext| self.decode(plaintext, streams, deliver))?;
+        } else {
+            self.decode(received, streams, deliver)?;
+        }
         Ok(if count == in_place.iov_len + buffered.iov_len { Flow::More } else { Flow::Done })
     }
 
     pub fn decode(
         &mut self,
-        mut bytes: Bytes,
+        mut bytes: impl Buf,
         streams: &mut Streams,
         deliver: &mut impl FnMut(Bytes),
-    ) -> Result<(), Violation> {
-        while !bytes.is_empty() {
+    ) -> io::Result<()> {
+        self.inconclusive = false;
+        while bytes.has_remaining() {
             if self.left > 0 {
-                let count = self.left.min(bytes.len());
+                let count = self.left.min(bytes.remaining());
                 self.left -= count;
-                streams.inbox.feed(bytes.split_to(count), deliver)?;
+                streams.inbox.feed((&mut bytes).take(count), deliver)?;
                 continue;
             }
-            let count = bytes.len().min(HEADER_LEN - self.header_filled);
+            let count = bytes.remaining().min(HEADER_LEN - self.header_filled);
             bytes.copy_to_slice(&mut self.header[self.header_filled..][..count]);
             self.header_filled = (self.header_filled + count) % HEADER_LEN;
             if self.header_filled == 0 {
@@ -103,7 +113,7 @@ impl Reader {
                 self.probed |= word & PROBE != 0;
                 self.left = (word & !PROBE) as usize;
                 if self.left > SEGMENT_MAX || !streams.outbox.acknowledge(header.get_u64_le()) {
-                    return Err(Violation);
+                    return Err(ErrorKind::InvalidData.into());
                 }
             }
         }
@@ -135,8 +145,20 @@ impl Writer {
         self.in_segment() || self.header_wanted || self.probe_wanted || outbox.has_unsent()
     }
 
-    /// One system call, which starts a segment or continues one.
-    pub fn write(&mut self, socket: impl AsFd, streams: &mut Streams) -> io::Result<Flow> {
+    /// Starts a segment or continues one, normally with one system call.
+    pub fn write(&mut self, channel: &mut Channel<impl AsFd>, streams: &mut Streams) -> io::Result<Flow> {
+        self.try_write(channel, streams).or_else(blocked)
+    }
+
+    fn try_write(&mut self, channel: &mut Channel<impl AsFd>, streams: &mut Streams) -> io::Result<Flow> {
+        channel.flush()?;
+        if channel.is_handshaking() {
+            // The event for the peer's next flight also says that the socket is writable.
+            return Ok(Flow::Blocked);
+        }
+        if !self.has_work(&streams.outbox) {
+            return Ok(Flow::Done);
+        }
         let limit = if self.in_segment() { self.left } else { SEGMENT_MAX };
         let mut pieces = [IoSlice::new(&[]); 1 + PIECES_MAX];
         let (mut used, mut length) = (1, 0);
@@ -153,17 +175,14 @@ impl Writer {
         }
         pieces[0] = IoSlice::new(&self.header[HEADER_LEN - self.header_left..]);
         let offered = self.header_left + length;
-        let no_control = &mut SendAncillaryBuffer::default();
-        let count = match rustix::net::sendmsg(socket, &pieces[..used], no_control, SendFlags::NOSIGNAL) {
-            Ok(count) => count,
-            Err(error) => return blocked(error.into()),
-        };
+        let count = channel.write_vectored(&pieces[..used])?;
         let of_header = count.min(self.header_left);
         self.header_left -= of_header;
         self.left -= count - of_header;
         streams.outbox.mark_sent(count - of_header);
+        channel.flush()?;
         Ok(match self.has_work(&streams.outbox) {
-            _ if count < offered => Flow::Blocked,
+            _ if count < offered && !channel.is_encrypted() => Flow::Blocked,
             true => Flow::More,
             false => Flow::Done,
         })

@@ -11,6 +11,8 @@ use std::time::Duration;
 pub struct Faults {
     pub connections: usize,
     pub forwarded: usize,
+    /// The first bytes that passed.
+    overheard: Vec<u8>,
     /// Connections below these numbers silently lose all that goes to, and comes from, the target, even its end.
     pub mute_below: [usize; 2],
     /// A connection is closed once it has carried a random number of bytes up to this in one direction.
@@ -52,6 +54,10 @@ impl Proxy {
         self.faults.lock().unwrap()
     }
 
+    pub fn saw(&self, text: &str) -> bool {
+        self.faults().overheard.windows(text.len()).any(|window| window == text.as_bytes())
+    }
+
     /// Silences every connection, present and future.
     pub fn partition(&self) {
         self.faults().mute_below = [usize::MAX; 2];
@@ -76,7 +82,7 @@ fn pump(mut from: TcpStream, mut to: TcpStream, number: usize, direction: usize,
         let (pause, most) = faults().throttle.unwrap_or((Duration::ZERO, buffer.len()));
         let count = from.read(&mut buffer[..most.min(cut_at - offset)]).unwrap_or(0);
         sleep(pause);
-        crate::wait_until(|| {
+        super::wait_until(|| {
             let faults = faults();
             faults.hold_at.is_none_or(|limit| faults.forwarded < limit)
         });
@@ -89,6 +95,9 @@ fn pump(mut from: TcpStream, mut to: TcpStream, number: usize, direction: usize,
         }
         if let Some(flip) = faults().flip_at.filter(|flip| direction == 1 && (offset..offset + count).contains(flip)) {
             buffer[flip - offset] ^= 1;
+        }
+        if faults().overheard.len() < 100_000 {
+            faults().overheard.extend(&buffer[..count]);
         }
         if count == 0 || to.write_all(&buffer[..count]).is_err() {
             break;

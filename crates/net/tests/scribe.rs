@@ -1,11 +1,14 @@
+//! The scribe, on real files.
+
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::sync::mpsc;
+use std::time::Duration;
 
 use holdfast_net::Scribe;
 
-use crate::PATIENCE;
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[test]
 fn writes_take_effect_in_order_and_tickets_come_back_in_order() {

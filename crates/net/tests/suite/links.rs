@@ -3,9 +3,9 @@ use std::time::{Duration, Instant};
 
 use holdfast_net::FRAME_MAX;
 
-use crate::node::{Node, dead_address, drive};
-use crate::proxy::Proxy;
-use crate::{SECRET, noise};
+use super::node::{Node, dead_address, drive};
+use super::proxy::Proxy;
+use super::{SECRET, noise};
 
 /// Two nodes that each dial the other through a proxy.
 fn proxied_pair() -> (Node, Node, [Proxy; 2]) {
@@ -158,7 +158,7 @@ fn the_largest_frame_arrives_and_small_ones_come_back_meanwhile() {
 
 #[test]
 fn a_wrong_id_a_wrong_secret_and_a_closed_port_are_refusals_and_get_nothing() {
-    let other_pool = Node::new(2, Some(TcpListener::bind("127.0.0.1:0").unwrap()), b"");
+    let other_pool = Node::new(2, Some(TcpListener::bind("127.0.0.1:0").unwrap()), b"another pool");
     for mut stranger in [Node::listening(3), other_pool] {
         let mut a = Node::listening(1);
         a.links.set_address(2, &stranger.address);
@@ -217,4 +217,12 @@ fn a_new_identity_neither_sends_nor_takes_the_old_ones_frames() {
     drive(&mut a, &mut b, |a, _| a.refused.contains(&2));
     deliver(&mut b, &mut a, "from the new");
     assert!(a.frames.is_empty() && b.frames.is_empty());
+}
+
+#[test]
+fn frames_are_legible_on_the_wire_only_without_a_secret() {
+    let (mut a, mut b, [proxy, _]) = proxied_pair();
+    deliver(&mut a, &mut b, "confidential");
+    deliver(&mut b, &mut a, "and private");
+    assert_eq!([proxy.saw("confidential"), proxy.saw("and private")], [SECRET.is_empty(); 2]);
 }

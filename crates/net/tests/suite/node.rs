@@ -1,15 +1,15 @@
 //! A [`Links`] with its own poll, and a record of what it reported.
 
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use holdfast_net::{Bytes, LinkEvent, Links, RequestId};
+use holdfast_net::{BulkStream, Bytes, LinkEvent, Links, RequestId};
 use mio::{Events, Poll};
 
-use crate::{PATIENCE, SECRET};
+use super::{PATIENCE, SECRET};
 
 pub struct Node {
     pub id: u64,
@@ -20,7 +20,7 @@ pub struct Node {
     pub heard: Vec<u64>,
     pub refused: Vec<u64>,
     pub requests: Vec<(RequestId, Bytes)>,
-    pub bulk: Vec<TcpStream>,
+    pub bulk: Vec<BulkStream>,
 }
 
 impl Node {

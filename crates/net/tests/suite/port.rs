@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use holdfast_net::{AskError, ask};
 
-use crate::node::{Node, Running, dead_address};
-use crate::proxy::Proxy;
-use crate::{PATIENCE, SECRET, noise};
+use super::node::{Node, Running, dead_address};
+use super::proxy::Proxy;
+use super::{PATIENCE, SECRET, noise};
 
 /// Answers each request with its bytes reversed, unless it is "ignore".
 fn mirror(secret: &[u8]) -> Running {
@@ -28,15 +28,21 @@ fn assert_dropped(mut stream: TcpStream) {
 }
 
 #[test]
-fn requests_of_any_size_are_answered_with_or_without_a_secret() {
-    for secret in [SECRET, b""] {
-        let agent = mirror(secret);
-        for length in [0, 1, 70_000, 9 << 20] {
-            let request = noise(4, length);
-            let reply = ask(&agent.address, secret, &request, PATIENCE).unwrap();
-            assert!(reply.iter().eq(request.iter().rev()));
-        }
+fn requests_of_any_size_are_answered() {
+    let agent = mirror(SECRET);
+    for length in [0, 1, 70_000, 9 << 20] {
+        let request = noise(4, length);
+        let reply = ask(&agent.address, SECRET, &request, PATIENCE).unwrap();
+        assert!(reply.iter().eq(request.iter().rev()));
     }
+}
+
+#[test]
+fn requests_and_replies_are_legible_on_the_wire_only_without_a_secret() {
+    let agent = mirror(SECRET);
+    let proxy = Proxy::to(&agent.address);
+    ask(&proxy.address, SECRET, b"confidential", PATIENCE).unwrap();
+    assert_eq!([proxy.saw("confidential"), proxy.saw("laitnedifnoc")], [SECRET.is_empty(); 2]);
 }
 
 #[test]
@@ -46,7 +52,7 @@ fn each_way_that_asking_fails_has_its_own_error() {
     assert!(matches!(failure(&dead_address(), SECRET), AskError::Unreachable(_)));
     assert!(matches!(failure("no port", SECRET), AskError::Unreachable(_)));
     assert!(matches!(failure(&agent.address, b"guess"), AskError::WrongSecret));
-    assert!(matches!(failure(&agent.address, b""), AskError::WrongSecret));
+    assert!(matches!(failure(&mirror(b"guarded").address, b""), AskError::WrongSecret));
 
     let proxy = Proxy::to(&agent.address);
     proxy.faults().flip_at = Some(0);

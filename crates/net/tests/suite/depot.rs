@@ -1,6 +1,5 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
@@ -9,9 +8,9 @@ use std::time::{Duration, Instant};
 use holdfast_net::{Bytes, Depot, Origin, Place, PullError, Pulled, Source};
 use tempfile::TempDir;
 
-use crate::node::{Node, Running, dead_address};
-use crate::proxy::Proxy;
-use crate::{PATIENCE, SECRET, noise, wait_until};
+use super::node::{Node, Running, dead_address};
+use super::proxy::Proxy;
+use super::{PATIENCE, SECRET, noise, wait_until};
 
 const MB: usize = 1 << 20;
 
@@ -31,8 +30,7 @@ impl Machine {
         let (sender, pulled) = mpsc::channel();
         let depot = Arc::new(Depot::open(folder.path(), SECRET, move |pulled| drop(sender.send(pulled))).unwrap());
         let server = depot.clone();
-        let port =
-            Node::listening(1).run(move |node| node.bulk.drain(..).for_each(|stream: TcpStream| server.serve(stream)));
+        let port = Node::listening(1).run(move |node| node.bulk.drain(..).for_each(|stream| server.serve(stream)));
         Self { depot, pulled, port, folder }
     }
 
@@ -254,4 +252,26 @@ fn a_removal_never_takes_the_file_of_a_later_pull() {
         holder.depot.withdraw("image");
         assert_eq!(holder.pull("image", Origin::Local, Place::Memory).unwrap(), b"bytes", "round {round}");
     }
+}
+
+#[test]
+fn parcels_are_legible_on_the_wire_only_without_a_secret_or_on_request() {
+    let (owner, holder) = (Machine::new(), Machine::new());
+    owner.publish("image", b"confidential");
+    for legible in [SECRET.is_empty(), true] {
+        let (proxy, origin) = owner.behind_proxy();
+        assert_eq!(holder.pull("image", origin, Place::Memory).unwrap(), b"confidential");
+        assert_eq!(proxy.saw("confidential"), legible);
+        holder.depot.set_encryption(false);
+    }
+}
+
+#[test]
+fn a_parcel_larger_than_the_disk_is_turned_down_before_it_is_sent() {
+    let (owner, holder) = (Machine::new(), Machine::new());
+    let sparse = owner.publish("image", b"");
+    sparse.set_len(1 << 47).unwrap();
+    owner.depot.publish("image", Source::File { file: sparse.into(), length: 1 << 47 });
+    assert_eq!(holder.pull("image", owner.origin(), Place::Disk), Err(PullError::DiskFull));
+    assert_eq!(holder.files(), 0);
 }

@@ -5,11 +5,11 @@ mod links;
 mod node;
 mod port;
 mod proxy;
-mod scribe;
 
 use std::time::{Duration, Instant};
 
-const SECRET: &[u8] = b"the pool's secret";
+use crate::SECRET;
+
 /// How long a test waits for something that must happen.
 const PATIENCE: Duration = Duration::from_secs(60);
 
