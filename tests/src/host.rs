@@ -1,4 +1,4 @@
-//! A computer: its own network, processes, host name and `/dev/shm`, on given cores.
+//! A computer: its own network, processes, host name, uptime and `/dev/shm`, on given cores.
 
 use std::ffi::OsStr;
 use std::net::Ipv4Addr;
@@ -25,6 +25,9 @@ impl Host {
     pub fn boot(network: &Arc<Network>, name: &str, address: Ipv4Addr, cores: &[usize]) -> Host {
         let mut unshare = network.enter();
         unshare.args(["unshare", "--net", "--uts", "--ipc", "--pid", "--fork", "--mount-proc"]);
+        // Real machines were booted at different times, so their monotonic clocks are days apart, in no order.
+        let uptime = (u64::from(address.octets()[3]) * 7 % 11 * 100_000).to_string();
+        unshare.args(["--time", "--monotonic", &uptime, "--boottime", &uptime]);
         let keeper = Keeper::start(unshare, &format!("mount -t tmpfs shm /dev/shm; hostname {name}"));
         let init = process::child_of(keeper.id()).expect("the keeper has just spoken");
         let host = Host {
@@ -40,7 +43,7 @@ impl Host {
     }
 
     fn enter(&self) -> Command {
-        network::enter(self.init.id, &["--net", "--uts", "--ipc", "--pid", "--mount"])
+        network::enter(self.init.id, &["--net", "--uts", "--ipc", "--pid", "--mount", "--time"])
     }
 
     /// Runs a shell script here, as this host's root.

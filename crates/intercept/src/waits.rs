@@ -31,14 +31,23 @@ pub(crate) fn until<T>(
     result
 }
 
-/// The clock that a condition variable was made with: glibc keeps it in bit 1 of the word `__wrefs`.
+/// The clock that a condition variable was made with. glibc keeps it in one bit, which has moved between releases, so
+/// the bit is found by making a condition variable that has nothing else set.
 ///
 /// # Safety
 /// `condition` must be valid.
 unsafe fn clock_of(condition: *mut pthread_cond_t) -> clockid_t {
-    // SAFETY: the word is within the structure.
-    let flags = unsafe { condition.cast::<u32>().add(8).read_volatile() };
-    if flags & 2 == 0 { CLOCK_REALTIME } else { libc::CLOCK_MONOTONIC }
+    type Words = [u32; size_of::<pthread_cond_t>() / 4];
+    // SAFETY: each structure is initialised before use, and the words are within them.
+    let is_monotonic = unsafe {
+        let (mut attributes, mut sample) = (std::mem::zeroed(), libc::PTHREAD_COND_INITIALIZER);
+        libc::pthread_condattr_init(&mut attributes);
+        libc::pthread_condattr_setclock(&mut attributes, libc::CLOCK_MONOTONIC);
+        libc::pthread_cond_init(&mut sample, &attributes);
+        let mut words = std::mem::transmute::<pthread_cond_t, Words>(sample).into_iter().enumerate();
+        words.any(|(index, bit)| condition.cast::<u32>().add(index).read_volatile() & bit != 0)
+    };
+    if is_monotonic { libc::CLOCK_MONOTONIC } else { CLOCK_REALTIME }
 }
 
 type ClockWait = unsafe extern "C" fn(*mut pthread_cond_t, *mut pthread_mutex_t, clockid_t, *const timespec) -> c_int;
