@@ -1,0 +1,101 @@
+//! Whether two machines have the same program and libraries.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Environment, Unfit};
+
+/// Where the x86-64 ABI puts the dynamic loader.
+const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
+
+/// Libraries that ask the processor itself what it is, and heed no variable.
+const SELF_CHOOSING_LIBRARIES: [&str; 4] = ["libmkl", "libfftw3", "libblis", "libmvec"];
+const MATMUL: &[u8] = b"\0_gfortran_matmul_";
+
+/// The contents of a program, of its interpreter if it is a script, and of the libraries that are loaded with it.
+///
+/// What the program later loads or starts is not covered; the restorer checks each mapped file again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    /// Hashes by file name, not by path: Holdfast's own libraries may lie elsewhere on each machine.
+    files: BTreeMap<String, u64>,
+    /// Something in the program whose results depend on the processor whatever its environment says.
+    pub(crate) self_choosing: Option<String>,
+}
+
+impl Fingerprint {
+    /// Reads `program` and all that the loader would load for it in `environment`. The program is not run.
+    pub fn take(program: &Path, environment: &Environment) -> Result<Fingerprint, Unfit> {
+        let mut fingerprint = Fingerprint::default();
+        let mut contents = fingerprint.add(program)?;
+        let mut executable = program.to_owned();
+        if let Some(interpreter) = interpreter(&contents, environment) {
+            contents = fingerprint.add(&interpreter)?;
+            executable = interpreter;
+        }
+        if contents.starts_with(b"\x7fELF") {
+            libraries(&executable, environment)?.iter().try_for_each(|library| fingerprint.add(library).map(drop))?;
+        }
+        Ok(fingerprint)
+    }
+
+    fn add(&mut self, path: &Path) -> Result<Vec<u8>, Unfit> {
+        let contents = std::fs::read(path).map_err(|cause| Unfit::Unreadable { path: path.into(), cause })?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        if SELF_CHOOSING_LIBRARIES.iter().any(|library| name.starts_with(library)) {
+            self.self_choosing.get_or_insert_with(|| name.clone());
+        } else if !name.starts_with("libgfortran") && memchr::memmem::find(&contents, MATMUL).is_some() {
+            self.self_choosing.get_or_insert_with(|| "gfortran's MATMUL".into());
+        }
+        self.files.insert(name, xxhash_rust::xxh3::xxh3_64(&contents));
+        Ok(contents)
+    }
+
+    /// The name of a file that is not the same in both.
+    pub(crate) fn difference<'a>(&'a self, other: &'a Fingerprint) -> Option<&'a str> {
+        let mut names = self.files.keys().chain(other.files.keys());
+        names.find(|&name| self.files.get(name) != other.files.get(name)).map(String::as_str)
+    }
+}
+
+/// The program that a script's first line names, looking through `env`.
+fn interpreter(script: &[u8], environment: &Environment) -> Option<PathBuf> {
+    let line = script.strip_prefix(b"#!")?.split(|&byte| byte == b'\n').next()?;
+    let mut words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+    let first = Path::new(OsStr::from_bytes(words.next()?));
+    let through_env = || {
+        let command = OsStr::from_bytes(words.find(|word| !word.starts_with(b"-") && !word.contains(&b'='))?);
+        let folders = std::env::split_paths(environment.get(OsStr::new("PATH"))?);
+        folders.map(|folder| folder.join(command)).find(|path| path.is_file())
+    };
+    first.ends_with("env").then(through_env).flatten().or(Some(first.into()))
+}
+
+/// Asks the loader, since only it knows every rule of the search. A static program has none.
+fn libraries(executable: &Path, environment: &Environment) -> Result<Vec<PathBuf>, Unfit> {
+    // The loader takes `$ORIGIN` from the path that it is given, but from the real one when the kernel starts it.
+    let real = executable.canonicalize().map_err(|cause| Unfit::Unreadable { path: executable.into(), cause })?;
+    let mut loader = Command::new(LOADER);
+    loader.arg(real).env_clear().envs(environment).env("LD_TRACE_LOADED_OBJECTS", "1");
+    let is_dynamic = Command::new(LOADER).arg("--verify").arg(executable).stderr(Stdio::null()).status();
+    let unreadable = |cause| Unfit::Unreadable { path: LOADER.into(), cause };
+    if !is_dynamic.map_err(unreadable)?.success() {
+        return Ok(Vec::new());
+    }
+    let listing = loader.stdin(Stdio::null()).output().map_err(unreadable)?.stdout;
+    let mut found = Vec::new();
+    for line in String::from_utf8_lossy(&listing).lines().map(str::trim) {
+        let (name, place) = line.split_once(" => ").unwrap_or((line, line));
+        match place.rsplit_once(" (0x") {
+            Some((path, _)) if path.contains('/') => found.push(path.into()),
+            None if place == "not found" => return Err(Unfit::MissingLibrary(name.into())),
+            _the_vdso => {}
+        }
+    }
+    Ok(found)
+}

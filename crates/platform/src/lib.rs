@@ -1,0 +1,18 @@
+//! Keeps a job's bits the same on a pool of unlike machines.
+//!
+//! Libraries pick code by processor when they start, and the results of a job and the validity of its images both
+//! depend on the pick. So at launch a job's [`Needs`] are fixed: a feature [`Level`] that the whole pool has, and a
+//! [`Fingerprint`] of the program. Ranks start in an environment that holds libraries to that level, and a machine that
+//! does not meet the needs takes none.
+
+#![warn(missing_docs)]
+
+mod environment;
+mod fingerprint;
+mod needs;
+mod processor;
+
+pub use environment::Environment;
+pub use fingerprint::Fingerprint;
+pub use needs::{Needs, Unfit};
+pub use processor::{Level, Processor, Vendor};

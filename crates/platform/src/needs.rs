@@ -1,0 +1,99 @@
+//! What a job asks of a machine.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Environment, Fingerprint, Level, Processor, Vendor, environment};
+
+/// Why a machine is passed over. Each reads on from "machine m7 is passed over: ".
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs)]
+pub enum Unfit {
+    #[error("its processor has {has}, and the job was started with {needs}")]
+    Features { has: Level, needs: Level },
+    #[error("its processor is {} with {}, and the job's results hold only on {} with {}, because of {cause}", has.0, has.1, needs.0, needs.1)]
+    OtherProcessor { has: (Vendor, Level), needs: (Vendor, Level), cause: String },
+    #[error("it has {has} cores, and the job's BLAS was started with {needs} threads")]
+    Cores { has: u32, needs: u32 },
+    #[error("cannot read {}: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("cannot find the library {0}")]
+    MissingLibrary(String),
+    #[error("its {0} is not the one that the job was started with")]
+    Differs(String),
+}
+
+/// What a job asks of a machine. Fixed at launch, for the job's whole life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    /// The features that libraries are held to.
+    pub level: Level,
+    /// The one kind of processor that will do, for a program with code that cannot be held to a level.
+    pub only: Option<(Vendor, Level)>,
+    /// OpenBLAS never starts more threads than it finds cores, and how it divides a sum depends on their number.
+    pub blas_threads: u32,
+    /// The program and its libraries.
+    pub fingerprint: Fingerprint,
+}
+
+impl Needs {
+    /// The most that all of `pool` can give `program`, but no more than `ceiling`.
+    ///
+    /// A program that must keep to one kind of processor gets the commonest, unless the user vouches for `any_processor`.
+    pub fn choose(
+        program: &Path,
+        environment: &Environment,
+        pool: &[Processor],
+        ceiling: Level,
+        any_processor: bool,
+    ) -> Result<Needs, Unfit> {
+        let kind = |machine: &Processor| (machine.vendor, machine.level);
+        let threads_wanted = environment::blas_threads_wanted(environment);
+        let common_to = |only: Option<(Vendor, Level)>, fingerprint| {
+            let machines = pool.iter().filter(|machine| only.is_none_or(|only| kind(machine) == only));
+            let level = machines.clone().map(|machine| machine.level).fold(ceiling, Level::min);
+            let blas_threads = machines.map(|machine| machine.cores).fold(threads_wanted, u32::min);
+            Needs { level, only, blas_threads, fingerprint }
+        };
+        let self_choosing = Fingerprint::take(program, environment)?.self_choosing.is_some() && !any_processor;
+        let count = |wanted| pool.iter().filter(|machine| kind(machine) == wanted).count();
+        let commonest = pool.iter().map(kind).max_by_key(|&kind| (count(kind), kind));
+        let needs = common_to(commonest.filter(|_| self_choosing), Fingerprint::default());
+        // The level decides which of a library's builds the loader picks, so the files are read under it.
+        Ok(Needs { fingerprint: needs.fingerprint_here(program, environment)?, ..needs })
+    }
+
+    /// Adds to a rank's environment what holds its libraries to these needs.
+    pub fn confine(&self, environment: &mut Environment) {
+        environment::confine(environment, self.level, self.blas_threads);
+    }
+
+    /// Whether a processor will do.
+    pub fn check_processor(&self, processor: Processor) -> Result<(), Unfit> {
+        let has = (processor.vendor, processor.level);
+        if let Some(needs) = self.only.filter(|&only| only != has) {
+            let cause = self.fingerprint.self_choosing.clone().unwrap_or_default();
+            Err(Unfit::OtherProcessor { has, needs, cause })
+        } else if processor.level < self.level {
+            Err(Unfit::Features { has: processor.level, needs: self.level })
+        } else if processor.cores < self.blas_threads {
+            Err(Unfit::Cores { has: processor.cores, needs: self.blas_threads })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether this machine has the job's program and libraries. `environment` is a rank's, before [`Self::confine`].
+    pub fn check_files(&self, program: &Path, environment: &Environment) -> Result<(), Unfit> {
+        let here = self.fingerprint_here(program, environment)?;
+        self.fingerprint.difference(&here).map_or(Ok(()), |name| Err(Unfit::Differs(name.into())))
+    }
+
+    fn fingerprint_here(&self, program: &Path, environment: &Environment) -> Result<Fingerprint, Unfit> {
+        let mut environment = environment.clone();
+        self.confine(&mut environment);
+        Fingerprint::take(program, &environment)
+    }
+}
