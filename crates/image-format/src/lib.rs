@@ -9,10 +9,12 @@
 
 pub mod addresses;
 mod decode;
+mod elf;
 mod identity;
 pub mod kernel;
 mod records;
 
 pub use decode::{Image, Malformed};
+pub use elf::exported_functions;
 pub use identity::{SAMPLE_LENGTH, identity, sample_identity};
 pub use records::{Backing, Descriptor, Header, MAGIC, Origin, Record, Region, Resume, Run, Source, SourceKind, Span};

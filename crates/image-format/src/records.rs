@@ -113,8 +113,6 @@ record! {
         length: u64,
         /// Where the main thread goes on.
         resume: Resume,
-        /// The [`identity`](crate::identity) of the vDSO, into which the C library keeps pointers.
-        vdso_identity: u64,
         /// The table of [`Source`]s.
         sources: Span,
         /// The table of [`Descriptor`]s, by rising number.
@@ -213,7 +211,7 @@ record! {
         Private,
         /// Its source, shared.
         Shared,
-        /// The kernel's: the vDSO or its data. It is moved into place, not made.
+        /// The kernel's: the vDSO or its data. The vDSO's one run is for a machine with another kernel.
         Kernel,
     }
 }

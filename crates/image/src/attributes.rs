@@ -100,12 +100,11 @@ impl Attributes {
 
     pub fn restore(&self) -> Result<(), Failure> {
         self.restore_landmarks()?;
-        let entered = rustix::process::chdir(path(&self.folder));
         if self.is_in_first_folder {
-            // If this machine lacks it, the folder that the restorer was started in takes its place.
+            // Like the standard streams, it was the starter's choice, and this machine may not have it.
             inheritance::renew_folder();
         } else {
-            entered.to("enter the process's working directory")?;
+            rustix::process::chdir(path(&self.folder)).to("enter the process's working directory")?;
         }
         rustix::process::umask(self.umask);
         for (resource, wanted) in LIMITS.into_iter().zip(self.limits) {

@@ -104,7 +104,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Writes the tables and the header, and returns the image's length.
-    pub fn finish(self, resume: Resume, vdso_identity: u64) -> Result<u64, Failure> {
+    pub fn finish(self, resume: Resume) -> Result<u64, Failure> {
         let Draft { scratch, mut buffer, mut length, .. } = self;
         let mut append = |bytes: &[u8]| {
             let span = Span { start: length, length: bytes.len() as u64 };
@@ -114,7 +114,6 @@ impl<'a> Draft<'a> {
         let header = Header {
             magic: MAGIC,
             resume,
-            vdso_identity,
             sources: append(encode(scratch, &self.sources)?)?,
             descriptors: append(encode(scratch, &self.descriptors)?)?,
             regions: append(encode(scratch, &self.regions)?)?,

@@ -74,8 +74,8 @@ fn capture_still(standstill: &Standstill, buffer: BorrowedFd, exclusions: &Exclu
         let scratch = Scratch::new();
         let mut draft = Draft::new(buffer, &scratch)?;
         descriptors::save(&mut draft, exclusions.descriptors)?;
-        let vdso_identity = memory::save(&mut draft, exclusions.ranges)?;
-        draft.finish(resume, vdso_identity)
+        memory::save(&mut draft, exclusions.ranges)?;
+        draft.finish(resume)
     });
     match woke {
         Woke::Here(length) => Ok(Capture::Taken { length: length? }),

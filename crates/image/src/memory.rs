@@ -33,6 +33,7 @@ enum Contents {
     WrittenUnlessZero,
     /// Every page, over zeros.
     AllUnlessZero,
+    All,
 }
 
 struct Saver<'a, 'b> {
@@ -44,8 +45,8 @@ struct Saver<'a, 'b> {
     first_mapped_source: u64,
 }
 
-/// Saves all but `excluded` and our own addresses. Returns the identity of the vDSO.
-pub fn save(draft: &mut Draft, excluded: &[Range<usize>]) -> Result<u64, Failure> {
+/// Saves all but `excluded` and our own addresses.
+pub fn save(draft: &mut Draft, excluded: &[Range<usize>]) -> Result<(), Failure> {
     let scratch = draft.scratch;
     let mut pages = PageMap::open(scratch)?;
     let mut saver = Saver {
@@ -57,13 +58,7 @@ pub fn save(draft: &mut Draft, excluded: &[Range<usize>]) -> Result<u64, Failure
     let listing = procfs::read(c"/proc/self/maps", scratch.bytes(MAPS_BYTES_MAX)?)
         .and_then(|listing| if listing.len() < MAPS_BYTES_MAX { Ok(listing) } else { Err(Errno::NOBUFS) })
         .to("read /proc/self/maps")?;
-    let mut vdso_identity = 0;
     for mapping in maps::parse(listing) {
-        if mapping.name == b"[vdso]" {
-            let Span { start, length } = mapping.addresses;
-            // SAFETY: the vDSO is readable, and nothing writes to it.
-            vdso_identity = identity(unsafe { std::slice::from_raw_parts(start as *const u8, length as usize) });
-        }
         let mut rest = mapping.addresses;
         while let Some(addresses) = first_included(rest, excluded) {
             let offset = mapping.offset + (addresses.start - mapping.addresses.start);
@@ -71,7 +66,7 @@ pub fn save(draft: &mut Draft, excluded: &[Range<usize>]) -> Result<u64, Failure
             rest = Span::between(addresses.end(), rest.end());
         }
     }
-    Ok(vdso_identity)
+    Ok(())
 }
 
 /// The first stretch of `addresses` that nothing excludes. The kernel may have joined excluded memory to other memory.
@@ -95,6 +90,8 @@ impl Saver<'_, '_> {
         let keep_zeros = contents == Contents::Written;
         match contents {
             Contents::Nothing => {}
+            // SAFETY: this is only the vDSO, which is readable.
+            Contents::All => unsafe { self.draft.save(mapping.addresses.start, mapping.addresses) }?,
             Contents::AllUnlessZero => self.save_gently(mapping.addresses, keep_zeros, mapping.inode != 0)?,
             _ if !readable => {
                 pages.each_written(mapping.addresses, &mut |run| self.save_gently(run, keep_zeros, false))?
@@ -113,7 +110,9 @@ impl Saver<'_, '_> {
         let name = mapping.name;
         let refuse = |what| Err(Failure::Mapping { address: mapping.addresses.start, what });
         let is_nameless = name.ends_with(b" (deleted)") || name.starts_with(b"[anon_shmem:");
-        if name == b"[vdso]" || name.starts_with(b"[vvar") {
+        if name == b"[vdso]" {
+            Ok((Backing::Kernel, 0, Contents::All))
+        } else if name.starts_with(b"[vvar") {
             Ok((Backing::Kernel, 0, Contents::Nothing))
         } else if name == b"[uprobes]" {
             refuse("a tracer's probes")

@@ -7,11 +7,12 @@ use std::os::unix::fs::FileExt;
 use std::process::Output;
 
 use harness::{CAPTURED, Program, REFUSED, Setting, succeeded};
+use holdfast_image_format::{Backing, Image};
 
 fn unaffected(source: &str) {
     let mut program = Program::build(source);
     for (unprivileged, fixed_addresses) in [(false, false), (true, false), (true, true)] {
-        program.setting = Setting { unprivileged, fixed_addresses };
+        program.setting = Setting { unprivileged, fixed_addresses, own_process_ids: false };
         program.assert_unaffected();
     }
 }
@@ -20,6 +21,10 @@ fn captured(source: &str) -> Program {
     let program = Program::build(source);
     assert_eq!(program.start("exit").status.code(), Some(CAPTURED));
     program
+}
+
+fn build_id_offset(file: &[u8]) -> usize {
+    file.windows(8).position(|bytes| bytes == b"\x03\0\0\0GNU\0").unwrap() + 8
 }
 
 fn assert_one_line(output: Output, code: i32, words: &[&str]) {
@@ -104,8 +109,8 @@ fn what_cannot_follow_the_process_is_refused_by_name() {
 fn another_build_of_the_program_is_never_mapped() {
     let program = captured("addresses.c");
     let mut bytes = fs::read(program.path("program")).unwrap();
-    let note = bytes.windows(8).position(|bytes| bytes == b"\x03\0\0\0GNU\0").unwrap();
-    bytes[note + 8] ^= 1;
+    let build_id = build_id_offset(&bytes);
+    bytes[build_id] ^= 1;
     fs::remove_file(program.path("program")).unwrap();
     assert_one_line(program.restore(), 125, &["/program", "no such file"]);
     fs::write(program.path("program"), bytes).unwrap();
@@ -128,6 +133,30 @@ fn our_library_is_found_where_holdfast_is_installed_elsewhere() {
         fs::rename(program.path(folder), program.path("elsewhere").join(folder)).unwrap();
     }
     assert!(succeeded(program.restore_with("elsewhere/bin/holdfast-restore")).ends_with("done\n"));
+}
+
+#[test]
+fn clocks_work_under_another_kernel() {
+    let program = captured("process.c");
+    let bytes = program.image_bytes();
+    let image = Image::decode(&bytes).unwrap();
+    let kernels = image.regions().filter(|region| region.backing == Backing::Kernel);
+    let vdso = kernels.flat_map(|region| image.runs(region.runs)).next().unwrap();
+    program.image.write_all_at(b"another", vdso.contents.start + build_id_offset(image.contents(vdso)) as u64).unwrap();
+    for _ in 0..2 {
+        assert_eq!(program.restore().status.code(), Some(CAPTURED));
+    }
+    succeeded(program.restore());
+    let bytes = program.image_bytes();
+    let left = Image::decode(&bytes).unwrap().regions().filter(|region| region.backing == Backing::Kernel).count();
+    assert_eq!(left, 0, "the process went on with this kernel's vDSO");
+}
+
+#[test]
+fn a_new_thread_with_a_restored_threads_old_id_does_not_get_its_locks() {
+    let mut program = Program::build("reused_id.c");
+    program.setting.own_process_ids = true;
+    program.assert_unaffected();
 }
 
 #[test]

@@ -16,7 +16,7 @@ const HUGE_PAGE: u64 = 2 << 20;
 const WRITABLE: u64 = (libc::PROT_READ | libc::PROT_WRITE) as u64;
 
 pub fn restore(image: &Image, file: Fd, sources: &Sources) {
-    let parked = vdso::park(image);
+    let parked = vdso::park();
     for ours in [Span::between(0, RESERVED.start), Span::between(RESERVED.end, USER_END)] {
         // SAFETY: all that this program still uses is in the reserved addresses.
         unsafe { syscall!(libc::SYS_munmap, ours.start, ours.length) }

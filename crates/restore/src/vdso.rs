@@ -1,53 +1,92 @@
-//! The kernel's own mappings: the vDSO and the data pages below it. The C library keeps pointers into them, and they
-//! cannot be made, so ours are moved to where the image had its own.
+//! The kernel's own mappings: the vDSO and the data pages below it.
+//!
+//! The C library keeps pointers into the vDSO, and it cannot be made, so ours is moved to where the image had its own.
+//! Under another kernel its functions lie elsewhere; then the image's copy is mapped, with each function turned into
+//! the system call that it stands for.
 
 use holdfast_image_format::addresses::{PARKING, USER_END};
 use holdfast_image_format::kernel::Errno;
-use holdfast_image_format::{Backing, Image, Span, identity, syscall};
+use holdfast_image_format::{Backing, Image, Region, Span, exported_functions, identity, syscall};
 
-use crate::failure::{OrFail, fail};
+use crate::failure::OrFail;
 use crate::system;
 
+const SYSTEM_CALLS: [(&[u8], i64); 6] = [
+    (b"__vdso_clock_gettime", libc::SYS_clock_gettime),
+    (b"__vdso_clock_getres", libc::SYS_clock_getres),
+    (b"__vdso_gettimeofday", libc::SYS_gettimeofday),
+    (b"__vdso_time", libc::SYS_time),
+    (b"__vdso_getcpu", libc::SYS_getcpu),
+    (b"__vdso_getrandom", libc::SYS_getrandom),
+];
+
 /// Our kernel mappings, moved into the reserved addresses.
+#[derive(Default)]
 pub struct Parked {
     mappings: [Span; 8],
     count: usize,
+    vdso_identity: Option<u64>,
 }
 
-/// Moves the kernel's mappings out of the way, having checked that they are like the image's.
-pub fn park(image: &Image) -> Parked {
+/// Moves the kernel's mappings out of the way. If they are left there, they go when the restorer is unmapped.
+pub fn park() -> Parked {
     let mut buffer = [0; 16 << 10];
     let maps = read_maps(&mut buffer).or_fail(format_args!("cannot read /proc/self/maps"));
-    let mut parked = Parked { mappings: Default::default(), count: 0 };
-    let mut vdso_identity = 0;
+    let mut parked = Parked::default();
     let mut free = PARKING;
     for line in maps.split(|&byte| byte == b'\n').filter_map(|line| str::from_utf8(line).ok()) {
         let Some(addresses) = kernel_mapping(line) else { continue };
         if line.ends_with("[vdso]") {
             // SAFETY: the vDSO is readable, and nothing writes to it.
             let code = unsafe { core::slice::from_raw_parts(addresses.start as *const u8, addresses.length as usize) };
-            vdso_identity = identity(code);
+            parked.vdso_identity = Some(identity(code));
         }
         shift(addresses, free);
         parked.mappings[parked.count] = Span { start: free, length: addresses.length };
         parked.count += 1;
         free += addresses.length;
     }
-    let lengths = parked.mappings[..parked.count].iter().map(|mapping| mapping.length);
-    if vdso_identity != image.header.vdso_identity || !lengths.eq(wanted(image).map(|mapping| mapping.length)) {
-        fail!("this machine's kernel is not the build under which the image was taken");
-    }
     parked
 }
 
 impl Parked {
     pub fn put_in_place(self, image: &Image) {
-        self.mappings.into_iter().zip(wanted(image)).for_each(|(ours, wanted)| shift(ours, wanted.start));
+        let wanted = image.regions().filter(|region| region.backing == Backing::Kernel);
+        let ours = self.mappings[..self.count].iter();
+        let same_sizes = ours.clone().map(|span| span.length).eq(wanted.clone().map(|region| region.addresses.length));
+        if same_sizes && wanted.clone().find_map(|region| code(image, region)).map(identity) == self.vdso_identity {
+            ours.zip(wanted).for_each(|(&ours, region)| shift(ours, region.addresses.start));
+        } else {
+            wanted.for_each(|region| imitate(image, region).or_fail(format_args!("cannot imitate the vDSO")));
+        }
     }
 }
 
-fn wanted(image: &Image) -> impl Iterator<Item = Span> {
-    image.regions().filter(|region| region.backing == Backing::Kernel).map(|region| region.addresses)
+fn code<'a>(image: &Image<'a>, region: Region) -> Option<&'a [u8]> {
+    image.runs(region.runs).next().map(|run| image.contents(run))
+}
+
+/// Data pages stay zero, which tells a thread that was stopped inside the vDSO that it must ask the kernel.
+fn imitate(image: &Image, region: Region) -> Result<(), Errno> {
+    let Span { start, length } = region.addresses;
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED;
+    // SAFETY: the decoder checked that the region is outside the reserved addresses.
+    let pages = unsafe {
+        syscall!(libc::SYS_mmap, start, length, libc::PROT_READ | libc::PROT_WRITE, flags, -1i64, 0)?;
+        core::slice::from_raw_parts_mut(start as *mut u8, length as usize)
+    };
+    let code = code(image, region).unwrap_or_default();
+    pages[..code.len()].copy_from_slice(code);
+    for (name, offset) in exported_functions(code).into_iter().flatten() {
+        if let Some(&(_, number)) = SYSTEM_CALLS.iter().find(|(known, _)| *known == name) {
+            let [low, high, ..] = number.to_le_bytes();
+            let entry = pages.get_mut(offset..).and_then(|rest| rest.first_chunk_mut()).ok_or(Errno(libc::EINVAL))?;
+            // mov eax, number; syscall; ret
+            *entry = [0xb8, low, high, 0, 0, 0x0f, 0x05, 0xc3];
+        }
+    }
+    // SAFETY: as above.
+    unsafe { syscall!(libc::SYS_mprotect, start, length, region.protection) }.map(drop)
 }
 
 fn read_maps(buffer: &mut [u8]) -> Result<&[u8], Errno> {

@@ -30,6 +30,8 @@ fn built() -> &'static Path {
 pub struct Setting {
     pub unprivileged: bool,
     pub fixed_addresses: bool,
+    /// Each process counts its ids from 1, as on a machine that has just started.
+    pub own_process_ids: bool,
 }
 
 /// A program in a folder of its own that anyone can use, laid out like `dist/`.
@@ -72,6 +74,19 @@ impl Program {
         self.folder.path().join(name)
     }
 
+    pub fn image_bytes(&self) -> Vec<u8> {
+        fs::read(format!("/proc/self/fd/{}", self.image.as_raw_fd())).unwrap()
+    }
+
+    fn launcher(&self, program: impl AsRef<std::ffi::OsStr>) -> Command {
+        if !self.setting.own_process_ids {
+            return Command::new(program);
+        }
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--pid", "--kill-child", "--mount-proc"]).arg(program);
+        command
+    }
+
     fn execute(&self, command: &mut Command) -> Output {
         let (image, fixed_addresses) = (self.image.as_raw_fd(), self.setting.fixed_addresses);
         if self.setting.unprivileged && rustix::process::geteuid().is_root() {
@@ -98,7 +113,7 @@ impl Program {
         let _ = fs::remove_dir_all(self.path("work"));
         fs::create_dir(self.path("work")).unwrap();
         fs::set_permissions(self.path("work"), Permissions::from_mode(0o777)).unwrap();
-        let mut command = Command::new(&self.command[0]);
+        let mut command = self.launcher(&self.command[0]);
         command.args(&self.command[1..]).env("LD_PRELOAD", self.path("lib/libcheckpoint.so"));
         command.env("LD_LIBRARY_PATH", self.path("lib")).env("OMP_NUM_THREADS", "4").env("OPENBLAS_NUM_THREADS", "4");
         // Padded, so that the stack starts at the same address in every mode.
@@ -110,7 +125,7 @@ impl Program {
     }
 
     pub fn restore_with(&self, restorer: &str) -> Output {
-        self.execute(Command::new(self.path(restorer)).arg("100"))
+        self.execute(self.launcher(self.path(restorer)).arg("100"))
     }
 
     /// Checks that the program prints the same without checkpoints, with them, and when restored from each in turn.
