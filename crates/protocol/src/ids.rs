@@ -76,3 +76,16 @@ pub type Offset = u64;
 
 /// Milliseconds on the caller's monotonic clock. Only liveness rests on it.
 pub type Millis = u64;
+
+/// How many decrees a node has applied.
+pub type View = u64;
+
+/// A job's logical time: the number of the latest roll call that a machine has heard of, even at second hand. Whatever
+/// an outcome depends on has a stamp no later than its own.
+pub type Stamp = u64;
+
+/// Names one attempt of all ranks to save at about the same time: the stamp at which it began.
+pub type Generation = Stamp;
+
+/// Counts the batches of outcomes that one machine sends to its holders, from 1.
+pub type Batch = u64;

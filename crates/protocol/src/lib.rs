@@ -1,6 +1,30 @@
 //! Holdfast's protocol, as state machines without sockets, disks or clocks.
+//!
+//! An agent drives a [`Machine`], and a launcher a [`Launcher`], through the traits in [`host`]. The simulator drives
+//! the same code. ARCHITECTURE.md follows a message, a checkpoint and a recovery through the modules.
 
 pub mod envelope;
+pub mod event;
+pub mod frame;
+pub mod host;
+pub mod journal;
+pub mod manifest;
+pub mod pool;
+
+mod context;
+mod detector;
+mod gate;
 mod ids;
+mod keep;
+mod launcher;
+mod machine;
+mod node;
+mod roll_call;
+mod schedule;
+mod share;
+mod streams;
+mod tenant;
 
 pub use ids::*;
+pub use launcher::{Errand, Launcher};
+pub use machine::{Machine, Standing};

@@ -1,0 +1,53 @@
+//! What every part of a job's protocol is handed with each input.
+
+use crate::event::{Event, RankEvent};
+use crate::frame::{Frame, JobFrame};
+use crate::ids::*;
+use crate::node::{Node, Outbox};
+use crate::pool::{Decree, Ending, Job, JobDecree, Members, Post};
+
+pub(crate) struct Context<'a> {
+    pub now: Millis,
+    pub me: MachineId,
+    pub id: JobId,
+    pub job: &'a Job,
+    pub members: &'a Members,
+    outbox: &'a mut Outbox,
+}
+
+impl<'a> Context<'a> {
+    /// None unless the job is running.
+    pub fn new(node: &'a mut Node, id: JobId, now: Millis) -> Option<Context<'a>> {
+        let job = node.pool.jobs.get(&id).filter(|job| job.ending.is_none())?;
+        Some(Context { now, me: node.me, id, job, members: &node.pool.members, outbox: &mut node.outbox })
+    }
+
+    pub fn post(&self, rank: Rank) -> &'a Post {
+        &self.job.posts[rank.0 as usize]
+    }
+
+    /// The fence: whether `machine` may speak for `rank` under `epoch`.
+    pub fn is_current(&self, rank: Rank, epoch: Epoch, machine: MachineId) -> bool {
+        self.job.locate(rank) == Some((epoch, machine))
+    }
+
+    pub fn send(&mut self, to: MachineId, frame: JobFrame) {
+        self.outbox.frames.push((to, Frame::Job(self.id, frame)));
+    }
+
+    pub fn propose(&mut self, decree: JobDecree) {
+        self.outbox.proposals.push(Decree::Job(self.id, decree));
+    }
+
+    pub fn propose_disk_full(&mut self) {
+        self.outbox.proposals.push(Decree::DiskFull(self.me, true));
+    }
+
+    pub fn propose_failure(&mut self, reason: String) {
+        self.propose(JobDecree::End(Ending::failure(reason)));
+    }
+
+    pub fn tell_launcher(&mut self, rank: Rank, epoch: Epoch, what: RankEvent) {
+        self.send(self.job.launcher.1, JobFrame::Event(Event::Rank { rank, epoch, machine: self.me, what }));
+    }
+}

@@ -1,0 +1,177 @@
+//! Noticing that a machine has fallen silent.
+//!
+//! Each machine pings its two successors on the ring of ids often, and its other neighbours seldom. It only accuses;
+//! a seat that cannot reach the accused either has it declared lost. A wrong verdict costs time, never safety.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::frame::Frame;
+use crate::ids::*;
+use crate::node::Node;
+use crate::pool::{Decree, Members, Place, Pool};
+
+pub(crate) const PING_OFTEN: Millis = 100;
+const PING_SELDOM: Millis = 1_000;
+const ACCUSE_AGAIN: Millis = 200;
+/// A case is dropped when nobody has complained for this long.
+const CASE_EXPIRES: Millis = 1_000;
+/// Two machines that need each other, and that only each other cannot reach, are given this many times the patience.
+const QUARREL_FACTOR: Millis = 5;
+
+/// The machines that `me` gossips to: its successors, and fingers that reach the whole ring in few hops.
+pub(crate) fn overlay(me: MachineId, members: &Members) -> Vec<MachineId> {
+    let from =
+        |id: u64| members.live.range(MachineId(id)..).chain(&members.live).map(|(id, _)| *id).filter(|id| *id != me);
+    let mut peers: Vec<_> = from(me.0).take(2).collect();
+    peers.dedup();
+    for finger in (44..64).rev().filter_map(|bit| from(me.0.wrapping_add(1 << bit)).next()) {
+        if !peers.contains(&finger) {
+            peers.push(finger);
+        }
+    }
+    peers
+}
+
+#[derive(Default)]
+struct Watch {
+    often: bool,
+    needed: bool,
+    pinged_at: Millis,
+    /// When the oldest ping went out that nothing has come back after.
+    unanswered_since: Option<Millis>,
+    accused_at: Millis,
+}
+
+/// A seat's own look at an accused machine.
+struct Case {
+    /// When the probe went out that has had no answer.
+    probed_at: Option<Millis>,
+    complained_at: Millis,
+    /// Accusers that need the accused, with their first and latest complaint.
+    quarrels: BTreeMap<MachineId, (Millis, Millis)>,
+}
+
+pub(crate) struct Detector {
+    /// How long a machine may be silent: half before it is accused, and half after.
+    patience: Millis,
+    watches: BTreeMap<MachineId, Watch>,
+    cases: BTreeMap<MachineId, Case>,
+    ticked_at: Millis,
+}
+
+impl Detector {
+    pub fn new(patience: Millis, now: Millis) -> Detector {
+        Detector { patience, watches: BTreeMap::new(), cases: BTreeMap::new(), ticked_at: now }
+    }
+
+    pub fn forget_all(&mut self) {
+        (self.watches, self.cases) = Default::default();
+    }
+
+    /// Watches the overlay, and the machines that jobs need, from now on.
+    pub fn watch(&mut self, overlay: &[MachineId], needed: &BTreeSet<MachineId>) {
+        self.watches.retain(|peer, _| overlay.contains(peer) || needed.contains(peer));
+        for peer in overlay.iter().chain(needed) {
+            let watch = self.watches.entry(*peer).or_default();
+            watch.often = overlay.iter().take(2).any(|successor| successor == peer);
+            watch.needed = needed.contains(peer);
+        }
+    }
+
+    pub fn heard(&mut self, peer: MachineId) {
+        self.watches.entry(peer).and_modify(|watch| watch.unanswered_since = None);
+        self.cases.entry(peer).and_modify(|case| case.probed_at = None);
+    }
+
+    /// Nobody of that id is at the peer's address, so there is no use in waiting.
+    pub fn refused(&mut self, peer: MachineId, now: Millis) {
+        let long_ago = Some(now.saturating_sub(self.patience));
+        self.watches.entry(peer).and_modify(|watch| watch.unanswered_since = long_ago);
+        self.cases.entry(peer).and_modify(|case| case.probed_at = long_ago);
+    }
+
+    pub fn handle_accusation(&mut self, node: &mut Node, by: MachineId, accused: MachineId, needed: bool, now: Millis) {
+        let members = &node.pool.members;
+        if !members.is_live(by) || !members.is_live(accused) || accused == node.me {
+            return;
+        }
+        let new = Case { probed_at: None, complained_at: now, quarrels: BTreeMap::new() };
+        let case = self.cases.entry(accused).or_insert(new);
+        case.complained_at = now;
+        if needed {
+            case.quarrels.entry(by).or_insert((now, now)).1 = now;
+        }
+        case.probed_at.get_or_insert(now);
+        node.ping(accused, now);
+    }
+
+    pub fn tick(&mut self, node: &mut Node, now: Millis) {
+        // Time in which this machine did not run itself is not held against anybody.
+        let overslept = (now - self.ticked_at).saturating_sub(2 * PING_OFTEN);
+        self.ticked_at = now;
+        let waits = self.watches.values_mut().map(|watch| &mut watch.unanswered_since);
+        for since in waits.chain(self.cases.values_mut().map(|case| &mut case.probed_at)).flatten() {
+            *since += overslept;
+        }
+        self.ping_and_accuse(node, now);
+        self.judge(node, now);
+    }
+
+    fn ping_and_accuse(&mut self, node: &mut Node, now: Millis) {
+        let mut accusations = Vec::new();
+        for (&peer, watch) in &mut self.watches {
+            let silence = watch.unanswered_since.map_or(0, |since| now.saturating_sub(since));
+            let period = if watch.often && silence < self.patience { PING_OFTEN } else { PING_SELDOM };
+            if now + PING_OFTEN / 4 >= watch.pinged_at + period {
+                watch.pinged_at = now;
+                watch.unanswered_since.get_or_insert(now);
+                node.ping(peer, now);
+            }
+            if silence >= self.patience / 2 && now >= watch.accused_at + ACCUSE_AGAIN {
+                watch.accused_at = now;
+                accusations.push((peer, watch.needed));
+            }
+        }
+        for (accused, needed) in accusations {
+            // The accuser is no judge if there is another: it may be the one that is cut off.
+            let seats = node.pool.members.seats.iter().filter(|seat| **seat != accused && **seat != node.me);
+            let judges: Vec<_> = seats.copied().collect();
+            if judges.iter().all(|judge| !node.pool.members.live[judge].seated) {
+                self.handle_accusation(node, node.me, accused, needed, now);
+            }
+            node.outbox.frames.extend(judges.into_iter().map(|judge| (judge, Frame::Accuse { accused, needed })));
+        }
+    }
+
+    fn judge(&mut self, node: &mut Node, now: Millis) {
+        let members = &node.pool.members;
+        self.cases.retain(|accused, case| members.is_live(*accused) && now < case.complained_at + CASE_EXPIRES);
+        for case in self.cases.values_mut() {
+            case.quarrels.retain(|by, (_, latest)| members.is_live(*by) && now < *latest + CASE_EXPIRES);
+        }
+        if !node.serving {
+            return;
+        }
+        let silent = |case: &Case| case.probed_at.is_some_and(|at| now >= at + self.patience / 2);
+        let mut verdicts: Vec<_> = self.cases.iter().filter(|(_, case)| silent(case)).map(|(id, _)| *id).collect();
+        if verdicts.is_empty() {
+            verdicts.extend(self.worst_quarreller(&node.pool));
+        }
+        node.outbox.proposals.extend(verdicts.into_iter().map(Decree::Lost));
+    }
+
+    /// Where a job needs a link that stays cut, one end has to go: that with more such links, or else fewer ranks.
+    fn worst_quarreller(&self, pool: &Pool) -> Option<MachineId> {
+        let mut adversaries: BTreeMap<MachineId, BTreeSet<MachineId>> = BTreeMap::new();
+        for (&accused, case) in &self.cases {
+            let lasting = |(first, latest): &(Millis, Millis)| latest - first >= QUARREL_FACTOR * self.patience;
+            for (&by, _) in case.quarrels.iter().filter(|(_, times)| lasting(times)) {
+                adversaries.entry(by).or_default().insert(accused);
+                adversaries.entry(accused).or_default().insert(by);
+            }
+        }
+        let posts = || pool.running().flat_map(|(_, job)| &job.posts);
+        let ranks = |machine| std::cmp::Reverse(posts().filter(|post| post.place == Place::On(machine)).count());
+        adversaries.iter().max_by_key(|(machine, others)| (others.len(), ranks(**machine))).map(|(machine, _)| *machine)
+    }
+}

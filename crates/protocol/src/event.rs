@@ -1,0 +1,34 @@
+//! What the launcher tells the user of.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::*;
+
+/// What happened to one of a rank's processes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RankEvent {
+    Started { pid: u32 },
+    Saved { checkpoint: CheckpointId, holders: Vec<MachineId>, image_bytes: u64, logged_bytes: u64 },
+    Restored { pid: u32, checkpoint: CheckpointId },
+    CaughtUp,
+    Moved { pid: u32 },
+    Fenced,
+    Warning(String),
+}
+
+/// What happened to a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    Rank {
+        rank: Rank,
+        epoch: Epoch,
+        machine: MachineId,
+        what: RankEvent,
+    },
+    Lost(MachineId),
+    /// The holders have fenced the lost machine and agreed on its outcomes.
+    Concluded(MachineId),
+    PassedOver(MachineId, String),
+    Paused(String),
+    Resumed,
+}

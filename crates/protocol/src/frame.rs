@@ -1,0 +1,214 @@
+//! What nodes say to each other. Between two ids, packets arrive once and in order, or else never again.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::event::Event;
+use crate::ids::*;
+use crate::journal::{Journal, Piece};
+use crate::manifest::{Manifest, Parcel};
+use crate::pool::Decree;
+
+/// A frame, and how much of the ledger its sender had applied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Packet {
+    pub view: View,
+    pub frame: Frame,
+}
+
+/// Only `Job` frames need the receiver to have caught up with the sender's view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Frame {
+    /// Both tell how long ago the sender last knew of a coordinator with a majority.
+    Ping {
+        majority_age: Millis,
+    },
+    Pong {
+        majority_age: Millis,
+    },
+    /// Asks for the decrees after the packet's view.
+    Behind,
+    Decrees {
+        from: View,
+        decrees: Vec<Decree>,
+    },
+    /// To a seat, for the ledger.
+    Propose(Decree),
+    /// To a seat: this machine does not answer. `needed` if a job cannot go on without that link.
+    Accuse {
+        accused: MachineId,
+        needed: bool,
+    },
+    Job(JobId, JobFrame),
+}
+
+/// A frame about one job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobFrame {
+    /// The epochs are those of the stream's sender and receiver.
+    Stream {
+        stream: Stream,
+        epochs: (Epoch, Epoch),
+        frame: StreamFrame,
+    },
+    /// From the machine that runs the rank, or is to.
+    FromHost {
+        rank: Rank,
+        epoch: Epoch,
+        frame: HostFrame,
+    },
+    /// To that machine.
+    ToHost {
+        rank: Rank,
+        epoch: Epoch,
+        frame: Reply,
+    },
+    Outcomes {
+        batch: Batch,
+        recipients: Vec<MachineId>,
+        pieces: Vec<(Rank, Epoch, Piece)>,
+    },
+    OutcomesHeld(Batch),
+    Call(Call),
+    Answer {
+        number: Stamp,
+        tally: Tally,
+    },
+    /// Up the tree: somebody waits for roll calls.
+    Hurry,
+    Event(Event),
+}
+
+/// The checksum of a stretch of a stream, as it was first sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Digest {
+    pub start: Offset,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+/// A frame between the two ends of a stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StreamFrame {
+    /// From the sender: this stream exists.
+    Ask,
+    /// From the receiver, once for each pair of epochs. Bytes before `from` are duplicates, and must match `digests`.
+    Resume {
+        from: Offset,
+        saved: Offset,
+        credit: Offset,
+        digests: Vec<Digest>,
+    },
+    /// `replayable` is where the sender's saved checkpoint stands; digests before that are of no use.
+    Data {
+        start: Offset,
+        bytes: Bytes,
+        checksum: u32,
+        stamp: Stamp,
+        replayable: Offset,
+    },
+    Credit(Offset),
+    /// If this generation is committed, the receiver will never need what comes before `offset`.
+    Cover {
+        generation: Generation,
+        offset: Offset,
+    },
+    /// The receiver will never need what comes before this.
+    Saved(Offset),
+}
+
+/// From a rank's machine to its holders, or to the machine that it moves to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HostFrame {
+    /// Start on this image, which a seal will name.
+    Offer(Parcel),
+    /// Get the parcels from `source`, and make them and the manifest durable. With a generation, the checkpoint may be
+    /// used only once that is committed.
+    Seal {
+        number: u32,
+        manifest: Box<Manifest>,
+        source: MachineId,
+        generation: Option<Generation>,
+    },
+    /// What do you have of this rank?
+    Query,
+    Handover(Box<Handover>),
+}
+
+/// A rank that stands still, as its next machine needs it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handover {
+    pub number: u32,
+    pub manifest: Manifest,
+    /// What its holders have.
+    pub base: Manifest,
+    pub journal: Journal,
+}
+
+/// The answers to [`HostFrame`]s.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Sealed { number: u32, done: bool },
+    Estate(Option<Box<(Manifest, Journal)>>),
+    Received { number: u32, done: bool },
+}
+
+/// What the ranks should do about the present generation.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    pub generation: Generation,
+    /// Every rank has its snapshot, so what is still owed is known.
+    pub pack: bool,
+}
+
+/// Goes down the tree of a job's machines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub number: Stamp,
+    /// Holders have every outcome stamped below this, and are to put them on disk.
+    pub settled: Stamp,
+    /// The `settled` of the last call to be completed.
+    pub relied_on: Stamp,
+    /// Every outcome stamped below this is on its holders' disks.
+    pub durable: Stamp,
+    /// At the last call, no rank was replaying.
+    pub all_caught_up: bool,
+    pub order: Option<Order>,
+    pub interval: Millis,
+}
+
+/// Comes back up the tree. Each field is the most that any machine says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    /// One more than the latest stamp of any outcome.
+    pub outcomes_below: Stamp,
+    pub replaying: bool,
+    /// A rank is starting, moving, or lacks a holder.
+    pub unsettled: bool,
+    /// A rank has no snapshot for the ordered generation.
+    pub unpledged: bool,
+    /// A rank's checkpoint of that generation is not at its holders yet.
+    pub unsealed: bool,
+    /// A log is filling, or a snapshot is left over from a generation that a loss broke off.
+    pub wants_generation: bool,
+    pub hurry: bool,
+    /// What the last checkpoint cost a core.
+    pub cost: Millis,
+    pub image_bytes: u64,
+    pub ranks_a_core: u32,
+}
+
+impl Tally {
+    pub(crate) fn merge(&mut self, other: &Tally) {
+        self.outcomes_below = self.outcomes_below.max(other.outcomes_below);
+        self.replaying |= other.replaying;
+        self.unsettled |= other.unsettled;
+        self.unpledged |= other.unpledged;
+        self.unsealed |= other.unsealed;
+        self.wants_generation |= other.wants_generation;
+        self.hurry |= other.hurry;
+        self.cost = self.cost.max(other.cost);
+        self.image_bytes = self.image_bytes.max(other.image_bytes);
+        self.ranks_a_core = self.ranks_a_core.max(other.ranks_a_core);
+    }
+}

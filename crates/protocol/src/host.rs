@@ -1,0 +1,175 @@
+//! What the protocol asks of whoever drives it, and what it is told in return. No request may block or call back.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+use crate::frame::Packet;
+use crate::ids::*;
+use crate::journal::Piece;
+use crate::manifest::{Manifest, Parcel, Snapshot};
+use crate::pool::{Crash, Decree, JobSpec, MachineSpec};
+
+/// Links to other nodes, and the ledger.
+pub trait Network {
+    /// `address` is none for a launcher or a stranger, which dial us.
+    fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet);
+    /// Nothing more will be sent to this node, or wanted from it.
+    fn forget(&mut self, node: MachineId);
+    /// Tries to enter a decree in the ledger. Only seats are asked to.
+    fn append(&mut self, decree: Decree);
+}
+
+/// The memory that holds one job's streams on one node: logs at their sending ends, inboxes at their receiving ends.
+pub trait Tapes {
+    fn log_end(&mut self, stream: Stream) -> Offset;
+    /// Asks for [`Report::Wrote`] at the next write.
+    fn watch_log(&mut self, stream: Stream);
+    fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes;
+    fn trim_log(&mut self, stream: Stream, before: Offset);
+    /// The writer is gone. If the log is shared, it becomes the receiver's inbox.
+    fn close_log(&mut self, stream: Stream);
+    fn open_inbox(&mut self, stream: Stream, at: Offset);
+    fn deliver(&mut self, stream: Stream, bytes: &[u8]);
+    /// Has the receiver read the sender's log in place of its inbox. The log reaches at least as far.
+    fn share(&mut self, stream: Stream);
+    /// How far the receiver has read. Asks for [`Report::Consumed`] once it has read `report_after` bytes more.
+    fn consumed(&mut self, stream: Stream, report_after: u64) -> Offset;
+    /// The reader is gone.
+    fn close_inbox(&mut self, stream: Stream);
+}
+
+/// A process to start.
+pub struct Start<'a> {
+    pub rank: Rank,
+    pub epoch: Epoch,
+    /// Its parcels have been fetched. Its logs are to be open, and hold what it owes, when the call returns.
+    pub manifest: &'a Manifest,
+    /// The outcomes after the manifest's.
+    pub replay: &'a [u8],
+    pub polled: u64,
+}
+
+/// One job's processes on one machine.
+pub trait Processes {
+    /// Fails, with the reason, if this machine cannot run the program.
+    fn start(&mut self, start: Start<'_>) -> Result<(), String>;
+    /// Ends the process. Its logs and inboxes are closed next, and nothing more is reported of it.
+    fn stop(&mut self, rank: Rank);
+    /// Asks for [`Report::Snapshotted`], after which the rank stands still. This overwrites its last snapshot.
+    fn snapshot(&mut self, rank: Rank);
+    fn carry_on(&mut self, rank: Rank);
+    /// Stops or lets run all processes, present and future.
+    fn freeze(&mut self, frozen: bool);
+    /// Hands over each rank's new outcomes and its `polled`, at a cut that is consistent across the ranks and includes
+    /// all that came before any log end that has been read.
+    fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64));
+    fn gauges(&mut self) -> Gauges;
+}
+
+/// What a job uses of a machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gauges {
+    pub log_bytes: u64,
+    pub log_budget: u64,
+    /// Processor time spent so far on snapshots and their transfer.
+    pub checkpoint_work: Millis,
+}
+
+/// One line of a holder's file for a job. Applied in order, the records give back what it held.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub rank: Rank,
+    pub journal: Option<Piece>,
+    pub checkpoints: Option<Box<Checkpoints>>,
+    pub settled: Stamp,
+    pub relied_on: Stamp,
+}
+
+/// A holder's checkpoints of one rank.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoints {
+    pub usable: Manifest,
+    /// Becomes the usable one when its generation is committed.
+    pub provisional: Option<(Generation, Manifest)>,
+}
+
+/// One job's parcels and records on one machine.
+pub trait Storage {
+    /// Lets other machines, and this one, get the rank's last snapshot.
+    fn publish_image(&mut self, parcel: Parcel);
+    /// Likewise these stretches of logs, which are not trimmed until the parcel is withdrawn.
+    fn publish_owed(&mut self, parcel: Parcel, ranges: &[(Stream, Range<Offset>)]);
+    fn withdraw(&mut self, parcel: Parcel);
+    /// Copies a parcel to disk, durably, and from then on serves it. Answered by [`Report::Stored`].
+    fn store(&mut self, parcel: Parcel, from: &MachineSpec);
+    /// Deletes a parcel, or stops storing it without a report.
+    fn remove(&mut self, parcel: Parcel);
+    /// Gets a manifest's parcels into memory for `start`, in place of any earlier fetch for this rank. Answered by
+    /// [`Report::Fetched`].
+    fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec);
+    /// Drops what `fetch` got, or stops it without a report.
+    fn discard(&mut self, rank: Rank);
+    /// Appends to the job's records, or replaces them all at once. Answered, in order, by [`Report::Persisted`].
+    fn persist(&mut self, records: Vec<Record>, replace: bool, ticket: u64);
+}
+
+/// All that one job needs of a machine.
+pub trait JobHost: Tapes + Processes + Storage {}
+
+impl<T: Tapes + Processes + Storage> JobHost for T {}
+
+/// All that a machine's protocol needs.
+pub trait Host: Network {
+    fn job(&mut self, id: JobId, spec: &JobSpec) -> &mut dyn JobHost;
+    /// Ends the job's processes and deletes all of it, from disk too.
+    fn end_job(&mut self, id: JobId);
+}
+
+/// Why a parcel did not arrive.
+#[derive(Clone, Debug, PartialEq)]
+pub enum TransferError {
+    /// It may work later.
+    Unreachable,
+    /// The source lacks it, or has it damaged.
+    Unsound,
+    DiskFull,
+    /// This machine could not run the rank anyway.
+    Unfit(String),
+}
+
+/// What a rank writes on its exit lane, last of all.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exit {
+    pub code: i32,
+    /// Set if the job must end now, without waiting for the other ranks.
+    pub abort: Option<String>,
+    /// Where its other streams to the launcher end.
+    pub ends: Vec<(Lane, Offset)>,
+}
+
+/// What the driver has seen happen in a job.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Report {
+    /// A log has grown, or been opened.
+    Wrote(Stream),
+    Consumed(Stream),
+    Running {
+        rank: Rank,
+        pid: u32,
+    },
+    Snapshotted(Rank, Snapshot),
+    CannotSnapshot(Rank, String),
+    /// The process has ended by itself, and its [`Exit`] is on its exit lane.
+    Exited {
+        rank: Rank,
+        aborted: bool,
+    },
+    Crashed(Rank, Crash),
+    Stored(Parcel, Result<(), TransferError>),
+    Fetched(Rank, Result<(), TransferError>),
+    Persisted {
+        ticket: u64,
+        done: bool,
+    },
+}

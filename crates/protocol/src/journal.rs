@@ -1,0 +1,114 @@
+//! A rank's recorded outcomes since its last saved checkpoint. The bytes are the rank's own business.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::*;
+
+/// How far a journal had come by some stamp.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    pub stamp: Stamp,
+    pub end: Offset,
+    /// Choices before this one that have no record came out as usual. This is what spares empty polls a record each.
+    pub polled: u64,
+}
+
+/// A window of one rank's outcomes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Journal {
+    start: Offset,
+    bytes: Vec<u8>,
+    /// In rising order, one for each stamp at which the journal grew.
+    marks: Vec<Mark>,
+}
+
+/// What one copy of a journal lacks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Piece {
+    Whole(Journal),
+    More(Journal),
+}
+
+impl Journal {
+    pub fn start(&self) -> Offset {
+        self.start
+    }
+
+    pub fn end(&self) -> Offset {
+        self.start + self.bytes.len() as u64
+    }
+
+    pub fn tip(&self) -> Mark {
+        self.marks.last().copied().unwrap_or(Mark { stamp: 0, end: self.start, polled: 0 })
+    }
+
+    /// Whether a rank can replay from `offset`.
+    pub fn covers(&self, offset: Offset) -> bool {
+        (self.start..=self.end()).contains(&offset)
+    }
+
+    pub fn bytes_from(&self, offset: Offset) -> &[u8] {
+        &self.bytes[(offset - self.start) as usize..]
+    }
+
+    /// Adds what the rank has recorded. True if that is anything.
+    pub fn record(&mut self, stamp: Stamp, bytes: &[u8], polled: u64) -> bool {
+        let before = self.tip();
+        if bytes.is_empty() && polled <= before.polled {
+            return false;
+        }
+        self.bytes.extend_from_slice(bytes);
+        self.mark(Mark { stamp: stamp.max(before.stamp), end: self.end(), polled: polled.max(before.polled) });
+        true
+    }
+
+    fn mark(&mut self, mark: Mark) {
+        self.marks.truncate(self.marks.partition_point(|earlier| earlier.stamp < mark.stamp));
+        self.marks.push(mark);
+    }
+
+    /// What a copy lacks that has come as far as `tip`, or has nothing.
+    pub fn piece_after(&self, tip: Option<Mark>) -> Option<Piece> {
+        let Some(tip) = tip.filter(|tip| self.covers(tip.end)) else { return Some(Piece::Whole(self.clone())) };
+        let known = self.marks.partition_point(|mark| mark.end <= tip.end && mark.polled <= tip.polled);
+        let marks = self.marks.get(known..).filter(|marks| !marks.is_empty())?.to_vec();
+        Some(Piece::More(Journal { start: tip.end, bytes: self.bytes_from(tip.end).to_vec(), marks }))
+    }
+
+    pub fn extend(&mut self, piece: Piece) {
+        match piece {
+            Piece::More(more) if self.covers(more.start) => {
+                self.bytes.truncate((more.start - self.start) as usize);
+                self.bytes.extend(more.bytes);
+                more.marks.into_iter().for_each(|mark| self.mark(mark));
+            }
+            // After a gap the journal no longer covers its checkpoint, and will not be offered with it.
+            Piece::Whole(journal) | Piece::More(journal) => *self = journal,
+        }
+    }
+
+    /// Forgets all that came after `tip`.
+    pub fn cut_to(&mut self, tip: Mark) {
+        if self.covers(tip.end) {
+            self.bytes.truncate((tip.end - self.start) as usize);
+            self.mark(tip);
+        } else {
+            *self = Journal { start: tip.end, bytes: Vec::new(), marks: vec![tip] };
+        }
+    }
+
+    /// Forgets all that is stamped `stamp` or later.
+    pub fn cut_below(&mut self, stamp: Stamp) {
+        self.marks.retain(|mark| mark.stamp < stamp);
+        self.bytes.truncate(self.tip().end.saturating_sub(self.start) as usize);
+    }
+
+    /// Forgets what came before a checkpoint at `offset`, whose outcomes up to `stamp` are durable.
+    pub fn trim(&mut self, offset: Offset, stamp: Stamp) {
+        if self.covers(offset) {
+            self.bytes.drain(..(offset - self.start) as usize);
+            self.start = offset;
+            self.marks.drain(..self.marks.partition_point(|mark| mark.stamp <= stamp).saturating_sub(1));
+        }
+    }
+}

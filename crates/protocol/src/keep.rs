@@ -1,0 +1,355 @@
+//! A holder's side: other machines' checkpoints and journals, for one job.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::context::Context;
+use crate::frame::{JobFrame, Reply};
+use crate::host::{Checkpoints, Record, Storage, TransferError};
+use crate::ids::*;
+use crate::journal::{Journal, Mark, Piece};
+use crate::manifest::{Manifest, Parcel};
+use crate::pool::{Claim, JobDecree, Testimony};
+
+/// The file of records is written afresh after this many appends, or at a new checkpoint.
+const APPENDS: u32 = 4096;
+
+struct Seal {
+    number: u32,
+    manifest: Manifest,
+    source: MachineId,
+    generation: Option<Generation>,
+    /// Set once it has been applied, to the write that makes it durable.
+    ticket: Option<u64>,
+}
+
+/// All that is held of one rank.
+#[derive(Default)]
+struct Estate {
+    checkpoints: Checkpoints,
+    journal: Journal,
+    settled: Stamp,
+    relied_on: Stamp,
+    /// The journal is being kept whole. It is not in a copy that is left from this machine's earlier life.
+    following: bool,
+    /// The process whose offer and seal are being served.
+    host: Option<(Epoch, MachineId)>,
+    offered: Option<Parcel>,
+    seal: Option<Seal>,
+    /// How much of the journal is on disk, and the `settled` that is.
+    written: Option<(Mark, Stamp)>,
+}
+
+impl Estate {
+    fn is_sound(&self) -> bool {
+        self.journal.covers(self.checkpoints.usable.journal)
+    }
+
+    fn adopt(&mut self, manifest: Manifest) {
+        // Otherwise the checkpoint that is here, from an earlier epoch, is further on, and serves at least as well.
+        if manifest.journal >= self.journal.start() {
+            self.journal.trim(manifest.journal, manifest.stamp);
+            self.checkpoints.usable = manifest;
+        }
+    }
+
+    fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
+        let provisional = self.checkpoints.provisional.iter().map(|(_, manifest)| manifest);
+        let manifests =
+            provisional.chain([&self.checkpoints.usable]).chain(self.seal.iter().map(|seal| &seal.manifest));
+        manifests.flat_map(Manifest::parcels).chain(self.offered)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Keep {
+    estates: BTreeMap<Rank, Estate>,
+    /// The last batch from each machine, and where the journals stood before it.
+    last_batches: BTreeMap<MachineId, (Testimony, Vec<(Rank, Mark)>)>,
+    stored: BTreeSet<Parcel>,
+    storing: BTreeSet<Parcel>,
+    /// More has changed than journals growing, so the records must be written afresh.
+    reshaped: bool,
+    appends: u32,
+    /// The last write to be issued, the last to be answered, and the last that replaced the records.
+    issued: u64,
+    answered: u64,
+    replacing: u64,
+    failed_at: Option<Millis>,
+}
+
+impl Keep {
+    /// What an earlier life of this machine left on its disk.
+    pub fn load(records: Vec<Record>, parcels: Vec<Parcel>) -> Keep {
+        let mut keep = Keep { stored: parcels.into_iter().collect(), reshaped: true, ..Keep::default() };
+        for record in records {
+            let estate = keep.estates.entry(record.rank).or_default();
+            record.journal.into_iter().for_each(|piece| estate.journal.extend(piece));
+            record.checkpoints.into_iter().for_each(|checkpoints| estate.checkpoints = *checkpoints);
+            (estate.settled, estate.relied_on) = (record.settled, record.relied_on);
+        }
+        keep
+    }
+
+    pub fn outcomes_below(&self) -> Stamp {
+        let tips = self.estates.values().map(|estate| estate.journal.tip());
+        tips.filter(|tip| tip.stamp > 0).map(|tip| tip.stamp + 1).max().unwrap_or(0)
+    }
+
+    /// The machines whose ranks are held.
+    pub fn hosts(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.estates.values().filter_map(|estate| estate.host).map(|(_, machine)| machine)
+    }
+
+    /// Makes room for the ranks that this machine is to hold, and drops those that its disk is no longer counted on for.
+    pub fn follow_layout(&mut self, context: &Context) {
+        for (rank, post) in context.job.ranks() {
+            let entry = post.holders.iter().find(|holder| holder.machine == context.me);
+            if entry.is_some_and(|holder| holder.ready) {
+                self.estates.entry(rank).or_default().following = true;
+            } else if entry.is_some() {
+                self.estates.entry(rank).or_default();
+            }
+        }
+        let before = self.estates.len();
+        self.estates.retain(|rank, estate| {
+            let Some(post) = context.job.post(*rank) else { return false };
+            let holds = post.holders.iter().any(|holder| holder.machine == context.me);
+            let host = context.job.locate(*rank).filter(|_| holds);
+            if host != estate.host {
+                (estate.host, estate.offered, estate.seal) = (host, None, None);
+            }
+            post.holders.iter().any(|holder| context.members.heir_to_disk(holder.machine) == Some(context.me))
+        });
+        self.reshaped |= self.estates.len() != before;
+    }
+
+    /// This machine has been given up, and hears no more of the ranks that it held.
+    pub fn stop_following(&mut self) {
+        for estate in self.estates.values_mut() {
+            (estate.following, estate.host, estate.offered, estate.seal) = (false, None, None, None);
+        }
+    }
+
+    pub fn handle_outcomes(
+        &mut self,
+        context: &mut Context,
+        from: MachineId,
+        testimony: Testimony,
+        pieces: Vec<(Rank, Epoch, Piece)>,
+    ) {
+        let mut before = Vec::new();
+        for (rank, epoch, piece) in pieces {
+            let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host == Some((epoch, from))) else {
+                continue;
+            };
+            if matches!(piece, Piece::Whole(_)) {
+                (estate.following, estate.written) = (true, None);
+            } else {
+                before.push((rank, estate.journal.tip()));
+            }
+            estate.journal.extend(piece);
+        }
+        context.send(from, JobFrame::OutcomesHeld(testimony.batch));
+        self.last_batches.insert(from, (testimony, before));
+    }
+
+    pub fn conclude_inquest(&mut self, lost: MachineId, last: Batch) {
+        let Some((_, before)) = self.last_batches.remove(&lost).filter(|(said, _)| said.batch > last) else { return };
+        for (rank, tip) in before {
+            self.estates.entry(rank).and_modify(|estate| estate.journal.cut_to(tip));
+            self.reshaped = true;
+        }
+    }
+
+    pub fn conclude_revival(&mut self, below: Stamp) {
+        self.last_batches.clear();
+        for estate in self.estates.values_mut() {
+            estate.journal.cut_below(below);
+            estate.checkpoints.provisional = None;
+        }
+        self.reshaped = true;
+    }
+
+    pub fn commit(&mut self, generation: Generation) {
+        for estate in self.estates.values_mut() {
+            if let Some((_, manifest)) = estate.checkpoints.provisional.take_if(|(of, _)| *of == generation) {
+                estate.adopt(manifest);
+                self.reshaped = true;
+            }
+        }
+    }
+
+    pub fn handle_offer(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        rank: Rank,
+        from: MachineId,
+        parcel: Parcel,
+    ) {
+        if let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host.is_some()) {
+            estate.offered = Some(parcel);
+            self.store(context, storage, parcel, from);
+        }
+    }
+
+    pub fn handle_seal(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        rank: Rank,
+        (number, source): (u32, MachineId),
+        manifest: Manifest,
+        generation: Option<Generation>,
+    ) {
+        if let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host.is_some()) {
+            let parcels = manifest.parcels();
+            estate.seal = Some(Seal { number, manifest, source, generation, ticket: None });
+            parcels.for_each(|parcel| self.store(context, storage, parcel, source));
+        }
+    }
+
+    pub fn answer_query(&self, rank: Rank) -> Reply {
+        let estate = self.estates.get(&rank).filter(|estate| estate.following && estate.is_sound());
+        Reply::Estate(estate.map(|estate| Box::new((estate.checkpoints.usable.clone(), estate.journal.clone()))))
+    }
+
+    fn store(&mut self, context: &Context, storage: &mut dyn Storage, parcel: Parcel, from: MachineId) {
+        if let Some(source) =
+            context.members.spec(from).filter(|_| !self.stored.contains(&parcel) && self.storing.insert(parcel))
+        {
+            storage.store(parcel, source);
+        }
+    }
+
+    pub fn handle_stored(&mut self, context: &mut Context, parcel: Parcel, result: Result<(), TransferError>) {
+        if self.storing.remove(&parcel) && result.is_ok() {
+            self.stored.insert(parcel);
+        }
+        if result == Err(TransferError::DiskFull) {
+            context.propose_disk_full();
+        }
+    }
+
+    pub fn handle_persisted(&mut self, context: &mut Context, ticket: u64, done: bool) {
+        self.answered = ticket;
+        if !done {
+            (self.failed_at, self.reshaped) = (Some(context.now), true);
+            context.propose_disk_full();
+        } else if ticket == self.replacing {
+            self.failed_at = None;
+        }
+    }
+
+    /// Writes what has changed, noting that every outcome stamped below `settled` is here. Returns a ticket for
+    /// [`Keep::is_durable`].
+    pub fn settle(&mut self, storage: &mut dyn Storage, settled: Stamp, relied_on: Stamp) -> u64 {
+        for estate in self.estates.values_mut().filter(|estate| estate.following) {
+            (estate.settled, estate.relied_on) = (estate.settled.max(settled), estate.relied_on.max(relied_on));
+        }
+        if self.failed_at.is_none() {
+            self.persist(storage);
+        }
+        self.issued
+    }
+
+    pub fn is_durable(&self, ticket: u64) -> bool {
+        self.answered >= ticket && self.failed_at.is_none()
+    }
+
+    fn persist(&mut self, storage: &mut dyn Storage) {
+        let replace = std::mem::take(&mut self.reshaped) || self.appends >= APPENDS;
+        let mut records = Vec::new();
+        for (&rank, estate) in &mut self.estates {
+            let written = estate.written.replace((estate.journal.tip(), estate.settled)).filter(|_| !replace);
+            let journal = estate.journal.piece_after(written.map(|(tip, _)| tip));
+            if journal.is_some() || written.is_none_or(|(_, settled)| settled != estate.settled) {
+                let checkpoints = replace.then(|| Box::new(estate.checkpoints.clone()));
+                records.push(Record {
+                    rank,
+                    journal,
+                    checkpoints,
+                    settled: estate.settled,
+                    relied_on: estate.relied_on,
+                });
+            }
+        }
+        if replace || !records.is_empty() {
+            self.issued += 1;
+            (self.appends, self.replacing) =
+                if replace { (0, self.issued) } else { (self.appends + 1, self.replacing) };
+            storage.persist(records, replace, self.issued);
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
+        self.testify(context);
+        self.apply_seals();
+        // One rewrite at a time, so that seals which come together share it.
+        let may_write = self.answered >= self.replacing && self.failed_at.is_none_or(|at| context.now >= at + 1_000);
+        if self.reshaped && may_write {
+            self.persist(storage);
+        }
+        self.answer_seals(context);
+        // A parcel may go only when no manifest on disk names it.
+        if !self.reshaped && self.is_durable(self.replacing) {
+            let named: BTreeSet<Parcel> = self.estates.values().flat_map(Estate::parcels).collect();
+            for parcels in [&mut self.stored, &mut self.storing] {
+                parcels.extract_if(.., |parcel| !named.contains(parcel)).for_each(|parcel| storage.remove(parcel));
+            }
+        }
+    }
+
+    fn apply_seals(&mut self) {
+        for estate in self.estates.values_mut() {
+            let arrived = |seal: &&mut Seal| seal.manifest.parcels().all(|parcel| self.stored.contains(&parcel));
+            let Some(seal) = estate.seal.as_mut().filter(|seal| seal.ticket.is_none()).filter(arrived) else {
+                continue;
+            };
+            (seal.ticket, self.reshaped) = (Some(self.issued + 1), true);
+            let manifest = seal.manifest.clone();
+            estate.checkpoints.provisional = seal.generation.map(|generation| (generation, manifest.clone()));
+            if seal.generation.is_none() {
+                estate.adopt(manifest);
+            }
+        }
+    }
+
+    fn answer_seals(&mut self, context: &mut Context) {
+        for (&rank, estate) in &mut self.estates {
+            let (Some(seal), Some((epoch, host))) = (&estate.seal, estate.host) else { continue };
+            let coming = |parcel| self.stored.contains(&parcel) || self.storing.contains(&parcel);
+            let done = match seal.ticket {
+                Some(ticket) if self.answered >= ticket => self.failed_at.is_none(),
+                None if !seal.manifest.parcels().all(coming) || !context.members.is_live(seal.source) => false,
+                _ => continue,
+            };
+            context.send(host, JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { number: seal.number, done } });
+            estate.seal = None;
+        }
+    }
+
+    fn testify(&self, context: &mut Context) {
+        let witness = context.me;
+        for lost in context.job.summonses(witness, context.members) {
+            let testimony = self.last_batches.get(&lost).map(|(said, _)| said.clone()).unwrap_or_default();
+            context.propose(JobDecree::Testify { lost, witness, testimony });
+        }
+        if let Some(revival) = context.job.awaits_inventory(witness, context.members) {
+            let claim = |(&rank, estate): (&Rank, &Estate)| {
+                let Manifest { epoch, id, stamp, .. } = estate.checkpoints.usable;
+                let whole = estate.checkpoints.usable.parcels().all(|parcel| self.stored.contains(&parcel));
+                let (settled, relied_on) = (estate.settled, estate.relied_on);
+                (whole && estate.is_sound()).then_some(Claim {
+                    rank,
+                    checkpoint: (epoch, id),
+                    stamp,
+                    settled,
+                    relied_on,
+                })
+            };
+            let claims = self.estates.iter().filter_map(claim).collect();
+            context.propose(JobDecree::Inventory { revival, witness, claims });
+        }
+    }
+}

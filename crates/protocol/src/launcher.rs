@@ -1,0 +1,215 @@
+//! The protocol of a launcher: one more end of a job's streams, and the user's view of it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::context::Context;
+use crate::event::{Event, RankEvent};
+use crate::frame::{JobFrame, Packet};
+use crate::host::{Network, Tapes};
+use crate::ids::*;
+use crate::node::Node;
+use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, Pool};
+use crate::streams::Streams;
+
+const TICK: Millis = 100;
+/// Agents cannot dial a launcher, so it keeps a link open to each of the job's machines.
+const PING: Millis = 1_000;
+
+/// What a launcher is there for.
+pub enum Errand {
+    Submit(JobSpec),
+    /// Take over a running job. The driver's logs hold `sent`, and it has published up to `received`.
+    Attach {
+        job: JobId,
+        sent: Vec<(Stream, Range<Offset>)>,
+        received: Vec<(Stream, Offset)>,
+    },
+}
+
+/// One launcher's protocol. Call the `handle_*` methods as things happen, then [`Launcher::poll`] before sleeping.
+pub struct Launcher {
+    node: Node,
+    errand: Option<Errand>,
+    job: Option<JobId>,
+    streams: Streams,
+    events: VecDeque<Event>,
+    ending: Option<Ending>,
+    pause: Option<String>,
+    passed_over: BTreeSet<MachineId>,
+    pinged: BTreeMap<MachineId, Millis>,
+    next_tick: Millis,
+}
+
+impl Launcher {
+    /// `history` is the ledger as some agent knew it.
+    pub fn new(id: MachineId, errand: Errand, history: Vec<Decree>, now: Millis) -> Launcher {
+        let mut node = Node::new(id, now);
+        node.learn(0, history);
+        while node.apply_next().is_some() {}
+        Launcher {
+            node,
+            errand: Some(errand),
+            job: None,
+            streams: Streams::default(),
+            events: VecDeque::new(),
+            ending: None,
+            pause: None,
+            passed_over: BTreeSet::new(),
+            pinged: BTreeMap::new(),
+            next_tick: now,
+        }
+    }
+
+    pub fn pool(&self) -> &Pool {
+        &self.node.pool
+    }
+
+    /// The job, once the pool has it as this launcher's.
+    pub fn job(&self) -> Option<(JobId, &Job)> {
+        self.job.map(|id| (id, &self.node.pool.jobs[&id]))
+    }
+
+    /// Whether gossip does not reach this launcher, so that the driver should ask any agent it knows for decrees.
+    pub fn is_adrift(&self, now: Millis) -> bool {
+        self.node.is_adrift(now)
+    }
+
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Asks the pool to end the job. The first call decides how.
+    pub fn end(&mut self, ending: Ending) {
+        self.ending.get_or_insert(ending);
+        self.next_tick = 0;
+    }
+
+    pub fn handle_decrees(&mut self, from: View, decrees: Vec<Decree>) {
+        self.node.learn(from, decrees);
+    }
+
+    pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
+        self.node.handle_packet(from, packet, now);
+    }
+
+    /// The driver has written to its log for a rank.
+    pub fn handle_wrote(&mut self, stream: Stream, now: Millis) {
+        if let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
+            self.streams.wrote(&mut context, stream);
+        }
+    }
+
+    /// The driver has published these streams up to these offsets, and no later launcher will ask for less.
+    pub fn handle_published(&mut self, published: &[(Stream, Offset)], now: Millis, tapes: &mut dyn Tapes) {
+        if let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
+            self.streams.announce_saved(&mut context, &[], published);
+            published.iter().for_each(|(stream, _)| self.streams.consumed(&mut context, tapes, *stream));
+        }
+    }
+
+    /// Does all that can be done now. Returns when to call again at the latest.
+    pub fn poll(&mut self, now: Millis, network: &mut dyn Network, tapes: &mut dyn Tapes) -> Millis {
+        while let Some(changes) = self.node.apply_next() {
+            self.follow(&changes, now, network, tapes);
+            self.next_tick = now;
+        }
+        while let Some((from, id, frame)) = self.node.next_job_frame() {
+            match (frame, Context::new(&mut self.node, id, now).filter(|_| self.job == Some(id))) {
+                (JobFrame::Stream { stream, epochs, frame }, Some(mut context)) => {
+                    self.streams.handle(&mut context, tapes, from, (stream, epochs), frame);
+                }
+                (JobFrame::Event(Event::Rank { rank, epoch, machine, what }), Some(context)) => {
+                    // News from a process that has since been replaced would come out of order.
+                    let superseded = context.job.post(rank).is_none_or(|post| post.epoch > epoch);
+                    if !matches!(what, RankEvent::Saved { .. }) || !superseded && context.members.is_live(from) {
+                        self.events.push_back(Event::Rank { rank, epoch, machine, what });
+                    }
+                }
+                _ => {}
+            }
+        }
+        if let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
+            for (stream, end) in self.streams.take_written(&mut context, tapes) {
+                self.streams.clear(&mut context, tapes, stream, end);
+            }
+        }
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick(now);
+        }
+        self.node.flush(now, network);
+        self.next_tick
+    }
+
+    fn follow(&mut self, changes: &[Change], now: Millis, network: &mut dyn Network, tapes: &mut dyn Tapes) {
+        for change in changes {
+            match *change {
+                Change::Departed { machine, lost } => {
+                    network.forget(machine);
+                    self.pinged.remove(&machine);
+                    self.events.extend(lost.then_some(Event::Lost(machine)));
+                }
+                Change::InquestConcluded { job, lost, .. } if self.job == Some(job) => {
+                    self.events.push_back(Event::Concluded(lost))
+                }
+                _ => {}
+            }
+        }
+        let me = self.node.me;
+        self.job =
+            self.job.or_else(|| self.node.pool.jobs.iter().find(|(_, job)| job.launcher.1 == me).map(|(id, _)| *id));
+        let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) else { return };
+        match self.errand.take() {
+            Some(Errand::Submit(_)) => self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &[], &[]),
+            Some(Errand::Attach { sent, received, .. }) => {
+                self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &sent, &received)
+            }
+            None => self.streams.follow_layout(&mut context, tapes),
+        }
+        let unfit = context.job.unfit.iter().filter(|(machine, _)| self.passed_over.insert(**machine));
+        self.events.extend(unfit.map(|(machine, reason)| Event::PassedOver(*machine, reason.clone())));
+    }
+
+    fn tick(&mut self, now: Millis) {
+        let (pool, me) = (&self.node.pool, self.node.me);
+        let job = self.job.map(|id| &pool.jobs[&id]);
+        let ending = self.ending.clone().or(self.streams.failure.clone().map(Ending::failure));
+        let wish = match (&self.errand, self.job) {
+            (Some(Errand::Submit(spec)), None) => {
+                Some(Decree::Submit(Arc::new(JobSpec { submitter: me, ..spec.clone() })))
+            }
+            (Some(Errand::Attach { job, .. }), None) => {
+                let epoch = pool.jobs.get(job).map(|job| job.launcher.0);
+                epoch.map(|epoch| Decree::Job(*job, JobDecree::Attach { launcher: me, epoch }))
+            }
+            (_, id) => id.zip(ending).map(|(id, ending)| Decree::Job(id, JobDecree::End(ending))),
+        };
+        let pause = match self.node.lacks_majority(now) {
+            true => Some("no majority of the coordinators can be reached".into()),
+            false => job.and_then(|job| job.pause(&pool.members)),
+        };
+        if pause != self.pause {
+            self.events.push_back(pause.clone().map_or(Event::Resumed, Event::Paused));
+            self.pause = pause;
+        }
+        // A machine that was given up and came back is in no roster, but has news of the processes that it ended.
+        let others = pool
+            .members
+            .live
+            .values()
+            .filter(|member| member.spec.process != member.spec.id)
+            .map(|member| &member.spec.id);
+        let peers = pool.members.seats.iter().chain(job.into_iter().flat_map(|job| &job.roster)).chain(others);
+        // While it waits for a decree of its own, it asks the seats at every tick.
+        let period = |peer| if wish.is_some() && pool.members.seats.contains(peer) { 0 } else { PING };
+        let due: Vec<_> =
+            peers.filter(|peer| self.pinged.get(peer).is_none_or(|at| now >= at + period(peer))).copied().collect();
+        for peer in due {
+            self.pinged.insert(peer, now);
+            self.node.ping(peer, now);
+        }
+        self.node.outbox.proposals.extend(wish);
+    }
+}

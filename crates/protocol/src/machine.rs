@@ -1,0 +1,333 @@
+//! The protocol of one agent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::context::Context;
+use crate::detector::{Detector, PING_OFTEN, overlay};
+use crate::event::{Event, RankEvent};
+use crate::frame::{Frame, JobFrame, Packet};
+use crate::host::{Host, JobHost, Record, Report};
+use crate::ids::*;
+use crate::keep::Keep;
+use crate::manifest::Parcel;
+use crate::node::Node;
+use crate::pool::{Change, Decree, JobDecree, MachineSpec, Pool};
+use crate::share::Share;
+
+/// A job is revived only when no machine has come or gone for this long, so that the best copies are there to choose.
+const REVIVE_AFTER: Millis = 3_000;
+/// A disk that was full is tried again after this long.
+const DISK_RETRY: Millis = 120_000;
+
+/// Where a machine stands with its pool.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    Joining,
+    Member,
+    /// The pool has given it up. It has ended its ranks, and should [`Machine::rejoin`].
+    Evicted,
+    /// It has drained, and may stop.
+    Left,
+}
+
+/// One agent's protocol. Call the `handle_*` methods as things happen, then [`Machine::poll`] before sleeping.
+pub struct Machine {
+    spec: Arc<MachineSpec>,
+    standing: Standing,
+    node: Node,
+    detector: Detector,
+    shares: BTreeMap<JobId, Share>,
+    draining: bool,
+    /// Processes that were ended when this machine learnt that it had been given up.
+    fenced: Vec<(JobId, Event)>,
+    gossiped: View,
+    next_tick: Millis,
+    /// When the number of live machines last changed, and to what.
+    membership_changed: (Millis, usize),
+    /// Since when each job has had stranded ranks.
+    stranded_since: BTreeMap<JobId, Millis>,
+    disk_full_since: Option<Millis>,
+}
+
+impl Machine {
+    /// A machine that is given up after about `patience` of silence.
+    pub fn new(spec: MachineSpec, patience: Millis, now: Millis) -> Machine {
+        Machine {
+            node: Node::new(spec.id, now),
+            spec: Arc::new(spec),
+            standing: Standing::Joining,
+            detector: Detector::new(patience, now),
+            shares: BTreeMap::new(),
+            draining: false,
+            fenced: Vec::new(),
+            gossiped: 0,
+            next_tick: now,
+            membership_changed: (now, 0),
+            stranded_since: BTreeMap::new(),
+            disk_full_since: None,
+        }
+    }
+
+    /// Takes in what the disk has of a job. This comes before any decree.
+    pub fn load(&mut self, job: JobId, records: Vec<Record>, parcels: Vec<Parcel>) {
+        self.shares.insert(job, Share::with_keep(Keep::load(records, parcels)));
+    }
+
+    pub fn spec(&self) -> &MachineSpec {
+        &self.spec
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub fn pool(&self) -> &Pool {
+        &self.node.pool
+    }
+
+    /// Every decree so far.
+    pub fn history(&self) -> &[Decree] {
+        &self.node.history
+    }
+
+    /// Whether gossip does not reach this machine, so that the driver should ask any agent it knows for decrees.
+    pub fn is_adrift(&self, now: Millis) -> bool {
+        self.standing == Standing::Joining || self.node.is_adrift(now)
+    }
+
+    pub fn lacks_majority(&self, now: Millis) -> bool {
+        self.node.lacks_majority(now)
+    }
+
+    /// Joins again as a newcomer, after [`Standing::Evicted`]. All links are gone.
+    pub fn rejoin(&mut self, id: MachineId) {
+        assert_eq!(self.standing, Standing::Evicted);
+        self.spec = Arc::new(MachineSpec { id, ..MachineSpec::clone(&self.spec) });
+        self.standing = Standing::Joining;
+        self.node.become_another(id);
+        self.detector.forget_all();
+    }
+
+    /// Has this machine emptied, and then leave.
+    pub fn drain(&mut self) {
+        self.draining = true;
+    }
+
+    /// Decrees from the ledger or from another agent, the first of which has index `from`.
+    pub fn handle_decrees(&mut self, from: View, decrees: Vec<Decree>) {
+        self.node.learn(from, decrees);
+    }
+
+    /// Whether this machine's seat is in touch with a majority.
+    pub fn handle_serving(&mut self, serving: bool, now: Millis) {
+        self.node.set_serving(serving, now);
+        self.next_tick = now;
+    }
+
+    /// Some bytes have come from this peer, if not yet a whole packet.
+    pub fn handle_heard(&mut self, peer: MachineId) {
+        self.detector.heard(peer);
+    }
+
+    /// This peer is certainly not at its address.
+    pub fn handle_refused(&mut self, peer: MachineId, now: Millis) {
+        self.detector.refused(peer, now);
+    }
+
+    pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
+        self.detector.heard(from);
+        if self.node.pool.members.has_departed(from) {
+            return;
+        }
+        if let Some((accused, needed)) = self.node.handle_packet(from, packet, now) {
+            self.detector.handle_accusation(&mut self.node, from, accused, needed, now);
+        }
+    }
+
+    pub fn handle_report(&mut self, job: JobId, report: Report, now: Millis, host: &mut dyn Host) {
+        self.with_share(job, now, host, |share, context, host| share.handle_report(context, host, report));
+    }
+
+    fn with_share(
+        &mut self,
+        id: JobId,
+        now: Millis,
+        host: &mut dyn Host,
+        act: impl FnOnce(&mut Share, &mut Context, &mut dyn JobHost),
+    ) {
+        if let Some(mut context) = Context::new(&mut self.node, id, now) {
+            let job = context.job;
+            act(self.shares.entry(id).or_default(), &mut context, host.job(id, &job.spec));
+        }
+    }
+
+    fn with_shares(
+        &mut self,
+        now: Millis,
+        host: &mut dyn Host,
+        mut act: impl FnMut(&mut Share, &mut Context, &mut dyn JobHost),
+    ) {
+        for (id, share) in &mut self.shares {
+            if let Some(mut context) = Context::new(&mut self.node, *id, now) {
+                let job = context.job;
+                act(share, &mut context, host.job(*id, &job.spec));
+            }
+        }
+    }
+
+    /// Does all that can be done now. Returns when to call again at the latest.
+    pub fn poll(&mut self, now: Millis, host: &mut dyn Host) -> Millis {
+        while let Some(changes) = self.node.apply_next() {
+            self.follow(&changes, now, host);
+        }
+        let ticking = now >= self.next_tick;
+        if ticking {
+            self.next_tick = now + PING_OFTEN;
+        }
+        if ticking || self.gossiped != self.node.pool.view {
+            self.tend_membership(now);
+        }
+        if self.standing != Standing::Member {
+            self.node.flush(now, host);
+            return self.next_tick;
+        }
+        self.shares
+            .values_mut()
+            .for_each(|share| share.stirred |= ticking || share.due().is_some_and(|due| due <= now));
+        loop {
+            while let Some((from, job, frame)) = self.node.next_job_frame() {
+                // The fence around a lost machine. Those around single ranks are by epoch, further in.
+                if !self.node.pool.members.has_departed(from) {
+                    self.with_share(job, now, host, |share, context, host| {
+                        share.handle_frame(context, host, from, frame)
+                    });
+                }
+            }
+            let no_majority = self.node.lacks_majority(now);
+            self.with_shares(now, host, |share, context, host| {
+                if std::mem::take(&mut share.stirred) {
+                    let too_few = context.members.live.len() < context.job.spec.min_machines as usize;
+                    share.advance(context, host, no_majority || too_few || !context.job.stranded.is_empty());
+                }
+                share.carry(context, host);
+            });
+            if !self.node.flush(now, host) {
+                return self.shares.values().filter_map(Share::due).fold(self.next_tick, Millis::min);
+            }
+        }
+    }
+
+    /// Acts on one decree.
+    fn follow(&mut self, changes: &[Change], now: Millis, host: &mut dyn Host) {
+        for change in changes {
+            match *change {
+                Change::Departed { machine, lost } if machine == self.spec.id => self.depart(lost, now, host),
+                Change::Departed { machine, .. } => host.forget(machine),
+                Change::InquestConcluded { job, lost, last } => {
+                    self.shares.entry(job).and_modify(|share| share.keep.conclude_inquest(lost, last));
+                }
+                // A machine that replays the ledger from its start sees revivals that its disk is already past.
+                Change::Revived { job, below } if self.standing == Standing::Member => {
+                    self.shares.entry(job).and_modify(|share| share.keep.conclude_revival(below));
+                }
+                Change::Revived { .. } => {}
+            }
+        }
+        let pool = &self.node.pool;
+        if pool.members.is_live(self.spec.id) {
+            self.standing = Standing::Member;
+        }
+        let is_member = self.standing == Standing::Member;
+        if is_member {
+            pool.running().for_each(|(id, _)| _ = self.shares.entry(id).or_default());
+        }
+        self.shares.retain(|id, share| {
+            let job = pool.jobs.get(id);
+            job.into_iter().for_each(|job| share.keep.commit(job.generations[0]));
+            let over = job.map_or(is_member, |job| job.ending.is_some());
+            if over {
+                host.end_job(*id);
+                job.into_iter().for_each(|job| host.forget(job.launcher.1));
+            }
+            !over
+        });
+        if is_member {
+            self.with_shares(now, host, |share, context, host| share.follow(context, host));
+        }
+    }
+
+    fn depart(&mut self, lost: bool, now: Millis, host: &mut dyn Host) {
+        self.standing = if lost && !self.draining { Standing::Evicted } else { Standing::Left };
+        let machine = self.spec.id;
+        for (id, share) in &self.shares {
+            let fenced = |(rank, epoch)| (*id, Event::Rank { rank, epoch, machine, what: RankEvent::Fenced });
+            self.fenced.extend(share.ranks().map(fenced));
+        }
+        self.with_shares(now, host, |share, context, host| share.evict(context, host));
+    }
+
+    fn tend_membership(&mut self, now: Millis) {
+        let me = self.spec.id;
+        let news = std::mem::replace(&mut self.gossiped, self.node.pool.view) != self.node.pool.view;
+        let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
+            if self.standing == Standing::Joining {
+                self.node.outbox.proposals.push(Decree::Join(self.spec.clone()));
+            }
+            return;
+        };
+        let overlay = overlay(me, &self.node.pool.members);
+        if news {
+            let launchers: Vec<_> =
+                self.node.pool.running().filter(|_| self.node.serving).map(|(_, job)| job.launcher.1).collect();
+            overlay.iter().chain(&launchers).for_each(|peer| self.node.ping(*peer, now));
+        }
+        let mut needed = BTreeSet::new();
+        for (id, share) in &self.shares {
+            Context::new(&mut self.node, *id, now).into_iter().for_each(|context| share.needs(&context, &mut needed));
+        }
+        needed.retain(|peer| *peer != me && self.node.pool.members.is_live(*peer));
+        self.detector.watch(&overlay, &needed);
+        self.detector.tick(&mut self.node, now);
+
+        let Node { pool, outbox, serving, .. } = &mut self.node;
+        for (id, event) in self.fenced.drain(..) {
+            outbox.frames.push((pool.jobs[&id].launcher.1, Frame::Job(id, JobFrame::Event(event))));
+        }
+        let has_seat = pool.members.seats.contains(&me);
+        let is_idle = || pool.running().all(|(_, job)| !job.roster.contains(&me));
+        self.draining |= member.draining;
+        self.disk_full_since = member.disk_full.then(|| self.disk_full_since.unwrap_or(now));
+        let wishes = [
+            (*serving && has_seat && !member.seated, Decree::Seated(me)),
+            (self.draining && !member.draining, Decree::Drain(me)),
+            (member.draining && !has_seat && is_idle(), Decree::Left(me)),
+            (self.disk_full_since.is_some_and(|since| now >= since + DISK_RETRY), Decree::DiskFull(me, false)),
+        ];
+        outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));
+        self.tend_stranded_jobs(now);
+    }
+
+    /// Seats keep the time for jobs that wait for copies, since such a job may have no machine of its own left.
+    fn tend_stranded_jobs(&mut self, now: Millis) {
+        let Node { pool, outbox, serving, .. } = &mut self.node;
+        if self.membership_changed.1 != pool.members.live.len() {
+            self.membership_changed = (now, pool.members.live.len());
+        }
+        for (id, job) in pool.running() {
+            if !*serving || job.stranded.is_empty() || pool.members.live.len() < job.spec.min_machines as usize {
+                self.stranded_since.remove(&id);
+                continue;
+            }
+            let since = *self.stranded_since.entry(id).or_insert(now);
+            let layout = job.layout;
+            let calm = now >= since.max(self.membership_changed.0) + REVIVE_AFTER;
+            let overdue = now >= since + job.spec.wait_for_copies;
+            if (calm || overdue) && job.can_revive(&pool.members) {
+                outbox.proposals.push(Decree::Job(id, JobDecree::Revive { layout }));
+            } else if overdue {
+                outbox.proposals.push(Decree::Job(id, JobDecree::GiveUp { layout }));
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! What a checkpoint consists of.
+
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+use crate::ids::*;
+
+/// Names an immutable blob of one job: a process image, or the pieces of a log one after another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Parcel {
+    pub rank: Rank,
+    pub epoch: Epoch,
+    pub serial: u32,
+}
+
+/// Where a rank stood when it was captured.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// None if the rank has exited. It still owes its log then.
+    pub image_bytes: Option<u64>,
+    pub sent: Vec<(Stream, Offset)>,
+    pub received: Vec<(Stream, Offset)>,
+    pub journal: Offset,
+}
+
+/// All that is needed, beside the journal, to run a rank again. The default is the program's start.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub epoch: Epoch,
+    pub id: CheckpointId,
+    /// No outcome that it depends on has a later stamp.
+    pub stamp: Stamp,
+    pub image: Option<Parcel>,
+    pub exited: bool,
+    /// Holds the bytes of `sent`, unless there are none.
+    pub owed: Option<Parcel>,
+    /// For each stream, from where its receiver is safe to where the image has written. The rank will never send these
+    /// bytes again, so its checkpoint is worthless without them.
+    pub sent: Vec<(Stream, Range<Offset>)>,
+    pub received: Vec<(Stream, Offset)>,
+    pub journal: Offset,
+}
+
+impl Manifest {
+    pub fn parcels(&self) -> impl Iterator<Item = Parcel> + use<> {
+        self.image.into_iter().chain(self.owed)
+    }
+}

@@ -1,0 +1,194 @@
+//! What agents and launchers have in common: following the ledger by gossip, and proposing to it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::frame::{Frame, JobFrame, Packet};
+use crate::host::Network;
+use crate::ids::*;
+use crate::pool::{Change, Decree, Pool};
+
+/// How long a proposal is left to take effect before it is made again.
+const PROPOSE_AGAIN: Millis = 400;
+/// With no news of a majority for this long, a node looks for decrees by other ways: it may have been given up.
+const ADRIFT_AFTER: Millis = 3_000;
+/// With none for this long, jobs pause.
+const PAUSE_AFTER: Millis = 8_000;
+/// News of a majority ages by this much at each hop, or two nodes could keep it fresh between them.
+const HOP_AGE: Millis = 100;
+const DECREES_A_FRAME: usize = 4096;
+
+/// Frames and proposals on their way out.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub frames: Vec<(MachineId, Frame)>,
+    /// Whoever wants a decree goes on proposing it until the pool shows its effect.
+    pub proposals: Vec<Decree>,
+}
+
+/// One node's knowledge of the pool.
+pub(crate) struct Node {
+    pub me: MachineId,
+    pub pool: Pool,
+    pub history: Vec<Decree>,
+    pub outbox: Outbox,
+    /// Whether this node has a seat that is in touch with a majority.
+    pub serving: bool,
+    majority_at: Millis,
+    /// Decrees that have arrived, to be applied one by one.
+    unapplied: VecDeque<Decree>,
+    /// Job frames by sender, each waiting for this node to reach its view.
+    waiting: BTreeMap<MachineId, VecDeque<(View, JobId, JobFrame)>>,
+    /// The view in which decrees were last asked for, and when.
+    asked: Option<(View, Millis)>,
+    proposed: Vec<(Decree, Millis)>,
+    proposals_made: u64,
+}
+
+impl Node {
+    pub fn new(me: MachineId, now: Millis) -> Node {
+        Node {
+            me,
+            pool: Pool::default(),
+            history: Vec::new(),
+            outbox: Outbox::default(),
+            serving: false,
+            majority_at: now,
+            unapplied: VecDeque::new(),
+            waiting: BTreeMap::new(),
+            asked: None,
+            proposed: Vec::new(),
+            proposals_made: 0,
+        }
+    }
+
+    /// Starts again under another id, knowing what it knew.
+    pub fn become_another(&mut self, me: MachineId) {
+        self.me = me;
+        (self.outbox, self.waiting, self.proposed) = Default::default();
+    }
+
+    pub fn majority_age(&self, now: Millis) -> Millis {
+        if self.serving { 0 } else { now.saturating_sub(self.majority_at) }
+    }
+
+    pub fn set_serving(&mut self, serving: bool, now: Millis) {
+        if self.serving {
+            self.majority_at = now;
+        }
+        self.serving = serving;
+    }
+
+    pub fn is_adrift(&self, now: Millis) -> bool {
+        self.majority_age(now) > ADRIFT_AFTER
+    }
+
+    pub fn lacks_majority(&self, now: Millis) -> bool {
+        self.majority_age(now) > PAUSE_AFTER
+    }
+
+    pub fn ping(&mut self, peer: MachineId, now: Millis) {
+        self.outbox.frames.push((peer, Frame::Ping { majority_age: self.majority_age(now) }));
+    }
+
+    /// Takes in decrees that start at index `from`.
+    pub fn learn(&mut self, from: View, decrees: Vec<Decree>) {
+        let known = self.pool.view + self.unapplied.len() as u64;
+        if from <= known {
+            self.unapplied.extend(decrees.into_iter().skip((known - from) as usize));
+        }
+    }
+
+    /// Applies one decree, if there is one.
+    pub fn apply_next(&mut self) -> Option<Vec<Change>> {
+        let decree = self.unapplied.pop_front()?;
+        let changes = self.pool.apply(&decree);
+        self.history.push(decree);
+        Some(changes)
+    }
+
+    /// Deals with a packet, but for an accusation, which is returned.
+    pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) -> Option<(MachineId, bool)> {
+        let Packet { view, frame } = packet;
+        let mut accusation = None;
+        match frame {
+            Frame::Ping { majority_age } | Frame::Pong { majority_age } => {
+                self.majority_at = self.majority_at.max(now.saturating_sub(majority_age.saturating_add(HOP_AGE)));
+                if matches!(frame, Frame::Ping { .. }) {
+                    self.outbox.frames.push((from, Frame::Pong { majority_age: self.majority_age(now) }));
+                }
+            }
+            Frame::Behind => {
+                let decrees = self.history.iter().skip(view as usize).take(DECREES_A_FRAME).cloned().collect();
+                self.outbox.frames.push((from, Frame::Decrees { from: view, decrees }));
+            }
+            Frame::Decrees { from, decrees } => self.learn(from, decrees),
+            Frame::Propose(decree) if self.serving => self.outbox.proposals.push(decree),
+            Frame::Propose(_) => {}
+            Frame::Accuse { accused, needed } => accusation = Some((accused, needed)),
+            Frame::Job(job, frame) => self.waiting.entry(from).or_default().push_back((view, job, frame)),
+        }
+        let known = self.pool.view + self.unapplied.len() as u64;
+        if view > known && self.asked.is_none_or(|(asked_in, at)| asked_in != known || now >= at + 100) {
+            self.asked = Some((known, now));
+            self.outbox.frames.push((from, Frame::Behind));
+        }
+        accusation
+    }
+
+    /// The next job frame that this node knows enough to judge.
+    pub fn next_job_frame(&mut self) -> Option<(MachineId, JobId, JobFrame)> {
+        let view = self.pool.view;
+        let (&from, queue) = self.waiting.iter_mut().find(|(_, queue)| queue[0].0 <= view)?;
+        let (_, job, frame) = queue.pop_front().expect("no queue is left empty");
+        if queue.is_empty() {
+            self.waiting.remove(&from);
+        }
+        Some((from, job, frame))
+    }
+
+    /// Sends what is in the outbox. True if some of it was for this node itself.
+    pub fn flush(&mut self, now: Millis, network: &mut dyn Network) -> bool {
+        for decree in std::mem::take(&mut self.outbox.proposals) {
+            self.propose(decree, now, network);
+        }
+        let mut looped = false;
+        for (to, frame) in self.outbox.frames.drain(..) {
+            match frame {
+                Frame::Job(job, frame) if to == self.me => {
+                    self.waiting.entry(to).or_default().push_back((0, job, frame));
+                    looped = true;
+                }
+                _ if to == self.me || self.pool.members.has_departed(to) => {}
+                frame => {
+                    let address = self.pool.members.spec(to).map(|spec| spec.address.as_str());
+                    network.send(to, address, Packet { view: self.pool.view, frame });
+                }
+            }
+        }
+        looped
+    }
+
+    fn propose(&mut self, decree: Decree, now: Millis, network: &mut dyn Network) {
+        self.proposed.retain(|(_, at)| now < at + PROPOSE_AGAIN);
+        if self.proposed.iter().any(|(made, _)| *made == decree) {
+            return;
+        }
+        self.proposed.push((decree.clone(), now));
+        if self.serving {
+            return network.append(decree);
+        }
+        let members = &self.pool.members;
+        let others = || members.seats.iter().copied().filter(|seat| *seat != self.me);
+        let mut seats: Vec<_> = others().filter(|seat| members.live[seat].seated).collect();
+        if seats.is_empty() {
+            seats.extend(others());
+        }
+        // A different seat each time, since the last one may be gone; and from a different start for each decree, so
+        // that several which are repeated together do not each keep to one seat.
+        self.proposals_made += 1;
+        let turn = crc32fast::hash(&(self.me.0 ^ self.proposals_made).to_le_bytes()) as usize;
+        if let Some(seat) = seats.get(turn % seats.len().max(1)) {
+            self.outbox.frames.push((*seat, Frame::Propose(decree)));
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The entries of the ledger. Any of them may be entered twice or late, so each says what it takes to be true, and is
+//! ignored once that no longer holds.
+
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+use crate::ids::*;
+
+/// What an agent says of its machine.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MachineSpec {
+    pub id: MachineId,
+    pub disk: DiskId,
+    /// The id that this agent's process first had. While it is the same, what the agent held in memory is still there.
+    pub process: MachineId,
+    pub name: String,
+    pub address: String,
+    pub zone: Option<String>,
+    pub slots: u32,
+    pub cores: u32,
+    pub memory: u64,
+    /// Its kind of processor, which only launchers look into.
+    pub processor: bytes::Bytes,
+}
+
+/// How a job is kept alive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Protect {
+    /// Only lost ranks replay.
+    #[default]
+    Log,
+    /// Any loss ends the job.
+    None,
+    /// Any loss takes every rank back to its checkpoint.
+    Global,
+}
+
+/// What a launcher asks for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// The launcher that submitted it; this also tells a second entry of the same decree.
+    pub submitter: MachineId,
+    pub size: u32,
+    pub protect: Protect,
+    pub min_machines: u32,
+    pub checkpoint_every: Option<Millis>,
+    /// How long to wait for a machine to return when it has the last copy of a rank.
+    pub wait_for_copies: Millis,
+    /// What to run, which only agents look into.
+    pub program: bytes::Bytes,
+}
+
+/// The last batch of outcomes that a holder had from a lost machine.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Testimony {
+    pub batch: Batch,
+    pub recipients: Vec<MachineId>,
+    /// The id that the holder had then.
+    pub received_as: MachineId,
+}
+
+/// What a machine has of one rank, when a whole job goes back to its checkpoints.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub rank: Rank,
+    pub checkpoint: (Epoch, CheckpointId),
+    /// When the checkpoint was made.
+    pub stamp: Stamp,
+    /// The journal has every outcome stamped below this.
+    pub settled: Stamp,
+    /// Outcomes stamped below this are known to have been relied on.
+    pub relied_on: Stamp,
+}
+
+/// How a rank's process died.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Crash {
+    pub signal: i32,
+    /// Bytes that the rank had sent. A crash that comes no later than the last one is probably the program's own.
+    pub progress: u64,
+    /// The signal's name and the last lines of stderr.
+    pub description: String,
+}
+
+/// How a job ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    pub code: i32,
+    pub reason: Option<String>,
+}
+
+impl Ending {
+    /// The job cannot go on.
+    pub fn failure(reason: String) -> Ending {
+        Ending { code: 1, reason: Some(reason) }
+    }
+}
+
+/// One change to the pool.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Decree {
+    Join(Arc<MachineSpec>),
+    /// The machine's seat has a vote.
+    Seated(MachineId),
+    Drain(MachineId),
+    DiskFull(MachineId, bool),
+    Lost(MachineId),
+    /// A drained machine goes.
+    Left(MachineId),
+    Submit(Arc<JobSpec>),
+    Job(JobId, JobDecree),
+}
+
+/// One change to a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobDecree {
+    /// Another launcher takes over from the one of this epoch.
+    Attach {
+        launcher: MachineId,
+        epoch: Epoch,
+    },
+    Testify {
+        lost: MachineId,
+        witness: MachineId,
+        testimony: Testimony,
+    },
+    /// The rank's process died, and all of its outcomes are at its holders.
+    Crashed {
+        rank: Rank,
+        epoch: Epoch,
+        crash: Crash,
+    },
+    /// The rank stands still, and `to` has all that it needs to go on from there.
+    Moved {
+        rank: Rank,
+        epoch: Epoch,
+        to: MachineId,
+    },
+    /// Every wanted holder of these ranks, as of the given tenures, has checkpoint and journal.
+    Secured(Vec<(Rank, u32)>),
+    /// No holder could give the rank's new machine a sound copy.
+    Unrestorable {
+        rank: Rank,
+        epoch: Epoch,
+    },
+    /// The machine cannot run the program, and has not started the given rank.
+    Unfit {
+        machine: MachineId,
+        rank: Option<(Rank, Epoch)>,
+        reason: String,
+    },
+    /// Every rank's checkpoint of this generation is at its holders, so together they are saved.
+    Commit {
+        generation: Generation,
+        layout: View,
+        image_bytes: u64,
+    },
+    /// Take every rank back to what the disks have.
+    Revive {
+        layout: View,
+    },
+    Inventory {
+        revival: View,
+        witness: MachineId,
+        claims: Vec<Claim>,
+    },
+    /// The copies that stranded ranks need have not come back.
+    GiveUp {
+        layout: View,
+    },
+    End(Ending),
+}

@@ -1,0 +1,324 @@
+//! A job as the whole pool sees it: where each rank is, under which epoch, and who holds its copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::inquest::Inquest;
+use super::revival::Revival;
+use super::{Crash, Ending, JobDecree, JobSpec, Members, Protect};
+use crate::ids::*;
+
+const SIGKILL: i32 = 9;
+
+/// Where a rank is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Place {
+    /// It can start as soon as a machine can take it.
+    Waiting,
+    On(MachineId),
+    /// Its machine is lost, and its holders have yet to agree on its last outcomes.
+    Lost(MachineId),
+    /// Only the disks' copies can bring it back, and only with all other ranks.
+    Stranded,
+}
+
+/// Why a rank has its present epoch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Origin {
+    Launch,
+    Failure,
+    Move,
+    Revival,
+}
+
+/// A machine that has, or is getting, a rank's checkpoint and journal. One that has departed stays listed until the
+/// rank is secured again, since until then its disk has the last saved checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Holder {
+    pub machine: MachineId,
+    /// It has the last saved checkpoint or a later one, and the journal from there.
+    pub ready: bool,
+    /// New checkpoints go to it. Otherwise it is on its way out.
+    pub wanted: bool,
+}
+
+/// One rank's standing.
+#[derive(Clone, Debug)]
+pub struct Post {
+    pub epoch: Epoch,
+    pub place: Place,
+    pub origin: Origin,
+    /// Where it should be. It moves there once it has caught up.
+    pub home: Option<MachineId>,
+    pub holders: Vec<Holder>,
+    /// Rises whenever `holders` or the epoch changes.
+    pub tenure: u32,
+    /// It was given its home beyond the machine's slots, so it is the first to leave.
+    pub(super) crowding: bool,
+    crashes: u8,
+    crashed_at: u64,
+}
+
+impl Post {
+    /// Whether exactly the wanted holders have its copies. Only then can a checkpoint be saved.
+    pub fn is_secure(&self) -> bool {
+        self.holders.iter().all(|holder| holder.ready && holder.wanted)
+    }
+
+    pub fn wanted_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.holders.iter().filter(|holder| holder.wanted).map(|holder| holder.machine)
+    }
+
+    pub fn live_holders<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = &'a Holder> {
+        self.holders.iter().filter(|holder| members.is_live(holder.machine))
+    }
+
+    /// The live holders that a copy can be had from.
+    pub fn sources<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = MachineId> + 'a {
+        self.live_holders(members).filter(|holder| holder.ready).map(|holder| holder.machine)
+    }
+
+    /// Fences the present process for good.
+    pub(super) fn renew(&mut self, place: Place, origin: Origin) {
+        self.epoch.0 += 1;
+        self.tenure += 1;
+        (self.place, self.origin) = (place, origin);
+    }
+
+    /// Whether the program itself seems to be at fault. A kill may come from outside, and gets more tries.
+    fn keeps_crashing(&mut self, crash: &Crash) -> bool {
+        self.crashes = if crash.progress > self.crashed_at { 1 } else { self.crashes + 1 };
+        self.crashed_at = self.crashed_at.max(crash.progress);
+        self.crashes >= if crash.signal == SIGKILL { 10 } else { 3 }
+    }
+}
+
+/// A job, running or ended.
+#[derive(Clone, Debug)]
+pub struct Job {
+    pub spec: Arc<JobSpec>,
+    pub launcher: (Epoch, MachineId),
+    /// By rank; empty once the job has ended.
+    pub posts: Vec<Post>,
+    /// The view in which a place, a home or a holder last changed.
+    pub layout: View,
+    /// The machines that host or hold ranks, in the order of the roll call's tree.
+    pub roster: Vec<MachineId>,
+    /// The last two generations to be committed, the later first.
+    pub generations: [Generation; 2],
+    /// The size of the largest image in the last generation.
+    pub image_bytes: u64,
+    pub losses: u32,
+    /// Ranks that cannot be restored unless a machine comes back.
+    pub stranded: Vec<Rank>,
+    /// Machines that cannot run the program, and why.
+    pub unfit: BTreeMap<MachineId, String>,
+    pub ending: Option<Ending>,
+    pub(super) inquests: BTreeMap<MachineId, Inquest>,
+    pub(super) revival: Option<Revival>,
+}
+
+impl Job {
+    pub(super) fn new(spec: Arc<JobSpec>) -> Job {
+        let post = Post {
+            epoch: Epoch(0),
+            place: Place::Waiting,
+            origin: Origin::Launch,
+            home: None,
+            holders: Vec::new(),
+            tenure: 0,
+            crowding: false,
+            crashes: 0,
+            crashed_at: 0,
+        };
+        Job {
+            launcher: (Epoch(0), spec.submitter),
+            posts: vec![post; spec.size as usize],
+            spec,
+            layout: 0,
+            roster: Vec::new(),
+            generations: [0; 2],
+            image_bytes: 0,
+            losses: 0,
+            stranded: Vec::new(),
+            unfit: BTreeMap::new(),
+            ending: None,
+            inquests: BTreeMap::new(),
+            revival: None,
+        }
+    }
+
+    pub fn ranks(&self) -> impl Iterator<Item = (Rank, &Post)> {
+        (0..).map(Rank).zip(&self.posts)
+    }
+
+    pub fn post(&self, rank: Rank) -> Option<&Post> {
+        self.posts.get(rank.0 as usize)
+    }
+
+    /// The one process that may speak for `rank` now.
+    pub fn locate(&self, rank: Rank) -> Option<(Epoch, MachineId)> {
+        match self.post(rank) {
+            Some(Post { epoch, place: Place::On(machine), .. }) => Some((*epoch, *machine)),
+            _ => (rank == Rank::LAUNCHER).then_some(self.launcher),
+        }
+    }
+
+    /// Why the job must stand still, as far as the ledger knows.
+    pub fn pause(&self, members: &Members) -> Option<String> {
+        let (alive, minimum) = (members.live.len(), self.spec.min_machines);
+        if self.ending.is_some() {
+            None
+        } else if alive < minimum as usize {
+            Some(format!("only {alive} machines are alive, and the job needs {minimum}"))
+        } else if !self.stranded.is_empty() {
+            Some(format!("waiting for a machine with a copy of {} to return", name_ranks(&self.stranded)))
+        } else if self.posts.iter().any(|post| post.place == Place::Waiting) {
+            Some("no machine has the memory for the ranks that wait, or all are draining".into())
+        } else {
+            None
+        }
+    }
+
+    pub(super) fn end(&mut self, ending: Ending) {
+        self.ending.get_or_insert(ending);
+        (self.posts, self.roster, self.stranded) = Default::default();
+        (self.inquests, self.revival) = Default::default();
+    }
+
+    /// The post of a rank that still runs under `epoch`.
+    fn running(&mut self, rank: Rank, epoch: Epoch) -> Option<&mut Post> {
+        self.posts.get_mut(rank.0 as usize).filter(|post| post.epoch == epoch && matches!(post.place, Place::On(_)))
+    }
+
+    /// True if the machine had a part in the job.
+    pub(super) fn lose(&mut self, machine: MachineId, members: &Members, view: View) -> bool {
+        let mut hosted = Vec::new();
+        for (rank, post) in (0..).map(Rank).zip(&mut self.posts) {
+            if post.place == Place::On(machine) {
+                post.place = Place::Lost(machine);
+                hosted.push(rank);
+            }
+        }
+        if !hosted.is_empty() {
+            self.losses += 1;
+            match self.spec.protect {
+                Protect::Log => _ = self.inquests.insert(machine, Inquest::new(hosted)),
+                Protect::Global => self.begin_revival(view),
+                Protect::None => {
+                    let (name, ranks) = (members.name(machine), name_ranks(&hosted));
+                    self.end(Ending::failure(format!("machine {name} was lost with {ranks}, under --protect none")));
+                }
+            }
+        }
+        self.roster.contains(&machine)
+    }
+
+    /// True if the layout changed.
+    pub(super) fn apply(&mut self, decree: &JobDecree, members: &Members, view: View) -> bool {
+        match *decree {
+            JobDecree::Attach { launcher, epoch } if epoch == self.launcher.0 => {
+                self.launcher = (Epoch(epoch.0 + 1), launcher);
+                true
+            }
+            JobDecree::Testify { lost, witness, ref testimony } => {
+                if let Some(inquest) = self.inquests.get_mut(&lost) { inquest.hear(witness, testimony) }
+                false
+            }
+            JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, view),
+            JobDecree::Moved { rank, epoch, to } if members.is_live(to) => {
+                self.running(rank, epoch).map(|post| post.renew(Place::On(to), Origin::Move)).is_some()
+            }
+            JobDecree::Secured(ref ranks) => {
+                ranks.iter().filter(|(rank, tenure)| self.secure(*rank, *tenure)).count() > 0
+            }
+            JobDecree::Unrestorable { rank, epoch } => {
+                self.running(rank, epoch).map(|post| post.place = Place::Stranded).is_some()
+            }
+            JobDecree::Unfit { machine, rank, ref reason } => {
+                let new = self.unfit.insert(machine, reason.clone()).is_none();
+                let post = rank.and_then(|(rank, epoch)| self.running(rank, epoch));
+                let origin = |post: &Post| if post.origin == Origin::Launch { Origin::Launch } else { Origin::Failure };
+                post.map(|post| post.renew(Place::Waiting, origin(post))).is_some() || new
+            }
+            JobDecree::Commit { generation, layout, image_bytes } => {
+                if layout == self.layout && generation > self.generations[0] {
+                    self.generations = [generation, self.generations[0]];
+                    self.image_bytes = image_bytes;
+                }
+                false
+            }
+            JobDecree::Revive { layout } if layout == self.layout && self.revival.is_none() => {
+                self.begin_revival(view);
+                true
+            }
+            JobDecree::Inventory { revival, witness, ref claims } => {
+                if let Some(current) = self.revival.as_mut() { current.hear(revival, witness, claims) }
+                false
+            }
+            JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {
+                let ranks = name_ranks(&self.stranded);
+                self.end(Ending::failure(format!(
+                    "every sound copy of {ranks} is lost, so the job cannot go on; start it again"
+                )));
+                true
+            }
+            JobDecree::End(ref ending) => {
+                self.end(ending.clone());
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn crashed(&mut self, rank: Rank, epoch: Epoch, crash: &Crash, view: View) -> bool {
+        let protect = self.spec.protect;
+        let Some(post) = self.running(rank, epoch) else { return false };
+        if post.keeps_crashing(crash) || protect == Protect::None {
+            let again = if protect == Protect::None { "" } else { " at the same point again and again" };
+            let reason = format!("rank {rank} crashed{again}: {}", crash.description);
+            self.end(Ending { code: 128 + crash.signal, reason: Some(reason) });
+        } else if protect == Protect::Global {
+            self.begin_revival(view);
+        } else {
+            post.renew(post.place, Origin::Failure);
+        }
+        true
+    }
+
+    fn secure(&mut self, rank: Rank, tenure: u32) -> bool {
+        let post = self.posts.get_mut(rank.0 as usize);
+        let Some(post) = post.filter(|post| post.tenure == tenure && matches!(post.place, Place::On(_))) else {
+            return false;
+        };
+        post.holders.retain(|holder| holder.wanted);
+        post.holders.iter_mut().for_each(|holder| holder.ready = true);
+        post.tenure += 1;
+        true
+    }
+
+    /// Keeps every machine's position where it can, so that a loss changes few links of the tree.
+    pub(super) fn update_roster(&mut self, members: &Members) {
+        let mut involved = BTreeSet::new();
+        for alike in self.posts.chunk_by(|a, b| a.place == b.place && a.holders == b.holders) {
+            involved.extend(alike[0].live_holders(members).map(|holder| holder.machine));
+            if let Place::On(machine) = alike[0].place {
+                involved.insert(machine);
+            }
+        }
+        let gone: Vec<usize> = (0..self.roster.len()).filter(|&at| !involved.remove(&self.roster[at])).collect();
+        self.roster.extend(involved);
+        for at in gone.into_iter().rev() {
+            self.roster.swap_remove(at);
+        }
+    }
+}
+
+/// "rank 3", or "ranks 0-7, 12", of ranks in rising order.
+pub fn name_ranks(ranks: &[Rank]) -> String {
+    let runs = ranks.chunk_by(|a, b| a.0 + 1 == b.0).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    });
+    format!("rank{} {}", if ranks.len() == 1 { "" } else { "s" }, runs.collect::<Vec<_>>().join(", "))
+}

@@ -1,0 +1,100 @@
+//! Who belongs to the pool, and who holds the coordinators' seats.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::MachineSpec;
+use crate::ids::*;
+
+const SEATS: usize = 5;
+
+/// A live machine.
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub spec: Arc<MachineSpec>,
+    pub draining: bool,
+    pub disk_full: bool,
+    /// Whether its seat has a vote yet.
+    pub seated: bool,
+}
+
+impl Member {
+    /// Sorts `m2` before `m10`.
+    pub fn order(&self) -> (usize, &str, MachineId) {
+        (self.spec.name.len(), &self.spec.name, self.spec.id)
+    }
+}
+
+/// The machines that are in the pool, and those that were.
+#[derive(Clone, Debug, Default)]
+pub struct Members {
+    pub live: BTreeMap<MachineId, Member>,
+    /// The machines that should run a coordinator.
+    pub seats: Vec<MachineId>,
+    departed: BTreeMap<MachineId, Arc<MachineSpec>>,
+    by_disk: BTreeMap<DiskId, MachineId>,
+}
+
+impl Members {
+    pub fn is_live(&self, machine: MachineId) -> bool {
+        self.live.contains_key(&machine)
+    }
+
+    pub fn has_departed(&self, machine: MachineId) -> bool {
+        self.departed.contains_key(&machine)
+    }
+
+    /// What is known of a machine, live or not.
+    pub fn spec(&self, machine: MachineId) -> Option<&MachineSpec> {
+        self.live.get(&machine).map(|member| &*member.spec).or_else(|| self.departed.get(&machine).map(|spec| &**spec))
+    }
+
+    pub fn name(&self, machine: MachineId) -> String {
+        self.spec(machine).map_or_else(|| machine.to_string(), |spec| spec.name.clone())
+    }
+
+    /// The live machine that has this one's disk, which may be itself.
+    pub fn heir_to_disk(&self, machine: MachineId) -> Option<MachineId> {
+        self.by_disk.get(&self.spec(machine)?.disk).copied()
+    }
+
+    /// The live machine that has this one's memory too: it was given up, but had not died.
+    pub fn heir_to_memory(&self, machine: MachineId) -> Option<MachineId> {
+        let process = self.spec(machine)?.process;
+        self.heir_to_disk(machine).filter(|heir| self.live[heir].spec.process == process)
+    }
+
+    /// The live machines that cannot still be there if `newcomer` is.
+    pub(super) fn displaced_by(&self, newcomer: &MachineSpec) -> Vec<MachineId> {
+        let clashes = |spec: &&MachineSpec| spec.disk == newcomer.disk || spec.address == newcomer.address;
+        self.live.values().map(|member| &*member.spec).filter(clashes).map(|spec| spec.id).collect()
+    }
+
+    pub(super) fn add(&mut self, spec: Arc<MachineSpec>) {
+        self.by_disk.insert(spec.disk, spec.id);
+        self.live.insert(spec.id, Member { spec, draining: false, disk_full: false, seated: false });
+    }
+
+    pub(super) fn remove(&mut self, machine: MachineId) -> bool {
+        let Some(member) = self.live.remove(&machine) else { return false };
+        self.by_disk.remove(&member.spec.disk);
+        self.departed.insert(machine, member.spec);
+        true
+    }
+
+    /// Keeps the seats that are still there, and fills the rest across zones.
+    pub(super) fn fill_seats(&mut self) {
+        self.seats.retain(|seat| self.live.contains_key(seat));
+        let staying = |seats: &[MachineId]| seats.iter().filter(|seat| !self.live[seat].draining).count();
+        while staying(&self.seats) < SEATS {
+            let in_zone = |zone| self.seats.iter().filter(|seat| &self.live[seat].spec.zone == zone).count();
+            let free = self.live.values().filter(|member| !member.draining && !self.seats.contains(&member.spec.id));
+            let Some(chosen) = free.min_by_key(|member| (in_zone(&member.spec.zone), member.order())) else { break };
+            self.seats.push(chosen.spec.id);
+        }
+        // A draining seat keeps its vote until another has one.
+        if self.seats.iter().any(|seat| self.live[seat].seated && !self.live[seat].draining) {
+            self.seats.retain(|seat| !self.live[seat].draining);
+        }
+    }
+}

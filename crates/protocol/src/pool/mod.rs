@@ -1,0 +1,152 @@
+//! The state of the pool, which is a fold over the ledger's decrees.
+//!
+//! Every node folds the same decrees with the same code, placement included. So there is no leader to lose, and the
+//! update that a loss spreads is a few bytes.
+
+mod copysets;
+mod decree;
+mod inquest;
+mod job;
+mod members;
+mod placement;
+mod revival;
+
+pub use decree::*;
+pub use job::{Holder, Job, Origin, Place, Post, name_ranks};
+pub use members::{Member, Members};
+
+use std::collections::BTreeMap;
+
+use crate::ids::*;
+
+/// The most ranks that a job may have.
+pub const MAX_RANKS: u32 = 1 << 20;
+
+/// What a decree did that cannot be read off the state afterwards.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    Departed {
+        machine: MachineId,
+        lost: bool,
+    },
+    /// Batches from the lost machine after `last` do not count.
+    InquestConcluded {
+        job: JobId,
+        lost: MachineId,
+        last: Batch,
+    },
+    /// Outcomes stamped `below` or later do not count.
+    Revived {
+        job: JobId,
+        below: Stamp,
+    },
+}
+
+/// Machines and jobs.
+#[derive(Clone, Debug, Default)]
+pub struct Pool {
+    pub view: View,
+    pub members: Members,
+    pub jobs: BTreeMap<JobId, Job>,
+}
+
+impl Pool {
+    /// The jobs that have not ended.
+    pub fn running(&self) -> impl Iterator<Item = (JobId, &Job)> {
+        self.jobs.iter().filter(|(_, job)| job.ending.is_none()).map(|(id, job)| (*id, job))
+    }
+
+    /// The job that this launcher submitted.
+    pub fn submitted_by(&self, launcher: MachineId) -> Option<JobId> {
+        self.jobs.iter().find(|(_, job)| job.spec.submitter == launcher).map(|(id, _)| *id)
+    }
+
+    /// Applies the next decree.
+    pub fn apply(&mut self, decree: &Decree) -> Vec<Change> {
+        self.view += 1;
+        let mut changes = Vec::new();
+        match decree {
+            Decree::Join(spec) if self.members.spec(spec.id).is_none() => {
+                for displaced in self.members.displaced_by(spec) {
+                    self.remove(displaced, true, &mut changes);
+                }
+                self.members.add(spec.clone());
+            }
+            Decree::Seated(machine) => self.update(*machine, |member| member.seated = true),
+            Decree::Drain(machine) => self.update(*machine, |member| member.draining = true),
+            Decree::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = *full),
+            Decree::Lost(machine) if self.members.is_live(*machine) => self.remove(*machine, true, &mut changes),
+            Decree::Left(machine) => self.remove(*machine, false, &mut changes),
+            Decree::Submit(spec) if self.submitted_by(spec.submitter).is_none() && spec.size <= MAX_RANKS => {
+                self.jobs.insert(JobId(self.jobs.len() as u32 + 1), Job::new(spec.clone()));
+            }
+            Decree::Job(id, decree) => {
+                let Some(job) = self.jobs.get_mut(id).filter(|job| job.ending.is_none()) else { return changes };
+                if job.apply(decree, &self.members, self.view) {
+                    job.layout = self.view;
+                }
+            }
+            _ => return changes,
+        }
+        self.members.fill_seats();
+        for id in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.settle(id, &mut changes);
+        }
+        changes
+    }
+
+    fn update(&mut self, machine: MachineId, change: impl FnOnce(&mut Member)) {
+        self.members.live.get_mut(&machine).map(change);
+    }
+
+    fn remove(&mut self, machine: MachineId, lost: bool, changes: &mut Vec<Change>) {
+        if self.members.remove(machine) {
+            changes.push(Change::Departed { machine, lost });
+            for job in self.jobs.values_mut().filter(|job| job.ending.is_none()) {
+                if job.lose(machine, &self.members, self.view) {
+                    job.layout = self.view;
+                }
+            }
+        }
+    }
+
+    /// Draws the consequences for one job.
+    fn settle(&mut self, id: JobId, changes: &mut Vec<Change>) {
+        let mut loads = placement::Loads::new();
+        self.running().filter(|(other, _)| *other != id).for_each(|(_, job)| placement::count_homes(job, &mut loads));
+        let (job, members) = (self.jobs.get_mut(&id).expect("running"), &self.members);
+        if let Some(reason) =
+            job.unfit.values().next().filter(|_| members.live.keys().all(|m| job.unfit.contains_key(m)))
+        {
+            job.end(Ending::failure(format!("no machine can run the program: {reason}")));
+            return;
+        }
+
+        let was_stranded = std::mem::take(&mut job.stranded);
+        if job.revival.is_none() {
+            job.stranded =
+                job.ranks().filter(|(_, post)| post.place == Place::Stranded).map(|(rank, _)| rank).collect();
+        }
+        let mut changed = job.conclude_inquests(id, members, changes) | job.conclude_revival(id, members, changes);
+        job.stranded.sort();
+        changed |= job.stranded != was_stranded;
+
+        let enough = members.live.len() >= job.spec.min_machines as usize;
+        let started = !job.roster.is_empty() || job.losses > 0;
+        // Ranks of an unprotected job cannot move, having no snapshots.
+        let can_move = job.spec.protect != Protect::None || job.posts.iter().any(|post| post.place == Place::Waiting);
+        if (enough || started) && can_move {
+            changed |= job.choose_homes(members, loads);
+        }
+        if enough {
+            changed |= job.place_waiting(members);
+        }
+        if job.spec.protect != Protect::None {
+            changed |= job.choose_holders(members);
+        }
+        if changed || job.layout == self.view {
+            job.layout = self.view;
+            job.update_roster(members);
+        }
+    }
+}

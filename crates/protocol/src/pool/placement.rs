@@ -1,0 +1,130 @@
+//! Which machine each rank should live on, and where a lost one replays.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use super::{Job, Member, Members, Origin, Place};
+use crate::ids::*;
+
+/// Ranks by machine.
+pub(super) type Loads = BTreeMap<MachineId, u32>;
+
+/// Adds this job's ranks to `loads` by their homes.
+pub(super) fn count_homes(job: &Job, loads: &mut Loads) {
+    for alike in job.posts.chunk_by(|a, b| a.home == b.home) {
+        if let Some(home) = alike[0].home {
+            *loads.entry(home).or_default() += alike.len() as u32;
+        }
+    }
+}
+
+fn load(loads: &Loads, machine: &Member) -> u32 {
+    loads.get(&machine.spec.id).copied().unwrap_or(0)
+}
+
+impl Job {
+    pub(super) fn hosts<'a>(&self, members: &'a Members) -> Vec<&'a Member> {
+        let fit = |member: &&Member| !member.draining && !self.unfit.contains_key(&member.spec.id);
+        members.live.values().filter(fit).collect()
+    }
+
+    /// How many ranks fit in a machine's memory, each with its snapshot, when a quarter is left to the logs.
+    fn memory_limit(&self, machine: &Member) -> u32 {
+        (machine.spec.memory / 4 * 3 / (2 * self.image_bytes).max(1)).min(u32::MAX.into()) as u32
+    }
+
+    /// Gives a home to each rank that has none or is one too many there. `loads` counts other jobs' ranks. True if
+    /// any home changed.
+    pub(super) fn choose_homes(&mut self, members: &Members, mut loads: Loads) -> bool {
+        let mut hosts = self.hosts(members);
+        let before: Vec<_> = self.posts.iter().map(|post| post.home).collect();
+        for alike in self.posts.chunk_by_mut(|a, b| a.home == b.home) {
+            let is_host = |home| hosts.binary_search_by_key(&home, |host| host.spec.id).is_ok();
+            if !alike[0].home.is_some_and(is_host) {
+                alike.iter_mut().for_each(|post| post.home = None);
+            }
+        }
+        let demand = u64::from(self.spec.size + hosts.iter().map(|host| load(&loads, host)).sum::<u32>());
+        let slots: u64 = hosts.iter().map(|host| u64::from(host.spec.slots)).sum();
+        let weights: u64 = hosts.iter().map(|host| u64::from(host.spec.slots.max(1))).sum();
+        let share = |host: &Member| match demand <= slots {
+            true => host.spec.slots,
+            false => (demand * u64::from(host.spec.slots.max(1))).div_ceil(weights) as u32,
+        };
+        let fair = |host: &Member| share(host).max(host.spec.slots);
+        count_homes(self, &mut loads);
+        let capacities: Loads =
+            hosts.iter().map(|host| (host.spec.id, fair(host).min(self.memory_limit(host)))).collect();
+        let room = |loads: &Loads, host: &Member| capacities[&host.spec.id].saturating_sub(load(loads, host));
+
+        // Ranks that have a home give it up only for room that the homeless leave over.
+        let homeless = self.posts.iter().filter(|post| post.home.is_none()).count() as u32;
+        let mut left_over = hosts.iter().map(|host| room(&loads, host)).sum::<u32>().saturating_sub(homeless);
+        if left_over > 0 && hosts.iter().any(|host| load(&loads, host) > fair(host)) {
+            for only_crowding in [true, false] {
+                for post in self.posts.iter_mut().rev().filter(|post| post.crowding || !only_crowding) {
+                    let Some(host) = post.home.map(|home| &members.live[&home]) else { continue };
+                    if left_over > 0 && load(&loads, host) > fair(host) {
+                        *loads.entry(host.spec.id).or_default() -= 1;
+                        (post.home, left_over) = (None, left_over - 1);
+                    }
+                }
+            }
+        }
+
+        // The roomiest machine first, in rank order: few machines, and neighbours together. A rank's own holder comes
+        // last, since it would then need another.
+        let mut homeless: Vec<_> = self.posts.iter_mut().filter(|post| post.home.is_none()).collect();
+        if let Some(first) = homeless.first() {
+            let holds = |host: &Member| first.holders.iter().any(|holder| holder.machine == host.spec.id);
+            hosts.sort_by_cached_key(|host| (Reverse(room(&loads, host)), holds(host), host.order()));
+        }
+        let mut beds = hosts.iter().flat_map(|host| {
+            let taken = load(&loads, host);
+            (taken..taken + room(&loads, host)).map(|bed| (host.spec.id, bed >= host.spec.slots))
+        });
+        for (post, (home, crowding)) in homeless.iter_mut().zip(&mut beds) {
+            (post.home, post.crowding) = (Some(home), crowding);
+        }
+        !self.posts.iter().map(|post| post.home).eq(before)
+    }
+
+    /// Starts the ranks that wait. True if there were any.
+    ///
+    /// Everybody waits for lost ranks, so cores are idle everywhere. Those that would share a core at home therefore
+    /// replay as guests of other machines, one a core, and move home afterwards.
+    pub(super) fn place_waiting(&mut self, members: &Members) -> bool {
+        let is_due = |post: &super::Post| post.place == Place::Waiting && post.home.is_some();
+        if !self.posts.iter().any(is_due) {
+            return false;
+        }
+        let mut residents = Loads::new();
+        count_homes(self, &mut residents);
+        let mut replaying = Loads::new();
+        for post in &self.posts {
+            match post.place {
+                Place::On(machine) if Some(machine) != post.home => *replaying.entry(machine).or_default() += 1,
+                _ => {}
+            }
+        }
+        let limits: Vec<_> = self.hosts(members).into_iter().map(|host| (host, self.memory_limit(host))).collect();
+        for post in self.posts.iter_mut().filter(|post| is_due(post)) {
+            let mut machine = post.home.expect("filtered");
+            if post.origin == Origin::Failure {
+                let can_take = |(host, limit): &&(&Member, u32)| {
+                    let holds = post.wanted_holders().any(|holder| holder == host.spec.id);
+                    host.spec.id == machine || !holds && load(&residents, host) + load(&replaying, host) < *limit
+                };
+                let preference = |(host, _): &&(&Member, u32)| {
+                    let sharing = load(&replaying, host) / host.spec.cores.max(1);
+                    (sharing, host.spec.id != machine, load(&residents, host))
+                };
+                machine =
+                    limits.iter().filter(can_take).min_by_key(preference).map_or(machine, |(host, _)| host.spec.id);
+                *replaying.entry(machine).or_default() += 1;
+            }
+            post.place = Place::On(machine);
+        }
+        true
+    }
+}

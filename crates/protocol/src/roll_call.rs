@@ -1,0 +1,185 @@
+//! A question that goes round a job's machines several times a second, down a tree and back.
+//!
+//! No rank waits for it. It finds out when outcomes are on disk everywhere, so that output can be published and
+//! checkpoints sealed; and it tells ranks when to take their snapshots, so that these nearly line up. The machine at the
+//! root, the chair, keeps nothing that its successor cannot do without: each change of layout starts afresh.
+
+use std::collections::BTreeSet;
+
+use crate::context::Context;
+use crate::frame::{Call, JobFrame, Order, Tally};
+use crate::ids::*;
+use crate::pool::{JobDecree, Place};
+use crate::schedule;
+
+const FAN_OUT: usize = 8;
+/// The pauses between calls: when somebody waits for them, while a checkpoint or replay is under way, and otherwise.
+const HURRIED: Millis = 4;
+const BUSY: Millis = 80;
+const IDLE: Millis = 300;
+
+/// A call that this machine has yet to answer.
+pub(crate) struct Open {
+    children: BTreeSet<MachineId>,
+    tally: Tally,
+    /// The batch and the write that this machine's own answer waits for, once it has begun on them.
+    pub awaits: Option<(Batch, u64)>,
+}
+
+struct Chair {
+    next: Call,
+    /// The last call to be completed before the one that is out; all outcomes stamped below it were held by then.
+    closed: Stamp,
+    /// When the next call is due; none while one is out.
+    due: Option<Millis>,
+    commit: Option<JobDecree>,
+}
+
+#[derive(Default)]
+pub(crate) struct RollCall {
+    /// The last call that came, of the present layout.
+    pub call: Call,
+    pub durable: Stamp,
+    pub open: Option<Open>,
+    parent: Option<MachineId>,
+    children: Vec<MachineId>,
+    chair: Option<Chair>,
+    /// The chair knows that somebody here is waiting.
+    hurried: bool,
+    began_at: Option<Millis>,
+    /// When the last generation was ordered.
+    ordered_at: Millis,
+}
+
+/// Every call of a layout has a higher number than all of those before.
+pub(crate) fn first_stamp(layout: View) -> Stamp {
+    layout << 32
+}
+
+impl RollCall {
+    pub fn neighbours(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.children.iter().copied().chain(self.parent)
+    }
+
+    pub fn due(&self) -> Option<Millis> {
+        self.chair.as_ref()?.due
+    }
+
+    pub fn follow_layout(&mut self, context: &Context) {
+        let roster = &context.job.roster;
+        let position = roster.iter().position(|machine| *machine == context.me);
+        self.parent = position.filter(|at| *at > 0).map(|at| roster[(at - 1) / FAN_OUT]);
+        let children = position.into_iter().flat_map(|at| roster.iter().skip(at * FAN_OUT + 1).take(FAN_OUT));
+        self.children = children.copied().collect();
+        self.call = Call { number: first_stamp(context.job.layout), interval: self.call.interval, ..Call::default() };
+        (self.open, self.hurried) = (None, false);
+        let chair = Chair { next: self.call, closed: 0, due: Some(context.now), commit: None };
+        self.chair = (position == Some(0)).then_some(chair);
+        if self.began_at.is_none() && !roster.is_empty() {
+            (self.began_at, self.ordered_at) = (Some(context.now), context.now);
+        }
+    }
+
+    pub fn committed(&mut self) {
+        self.call.order = None;
+        if let Some(chair) = &mut self.chair {
+            (chair.next.order, chair.commit) = (None, None);
+        }
+    }
+
+    /// Passes a call on down.
+    pub fn handle_call(&mut self, context: &mut Context, mut call: Call) {
+        if call.number <= self.call.number {
+            return;
+        }
+        call.order = call.order.filter(|order| order.generation > context.job.generations[0]);
+        if call.order.is_some_and(|order| self.call.order.is_none_or(|old| old.generation != order.generation)) {
+            self.ordered_at = context.now;
+        }
+        (self.call, self.durable) = (call, self.durable.max(call.durable));
+        self.children.iter().for_each(|child| context.send(*child, JobFrame::Call(call)));
+        self.open =
+            Some(Open { children: self.children.iter().copied().collect(), tally: Tally::default(), awaits: None });
+    }
+
+    pub fn handle_answer(&mut self, from: MachineId, number: Stamp, tally: &Tally) {
+        if let Some(open) = self.open.as_mut().filter(|_| number == self.call.number) {
+            open.children.remove(&from);
+            open.tally.merge(tally);
+        }
+    }
+
+    /// Asks for the next call to come soon.
+    pub fn hurry(&mut self, context: &mut Context) {
+        if std::mem::replace(&mut self.hurried, true) {
+            return;
+        }
+        self.parent.into_iter().for_each(|parent| context.send(parent, JobFrame::Hurry));
+        if let Some(due) = self.chair.as_mut().and_then(|chair| chair.due.as_mut()) {
+            *due = (*due).min(context.now + HURRIED);
+        }
+    }
+
+    pub fn has_heard_children(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.children.is_empty())
+    }
+
+    /// Answers the open call, with this machine's own part added.
+    pub fn answer(&mut self, context: &mut Context, own: &Tally) {
+        let mut tally = self.open.take().expect("a call is open").tally;
+        tally.merge(own);
+        tally.hurry |= self.hurried;
+        self.hurried = false;
+        match self.parent {
+            Some(parent) => context.send(parent, JobFrame::Answer { number: self.call.number, tally }),
+            None => self.conclude(context, tally),
+        }
+    }
+
+    fn conclude(&mut self, context: &mut Context, mut tally: Tally) {
+        let (Some(chair), job) = (&mut self.chair, context.job) else { return };
+        tally.replaying |= job.posts.iter().any(|post| !matches!(post.place, Place::On(_)));
+        let interval = schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally);
+        let number = self.call.number;
+        let order = match chair.next.order {
+            None => {
+                let due = tally.wants_generation || context.now >= self.ordered_at + interval;
+                (due && !tally.replaying && !tally.unsettled).then_some(Order { generation: number + 1, pack: false })
+            }
+            Some(order) => {
+                if order.pack && !tally.unsealed {
+                    let (generation, image_bytes) = (order.generation, tally.image_bytes);
+                    chair.commit.get_or_insert(JobDecree::Commit { generation, layout: job.layout, image_bytes });
+                }
+                Some(Order { pack: order.pack || !tally.unpledged, ..order })
+            }
+        };
+        let pause = match () {
+            _ if tally.hurry || order != chair.next.order => HURRIED,
+            _ if order.is_some() || tally.replaying => BUSY,
+            _ => IDLE.min(interval),
+        };
+        chair.next = Call {
+            number,
+            // Holders need write nothing for stamps at which there were no outcomes.
+            settled: number.min(tally.outcomes_below),
+            relied_on: self.call.settled,
+            durable: chair.closed,
+            all_caught_up: !tally.replaying,
+            order,
+            interval,
+        };
+        (chair.closed, chair.due) = (number, Some(context.now + pause));
+    }
+
+    /// The chair's own work.
+    pub fn advance(&mut self, context: &mut Context) {
+        let Some(chair) = &mut self.chair else { return };
+        chair.commit.iter().for_each(|commit| context.propose(commit.clone()));
+        if chair.due.take_if(|due| *due <= context.now).is_some() {
+            chair.next.number += 1;
+            let call = chair.next;
+            self.handle_call(context, call);
+        }
+    }
+}

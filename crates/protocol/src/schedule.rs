@@ -1,0 +1,29 @@
+//! How often to checkpoint.
+
+use crate::frame::Tally;
+use crate::ids::*;
+use crate::pool::Job;
+
+/// Until a job has seen losses, it behaves as if it had seen one in this long.
+const PRIOR_GAP: Millis = 70_000;
+/// The first checkpoint comes this early, since only it can tell what one costs.
+const FIRST: Millis = 3_000;
+const SHORTEST: Millis = 2_000;
+const LONGEST: Millis = 600_000;
+/// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
+const SPREAD_EFFICIENCY: f64 = 0.6;
+
+/// Young's interval: a checkpoint costs `c` every `t`, and a loss every `m` costs `t / 2` of replay at `s` times the
+/// speed, which is least at `t = sqrt(2 c m s)`.
+pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally) -> Millis {
+    if let Some(every) = job.spec.checkpoint_every {
+        return every;
+    }
+    if job.generations[0] == 0 && tally.cost == 0 {
+        return FIRST;
+    }
+    let gap = (running_for + PRIOR_GAP) as f64 / f64::from(job.losses + 1);
+    let spread = if job.spec.protect == crate::pool::Protect::Global { 1 } else { job.roster.len().saturating_sub(2) };
+    let speed_up = (f64::from(tally.ranks_a_core.min(spread as u32)) * SPREAD_EFFICIENCY).max(1.0);
+    ((2.0 * tally.cost as f64 * gap * speed_up).sqrt() as Millis).clamp(SHORTEST, LONGEST)
+}

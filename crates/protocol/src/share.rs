@@ -1,0 +1,405 @@
+//! One machine's share of one job: the ranks that it runs, and those that it holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::context::Context;
+use crate::frame::{Handover, HostFrame, JobFrame, Reply, Tally};
+use crate::gate::Gate;
+use crate::host::{Gauges, JobHost, Report, Start, TransferError};
+use crate::ids::*;
+use crate::journal::Journal;
+use crate::keep::Keep;
+use crate::manifest::Manifest;
+use crate::pool::{JobDecree, Origin, Place, Protect, Testimony};
+use crate::roll_call::{RollCall, first_stamp};
+use crate::streams::Streams;
+use crate::tenant::{Restore, Surroundings, Tenant};
+
+/// A rank that is moving here.
+struct Arrival {
+    from: (Epoch, MachineId),
+    handover: Handover,
+    fetched: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Share {
+    pub keep: Keep,
+    tenants: BTreeMap<Rank, Tenant>,
+    restores: BTreeMap<Rank, Restore>,
+    arrivals: BTreeMap<Rank, Arrival>,
+    streams: Streams,
+    gate: Gate,
+    roll_call: RollCall,
+    layout: View,
+    generation: Generation,
+    frozen: bool,
+    /// The gauges when a checkpoint was last saved, and what the last generation cost a core.
+    at_save: Gauges,
+    work_before_generation: Millis,
+    cost: Millis,
+    /// Something has happened beyond messages passing.
+    pub stirred: bool,
+}
+
+impl Share {
+    pub fn with_keep(keep: Keep) -> Share {
+        Share { keep, ..Share::default() }
+    }
+
+    pub fn ranks(&self) -> impl Iterator<Item = (Rank, Epoch)> + '_ {
+        self.tenants.iter().map(|(rank, tenant)| (*rank, tenant.epoch))
+    }
+
+    /// The machines that the job cannot go on without a link to.
+    pub fn needs(&self, context: &Context, needed: &mut BTreeSet<MachineId>) {
+        let sources = self.restores.keys().flat_map(|rank| context.post(*rank).sources(context.members));
+        needed.extend(self.tenants.values().flat_map(Tenant::needs).chain(sources));
+        needed.extend(self.streams.peers().chain(self.roll_call.neighbours()).chain(self.keep.hosts()));
+    }
+
+    pub fn due(&self) -> Option<Millis> {
+        self.roll_call.due()
+    }
+
+    /// Runs `act` on the ranks, and does what they ask of the machine.
+    fn with_tenants(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        act: impl FnOnce(&mut BTreeMap<Rank, Tenant>, &mut Context, &mut Surroundings),
+    ) {
+        let (call, durable) = (self.roll_call.call, self.roll_call.durable);
+        let (streams, gate) = (&mut self.streams, &mut self.gate);
+        let mut around =
+            Surroundings { host, streams, gate, call, durable, hurry: false, saved: false, secured: Vec::new() };
+        act(&mut self.tenants, context, &mut around);
+        let Surroundings { hurry, saved, secured, .. } = around;
+        if hurry {
+            self.roll_call.hurry(context);
+        }
+        if saved {
+            self.at_save = host.gauges();
+        }
+        if !secured.is_empty() {
+            context.propose(JobDecree::Secured(secured));
+        }
+    }
+
+    /// Brings this machine in line with the pool's state, after each decree.
+    pub fn follow(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        self.stirred = true;
+        let generation = context.job.generations[0];
+        if std::mem::replace(&mut self.generation, generation) != generation {
+            self.roll_call.committed();
+            self.with_tenants(context, host, |tenants, context, around| {
+                tenants.values_mut().for_each(|tenant| tenant.committed(context, around, generation));
+            });
+            let work = host.gauges().checkpoint_work;
+            let spent = work - std::mem::replace(&mut self.work_before_generation, work);
+            // Repairs and moves count as work too, so the cheaper generations say more.
+            let cost = (spent / u64::from(context.members.live[&context.me].spec.cores.max(1))).max(1);
+            self.cost = if self.cost == 0 { cost } else { cost.min(self.cost + self.cost / 4 + 1) };
+        }
+        if std::mem::replace(&mut self.layout, context.job.layout) == context.job.layout {
+            return;
+        }
+        self.streams.stamp = self.streams.stamp.max(first_stamp(self.layout));
+        self.roll_call.follow_layout(context);
+        self.keep.follow_layout(context);
+        self.close_departed(context, host);
+        self.streams.follow_layout(context, host);
+        let here = Place::On(context.me);
+        for (rank, post) in context.job.ranks().filter(|(_, post)| post.place == here) {
+            if !self.tenants.contains_key(&rank) && !self.restores.contains_key(&rank) {
+                self.admit(context, host, rank, post.epoch, post.origin);
+            }
+        }
+        self.arrivals
+            .extract_if(.., |rank, arrival| context.job.locate(*rank) != Some(arrival.from))
+            .for_each(|(rank, _)| host.discard(rank));
+        self.with_tenants(context, host, |tenants, context, around| {
+            tenants.values_mut().for_each(|tenant| tenant.follow_layout(context, around));
+        });
+        self.gate.follow_holders(context, &self.tenants.values().flat_map(Tenant::holders).collect());
+    }
+
+    /// Ends every process here that is no longer its rank's current one.
+    pub fn close_departed(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        for (rank, _) in
+            self.restores.extract_if(.., |rank, restore| !context.is_current(*rank, restore.epoch, context.me))
+        {
+            host.discard(rank);
+            self.streams.close_rank(host, rank, false);
+        }
+        self.with_tenants(context, host, |tenants, context, around| {
+            for (rank, tenant) in
+                tenants.extract_if(.., |rank, tenant| !context.is_current(*rank, tenant.epoch, context.me))
+            {
+                let replays = tenant.has_crashed();
+                tenant.close(around);
+                around.streams.close_rank(around.host, rank, replays);
+                around.gate.drop_rank(rank);
+            }
+        });
+    }
+
+    /// This machine has been given up. Only what it holds for others is worth keeping.
+    pub fn evict(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        self.close_departed(context, host);
+        self.arrivals.keys().for_each(|rank| host.discard(*rank));
+        self.keep.stop_following();
+        *self = Share { keep: std::mem::take(&mut self.keep), frozen: self.frozen, ..Share::default() };
+    }
+
+    fn admit(&mut self, context: &mut Context, host: &mut dyn JobHost, rank: Rank, epoch: Epoch, origin: Origin) {
+        let arrival = self.arrivals.remove(&rank);
+        match (origin, arrival) {
+            (Origin::Launch, _) => {
+                self.start(context, host, rank, &Manifest::default(), Manifest::default(), Journal::default())
+            }
+            (Origin::Move, Some(Arrival { handover, fetched: true, .. })) => {
+                self.start(context, host, rank, &handover.manifest, handover.base, handover.journal);
+            }
+            (origin, _) => {
+                assert_ne!(origin, Origin::Move, "a move is decreed only after this machine has received the rank");
+                host.discard(rank);
+                self.restores.insert(rank, Restore::new(rank, epoch));
+            }
+        }
+    }
+
+    fn start(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        rank: Rank,
+        manifest: &Manifest,
+        base: Manifest,
+        journal: Journal,
+    ) {
+        let (post, tip) = (context.post(rank), journal.tip());
+        let start = Start {
+            rank,
+            epoch: post.epoch,
+            manifest,
+            replay: journal.bytes_from(manifest.journal),
+            polled: tip.polled,
+        };
+        if let Err(reason) = host.start(start) {
+            self.restores.insert(rank, Restore::unfit(rank, post.epoch, reason));
+            return;
+        }
+        self.streams.stamp = self.streams.stamp.max(tip.stamp).max(manifest.stamp);
+        self.streams.open_rank(context, host, rank, &manifest.sent, &manifest.received);
+        let mut tenant = Tenant::new(context, rank, post.origin, manifest, base, journal);
+        self.with_tenants(context, host, |tenants, context, around| {
+            tenant.follow_layout(context, around);
+            tenants.insert(rank, tenant);
+        });
+    }
+
+    pub fn handle_frame(&mut self, context: &mut Context, host: &mut dyn JobHost, from: MachineId, frame: JobFrame) {
+        let is_traffic =
+            matches!(frame, JobFrame::Stream { .. } | JobFrame::Outcomes { .. } | JobFrame::OutcomesHeld(_));
+        self.stirred |= !is_traffic || self.roll_call.open.is_some();
+        match frame {
+            JobFrame::Stream { stream, epochs, frame } => {
+                self.streams.handle(context, host, from, (stream, epochs), frame)
+            }
+            JobFrame::FromHost { rank, epoch, frame } if context.is_current(rank, epoch, from) => {
+                self.handle_host_frame(context, host, (rank, epoch, from), frame);
+            }
+            JobFrame::ToHost { rank, epoch, frame } if context.is_current(rank, epoch, context.me) => {
+                match (self.restores.get_mut(&rank), frame) {
+                    (Some(restore), Reply::Estate(estate)) => restore.handle_estate(context, host, from, estate),
+                    (_, reply) => self.with_tenant(context, host, rank, |tenant, context, around| {
+                        tenant.handle_reply(around, from, reply, context.now);
+                    }),
+                }
+            }
+            JobFrame::Outcomes { batch, recipients, pieces } => {
+                self.keep.handle_outcomes(
+                    context,
+                    from,
+                    Testimony { batch, recipients, received_as: context.me },
+                    pieces,
+                );
+            }
+            JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
+            JobFrame::Call(call) => self.roll_call.handle_call(context, call),
+            JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),
+            JobFrame::Hurry => self.roll_call.hurry(context),
+            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::Event(_) => {}
+        }
+    }
+
+    fn handle_host_frame(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        (rank, epoch, from): (Rank, Epoch, MachineId),
+        frame: HostFrame,
+    ) {
+        match frame {
+            HostFrame::Offer(parcel) => self.keep.handle_offer(context, host, rank, from, parcel),
+            HostFrame::Seal { number, manifest, source, generation } => {
+                self.keep.handle_seal(context, host, rank, (number, source), *manifest, generation);
+            }
+            HostFrame::Query => {
+                context.send(from, JobFrame::ToHost { rank, epoch, frame: self.keep.answer_query(rank) })
+            }
+            HostFrame::Handover(handover) => {
+                host.fetch(rank, &handover.manifest, &context.members.live[&from].spec);
+                self.arrivals.insert(rank, Arrival { from: (epoch, from), handover: *handover, fetched: false });
+            }
+        }
+    }
+
+    fn with_tenant(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        rank: Rank,
+        act: impl FnOnce(&mut Tenant, &mut Context, &mut Surroundings),
+    ) {
+        self.with_tenants(context, host, |tenants, context, around| {
+            _ = tenants.get_mut(&rank).map(|tenant| act(tenant, context, around))
+        });
+    }
+
+    pub fn handle_report(&mut self, context: &mut Context, host: &mut dyn JobHost, report: Report) {
+        self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_));
+        if matches!(report, Report::Snapshotted(..) | Report::Crashed(..)) {
+            self.collect_outcomes(host);
+        }
+        match report {
+            Report::Wrote(stream) => self.streams.wrote(context, stream),
+            Report::Consumed(stream) => self.streams.consumed(context, host, stream),
+            Report::Running { rank, pid } => {
+                self.with_tenant(context, host, rank, |tenant, context, _| tenant.handle_running(context, pid))
+            }
+            Report::Snapshotted(rank, snapshot) => self.with_tenant(context, host, rank, |tenant, context, around| {
+                tenant.handle_snapshotted(context, around, snapshot);
+            }),
+            Report::CannotSnapshot(rank, reason) => self.with_tenant(context, host, rank, |tenant, context, _| {
+                tenant.handle_cannot_snapshot(context, reason);
+            }),
+            Report::Exited { rank, aborted } => {
+                self.with_tenant(context, host, rank, |tenant, _, _| tenant.handle_exited(aborted))
+            }
+            Report::Crashed(rank, crash) => {
+                self.with_tenant(context, host, rank, |tenant, _, around| tenant.handle_crashed(crash, around.gate))
+            }
+            Report::Stored(parcel, result) => self.keep.handle_stored(context, parcel, result),
+            Report::Persisted { ticket, done } => self.keep.handle_persisted(context, ticket, done),
+            Report::Fetched(rank, result) => self.handle_fetched(context, host, rank, result),
+        }
+    }
+
+    fn handle_fetched(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        rank: Rank,
+        result: Result<(), TransferError>,
+    ) {
+        if let Some(arrival) = self.arrivals.get_mut(&rank) {
+            arrival.fetched = result.is_ok();
+            let frame = Reply::Received { number: arrival.handover.number, done: arrival.fetched };
+            context.send(arrival.from.1, JobFrame::ToHost { rank, epoch: arrival.from.0, frame });
+            if let Err(TransferError::Unfit(reason)) = result {
+                context.propose(JobDecree::Unfit { machine: context.me, rank: None, reason });
+            }
+        } else if let Some(restore) = self.restores.get_mut(&rank)
+            && let Some((manifest, journal)) = restore.handle_fetched(result, context.now)
+        {
+            self.restores.remove(&rank);
+            self.start(context, host, rank, &manifest, manifest.clone(), journal);
+        }
+    }
+
+    fn collect_outcomes(&mut self, host: &mut dyn JobHost) {
+        host.collect_outcomes(&mut |rank, bytes, polled| {
+            let tenant = self.tenants.get_mut(&rank).expect("only started ranks have outcomes");
+            self.gate.unsent |= tenant.journal.record(self.streams.stamp, bytes, polled);
+        });
+    }
+
+    /// Carries what ranks have written. This is the hot path.
+    pub fn carry(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        let leaving = self.streams.take_written(context, host);
+        if context.job.spec.protect == Protect::None {
+            return leaving.into_iter().for_each(|(stream, end)| self.streams.clear(context, host, stream, end));
+        }
+        if !leaving.is_empty() {
+            self.collect_outcomes(host);
+        }
+        let awaited = leaving.iter().any(|(stream, _)| matches!(stream.lane, Lane::Files | Lane::Exit));
+        leaving.into_iter().for_each(|(stream, end)| self.gate.hold(stream, end));
+        if self.gate.can_send() {
+            let (batch, mut pieces) = (self.gate.barrier(), BTreeMap::new());
+            self.tenants.values_mut().for_each(|tenant| tenant.fill_batch(batch, &mut pieces));
+            self.gate.send(context, pieces);
+        }
+        while let Some((stream, end)) = self.gate.release(self.streams.stamp, self.roll_call.durable) {
+            self.streams.clear(context, host, stream, end);
+        }
+        if awaited {
+            self.roll_call.hurry(context);
+        }
+    }
+
+    /// Takes every step that is possible now, apart from carrying messages.
+    pub fn advance(&mut self, context: &mut Context, host: &mut dyn JobHost, paused: bool) {
+        if std::mem::replace(&mut self.frozen, paused) != paused {
+            host.freeze(paused);
+        }
+        self.streams.failure.iter().for_each(|reason| context.propose_failure(reason.clone()));
+        let protected = context.job.spec.protect != Protect::None;
+        if protected {
+            self.roll_call.advance(context);
+            self.streams.stamp = self.streams.stamp.max(self.roll_call.call.number);
+        }
+        self.restores.values_mut().for_each(|restore| restore.advance(context, host));
+        self.with_tenants(context, host, |tenants, context, around| {
+            tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
+        });
+        self.keep.advance(context, host);
+        if protected {
+            self.answer_call(context, host);
+        }
+    }
+
+    /// Answers once this machine's outcomes from before the call are held, and those that it holds are on disk.
+    fn answer_call(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        let Some(awaits) = self.roll_call.open.as_ref().map(|open| open.awaits) else { return };
+        let (barrier, ticket) = awaits.unwrap_or_else(|| {
+            self.collect_outcomes(host);
+            (self.gate.barrier(), self.keep.settle(host, self.roll_call.call.settled, self.roll_call.call.relied_on))
+        });
+        self.roll_call.open.as_mut().expect("seen above").awaits = Some((barrier, ticket));
+        let member = &context.members.live[&context.me];
+        // A full disk is being replaced as a holder, which may itself need roll calls.
+        let written = self.keep.is_durable(ticket) || member.disk_full;
+        if !written || !self.gate.has_passed(barrier) || !self.roll_call.has_heard_children() {
+            return;
+        }
+        let gauges = host.gauges();
+        let log_floor = self.at_save.log_bytes.min(gauges.log_bytes);
+        self.at_save.log_bytes = log_floor;
+        let mut tally = Tally {
+            outcomes_below: self.keep.outcomes_below(),
+            replaying: !self.restores.is_empty(),
+            wants_generation: gauges.log_bytes > (gauges.log_budget / 2).max(log_floor + gauges.log_budget / 4),
+            hurry: self.gate.is_awaited(),
+            cost: self.cost,
+            ranks_a_core: (self.tenants.len() as u32).div_ceil(member.spec.cores.max(1)),
+            ..Tally::default()
+        };
+        self.with_tenants(context, host, |tenants, context, around| {
+            tenants.values().for_each(|tenant| tally.merge(&tenant.tally(context, around)));
+        });
+        self.roll_call.answer(context, &tally);
+    }
+}

@@ -1,0 +1,332 @@
+//! The ends of one job's streams on one node: exactly-once delivery across restarts, replays and moves.
+//!
+//! Whenever either end gets a new epoch, the receiver says how much it has, and the sender goes on from there: out of
+//! its log if it is ahead, or after it has caught up if it is behind. That is all there is to replay and to the
+//! suppression of duplicates.
+
+mod inbound;
+mod outbound;
+mod replay_check;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
+
+use crate::context::Context;
+use crate::frame::{Digest, JobFrame, StreamFrame};
+use crate::host::Tapes;
+use crate::ids::*;
+use crate::pool::Protect;
+use inbound::{Inbound, REPORT_EVERY};
+use outbound::Outbound;
+use replay_check::{Digests, name_contents, not_deterministic};
+
+/// Which two processes a stream joins at present.
+#[derive(Default)]
+struct End {
+    epoch: Epoch,
+    /// None while the other rank has no machine.
+    peer: Option<(Epoch, MachineId)>,
+}
+
+impl End {
+    fn new(context: &Context, own: Rank, other: Rank) -> End {
+        End { epoch: context.job.locate(own).map_or(Epoch(0), |(epoch, _)| epoch), peer: context.job.locate(other) }
+    }
+
+    fn is_local(&self, context: &Context) -> bool {
+        self.peer.is_some_and(|(_, machine)| machine == context.me)
+    }
+
+    fn send_forward(&self, context: &mut Context, stream: Stream, frame: StreamFrame) {
+        if let Some((epoch, machine)) = self.peer {
+            context.send(machine, JobFrame::Stream { stream, epochs: (self.epoch, epoch), frame });
+        }
+    }
+
+    fn send_back(&self, context: &mut Context, stream: Stream, frame: StreamFrame) {
+        if let Some((epoch, machine)) = self.peer {
+            context.send(machine, JobFrame::Stream { stream, epochs: (epoch, self.epoch), frame });
+        }
+    }
+}
+
+fn sent_by(from: Rank) -> RangeInclusive<Stream> {
+    Stream { from, to: Rank(0), lane: Lane::Data }..=Stream { from, to: Rank::LAUNCHER, lane: Lane::Exit }
+}
+
+#[derive(Default)]
+pub(crate) struct Streams {
+    outbound: BTreeMap<Stream, Outbound>,
+    inbound: BTreeMap<Stream, Inbound>,
+    /// The ranks that have been started here.
+    started: BTreeSet<Rank>,
+    /// Logs that may have grown.
+    written: Vec<Stream>,
+    /// The latest stamp that this node has heard of.
+    pub stamp: Stamp,
+    /// Why the job must stop.
+    pub failure: Option<String>,
+}
+
+impl Streams {
+    fn outbound(&mut self, context: &Context, stream: Stream) -> &mut Outbound {
+        let new = || Outbound { end: End::new(context, stream.from, stream.to), ..Outbound::default() };
+        self.outbound.entry(stream).or_insert_with(new)
+    }
+
+    fn inbound(&mut self, context: &Context, stream: Stream) -> &mut Inbound {
+        let new = || Inbound { end: End::new(context, stream.to, stream.from), ..Inbound::default() };
+        self.inbound.entry(stream).or_insert_with(new)
+    }
+
+    /// The machines at the other ends.
+    pub fn peers(&self) -> impl Iterator<Item = MachineId> + '_ {
+        let ends = self.outbound.values().map(|out| &out.end).chain(self.inbound.values().map(|inbound| &inbound.end));
+        ends.filter_map(|end| end.peer).map(|(_, machine)| machine)
+    }
+
+    /// A rank has been started here, with logs that hold `sent` and having read up to `received`.
+    pub fn open_rank(
+        &mut self,
+        context: &mut Context,
+        tapes: &mut dyn Tapes,
+        rank: Rank,
+        sent: &[(Stream, Range<Offset>)],
+        received: &[(Stream, Offset)],
+    ) {
+        self.started.insert(rank);
+        for (stream, range) in sent {
+            let out = self.outbound(context, *stream);
+            (out.start, out.restored_at) = (range.start, range.end);
+            // A receiver that spoke first was taken to need the stream from its start.
+            if let Some(flow) = out.flow.take() {
+                let resumed = out.resume(*stream, flow.next, flow.credit, flow.check.into_digests());
+                self.failure = self.failure.take().or(resumed.err());
+            }
+            self.wrote(context, *stream);
+        }
+        for (stream, offset) in received {
+            self.inbound(context, *stream).delivered = *offset;
+        }
+        for (stream, inbound) in self.inbound.iter_mut().filter(|(stream, _)| stream.to == rank) {
+            inbound.open = true;
+            tapes.open_inbox(*stream, inbound.delivered);
+            inbound.resume(context, tapes, *stream);
+        }
+    }
+
+    /// A rank's process here is gone. Local receivers keep what it wrote; if it is to `replay`, they check it.
+    pub fn close_rank(&mut self, tapes: &mut dyn Tapes, rank: Rank, replay: bool) {
+        self.started.remove(&rank);
+        for (stream, inbound) in self.inbound.extract_if(.., |stream, _| stream.to == rank) {
+            if inbound.open {
+                tapes.close_inbox(stream);
+            }
+        }
+        for (stream, out) in self.outbound.extract_if(sent_by(rank), |_, out| out.open) {
+            if let Some(inbound) = self.inbound.get_mut(&stream).filter(|inbound| inbound.shared) {
+                (inbound.shared, inbound.delivered) = (false, tapes.log_end(stream));
+                let from = if replay { out.start.max(out.replayable).max(out.restored_at) } else { inbound.delivered };
+                inbound.digests = Digests::of_log(tapes, stream, from..inbound.delivered);
+            }
+            tapes.close_log(stream);
+        }
+        self.outbound.retain(|stream, _| stream.from != rank);
+    }
+
+    /// Starts afresh with every peer that has a new epoch.
+    pub fn follow_layout(&mut self, context: &mut Context, tapes: &mut dyn Tapes) {
+        for (stream, out) in &mut self.outbound {
+            let peer = context.job.locate(stream.to);
+            if peer != out.end.peer {
+                (out.end.peer, out.flow, out.shared) = (peer, None, false);
+                if out.open {
+                    out.end.send_forward(context, *stream, StreamFrame::Ask);
+                    self.written.push(*stream);
+                }
+            }
+        }
+        for (stream, inbound) in &mut self.inbound {
+            let peer = context.job.locate(stream.from);
+            if peer != inbound.end.peer {
+                (inbound.end.peer, inbound.resumed) = (peer, false);
+                inbound.resume(context, tapes, *stream);
+            }
+        }
+    }
+
+    pub fn wrote(&mut self, context: &mut Context, stream: Stream) {
+        let out = self.outbound(context, stream);
+        if !out.open {
+            out.open = true;
+            out.end.send_forward(context, stream, StreamFrame::Ask);
+        }
+        self.written.push(stream);
+    }
+
+    pub fn consumed(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
+        let Some(inbound) = self.inbound.get_mut(&stream).filter(|inbound| inbound.open) else { return };
+        if !inbound.shared {
+            inbound.extend_credit(context, tapes, stream);
+        } else if context.job.spec.protect == Protect::None {
+            let out = self.outbound.get_mut(&stream).expect("a shared stream has both ends here");
+            out.saved = tapes.consumed(stream, REPORT_EVERY);
+            out.trim(tapes, stream);
+        }
+    }
+
+    /// Passes a frame through the fence, and acts on it.
+    pub fn handle(
+        &mut self,
+        context: &mut Context,
+        tapes: &mut dyn Tapes,
+        from: MachineId,
+        (stream, epochs): (Stream, (Epoch, Epoch)),
+        frame: StreamFrame,
+    ) {
+        let forward = matches!(frame, StreamFrame::Ask | StreamFrame::Data { .. });
+        let (sender, receiver) = if forward { (from, context.me) } else { (context.me, from) };
+        if !context.is_current(stream.from, epochs.0, sender) || !context.is_current(stream.to, epochs.1, receiver) {
+            return;
+        }
+        match frame {
+            StreamFrame::Ask => {
+                let started = self.started.contains(&stream.to);
+                let inbound = self.inbound(context, stream);
+                if started && !inbound.open {
+                    inbound.open = true;
+                    tapes.open_inbox(stream, 0);
+                }
+                inbound.resume(context, tapes, stream);
+            }
+            StreamFrame::Data { start, bytes, checksum, stamp, replayable } => {
+                self.stamp = self.stamp.max(stamp);
+                let inbound = self.inbound(context, stream);
+                assert!(
+                    inbound.resumed && start == inbound.delivered,
+                    "{stream:?} has a gap or a duplicate at {start}"
+                );
+                inbound.delivered += bytes.len() as u64;
+                if context.job.spec.protect != Protect::None {
+                    inbound.digests.push(Digest { start, length: bytes.len() as u32, checksum }, replayable);
+                }
+                tapes.deliver(stream, &bytes);
+            }
+            StreamFrame::Resume { from, saved, credit, digests } => {
+                let out = self.outbound(context, stream);
+                out.saved = out.saved.max(saved);
+                let resumed = out.resume(stream, from, credit, digests);
+                self.failure = self.failure.take().or(resumed.err());
+                self.written.push(stream);
+            }
+            StreamFrame::Credit(credit) => {
+                let stamp = self.stamp;
+                let out = self.outbound(context, stream);
+                out.flow.iter_mut().for_each(|flow| flow.credit = credit);
+                out.pump(context, tapes, stream, stamp);
+            }
+            StreamFrame::Cover { generation, offset } => {
+                self.outbound(context, stream).cover = Some((generation, offset))
+            }
+            StreamFrame::Saved(offset) => {
+                let out = self.outbound(context, stream);
+                out.saved = out.saved.max(offset);
+                out.trim(tapes, stream);
+            }
+        }
+    }
+
+    /// Looks at the logs that have grown. Returns how far those reach that must be carried to another node; they may
+    /// be [`Streams::clear`]ed once the outcomes that are collected after this call are safe.
+    pub fn take_written(&mut self, context: &mut Context, tapes: &mut dyn Tapes) -> Vec<(Stream, Offset)> {
+        let mut leaving = Vec::new();
+        for stream in std::mem::take(&mut self.written) {
+            let Some(out) = self.outbound.get_mut(&stream).filter(|out| out.open && !out.shared) else { continue };
+            tapes.watch_log(stream);
+            let end = tapes.log_end(stream);
+            let Some(flow) = &mut out.flow else { continue };
+            if let Err(difference) = flow.check.advance(tapes, stream, end) {
+                self.failure.get_or_insert(difference);
+            } else if end < flow.next {
+                out.trim(tapes, stream);
+            } else if out.end.is_local(context) {
+                out.shared = true;
+                let inbound = self.inbound.get_mut(&stream).expect("it has resumed");
+                (inbound.shared, inbound.digests) = (true, Digests::default());
+                tapes.share(stream);
+                self.consumed(context, tapes, stream);
+            } else {
+                leaving.push((stream, end));
+            }
+        }
+        leaving
+    }
+
+    pub fn clear(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream, end: Offset) {
+        let out = self.outbound.get_mut(&stream).expect("what waits is dropped with its rank");
+        out.cleared = out.cleared.max(end);
+        out.pump(context, tapes, stream, self.stamp);
+    }
+
+    /// A stream of which some receiver has more than `rank` has written.
+    pub fn lagging(&self, tapes: &mut dyn Tapes, rank: Rank) -> Option<Stream> {
+        let mut checked = self.outbound.range(sent_by(rank)).filter(|(stream, _)| stream.lane != Lane::Stderr);
+        let mut end = |stream: Stream, out: &Outbound| if out.open { tapes.log_end(stream) } else { 0 };
+        let found = checked.find(|(stream, out)| out.flow.as_ref().is_some_and(|flow| end(**stream, out) < flow.next));
+        found.map(|(stream, _)| *stream)
+    }
+
+    /// Fails the job if `rank`, which has exited, sent less than it did before.
+    pub fn check_complete(&mut self, tapes: &mut dyn Tapes, rank: Rank) {
+        if let Some(stream) = self.lagging(tapes, rank) {
+            let problem = format!("{} stopped short of the original", name_contents(stream));
+            self.failure.get_or_insert(not_deterministic(rank, &problem));
+        }
+    }
+
+    /// What a snapshot that has `sent` this much still owes, counting on `generation` if given. Those stretches are
+    /// kept until [`Streams::unpin`].
+    pub fn pin_owed(
+        &mut self,
+        sent: &[(Stream, Offset)],
+        generation: Option<Generation>,
+    ) -> Vec<(Stream, Range<Offset>)> {
+        let owed = |&(stream, end): &(Stream, Offset)| {
+            let out = self.outbound.get_mut(&stream).expect("a log is reported before a snapshot that has it");
+            let covered = out.cover.filter(|(of, _)| Some(*of) == generation).map_or(0, |(_, offset)| offset);
+            let start = out.start.max(out.saved).max(covered).min(end);
+            out.pinned = (start < end).then_some(start);
+            (stream, start..end)
+        };
+        sent.iter().map(owed).collect()
+    }
+
+    pub fn unpin(&mut self, tapes: &mut dyn Tapes, rank: Rank) {
+        for (stream, out) in self.outbound.range_mut(sent_by(rank)) {
+            out.pinned = None;
+            out.trim(tapes, *stream);
+        }
+    }
+
+    /// Tells senders how much of their logs a snapshot will cover if its generation is committed.
+    pub fn announce_cover(&mut self, context: &mut Context, received: &[(Stream, Offset)], generation: Generation) {
+        for &(stream, offset) in received {
+            if let Some(inbound) = self.inbound.get(&stream) {
+                inbound.end.send_back(context, stream, StreamFrame::Cover { generation, offset });
+            }
+        }
+    }
+
+    /// Tells senders that they can trim, and nothing else ever does.
+    pub fn announce_saved(&mut self, context: &mut Context, sent: &[(Stream, Offset)], received: &[(Stream, Offset)]) {
+        for &(stream, offset) in sent {
+            self.outbound(context, stream).replayable = offset;
+        }
+        for &(stream, offset) in received {
+            if let Some(inbound) = self.inbound.get_mut(&stream).filter(|inbound| inbound.saved < offset) {
+                inbound.saved = offset;
+                inbound.end.send_back(context, stream, StreamFrame::Saved(offset));
+            }
+        }
+    }
+}

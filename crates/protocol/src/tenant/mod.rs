@@ -1,0 +1,294 @@
+//! A rank on the machine that runs it, for one epoch.
+
+mod copies;
+mod moving;
+mod restore;
+mod save;
+
+pub(crate) use restore::Restore;
+
+use std::collections::BTreeMap;
+
+use crate::context::Context;
+use crate::event::RankEvent;
+use crate::frame::{Call, Reply, Tally};
+use crate::gate::Gate;
+use crate::host::JobHost;
+use crate::ids::*;
+use crate::journal::{Journal, Piece};
+use crate::manifest::{Manifest, Parcel, Snapshot};
+use crate::pool::{Crash, JobDecree, Origin, Protect};
+use crate::streams::Streams;
+use copies::Copies;
+use moving::Move;
+use save::Packed;
+
+/// How long after its restore a rank has surely heard from its receivers how far it must replay.
+const HEARD_FROM_PEERS: Millis = 100;
+const SNAPSHOT_RETRY: Millis = 1_000;
+
+/// The parts of a machine that its ranks share.
+pub(crate) struct Surroundings<'a> {
+    pub host: &'a mut dyn JobHost,
+    pub streams: &'a mut Streams,
+    pub gate: &'a mut Gate,
+    pub call: Call,
+    pub durable: Stamp,
+    /// Set by a rank that waits for roll calls.
+    pub hurry: bool,
+    /// Set by a rank that has just been saved.
+    pub saved: bool,
+    /// Ranks, with their tenures, whose wanted holders have all that they need.
+    pub secured: Vec<(Rank, u32)>,
+}
+
+enum Life {
+    /// The process has not reached the library yet. The event is for when it does.
+    Starting(Origin, CheckpointId),
+    Running,
+    Exited {
+        aborted: bool,
+    },
+    /// It is replaced once the batch with its last outcomes is held.
+    Crashed(Crash, Batch),
+}
+
+/// A snapshot that is not saved yet.
+struct Draft {
+    snapshot: Snapshot,
+    image: Option<Parcel>,
+    /// The batch and the stamp that cover the outcomes before it.
+    barrier: Batch,
+    stamp: Stamp,
+    /// The generation whose other ranks have been told to count on it.
+    pledged: Option<Generation>,
+    packed: Option<Packed>,
+    sealed: bool,
+    waiting_since: Millis,
+}
+
+pub(crate) struct Tenant {
+    rank: Rank,
+    pub epoch: Epoch,
+    life: Life,
+    running_since: Millis,
+    caught_up: bool,
+    pub journal: Journal,
+    /// The last saved checkpoint, or a later one that a holder has.
+    base: Manifest,
+    saved_at: Millis,
+    copies: Copies,
+    /// None while a snapshot has been asked for; otherwise, when one may be.
+    snapshot_after: Option<Millis>,
+    draft: Option<Draft>,
+    /// The generation that this rank has a snapshot for, and whether that is at its holders.
+    pledge: Option<(Generation, bool)>,
+    moving: Option<Move>,
+    move_after: Millis,
+    parcels: u32,
+    image_bytes: u64,
+    warned: Option<String>,
+}
+
+impl Tenant {
+    /// A rank whose process has just been started from `manifest`.
+    pub fn new(
+        context: &mut Context,
+        rank: Rank,
+        origin: Origin,
+        manifest: &Manifest,
+        base: Manifest,
+        journal: Journal,
+    ) -> Tenant {
+        let epoch = context.post(rank).epoch;
+        let mut tenant = Tenant {
+            rank,
+            epoch,
+            life: Life::Starting(origin, manifest.id),
+            running_since: context.now,
+            caught_up: matches!(origin, Origin::Launch | Origin::Move),
+            copies: Copies::new(context, rank, epoch, &journal),
+            journal,
+            base,
+            saved_at: context.now,
+            snapshot_after: Some(0),
+            draft: None,
+            pledge: None,
+            moving: None,
+            move_after: 0,
+            parcels: 0,
+            image_bytes: 0,
+            warned: None,
+        };
+        if manifest.exited {
+            tenant.handle_running(context, 0);
+            tenant.life = Life::Exited { aborted: false };
+        }
+        tenant
+    }
+
+    /// The machines that this rank needs, beside its peers.
+    pub fn needs(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.holders().chain(self.moving.as_ref().map(|moving| moving.to))
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.holders()
+    }
+
+    pub fn has_crashed(&self) -> bool {
+        matches!(self.life, Life::Crashed(..))
+    }
+
+    pub fn fill_batch(&mut self, batch: Batch, pieces: &mut BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>) {
+        self.copies.fill_batch(&self.journal, batch, pieces);
+    }
+
+    /// No generation outlasts a change of layout, but the snapshot is kept for the next.
+    pub fn follow_layout(&mut self, context: &Context, around: &mut Surroundings) {
+        self.copies.follow_layout(context, around.gate);
+        self.pledge = None;
+        if !self.is_sealing_alone() {
+            self.unpack(around);
+        }
+    }
+
+    pub fn close(mut self, around: &mut Surroundings) {
+        around.host.stop(self.rank);
+        self.drop_draft(around);
+        self.call_off_move(around);
+    }
+
+    pub fn handle_running(&mut self, context: &mut Context, pid: u32) {
+        let Life::Starting(origin, checkpoint) = self.life else { return };
+        (self.life, self.running_since) = (Life::Running, context.now);
+        let event = match origin {
+            Origin::Launch => RankEvent::Started { pid },
+            Origin::Move => RankEvent::Moved { pid },
+            Origin::Failure | Origin::Revival => RankEvent::Restored { pid, checkpoint },
+        };
+        context.tell_launcher(self.rank, self.epoch, event);
+    }
+
+    /// A request for a snapshot dies with the process, and is made again.
+    pub fn handle_exited(&mut self, aborted: bool) {
+        (self.life, self.snapshot_after) = (Life::Exited { aborted }, Some(0));
+    }
+
+    /// The rank's outcomes must have been collected.
+    pub fn handle_crashed(&mut self, crash: Crash, gate: &Gate) {
+        self.life = Life::Crashed(crash, gate.barrier());
+    }
+
+    fn request_snapshot(&mut self, context: &Context, around: &mut Surroundings) {
+        let can_stop = matches!(self.life, Life::Running | Life::Exited { aborted: false });
+        if self.snapshot_after.take_if(|after| can_stop && *after <= context.now).is_some() {
+            around.host.snapshot(self.rank);
+        }
+    }
+
+    /// The rank's outcomes must have been collected.
+    pub fn handle_snapshotted(&mut self, context: &Context, around: &mut Surroundings, snapshot: Snapshot) {
+        let image = snapshot.image_bytes.map(|_| self.next_parcel());
+        image.into_iter().for_each(|image| around.host.publish_image(image));
+        (self.snapshot_after, self.image_bytes) = (Some(0), snapshot.image_bytes.unwrap_or(0));
+        let (barrier, stamp, waiting_since) = (around.gate.barrier(), around.streams.stamp, context.now);
+        let draft =
+            Draft { snapshot, image, barrier, stamp, pledged: None, packed: None, sealed: false, waiting_since };
+        match &mut self.moving {
+            Some(moving) => moving.draft = Some(draft),
+            None => {
+                self.draft = Some(draft);
+                around.host.carry_on(self.rank);
+            }
+        }
+    }
+
+    pub fn handle_cannot_snapshot(&mut self, context: &mut Context, reason: String) {
+        self.snapshot_after = Some(context.now + SNAPSHOT_RETRY);
+        if self.warned.replace(reason.clone()).as_ref() != Some(&reason) {
+            let warning = format!("cannot be checkpointed now, and would replay from its last checkpoint: {reason}");
+            context.tell_launcher(self.rank, self.epoch, RankEvent::Warning(warning));
+        }
+    }
+
+    pub fn handle_reply(&mut self, around: &mut Surroundings, from: MachineId, reply: Reply, now: Millis) {
+        match reply {
+            Reply::Sealed { number, done } => self.copies.handle_sealed(from, number, done, now),
+            Reply::Received { number, done } => self.handle_received(around, number, done, now),
+            Reply::Estate(_) => {}
+        }
+    }
+
+    fn next_parcel(&mut self) -> Parcel {
+        self.parcels += 1;
+        Parcel { rank: self.rank, epoch: self.epoch, serial: self.parcels }
+    }
+
+    /// Publishes what a draft owes, and describes the two.
+    fn manifest(
+        &mut self,
+        around: &mut Surroundings,
+        draft: &Draft,
+        id: CheckpointId,
+        generation: Option<Generation>,
+    ) -> Manifest {
+        let sent = around.streams.pin_owed(&draft.snapshot.sent, generation);
+        let owed = sent.iter().any(|(_, range)| !range.is_empty()).then(|| self.next_parcel());
+        owed.into_iter().for_each(|owed| around.host.publish_owed(owed, &sent));
+        Manifest {
+            epoch: self.epoch,
+            id,
+            stamp: draft.stamp,
+            image: draft.image,
+            exited: draft.image.is_none(),
+            owed,
+            sent,
+            received: draft.snapshot.received.clone(),
+            journal: draft.snapshot.journal,
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, around: &mut Surroundings) {
+        let (rank, epoch) = (self.rank, self.epoch);
+        match &self.life {
+            Life::Crashed(crash, barrier) if around.gate.has_passed(*barrier) => {
+                return context.propose(JobDecree::Crashed { rank, epoch, crash: crash.clone() });
+            }
+            Life::Crashed(..) => return,
+            Life::Exited { aborted: false } => around.streams.check_complete(around.host, rank),
+            _ => {}
+        }
+        // A rank whose peers were all lost with it cannot tell by itself how far it had come.
+        if !self.caught_up && around.call.all_caught_up {
+            self.caught_up = true;
+            context.tell_launcher(rank, epoch, RankEvent::CaughtUp);
+        }
+        if context.job.spec.protect != Protect::None {
+            self.advance_move(context, around);
+            self.advance_save(context, around);
+        }
+    }
+
+    /// This rank's answer to the roll call.
+    pub fn tally(&self, context: &Context, around: &mut Surroundings) -> Tally {
+        let post = context.post(self.rank);
+        let starting = matches!(self.life, Life::Starting(..));
+        let unheard = starting || context.now < self.running_since + HEARD_FROM_PEERS;
+        let pledge = self.pledge.filter(|(of, _)| around.call.order.is_some_and(|order| order.generation == *of));
+        let stamp = self.journal.tip().stamp;
+        Tally {
+            outcomes_below: if stamp > 0 { stamp + 1 } else { 0 },
+            replaying: !self.caught_up && (unheard || around.streams.lagging(around.host, self.rank).is_some()),
+            unsettled: starting
+                || self.has_crashed()
+                || !post.is_secure()
+                || post.home.is_some_and(|home| home != context.me),
+            unpledged: pledge.is_none(),
+            unsealed: pledge.is_none_or(|(_, kept)| !kept),
+            wants_generation: self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
+            image_bytes: self.image_bytes,
+            ..Tally::default()
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Getting a failed rank's checkpoint and journal from one of its holders.
+
+use std::collections::BTreeMap;
+
+use crate::context::Context;
+use crate::frame::{HostFrame, JobFrame};
+use crate::host::{Storage, TransferError};
+use crate::ids::*;
+use crate::journal::Journal;
+use crate::manifest::Manifest;
+use crate::pool::JobDecree;
+
+/// A holder is given up after this many unsound answers. One may only mean that it had just replaced its checkpoint.
+const TRIES: u32 = 2;
+
+enum Step {
+    Choosing { after: Millis },
+    Asking(MachineId),
+    Fetching(MachineId, Box<(Manifest, Journal)>),
+    Unfit(String),
+}
+
+pub(crate) struct Restore {
+    rank: Rank,
+    pub epoch: Epoch,
+    step: Step,
+    /// By holder: all failures, and those that were unsound answers.
+    failures: BTreeMap<MachineId, (u32, u32)>,
+}
+
+impl Restore {
+    pub fn new(rank: Rank, epoch: Epoch) -> Restore {
+        Restore { rank, epoch, step: Step::Choosing { after: 0 }, failures: BTreeMap::new() }
+    }
+
+    /// This machine cannot run the rank, and has it placed elsewhere.
+    pub fn unfit(rank: Rank, epoch: Epoch, reason: String) -> Restore {
+        Restore { step: Step::Unfit(reason), ..Restore::new(rank, epoch) }
+    }
+
+    fn failed(&mut self, holder: MachineId, unsound: bool, now: Millis) {
+        let (all, unsound_ones) = self.failures.entry(holder).or_default();
+        (*all, *unsound_ones) = (*all + 1, *unsound_ones + u32::from(unsound));
+        self.step = Step::Choosing { after: if *all > 1 { now + 200 } else { now } };
+    }
+
+    pub fn handle_estate(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        from: MachineId,
+        estate: Option<Box<(Manifest, Journal)>>,
+    ) {
+        match (&self.step, estate) {
+            (Step::Asking(asked), Some(estate)) if *asked == from => {
+                storage.fetch(self.rank, &estate.0, &context.members.live[&from].spec);
+                self.step = Step::Fetching(from, estate);
+            }
+            (Step::Asking(asked), None) if *asked == from => self.failed(from, true, context.now),
+            _ => {}
+        }
+    }
+
+    /// The checkpoint and journal, once the rank can start from them.
+    pub fn handle_fetched(&mut self, result: Result<(), TransferError>, now: Millis) -> Option<(Manifest, Journal)> {
+        let Step::Fetching(holder, estate) = &mut self.step else { return None };
+        let holder = *holder;
+        match result {
+            Ok(()) => return Some(std::mem::take(estate)),
+            Err(TransferError::Unfit(reason)) => self.step = Step::Unfit(reason),
+            Err(error) => self.failed(holder, error == TransferError::Unsound, now),
+        }
+        None
+    }
+
+    pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
+        let (rank, epoch) = (self.rank, self.epoch);
+        match &self.step {
+            Step::Unfit(reason) => {
+                let reason = reason.clone();
+                return context.propose(JobDecree::Unfit { machine: context.me, rank: Some((rank, epoch)), reason });
+            }
+            Step::Choosing { after } if context.now >= *after => {}
+            Step::Asking(holder) | Step::Fetching(holder, _) if !context.members.is_live(*holder) => {
+                storage.discard(rank)
+            }
+            _ => return,
+        }
+        let failures = |holder: &MachineId| self.failures.get(holder).copied().unwrap_or_default();
+        let sources = context.post(rank).sources(context.members).filter(|holder| failures(holder).1 < TRIES);
+        // Neighbouring ranks ask different holders, which then share the work.
+        let preference =
+            |(turn, holder): &(u32, MachineId)| (failures(holder).0, *holder != context.me, (turn + rank.0) % 2);
+        if let Some((_, holder)) = (0..).zip(sources).min_by_key(preference) {
+            context.send(holder, JobFrame::FromHost { rank, epoch, frame: HostFrame::Query });
+            self.step = Step::Asking(holder);
+        } else {
+            self.step = Step::Choosing { after: 0 };
+            context.propose(JobDecree::Unrestorable { rank, epoch });
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! From a snapshot to a saved checkpoint.
+//!
+//! A checkpoint is saved only with the log that it still owes. There are two ways to get there. *Alone*, it takes along
+//! all that its receivers' saved checkpoints lack, which can be more than the image. *In a generation*, every rank takes
+//! its snapshot at about the same moment, and each takes along only what the others' snapshots lack; then all are saved
+//! by one decree. A rank that is kept waiting by a generation goes on alone, so none depends on another to be saved.
+
+use super::copies::Target;
+use super::{Draft, Life, Surroundings, Tenant};
+use crate::context::Context;
+use crate::event::RankEvent;
+use crate::ids::*;
+use crate::manifest::Manifest;
+use crate::pool::Protect;
+
+/// Copying the last checkpoint to a new holder is given up for a fresh one after this many failures.
+const REPAIR_TRIES: u32 = 4;
+
+/// On what terms a draft is being sealed.
+pub(super) struct Packed {
+    pub manifest: Manifest,
+    /// None if alone.
+    pub generation: Option<Generation>,
+}
+
+impl Tenant {
+    /// Whether new holders can be given the checkpoint that the old ones have.
+    fn can_repair(&self, context: &Context) -> bool {
+        let has_source = context.post(self.rank).sources(context.members).next().is_some();
+        (has_source || self.base.parcels().next().is_none()) && self.copies.most_failures() < REPAIR_TRIES
+    }
+
+    pub(super) fn is_sealing_alone(&self) -> bool {
+        self.draft.as_ref().and_then(|draft| draft.packed.as_ref()).is_some_and(|packed| packed.generation.is_none())
+    }
+
+    pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut Surroundings) {
+        let post = context.post(self.rank);
+        let exposed = !post.is_secure() && !self.is_sealing_alone() && !self.can_repair(context);
+        if !post.is_secure() && !self.is_sealing_alone() && !exposed {
+            let sources: Vec<_> = post.sources(context.members).collect();
+            let lacking =
+                post.holders.iter().filter(|holder| holder.wanted && !holder.ready).map(|holder| holder.machine);
+            let target = Target { manifest: &self.base, sources: &sources, generation: None };
+            if self.copies.seal(context, around.gate, lacking, target) {
+                around.secured.push((self.rank, post.tenure));
+            }
+        }
+        if self.moving.is_some() {
+            return;
+        }
+        let order = around.call.order;
+        let ordered = order.is_some_and(|order| self.pledge.is_none_or(|(of, _)| of != order.generation));
+        let interval = around.call.interval;
+        let overdue = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 && self.caught_up;
+        // A global rollback must find every rank in the same generation.
+        let overdue = overdue && context.job.spec.protect != Protect::Global;
+        let Some(draft) = &mut self.draft else {
+            if ordered || overdue || exposed {
+                self.request_snapshot(context, around);
+            }
+            return;
+        };
+
+        if let Some(order) = order.filter(|_| ordered) {
+            around.streams.announce_cover(context, &draft.snapshot.received, order.generation);
+            (self.pledge, draft.pledged) = (Some((order.generation, false)), Some(order.generation));
+        }
+        if let Some(image) = draft.image {
+            self.copies.offer(context, image);
+        }
+        // Whatever is sealed may be restored after a power cut, so the outcomes before it must be on disk.
+        if !around.gate.has_passed(draft.barrier) || draft.stamp >= around.durable {
+            around.hurry = true;
+            return;
+        }
+        let waited = context.now - draft.waiting_since;
+        let impatient = match &draft.packed {
+            None => waited >= interval.max(2_000) || overdue && order.is_none(),
+            Some(_) => draft.sealed && waited >= (2 * interval).max(10_000),
+        };
+        let unpacked = draft.packed.is_none();
+        if (exposed || impatient) && !self.is_sealing_alone() {
+            self.pack(around, None);
+        } else if let Some(order) =
+            order.filter(|order| order.pack && unpacked && self.pledge == Some((order.generation, false)))
+        {
+            self.pack(around, Some(order.generation));
+        }
+        self.seal_draft(context, around);
+    }
+
+    fn pack(&mut self, around: &mut Surroundings, generation: Option<Generation>) {
+        self.unpack(around);
+        let id = CheckpointId(self.base.id.0 + 1);
+        let mut draft = self.draft.take().expect("only a draft is packed");
+        draft.packed = Some(Packed { manifest: self.manifest(around, &draft, id, generation), generation });
+        self.draft = Some(draft);
+        self.copies.forget_seals();
+    }
+
+    /// Takes back the terms of a draft, which stays.
+    pub(super) fn unpack(&mut self, around: &mut Surroundings) {
+        let Some(draft) = &mut self.draft else { return };
+        draft.sealed = false;
+        if let Some(packed) = draft.packed.take() {
+            packed.manifest.owed.into_iter().for_each(|owed| around.host.withdraw(owed));
+            around.streams.unpin(around.host, self.rank);
+            self.copies.forget_seals();
+        }
+    }
+
+    pub(super) fn drop_draft(&mut self, around: &mut Surroundings) -> Option<Draft> {
+        self.unpack(around);
+        let draft = self.draft.take()?;
+        draft.image.into_iter().for_each(|image| around.host.withdraw(image));
+        self.pledge = self.pledge.filter(|(_, kept)| *kept);
+        Some(draft)
+    }
+
+    fn seal_draft(&mut self, context: &mut Context, around: &mut Surroundings) {
+        let post = context.post(self.rank);
+        let Some(draft) = &mut self.draft else { return };
+        let Some(Packed { manifest, generation }) = &draft.packed else { return };
+        let target = Target { manifest, sources: &[], generation: *generation };
+        if !self.copies.seal(context, around.gate, post.wanted_holders(), target) {
+            return;
+        }
+        if !std::mem::replace(&mut draft.sealed, true) {
+            draft.waiting_since = context.now;
+        }
+        if let Some((_, kept)) = self.pledge.as_mut().filter(|(of, _)| draft.pledged == Some(*of)) {
+            *kept = true;
+        }
+        match generation {
+            // A holder that is on its way out has an older checkpoint, and must be struck off first.
+            None if !post.is_secure() => around.secured.push((self.rank, post.tenure)),
+            None => self.saved(context, around),
+            Some(_) => {}
+        }
+    }
+
+    pub fn committed(&mut self, context: &mut Context, around: &mut Surroundings, generation: Generation) {
+        let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
+        if packed.is_some_and(|packed| packed.generation == Some(generation)) {
+            self.saved(context, around);
+        }
+    }
+
+    fn saved(&mut self, context: &mut Context, around: &mut Surroundings) {
+        let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
+        self.base = packed.expect("only what is packed is saved").manifest.clone();
+        let Draft { snapshot, .. } = self.drop_draft(around).expect("seen above");
+        self.journal.trim(self.base.journal, self.base.stamp);
+        around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
+        self.saved_at = context.now;
+        around.saved = true;
+        let holders: Vec<_> = context.post(self.rank).wanted_holders().filter(|holder| *holder != context.me).collect();
+        if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
+            let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());
+            let saved = RankEvent::Saved { checkpoint: self.base.id, holders, image_bytes, logged_bytes };
+            context.tell_launcher(self.rank, self.epoch, saved);
+        }
+    }
+}
