@@ -222,7 +222,9 @@ impl Job {
                 true
             }
             JobDecree::Testify { lost, witness, ref testimony } => {
-                if let Some(inquest) = self.inquests.get_mut(&lost) { inquest.hear(witness, testimony) }
+                if let Some(inquest) = self.inquests.get_mut(&lost) {
+                    inquest.hear(witness, testimony)
+                }
                 false
             }
             JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, view),
@@ -253,7 +255,9 @@ impl Job {
                 true
             }
             JobDecree::Inventory { revival, witness, ref claims } => {
-                if let Some(current) = self.revival.as_mut() { current.hear(revival, witness, claims) }
+                if let Some(current) = self.revival.as_mut() {
+                    current.hear(revival, witness, claims)
+                }
                 false
             }
             JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {

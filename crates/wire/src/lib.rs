@@ -1,0 +1,30 @@
+//! How agents, launchers and commands talk: the protocol's packets over links, and one-shot requests.
+
+mod program;
+mod request;
+mod scout;
+mod transport;
+
+pub use program::Program;
+pub use request::{Error, Request, Response, Survey, request, survey};
+pub use scout::Scout;
+pub use transport::{Incoming, Transport};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The one encoding of everything on the wire, in the ledger and on disk.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our own types can be encoded")
+}
+
+/// None if the bytes are not a `T`.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+/// A number that no other node, disk or process will draw.
+pub fn random_id() -> u64 {
+    use std::hash::{BuildHasher, RandomState};
+    RandomState::new().hash_one(std::time::SystemTime::now())
+}

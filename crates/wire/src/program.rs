@@ -1,0 +1,23 @@
+//! What a job runs.
+
+use holdfast_platform::{Environment, Needs};
+use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+/// The contents of `JobSpec::program`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Program {
+    /// Absolute, and the same on every machine.
+    pub path: PathBuf,
+    /// With the program's name first.
+    pub arguments: Vec<OsString>,
+    /// The launcher's.
+    pub environment: Environment,
+    pub directory: PathBuf,
+    /// In Unix seconds.
+    pub launched: f64,
+    /// Memory for this job's logs on each machine, in place of the agent's own setting.
+    pub log_budget: Option<u64>,
+    pub needs: Option<Needs>,
+}

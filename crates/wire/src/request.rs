@@ -1,0 +1,67 @@
+//! Questions to whichever agent is at an address.
+
+use holdfast_net::{AskError, ask};
+use holdfast_protocol::View;
+use holdfast_protocol::pool::Decree;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+use crate::{decode, encode};
+
+/// What a command, or an agent outside the pool, may ask.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// What the agent knows of the ledger, from this index on.
+    Survey { from: View },
+    /// Begin a new pool here, unless this agent knows of one.
+    Found,
+    /// Put this to the coordinators, once. Survey to see whether it took effect.
+    Propose(Decree),
+}
+
+/// One agent's knowledge.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub name: String,
+    /// The index of the first of `decrees`.
+    pub from: View,
+    pub decrees: Vec<Decree>,
+    /// Whether it has had news of a majority of the coordinators in the last seconds.
+    pub in_touch: bool,
+}
+
+/// The answer to a [`Request`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response {
+    Survey(Survey),
+    Done,
+    Refused(String),
+}
+
+/// Why a request had no useful answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Ask(#[from] AskError),
+    #[error("the agent at {0} gave an answer that this version does not understand")]
+    Garbled(String),
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// Asks one agent, and waits.
+pub fn request(address: &str, secret: &[u8], request: &Request, timeout: Duration) -> Result<Response, Error> {
+    match decode(&ask(address, secret, &encode(request), timeout)?) {
+        Some(Response::Refused(reason)) => Err(Error::Refused(reason)),
+        Some(response) => Ok(response),
+        None => Err(Error::Garbled(address.into())),
+    }
+}
+
+/// Asks one agent for the decrees from index `from` on.
+pub fn survey(address: &str, secret: &[u8], from: View, timeout: Duration) -> Result<Survey, Error> {
+    match request(address, secret, &Request::Survey { from }, timeout)? {
+        Response::Survey(survey) => Ok(survey),
+        _ => Err(Error::Garbled(address.into())),
+    }
+}

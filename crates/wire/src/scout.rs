@@ -1,0 +1,63 @@
+//! Finding the pool when gossip does not come: before joining, after being given up, or behind a cut.
+
+use holdfast_protocol::View;
+use holdfast_protocol::pool::Pool;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crate::{Error, Survey, survey};
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+const PAUSE: Duration = Duration::from_millis(150);
+/// Dead addresses answer only with the timeout, so several are asked at a time.
+const AT_ONCE: usize = 6;
+
+type OnAnswer = dyn Fn(&str, Result<Survey, Error>) + Send + Sync;
+
+/// Surveys the addresses that it was given and those of the pool's machines, in turn, off the caller's thread.
+pub struct Scout {
+    given: Vec<String>,
+    secret: Arc<[u8]>,
+    on_answer: Arc<OnAnswer>,
+    out: Arc<AtomicUsize>,
+    turn: usize,
+    next: Instant,
+}
+
+impl Scout {
+    /// `on_answer` is called on another thread, with the address.
+    pub fn new(
+        given: Vec<String>,
+        secret: &[u8],
+        on_answer: impl Fn(&str, Result<Survey, Error>) + Send + Sync + 'static,
+    ) -> Scout {
+        let (out, next) = (Arc::default(), Instant::now());
+        Scout { given, secret: secret.into(), on_answer: Arc::new(on_answer), out, turn: 0, next }
+    }
+
+    /// Asks the next address for the decrees from `from` on, unless one was asked a moment ago.
+    pub fn search(&mut self, pool: &Pool, from: View) {
+        if Instant::now() < self.next || self.out.load(Relaxed) >= AT_ONCE {
+            return;
+        }
+        let known: Vec<_> = pool.members.live.values().map(|member| &member.spec.address).collect();
+        self.turn += 1;
+        let address = match (self.given.len(), known.len()) {
+            (0, 0) => return,
+            (given, count) if given == 0 || count > 0 && self.turn.is_multiple_of(2) => {
+                known[crate::random_id() as usize % count]
+            }
+            (given, 0) => &self.given[(self.turn - 1) % given],
+            (given, _) => &self.given[self.turn / 2 % given],
+        };
+        let (address, secret, on_answer, out) =
+            (address.clone(), self.secret.clone(), self.on_answer.clone(), self.out.clone());
+        self.next = Instant::now() + PAUSE;
+        out.fetch_add(1, Relaxed);
+        std::thread::spawn(move || {
+            on_answer(&address, survey(&address, &secret, from, TIMEOUT));
+            out.fetch_sub(1, Relaxed);
+        });
+    }
+}
