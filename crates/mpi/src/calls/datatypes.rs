@@ -1,0 +1,362 @@
+//! Building datatypes and asking about them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use holdfast_mpi_bindings::call;
+
+use super::arguments::{Array, Count, Out, Text};
+use crate::abi;
+use crate::datatype::arrays::{self, Stripes};
+use crate::datatype::{Block, Combiner, Datatype, Layout, Recipe, Type, predefined};
+use crate::error::{Result, ensure, error};
+use crate::handles::{self, Global, Object};
+
+fn publish(layout: Rc<Layout>, recipe: Recipe, new: Out<i32>) -> Result {
+    ensure!(layout.size <= isize::MAX as usize, Count, "the datatype would be larger than memory");
+    new.set(handles::give(&handles::create(|handle| Datatype::new(handle, layout, recipe))))
+}
+
+fn widened<T: Count>(array: Array<T>, length: usize) -> Result<Vec<i64>> {
+    Ok(array.read(length)?.iter().map(|&value| value.into()).collect())
+}
+
+fn in_bytes(items: i64, of: &Type) -> isize {
+    (items as isize).wrapping_mul(of.layout.extent())
+}
+
+#[call(Type_contiguous)]
+fn contiguous<C: Count>(count: C, old: Type, new: Out<i32>) -> Result {
+    let layout = Layout::of([Block::array(0, count.count()?, &old.layout)]);
+    publish(layout, Recipe::new(Combiner::Contiguous, &[&[count.into()]], &[], &[old]), new)
+}
+
+fn strided(count: impl Count, length: impl Count, stride: isize, old: &Type) -> Result<Rc<Layout>> {
+    let (count, length) = (count.count()?, length.length()?);
+    let of = Layout::of([Block::array(0, length, &old.layout)]);
+    Ok(Layout::of((length > 0).then_some(Block { offset: 0, count, stride, of })))
+}
+
+#[call(Type_vector)]
+fn vector<C: Count>(count: C, length: C, stride: C, old: Type, new: Out<i32>) -> Result {
+    let layout = strided(count, length, in_bytes(stride.into(), &old), &old)?;
+    publish(layout, Recipe::new(Combiner::Vector, &[&[count, length, stride].map(C::into)], &[], &[old]), new)
+}
+
+#[call(Type_create_hvector, Type_hvector)]
+fn hvector<C: Count>(count: C, length: C, stride: isize, old: Type, new: Out<i32>) -> Result {
+    let layout = strided(count, length, stride, &old)?;
+    publish(layout, Recipe::new(Combiner::Hvector, &[&[count, length].map(C::into)], &[stride], &[old]), new)
+}
+
+fn listed(lengths: &[i64], offsets: impl Iterator<Item = isize>, old: &Type) -> Result<Rc<Layout>> {
+    let blocks =
+        lengths.iter().cycle().zip(offsets).map(|(length, at)| Ok(Block::array(at, length.length()?, &old.layout)));
+    Ok(Layout::of(blocks.collect::<Result<Vec<_>>>()?))
+}
+
+#[call(Type_indexed)]
+fn indexed<C: Count>(count: C, lengths: Array<C>, places: Array<C>, old: Type, new: Out<i32>) -> Result {
+    let (lengths, places) = (widened(lengths, count.count()?)?, widened(places, count.count()?)?);
+    let layout = listed(&lengths, places.iter().map(|&place| in_bytes(place, &old)), &old)?;
+    publish(layout, Recipe::new(Combiner::Indexed, &[&[count.into()], &lengths, &places], &[], &[old]), new)
+}
+
+#[call(Type_create_hindexed, Type_hindexed)]
+fn hindexed<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, old: Type, new: Out<i32>) -> Result {
+    let (lengths, offsets) = (widened(lengths, count.count()?)?, offsets.read(count.count()?)?);
+    let layout = listed(&lengths, offsets.iter().copied(), &old)?;
+    publish(layout, Recipe::new(Combiner::Hindexed, &[&[count.into()], &lengths], offsets, &[old]), new)
+}
+
+#[call(Type_create_indexed_block)]
+fn indexed_block<C: Count>(count: C, length: C, places: Array<C>, old: Type, new: Out<i32>) -> Result {
+    let places = widened(places, count.count()?)?;
+    let layout = listed(&[length.into()], places.iter().map(|&place| in_bytes(place, &old)), &old)?;
+    publish(layout, Recipe::new(Combiner::IndexedBlock, &[&[count, length].map(C::into), &places], &[], &[old]), new)
+}
+
+#[call(Type_create_hindexed_block)]
+fn hindexed_block<C: Count>(count: C, length: C, offsets: Array<isize>, old: Type, new: Out<i32>) -> Result {
+    let offsets = offsets.read(count.count()?)?;
+    let layout = listed(&[length.into()], offsets.iter().copied(), &old)?;
+    publish(layout, Recipe::new(Combiner::HindexedBlock, &[&[count, length].map(C::into)], offsets, &[old]), new)
+}
+
+#[call(Type_create_struct, Type_struct)]
+fn structure<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, types: Array<i32>, new: Out<i32>) -> Result {
+    let (lengths, offsets) = (widened(lengths, count.count()?)?, offsets.read(count.count()?)?);
+    let types: Vec<Type> =
+        types.read(count.count()?)?.iter().map(|&handle| handles::find(handle)).collect::<Result<_>>()?;
+    let (mut blocks, mut lower, mut upper) = (Vec::new(), None, None);
+    for ((length, &offset), old) in lengths.iter().zip(offsets).zip(&types) {
+        match old.handle() {
+            predefined::LOWER_BOUND => lower = Some(offset.min(lower.unwrap_or(offset))),
+            predefined::UPPER_BOUND => upper = Some(offset.max(upper.unwrap_or(offset))),
+            _ => blocks.push(Block::array(offset, length.length()?, &old.layout)),
+        }
+    }
+    let layout = Layout::structure(blocks);
+    let (lower, upper) = (lower.unwrap_or(layout.bounds.start), upper.unwrap_or(layout.bounds.end));
+    let recipe = Recipe::new(Combiner::Struct, &[&[count.into()], &lengths], offsets, &types);
+    publish(layout.resized(lower, upper - lower), recipe, new)
+}
+
+#[call(Type_create_resized, Type_create_resized_c)]
+fn resized(old: Type, lower: isize, extent: isize, new: Out<i32>) -> Result {
+    publish(old.layout.resized(lower, extent), Recipe::new(Combiner::Resized, &[], &[lower, extent], &[old]), new)
+}
+
+fn dimension_count(dimensions: i32) -> Result<usize> {
+    ensure!(dimensions > 0, Dims, "an array cannot have {dimensions} dimensions");
+    Ok(dimensions as usize)
+}
+
+#[call(Type_create_subarray)]
+fn subarray<C: Count>(
+    dimensions: i32,
+    sizes: Array<C>,
+    widths: Array<C>,
+    starts: Array<C>,
+    order: i32,
+    old: Type,
+    new: Out<i32>,
+) -> Result {
+    let n = dimension_count(dimensions)?;
+    let (sizes, widths, starts) = (widened(sizes, n)?, widened(widths, n)?, widened(starts, n)?);
+    let windows: Vec<_> = (0..n).map(|i| Stripes::window(sizes[i], widths[i], starts[i])).collect::<Result<_>>()?;
+    let layout = arrays::select(&windows, order, &old.layout)?;
+    let integers: [&[i64]; 5] = [&[dimensions.into()], &sizes, &widths, &starts, &[order.into()]];
+    publish(layout, Recipe::new(Combiner::Subarray, &integers, &[], &[old]), new)
+}
+
+#[call(Type_create_darray)]
+fn darray<C: Count>(
+    size: i32,
+    rank: i32,
+    dimensions: i32,
+    sizes: Array<C>,
+    distributions: Array<i32>,
+    widths: Array<i32>,
+    processes: Array<i32>,
+    order: i32,
+    old: Type,
+    new: Out<i32>,
+) -> Result {
+    let n = dimension_count(dimensions)?;
+    let (sizes, processes) = (widened(sizes, n)?, widened(processes, n)?);
+    let (distributions, widths) = (widened(distributions, n)?, widened(widths, n)?);
+    let product = |processes: &[i64]| processes.iter().fold(1i64, |all, &along| all.saturating_mul(along.max(0)));
+    ensure!((0..size).contains(&rank), Rank, "there is no rank {rank} among {size}");
+    ensure!(product(&processes) == size.into(), Arg, "the process grid does not have {size} processes");
+    let share = |i: usize| {
+        let position = i64::from(rank) / product(&processes[i + 1..]) % processes[i];
+        Stripes::share(sizes[i], distributions[i] as i32, widths[i] as i32, processes[i], position)
+    };
+    let layout = arrays::select(&(0..n).map(share).collect::<Result<Vec<_>>>()?, order, &old.layout)?;
+    let head = [size, rank, dimensions].map(i64::from);
+    let integers: [&[i64]; 6] = [&head, &sizes, &distributions, &widths, &processes, &[order.into()]];
+    publish(layout, Recipe::new(Combiner::Darray, &integers, &[], &[old]), new)
+}
+
+#[call(Type_dup)]
+fn dup(old: Type, new: Out<i32>) -> Result {
+    let recipe = Recipe::new(Combiner::Dup, &[], &[], std::slice::from_ref(&old));
+    let copy = handles::create(|handle| Datatype::new(handle, old.layout.clone(), recipe));
+    copy.committed.set(old.committed.get());
+    new.put(Datatype::NULL);
+    old.attributes.copy_to(old.handle(), &copy.attributes)?;
+    new.set(handles::give(&copy))
+}
+
+#[call(Type_commit)]
+fn commit(datatype: Out<i32>) -> Result {
+    handles::find::<Datatype>(datatype.get()).map(|datatype| datatype.committed.set(true))
+}
+
+#[call(Type_free)]
+fn free(datatype: Out<i32>) -> Result {
+    datatype.free::<Datatype>(|datatype| {
+        ensure!(!handles::is_permanent(datatype), Type, "a predefined datatype cannot be freed");
+        if handles::holders(datatype) == 1 { datatype.attributes.delete_all(datatype.handle()) } else { Ok(()) }
+    })
+}
+
+#[call(Type_size, Type_size_x)]
+fn size<C: Count>(datatype: Type, size: Out<C>) -> Result {
+    size.set(C::or_undefined(Some(datatype.layout.size)))
+}
+
+#[call(Type_get_extent, Type_get_extent_x, Type_get_extent_c)]
+fn get_extent(datatype: Type, lower: Out<isize>, extent: Out<isize>) -> Result {
+    lower.put(datatype.layout.bounds.start);
+    extent.set(datatype.layout.extent())
+}
+
+#[call(Type_get_true_extent, Type_get_true_extent_x, Type_get_true_extent_c)]
+fn get_true_extent(datatype: Type, lower: Out<isize>, extent: Out<isize>) -> Result {
+    let bounds = &datatype.layout.true_bounds;
+    lower.put(bounds.start);
+    extent.set(bounds.end - bounds.start)
+}
+
+#[call(Type_extent)]
+fn extent(datatype: Type, extent: Out<isize>) -> Result {
+    extent.set(datatype.layout.extent())
+}
+
+#[call(Type_lb)]
+fn lower_bound(datatype: Type, bound: Out<isize>) -> Result {
+    bound.set(datatype.layout.bounds.start)
+}
+
+#[call(Type_ub)]
+fn upper_bound(datatype: Type, bound: Out<isize>) -> Result {
+    bound.set(datatype.layout.bounds.end)
+}
+
+#[call(Type_set_name)]
+fn set_name(datatype: Type, name: Text) -> Result {
+    name.name().map(|name| drop(datatype.name.replace(name)))
+}
+
+#[call(Type_get_name)]
+fn get_name(datatype: Type, name: Array<u8>, length: Out<i32>) -> Result {
+    length.set(name.write_text(abi::MAX_OBJECT_NAME, &datatype.name.borrow())?)
+}
+
+fn envelope<C: Count>(
+    datatype: &Type,
+    integers: Out<C>,
+    addresses: Out<C>,
+    types: Out<C>,
+    combiner: Out<i32>,
+) -> Result {
+    let recipe = &datatype.recipe;
+    integers.put(C::or_undefined(Some(recipe.integers.len())));
+    addresses.put(C::or_undefined(Some(recipe.addresses.len())));
+    types.put(C::or_undefined(Some(recipe.types.len())));
+    combiner.set(recipe.combiner as i32)
+}
+
+#[call(Type_get_envelope)]
+fn get_envelope(
+    datatype: Type,
+    integers: Out<i32>,
+    addresses: Out<i32>,
+    types: Out<i32>,
+    combiner: Out<i32>,
+) -> Result {
+    envelope(&datatype, integers, addresses, types, combiner)
+}
+
+/// A type is described in the classic form whichever constructor made it.
+#[call(Type_get_envelope_c)]
+fn get_envelope_large(
+    datatype: Type,
+    integers: Out<i64>,
+    addresses: Out<i64>,
+    large: Out<i64>,
+    types: Out<i64>,
+    combiner: Out<i32>,
+) -> Result {
+    large.put(0);
+    envelope(&datatype, integers, addresses, types, combiner)
+}
+
+#[call(Type_get_contents)]
+fn get_contents(
+    datatype: Type,
+    integer_room: i32,
+    address_room: i32,
+    type_room: i32,
+    integers: Array<i32>,
+    addresses: Array<isize>,
+    types: Array<i32>,
+) -> Result {
+    contents(&datatype.recipe, [integer_room, address_room, type_room].map(i64::from), integers, addresses, types)
+}
+
+#[call(Type_get_contents_c)]
+fn get_contents_large(
+    datatype: Type,
+    integer_room: i64,
+    address_room: i64,
+    _large_room: i64,
+    type_room: i64,
+    integers: Array<i32>,
+    addresses: Array<isize>,
+    _large: usize,
+    types: Array<i32>,
+) -> Result {
+    contents(&datatype.recipe, [integer_room, address_room, type_room], integers, addresses, types)
+}
+
+fn contents(
+    recipe: &Recipe,
+    room: [i64; 3],
+    integers: Array<i32>,
+    addresses: Array<isize>,
+    types: Array<i32>,
+) -> Result {
+    ensure!(recipe.combiner != Combiner::Named, Type, "a named datatype has no contents");
+    let needed = [recipe.integers.len(), recipe.addresses.len(), recipe.types.len()];
+    ensure!(room.iter().zip(needed).all(|(&room, needed)| room >= needed as i64), Arg, "the arrays are too short");
+    ensure!(
+        recipe.integers.iter().all(|&value| i32::try_from(value).is_ok()),
+        Type,
+        "an argument is too large for an int"
+    );
+    integers.fill(needed[0], recipe.integers.iter().map(|&value| value as i32))?;
+    addresses.fill(needed[1], recipe.addresses.iter().copied())?;
+    types.fill(needed[2], recipe.types.iter().map(handles::give))
+}
+
+#[call(Type_match_size)]
+fn match_size(class: i32, size: i32, datatype: Out<i32>) -> Result {
+    let class = ["REAL", "INTEGER", "COMPLEX"].get((class as usize).wrapping_sub(1));
+    let found = class.and_then(|class| predefined::by_name(&format!("MPI_{class}{size}")));
+    datatype.set(found.ok_or_else(|| error!(Arg, "no datatype of that class has {size} bytes"))?)
+}
+
+/// The types made for Fortran kinds so far. Asking twice gives the same handle.
+static KINDS: Global<RefCell<Vec<Type>>> = Global::new(RefCell::new(Vec::new()));
+
+fn fortran_kind(combiner: Combiner, arguments: &[i64], model: Option<&str>, new: Out<i32>) -> Result {
+    let model = model
+        .and_then(predefined::by_name)
+        .ok_or_else(|| error!(Arg, "no Fortran kind has that precision and range"))?;
+    let mut kinds = KINDS.borrow_mut();
+    if let Some(known) = kinds.iter().find(|kind| kind.recipe.combiner == combiner && kind.recipe.integers == arguments)
+    {
+        return new.set(known.handle());
+    }
+    new.put(predefined::fortran_kind(&*handles::find(model)?, Recipe::new(combiner, &[arguments], &[], &[])));
+    handles::find(new.get()).map(|kind| kinds.push(kind))
+}
+
+/// Among gfortran's kinds 4, 8, 10 and 16, the first with enough digits and range.
+fn real_kind(precision: i32, range: i32, names: [&str; 4]) -> Option<&str> {
+    let limits = [(6, 37), (15, 307), (18, 4931), (33, 4931)];
+    limits.iter().position(|limit| precision <= limit.0 && range <= limit.1).map(|kind| names[kind])
+}
+
+#[call(Type_create_f90_real)]
+fn f90_real(precision: i32, range: i32, new: Out<i32>) -> Result {
+    let model = real_kind(precision, range, ["MPI_REAL4", "MPI_REAL8", "MPI_LONG_DOUBLE", "MPI_REAL16"]);
+    fortran_kind(Combiner::F90Real, &[precision.into(), range.into()], model, new)
+}
+
+#[call(Type_create_f90_complex)]
+fn f90_complex(precision: i32, range: i32, new: Out<i32>) -> Result {
+    let model =
+        real_kind(precision, range, ["MPI_COMPLEX8", "MPI_COMPLEX16", "MPI_C_LONG_DOUBLE_COMPLEX", "MPI_COMPLEX32"]);
+    fortran_kind(Combiner::F90Complex, &[precision.into(), range.into()], model, new)
+}
+
+#[call(Type_create_f90_integer)]
+fn f90_integer(range: i32, new: Out<i32>) -> Result {
+    let kinds = [(2, "MPI_INTEGER1"), (4, "MPI_INTEGER2"), (9, "MPI_INTEGER4"), (18, "MPI_INTEGER8")];
+    let model = kinds.iter().find(|kind| range <= kind.0).map(|kind| kind.1);
+    fortran_kind(Combiner::F90Integer, &[range.into()], model, new)
+}

@@ -1,0 +1,27 @@
+//! The C interface. Each call is one Rust function, from which [`call`] or [`collective`] generates the exported
+//! symbols; the calls that are not supported are one list.
+//!
+//! [`call`]: holdfast_mpi_bindings::call
+//! [`collective`]: holdfast_mpi_bindings::collective
+
+// The standard fixes the parameters.
+#![allow(clippy::too_many_arguments)]
+
+mod arguments;
+mod attributes;
+mod communicators;
+mod completion;
+mod datatypes;
+mod environment;
+mod errors;
+mod groups;
+mod info;
+mod movement;
+mod packing;
+mod point_to_point;
+mod reductions;
+mod topologies;
+mod unsupported;
+
+use environment::require_running;
+use errors::raise;

@@ -1,0 +1,98 @@
+//! Packing into and out of the program's own byte buffers.
+
+use holdfast_mpi_bindings::call;
+
+use super::arguments::{Address, Array, Count, Out, Text, committed};
+use crate::communicator::Comm;
+use crate::datatype::external;
+use crate::error::{Result, ensure};
+
+/// The next `bytes` of a packed buffer, after which the position is moved.
+fn advance<C: Count>(packed: &mut Array<u8>, size: C, position: Out<C>, bytes: usize) -> Result<&mut [u8]> {
+    let (start, size) = (position.get().length()?, size.count()?);
+    ensure!(start + bytes <= size, Arg, "{bytes} bytes at position {start} are beyond a packed buffer of {size}");
+    let window = &mut packed.edit(start + bytes)?[start..];
+    position.put(C::or_undefined(Some(start + bytes)));
+    Ok(window)
+}
+
+#[call(Pack)]
+fn pack<C: Count>(
+    data: Address,
+    count: C,
+    datatype: i32,
+    mut packed: Array<u8>,
+    size: C,
+    position: Out<C>,
+    _comm: Comm,
+) -> Result {
+    let data = data.items(count, datatype)?;
+    advance(&mut packed, size, position, data.bytes()).map(|window| data.pack_into(window))
+}
+
+/// As in MPICH, a packed buffer that ends early fills what it can.
+#[call(Unpack)]
+fn unpack<C: Count>(
+    mut packed: Array<u8>,
+    size: C,
+    position: Out<C>,
+    data: Address,
+    count: C,
+    datatype: i32,
+    _comm: Comm,
+) -> Result {
+    let data = data.items(count, datatype)?;
+    let bytes = data.bytes().min(size.count()?.saturating_sub(position.get().length()?));
+    advance(&mut packed, size, position, bytes).map(|window| data.unpack(window))
+}
+
+#[call(Pack_size)]
+fn pack_size<C: Count>(count: C, datatype: i32, _comm: Comm, size: Out<C>) -> Result {
+    size.set(C::or_undefined(count.count()?.checked_mul(committed(datatype)?.layout.size)))
+}
+
+fn external_bytes(representation: &Text, count: impl Count, datatype: i32) -> Result<usize> {
+    ensure!(representation.bytes()? == b"external32", Arg, "the only data representation is \"external32\"");
+    Ok(count.count()? * committed(datatype)?.layout.measure(external::size))
+}
+
+#[call(Pack_external)]
+fn pack_external<C: Count>(
+    representation: Text,
+    data: Address,
+    count: C,
+    datatype: i32,
+    mut packed: Array<u8>,
+    size: i64,
+    position: Out<i64>,
+) -> Result {
+    let data = data.items(count, datatype)?;
+    let mut window = advance(&mut packed, size, position, external_bytes(&representation, count, datatype)?)?;
+    data.each_element(|element, native| {
+        external::encode(element, native, window.split_off_mut(..external::size(element)).expect("it was measured"));
+    });
+    Ok(())
+}
+
+#[call(Unpack_external)]
+fn unpack_external<C: Count>(
+    representation: Text,
+    mut packed: Array<u8>,
+    size: i64,
+    position: Out<i64>,
+    data: Address,
+    count: C,
+    datatype: i32,
+) -> Result {
+    let data = data.items(count, datatype)?;
+    let mut window = &*advance(&mut packed, size, position, external_bytes(&representation, count, datatype)?)?;
+    data.each_element(|element, native| {
+        external::decode(element, window.split_off(..external::size(element)).expect("it was measured"), native);
+    });
+    Ok(())
+}
+
+#[call(Pack_external_size)]
+fn pack_external_size<C: Count>(representation: Text, count: C, datatype: i32, size: Out<usize>) -> Result {
+    size.set(external_bytes(&representation, count, datatype)?)
+}

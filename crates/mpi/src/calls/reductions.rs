@@ -1,0 +1,201 @@
+//! Operations, and the collectives that apply them.
+
+use holdfast_mpi_bindings::{call, collective};
+
+use super::arguments::{Address, Array, Callback, Count, Out, committed};
+use super::movement::{Algorithm, Role, distinct};
+use crate::buffer::{Buffer, Scratch};
+use crate::collective::{Blocks, Round, gather, reduce as algorithms, spread};
+use crate::communicator::Comm;
+use crate::error::{Result, ensure};
+use crate::handles;
+use crate::reduction::{Function, Op, Operation, Reduction, UserFn, UserProxy};
+
+#[call(Op_create, Op_create_c)]
+fn op_create(function: Callback<UserFn>, commutative: bool, op: Out<i32>) -> Result {
+    let function = Function::User(function.required()?, None).into();
+    op.set(handles::give(&handles::create(|handle| Operation { handle, function, commutative })))
+}
+
+#[call(MPII_Op_set_cxx)]
+fn op_set_cxx(op: Op, proxy: Callback<UserProxy>) -> Result {
+    if let Function::User(function, _) = op.function.get() {
+        op.function.set(Function::User(function, proxy.0));
+    }
+    Ok(())
+}
+
+#[call(Op_free)]
+fn op_free(op: Out<i32>) -> Result {
+    op.free::<Operation>(|op| {
+        ensure!(!handles::is_permanent(op), Op, "a predefined operation cannot be freed");
+        Ok(())
+    })
+}
+
+#[call(Op_commutative)]
+fn op_commutative(op: Op, commutative: Out<i32>) -> Result {
+    commutative.set(op.commutative.into())
+}
+
+fn reduction(op: i32, datatype: i32) -> Result<Reduction> {
+    Reduction::new(&*handles::find(op)?, &committed(datatype)?)
+}
+
+/// A rank's operand, which with `MPI_IN_PLACE` is where the result will go.
+fn operand(send: Address, receive: Address, count: impl Count, datatype: i32, comm: &Comm) -> Result<Buffer> {
+    if send.is_in_place() && comm.remote.is_none() {
+        return receive.items(count, datatype);
+    }
+    let input = send.items(count, datatype)?;
+    if send == receive {
+        distinct(&input, &input)?;
+    }
+    Ok(input)
+}
+
+#[call(Reduce_local)]
+fn reduce_local<C: Count>(input: Address, output: Address, count: C, datatype: i32, op: i32) -> Result {
+    let (input, output) = (input.items(count, datatype)?, output.items(count, datatype)?);
+    distinct(&input, &output)?;
+    reduction(op, datatype).map(|reduction| reduction.combine(&input, &output))
+}
+
+#[collective(Reduce)]
+fn reduce<C: Count>(
+    send: Address,
+    receive: Address,
+    count: C,
+    datatype: i32,
+    op: i32,
+    root: i32,
+    comm: Comm,
+) -> Result<impl Algorithm> {
+    let role = Role::of(root, &comm)?;
+    let output = role.is_root(&comm).then(|| receive.items(count, datatype)).transpose()?;
+    let input =
+        || if output.is_some() { operand(send, receive, count, datatype, &comm) } else { send.items(count, datatype) };
+    let input = if role.contributes() { Some((input()?, reduction(op, datatype)?)) } else { None };
+    Ok(Round::next(&comm).run(async move |round| match (role, input, output) {
+        (Role::Member(root), Some((input, reduction)), output) => {
+            let total = algorithms::reduce(round.local(), root, &input, &reduction).await;
+            total.zip(output).into_iter().for_each(|(total, output)| output.copy_from(&total));
+        }
+        (Role::Facing(root), Some((input, reduction)), _) => {
+            let total = algorithms::reduce(round.local(), 0, &input, &reduction).await;
+            total.into_iter().for_each(|total| round.others().send(root, &total));
+        }
+        (Role::Root, _, Some(output)) => round.others().receive(0, &output).await,
+        _ => {}
+    }))
+}
+
+/// The total at the first rank: of its own group, or in an intercommunicator of the other.
+async fn total_at_first(round: &Round, input: &Buffer, reduction: &Reduction) -> Option<Scratch> {
+    let total = algorithms::reduce(round.local(), 0, input, reduction).await?;
+    if let Some(remote) = round.remote() {
+        remote.send(0, &total);
+        remote.receive(0, &total).await;
+    }
+    Some(total)
+}
+
+#[collective(Allreduce)]
+fn allreduce<C: Count>(
+    send: Address,
+    receive: Address,
+    count: C,
+    datatype: i32,
+    op: i32,
+    comm: Comm,
+) -> Result<impl Algorithm> {
+    let (input, output) = (operand(send, receive, count, datatype, &comm)?, receive.items(count, datatype)?);
+    let reduction = reduction(op, datatype)?;
+    Ok(Round::next(&comm).run(async move |round| {
+        if round.remote().is_none() {
+            return algorithms::allreduce(round.local(), &input, &output, &reduction).await;
+        }
+        total_at_first(round, &input, &reduction).await.into_iter().for_each(|total| output.copy_from(&total));
+        spread::broadcast(round.local(), 0, &output).await;
+    }))
+}
+
+fn reduce_and_scatter(
+    send: Address,
+    receive: Address,
+    counts: Vec<usize>,
+    datatype: i32,
+    op: i32,
+    comm: Comm,
+) -> Result<impl Algorithm> {
+    let input = operand(send, receive, counts.iter().sum::<usize>() as i64, datatype, &comm)?;
+    let (output, reduction) = (receive.items(counts[comm.rank] as i64, datatype)?, reduction(op, datatype)?);
+    Ok(Round::next(&comm).run(async move |round| {
+        let total = total_at_first(round, &input, &reduction).await;
+        let blocks = total.as_ref().map(|total| {
+            let ranges = counts.iter().scan(0, |end, count| Some(std::mem::replace(end, *end + count)..*end));
+            Blocks::Listed(ranges.map(|range| total.part(range)).collect())
+        });
+        gather::scatter(round.local(), 0, blocks.as_ref(), Some(&output)).await;
+    }))
+}
+
+#[collective(Reduce_scatter)]
+fn reduce_scatter<C: Count>(
+    send: Address,
+    receive: Address,
+    counts: Array<C>,
+    datatype: i32,
+    op: i32,
+    comm: Comm,
+) -> Result<impl Algorithm> {
+    let counts = counts.read(comm.local.size())?.iter().map(|count| count.count()).collect::<Result<_>>()?;
+    reduce_and_scatter(send, receive, counts, datatype, op, comm)
+}
+
+#[collective(Reduce_scatter_block)]
+fn reduce_scatter_block<C: Count>(
+    send: Address,
+    receive: Address,
+    count: C,
+    datatype: i32,
+    op: i32,
+    comm: Comm,
+) -> Result<impl Algorithm> {
+    reduce_and_scatter(send, receive, vec![count.count()?; comm.local.size()], datatype, op, comm)
+}
+
+#[collective(Scan)]
+fn scan<C: Count>(
+    send: Address,
+    receive: Address,
+    count: C,
+    datatype: i32,
+    op: i32,
+    comm: Comm,
+) -> Result<impl Algorithm> {
+    comm.require_intra()?;
+    let (input, output) = (operand(send, receive, count, datatype, &comm)?, receive.items(count, datatype)?);
+    let reduction = reduction(op, datatype)?;
+    Ok(Round::next(&comm).run(async move |round| {
+        output.copy_from(&algorithms::scan(round.local(), &input, &reduction).await.inclusive);
+    }))
+}
+
+#[collective(Exscan)]
+fn exscan<C: Count>(
+    send: Address,
+    receive: Address,
+    count: C,
+    datatype: i32,
+    op: i32,
+    comm: Comm,
+) -> Result<impl Algorithm> {
+    comm.require_intra()?;
+    let (input, reduction) = (operand(send, receive, count, datatype, &comm)?, reduction(op, datatype)?);
+    let output = (comm.rank > 0).then(|| receive.items(count, datatype)).transpose()?;
+    Ok(Round::next(&comm).run(async move |round| {
+        let below = algorithms::scan(round.local(), &input, &reduction).await.exclusive;
+        below.zip(output).into_iter().for_each(|(below, output)| output.copy_from(&below));
+    }))
+}

@@ -1,0 +1,145 @@
+//! Collective algorithms, each written once as a future for both the blocking and the non-blocking call.
+//!
+//! Sends are eager, so an algorithm only ever waits for one named message. Which algorithm runs depends on the
+//! communicator's size and the call's arguments alone. Costs are given for `p` ranks and `n` bytes.
+
+pub mod exchange;
+pub mod gather;
+pub mod reduce;
+pub mod spread;
+mod tree;
+
+use std::cell::Cell;
+
+use crate::buffer::Buffer;
+use crate::communicator::{Comm, Traffic};
+use crate::error::{Error, Result};
+use crate::group::Members;
+use crate::matching::{Context, Header, Pattern, Receipt, truncation};
+use crate::progress::{finished, matcher};
+
+/// One collective call on this rank.
+pub struct Round {
+    local: Members,
+    remote: Option<Members>,
+    rank: usize,
+    context: Context,
+    tag: i32,
+    /// After an error the algorithm still runs to its end, so that other ranks are not left waiting.
+    failure: Cell<Option<Error>>,
+}
+
+impl Round {
+    /// Takes the communicator's next turn now, although the algorithm may run later.
+    pub fn next(comm: &Comm) -> Round {
+        let (context, tag) = (comm.context(Traffic::Collective), comm.next_collective());
+        Round::among(comm.local.clone(), comm.rank, comm.remote.clone(), context, tag)
+    }
+
+    pub fn among(local: Members, rank: usize, remote: Option<Members>, context: Context, tag: i32) -> Round {
+        Round { local, remote, rank, context, tag, failure: Cell::new(None) }
+    }
+
+    pub async fn run<T>(self, algorithm: impl AsyncFnOnce(&Round) -> T) -> Result<T> {
+        let output = algorithm(&self).await;
+        self.failure.take().map_or(Ok(output), Err)
+    }
+
+    pub fn local(&self) -> Team<'_> {
+        Team { round: self, members: &self.local, first: 0, stride: 1, size: self.local.size(), me: self.rank }
+    }
+
+    /// The other group of an intercommunicator. The groups are disjoint, so both can share a context and tag.
+    pub fn remote(&self) -> Option<Team<'_>> {
+        let members = self.remote.as_ref()?;
+        Some(Team { round: self, members, first: 0, stride: 1, size: members.size(), me: usize::MAX })
+    }
+
+    /// The group that roots and blocks refer to.
+    pub fn others(&self) -> Team<'_> {
+        self.remote().unwrap_or(self.local())
+    }
+
+    fn note(&self, error: Option<Error>) {
+        if error.is_some() {
+            self.failure.set(self.failure.take().or(error));
+        }
+    }
+}
+
+/// The ranks that an algorithm runs among, numbered from 0.
+#[derive(Clone, Copy)]
+pub struct Team<'a> {
+    round: &'a Round,
+    members: &'a Members,
+    first: usize,
+    stride: usize,
+    pub size: usize,
+    /// Equals no rank in a remote group.
+    pub me: usize,
+}
+
+impl Team<'_> {
+    /// Every `stride`th rank, counted so that this rank is among them. `stride` divides the size.
+    fn strided(self, stride: usize) -> Self {
+        let first = self.first + self.me % stride * self.stride;
+        Team { first, stride: self.stride * stride, size: self.size / stride, me: self.me / stride, ..self }
+    }
+
+    pub fn peer(self, rank: usize) -> u32 {
+        self.members.peer(self.first + rank * self.stride)
+    }
+
+    fn header(self, to: usize, bytes: usize) -> Header {
+        Header::new(self.round.context, self.peer(to), self.round.tag, bytes)
+    }
+
+    pub fn send(self, to: usize, data: &Buffer) {
+        matcher().send(self.header(to, data.bytes()), data);
+    }
+
+    pub fn send_bytes(self, to: usize, bytes: &[u8]) {
+        matcher().send_bytes(self.header(to, bytes.len()), bytes);
+    }
+
+    async fn take(self, from: usize, into: Option<Buffer>) -> Receipt {
+        let pattern = Pattern { context: self.round.context, peer: Some(self.peer(from)), tag: Some(self.round.tag) };
+        let ticket = matcher().post(pattern, into);
+        finished(ticket).await
+    }
+
+    pub async fn receive(self, from: usize, into: &Buffer) {
+        self.round.note(self.take(from, Some(into.clone())).await.error);
+    }
+
+    pub async fn receive_bytes(self, from: usize) -> Vec<u8> {
+        self.take(from, None).await.payload
+    }
+
+    /// Copies this rank's own contribution.
+    pub fn copy(self, from: &Buffer, into: &Buffer) {
+        self.round.note(truncation(from.bytes(), into));
+        into.copy_from(from);
+    }
+
+    pub fn unpack(self, bytes: &[u8], into: &Buffer) {
+        self.round.note(truncation(bytes.len(), into));
+        into.unpack(bytes);
+    }
+}
+
+/// A buffer with a block for each rank.
+pub enum Blocks {
+    /// The first of equal blocks that follow each other.
+    Equal(Buffer),
+    Listed(Vec<Buffer>),
+}
+
+impl Blocks {
+    pub fn get(&self, rank: usize) -> Buffer {
+        match self {
+            Blocks::Equal(first) => first.part(rank * first.count()..(rank + 1) * first.count()),
+            Blocks::Listed(blocks) => blocks[rank].clone(),
+        }
+    }
+}

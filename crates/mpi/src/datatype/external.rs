@@ -1,0 +1,37 @@
+//! The external32 representation: big-endian, with sizes that the standard fixes.
+
+use rustc_apfloat::ieee::{Quad, X87DoubleExtended};
+use rustc_apfloat::{Float, FloatConvert};
+
+use super::Element;
+
+pub fn size(element: Element) -> usize {
+    match element {
+        Element::Narrowed { external, .. } => external,
+        _ => element.size(),
+    }
+}
+
+pub fn encode(element: Element, native: &[u8], external: &mut [u8]) {
+    if element == Element::Extended {
+        let mut bits = [0; 16];
+        bits[..Element::EXTENDED_VALUE_BYTES].copy_from_slice(&native[..Element::EXTENDED_VALUE_BYTES]);
+        let quad: Quad = X87DoubleExtended::from_bits(u128::from_le_bytes(bits)).convert(&mut false).value;
+        return external.copy_from_slice(&quad.to_bits().to_be_bytes());
+    }
+    external.copy_from_slice(&native[..external.len()]);
+    external.reverse();
+}
+
+pub fn decode(element: Element, external: &[u8], native: &mut [u8]) {
+    if element == Element::Extended {
+        let bits = u128::from_be_bytes(external.try_into().expect("an extended number takes 16 bytes"));
+        let extended: X87DoubleExtended = Quad::from_bits(bits).convert(&mut false).value;
+        return native.copy_from_slice(&extended.to_bits().to_le_bytes());
+    }
+    let negative = matches!(element, Element::Narrowed { signed: true, .. }) && external[0] >= 0x80;
+    let (value, extension) = native.split_at_mut(external.len());
+    value.copy_from_slice(external);
+    value.reverse();
+    extension.fill(if negative { 0xff } else { 0 });
+}

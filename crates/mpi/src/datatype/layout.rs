@@ -1,0 +1,246 @@
+//! A type map as a tree of strided blocks. Its size follows the constructor calls, not the number of bytes.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+/// A basic element, as far as moving it is concerned.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Element {
+    /// So many bytes, which external32 stores in the opposite order.
+    Plain(usize),
+    /// An integer of `size` bytes, of which external32 keeps only `external`.
+    Narrowed { size: usize, external: usize, signed: bool },
+    /// An x87 `long double`: ten bytes of value and six of padding.
+    Extended,
+}
+
+impl Element {
+    pub const EXTENDED_VALUE_BYTES: usize = 10;
+
+    pub fn size(self) -> usize {
+        match self {
+            Element::Plain(size) | Element::Narrowed { size, .. } => size,
+            Element::Extended => 16,
+        }
+    }
+}
+
+/// `count` copies of a layout, the first at `offset` and each `stride` bytes after the last.
+#[derive(Clone, Debug)]
+pub struct Block {
+    pub offset: isize,
+    pub count: usize,
+    pub stride: isize,
+    pub of: Rc<Layout>,
+}
+
+impl Block {
+    /// Copies that follow each other as in an array.
+    pub fn array(offset: isize, count: usize, of: &Rc<Layout>) -> Block {
+        Block { offset, count, stride: of.extent(), of: of.clone() }
+    }
+
+    fn spread(&self, one: &Range<isize>) -> Range<isize> {
+        let last = (self.count as isize - 1).wrapping_mul(self.stride);
+        let shift = |bound: isize, by: isize| self.offset.wrapping_add(bound).wrapping_add(by);
+        shift(one.start, last.min(0))..shift(one.end, last.max(0))
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Shape {
+    /// One basic element to MPI, made of so many parts: two for a complex number.
+    Basic(Element, usize),
+    Blocks(Vec<Block>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Layout {
+    shape: Shape,
+    /// Bytes of data in one item.
+    pub size: usize,
+    /// Basic elements in one item.
+    pub elements: usize,
+    /// The lower and upper bound, which space items apart. The upper may be the lesser.
+    pub bounds: Range<isize>,
+    /// Where the data really lie.
+    pub true_bounds: Range<isize>,
+    alignment: usize,
+    /// The data are one run of bytes, in order.
+    dense: bool,
+    /// Some of the data bytes are padding, which holds whatever was in memory.
+    pub padded: bool,
+}
+
+impl Layout {
+    pub fn basic(element: Element, parts: usize) -> Rc<Layout> {
+        let size = element.size() * parts;
+        Rc::new(Layout {
+            shape: Shape::Basic(element, parts),
+            size,
+            elements: 1,
+            bounds: 0..size as isize,
+            true_bounds: 0..size as isize,
+            alignment: element.size(),
+            dense: true,
+            padded: element == Element::Extended,
+        })
+    }
+
+    pub fn of(blocks: impl IntoIterator<Item = Block>) -> Rc<Layout> {
+        let hull = |a: Range<isize>, b: Range<isize>| a.start.min(b.start)..a.end.max(b.end);
+        let mut blocks: Vec<Block> = blocks.into_iter().filter(|block| block.count > 0).collect();
+        let bounds = blocks.iter().map(|block| block.spread(&block.of.bounds)).reduce(hull).unwrap_or(0..0);
+        blocks.retain(|block| block.of.size > 0);
+        let spans = || blocks.iter().map(|block| block.spread(&block.of.true_bounds));
+        let total = |each: fn(&Layout) -> usize| {
+            blocks.iter().fold(0, |sum: usize, block| sum.saturating_add(block.count.saturating_mul(each(&block.of))))
+        };
+        Rc::new(Layout {
+            size: total(|layout| layout.size),
+            elements: total(|layout| layout.elements),
+            bounds,
+            true_bounds: spans().reduce(hull).unwrap_or(0..0),
+            alignment: blocks.iter().map(|block| block.of.alignment).max().unwrap_or(1),
+            dense: blocks.iter().all(|block| block.of.is_one_run(block.count, block.stride))
+                && spans().zip(spans().skip(1)).all(|(this, next)| this.end == next.start),
+            padded: blocks.iter().any(|block| block.of.padded),
+            shape: Shape::Blocks(blocks),
+        })
+    }
+
+    /// As [`Layout::of`], with the extent rounded up as a C compiler rounds a structure's.
+    pub fn structure(blocks: impl IntoIterator<Item = Block>) -> Rc<Layout> {
+        let layout = Layout::of(blocks);
+        let extent = layout.extent() + (-layout.extent()).rem_euclid(layout.alignment as isize);
+        layout.resized(layout.bounds.start, extent)
+    }
+
+    pub fn resized(&self, lower: isize, extent: isize) -> Rc<Layout> {
+        Rc::new(Layout { bounds: lower..lower.wrapping_add(extent), ..self.clone() })
+    }
+
+    pub fn extent(&self) -> isize {
+        self.bounds.end.wrapping_sub(self.bounds.start)
+    }
+
+    /// Whether `count` items, `stride` apart, are one run of bytes.
+    #[inline]
+    pub fn is_one_run(&self, count: usize, stride: isize) -> bool {
+        self.dense && (count <= 1 || stride == self.size as isize)
+    }
+
+    /// Visits the runs of bytes of `count` items in order, as offset and length, until `visit` returns false.
+    pub fn runs(&self, at: isize, count: usize, stride: isize, visit: &mut impl FnMut(isize, usize) -> bool) -> bool {
+        if self.size == 0 || self.is_one_run(count, stride) {
+            return visit(at + self.true_bounds.start, count * self.size);
+        }
+        let mut items = (0..count as isize).map(|index| at + index * stride);
+        match &self.shape {
+            Shape::Blocks(blocks) if !self.dense => items.all(|at| {
+                blocks.iter().all(|block| block.of.runs(at + block.offset, block.count, block.stride, visit))
+            }),
+            _ => items.all(|at| visit(at + self.true_bounds.start, self.size)),
+        }
+    }
+
+    /// Visits every element of one item in order, with its offset.
+    pub fn each_element(&self, at: isize, visit: &mut impl FnMut(isize, Element)) {
+        match &self.shape {
+            Shape::Basic(element, parts) => {
+                (0..*parts).for_each(|part| visit(at + (part * element.size()) as isize, *element));
+            }
+            Shape::Blocks(blocks) => {
+                for block in blocks {
+                    for index in 0..block.count as isize {
+                        block.of.each_element(at + block.offset + index * block.stride, visit);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The sum of a measure over the elements of one item.
+    pub fn measure(&self, of: fn(Element) -> usize) -> usize {
+        match &self.shape {
+            Shape::Basic(element, parts) => of(*element) * parts,
+            Shape::Blocks(blocks) => blocks.iter().map(|block| block.count * block.of.measure(of)).sum(),
+        }
+    }
+
+    /// How many basic elements the first `bytes` of a series of items hold, unless they end inside one.
+    pub fn elements_in(&self, bytes: usize) -> Option<usize> {
+        self.convert(bytes, |layout| layout.size, |layout| layout.elements)
+    }
+
+    /// How many bytes the first `elements` of a series of items take.
+    pub fn bytes_in(&self, elements: usize) -> Option<usize> {
+        self.convert(elements, |layout| layout.elements, |layout| layout.size)
+    }
+
+    fn convert(&self, amount: usize, from: fn(&Layout) -> usize, to: fn(&Layout) -> usize) -> Option<usize> {
+        if amount == 0 {
+            return Some(0);
+        }
+        let mut total = amount.checked_div(from(self))? * to(self);
+        let mut rest = amount % from(self);
+        if let Shape::Blocks(blocks) = &self.shape {
+            for block in blocks {
+                let taken = rest.min(block.count * from(&block.of));
+                total += block.of.convert(taken, from, to)?;
+                rest -= taken;
+            }
+        }
+        (rest == 0).then_some(total)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn layouts() -> impl Strategy<Value = Rc<Layout>> {
+        let basic = (0..4u32).prop_map(|power| Layout::basic(Element::Plain(1 << power), 1));
+        basic.prop_recursive(3, 12, 3, |inner| {
+            // Small multiples of the size make abutting blocks, which are the ones that get merged, common.
+            let block = (-2..4isize, 0..4usize, -2..3isize, inner).prop_map(|(offset, count, stride, of)| Block {
+                offset: offset * of.size as isize,
+                count,
+                stride: stride * of.size as isize,
+                of,
+            });
+            prop::collection::vec(block, 0..3).prop_map(Layout::of)
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn merged_runs_cover_the_same_bytes_as_the_elements(layout in layouts(), count in 0..4usize) {
+            let (mut by_runs, mut by_elements) = (Vec::new(), Vec::new());
+            layout.runs(0, count, layout.extent(), &mut |at, length| {
+                by_runs.extend(at..at + length as isize);
+                true
+            });
+            for index in 0..count as isize {
+                let mut visit = |at, element: Element| by_elements.extend(at..at + element.size() as isize);
+                layout.each_element(index * layout.extent(), &mut visit);
+            }
+            prop_assert_eq!(by_runs.len(), count * layout.size);
+            prop_assert_eq!(by_runs, by_elements);
+        }
+
+        #[test]
+        fn partial_items_convert_between_bytes_and_elements(layout in layouts()) {
+            let mut ends = vec![0];
+            layout.each_element(0, &mut |_, element| ends.push(ends[ends.len() - 1] + element.size()));
+            for bytes in 0..=layout.size {
+                prop_assert_eq!(layout.elements_in(bytes), ends.binary_search(&bytes).ok());
+            }
+            for (elements, bytes) in ends.into_iter().enumerate() {
+                prop_assert_eq!(layout.bytes_in(elements), Some(bytes));
+            }
+        }
+    }
+}

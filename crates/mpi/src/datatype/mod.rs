@@ -1,0 +1,75 @@
+//! Datatypes: a [`Layout`] that says where the bytes are, and the recipe by which the program built it.
+
+pub mod arrays;
+pub mod external;
+mod layout;
+pub mod predefined;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+pub use layout::{Block, Element, Layout};
+
+use crate::attributes::Attributes;
+use crate::handles::{Handle, object};
+use crate::reduction::Operand;
+
+pub type Type = Rc<Datatype>;
+
+pub struct Datatype {
+    handle: Handle<Datatype>,
+    pub layout: Rc<Layout>,
+    pub recipe: Recipe,
+    /// What predefined operations see in one item: so many operands side by side. `None` if they do not apply.
+    pub operands: Option<(Operand, usize)>,
+    pub committed: Cell<bool>,
+    pub name: RefCell<Vec<u8>>,
+    pub attributes: Attributes,
+}
+object!(Datatype, null: 0x0c00_0000, Type, "datatype");
+
+impl Datatype {
+    pub fn new(handle: Handle<Datatype>, layout: Rc<Layout>, recipe: Recipe) -> Datatype {
+        let operands = match recipe.combiner {
+            Combiner::Dup => recipe.types[0].operands,
+            Combiner::Contiguous => recipe.types[0].operands.map(|(kind, n)| (kind, n * recipe.integers[0] as usize)),
+            _ => None,
+        };
+        let (committed, name, attributes) = Default::default();
+        Datatype { handle, layout, recipe, operands, committed, name, attributes }
+    }
+}
+
+/// The constructor and its arguments, as `MPI_Type_get_contents` gives them back.
+pub struct Recipe {
+    pub combiner: Combiner,
+    pub integers: Vec<i64>,
+    pub addresses: Vec<isize>,
+    pub types: Vec<Type>,
+}
+
+impl Recipe {
+    pub fn new(combiner: Combiner, integers: &[&[i64]], addresses: &[isize], types: &[Type]) -> Recipe {
+        Recipe { combiner, integers: integers.concat(), addresses: addresses.to_vec(), types: types.to_vec() }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Combiner {
+    Named = 1,
+    Dup = 2,
+    Contiguous = 3,
+    Vector = 4,
+    Hvector = 6,
+    Indexed = 7,
+    Hindexed = 9,
+    IndexedBlock = 10,
+    Struct = 12,
+    Subarray = 13,
+    Darray = 14,
+    F90Real = 15,
+    F90Complex = 16,
+    F90Integer = 17,
+    Resized = 18,
+    HindexedBlock = 19,
+}

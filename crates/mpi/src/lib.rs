@@ -1,0 +1,35 @@
+//! MPI-3.1 with MPICH's binary interface, as deterministic code above [`holdfast_rank`].
+//!
+//! This crate knows nothing of faults. It keeps one rule that makes recovery possible: *what a rank sends is a function
+//! of the program's calls and of what the runtime returned*. So there are no clocks, no randomly seeded maps, and no
+//! addresses or padding in messages.
+//!
+//! Imports point down this list:
+//!
+//! | Modules | Hold |
+//! | --- | --- |
+//! | `calls` | The C interface: each call once, with checked arguments |
+//! | `request`, `collective`, `creation` | Requests; collective algorithms; agreeing on new communicators |
+//! | `communicator`, `topology`, `group`, `errhandler`, `info` | MPI's objects |
+//! | `progress`, `matching` | Which port to read next; which receive takes which message |
+//! | `reduction`, `buffer`, `datatype`, `attributes` | The program's memory and how to walk and combine it |
+//! | `handles`, `error`, `abi` | Integer handles, error classes, MPICH's constants |
+
+mod abi;
+mod attributes;
+mod buffer;
+mod calls;
+mod collective;
+mod communicator;
+mod creation;
+mod datatype;
+mod errhandler;
+mod error;
+mod group;
+mod handles;
+mod info;
+mod matching;
+mod progress;
+mod reduction;
+mod request;
+mod topology;

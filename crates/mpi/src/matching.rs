@@ -1,0 +1,430 @@
+//! Which receive takes which message.
+//!
+//! Sends are eager, so they are complete once the runtime has the bytes. Messages stay in their ports until
+//! [`crate::progress`] asks for one to be delivered; it then goes straight into the earliest receive that matches, or
+//! else into the queue of unexpected messages.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use holdfast_rank::{self as runtime, Envelope, Lane, Port};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use slab::Slab;
+
+use crate::buffer::Buffer;
+use crate::error::{Error, error};
+
+/// Keeps the traffic of one communicator apart from all other. It fills the envelope's `context` and `source`; the
+/// sender is known from the port.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Context(pub u64);
+
+/// What a receive or probe accepts. Peers are world ranks, and `None` is a wildcard.
+#[derive(Clone, Copy)]
+pub struct Pattern {
+    pub context: Context,
+    pub peer: Option<u32>,
+    pub tag: Option<i32>,
+}
+
+impl Pattern {
+    /// Queues are kept by peer, so the peer is not compared.
+    fn accepts(&self, header: &Header) -> bool {
+        self.context == header.context && self.tag.is_none_or(|tag| tag == header.tag)
+    }
+
+    fn overlaps(&self, other: &Pattern) -> bool {
+        self.context == other.context && self.tag.zip(other.tag).is_none_or(|(this, that)| this == that)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Header {
+    pub context: Context,
+    /// The other end: the receiver of a message going out, and the sender of one coming in.
+    pub peer: u32,
+    pub tag: i32,
+    pub bytes: usize,
+    /// Not zero if the sender waits to hear that the message was matched.
+    token: u32,
+}
+
+impl Header {
+    pub fn new(context: Context, peer: u32, tag: i32, bytes: usize) -> Header {
+        Header { context, peer, tag, bytes, token: 0 }
+    }
+
+    fn envelope(&self) -> Envelope {
+        let (context, source) = (self.context.0 as u32, (self.context.0 >> 32) as i32);
+        Envelope { context, source, tag: self.tag, token: self.token, length: self.bytes as u64 }
+    }
+
+    fn of(peer: u32, envelope: Envelope) -> Header {
+        let context = Context(u64::from(envelope.source as u32) << 32 | u64::from(envelope.context));
+        Header { context, peer, tag: envelope.tag, bytes: envelope.length as usize, token: envelope.token }
+    }
+}
+
+/// A message that was taken from its port before a receive wanted it.
+pub struct Message {
+    pub header: Header,
+    payload: Vec<u8>,
+    arrival: u64,
+}
+
+/// Names an operation from its start until its receipt is collected.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Ticket(usize);
+
+/// How an operation ended.
+#[derive(Clone, Default)]
+pub struct Receipt {
+    /// The message, for a receive; `bytes` is what was stored.
+    pub header: Option<Header>,
+    pub cancelled: bool,
+    pub error: Option<Error>,
+    /// The bytes, for a receive that named no buffer.
+    pub payload: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+struct Posted {
+    pattern: Pattern,
+    order: u64,
+    ticket: Ticket,
+}
+
+enum State {
+    Receiving(Posted, Option<Buffer>),
+    /// A synchronous send to this peer.
+    Unacknowledged(u32),
+    /// Somebody else will call `complete`.
+    Running,
+    Done(Receipt),
+}
+
+struct Operation {
+    state: State,
+    /// Nobody will collect the receipt.
+    abandoned: bool,
+}
+
+/// What an unfinished operation needs next.
+pub enum Need {
+    Nothing,
+    /// Only this port can finish it, and reading it leaves no choice to be made.
+    Port(Port),
+    /// Timing decides which message finishes it.
+    Choice,
+    /// A call that this rank has yet to make.
+    Itself,
+}
+
+/// The maps are only looked into, never walked, except for the ordered one.
+pub struct Matcher {
+    me: u32,
+    operations: Slab<Operation>,
+    named: FxHashMap<u32, VecDeque<Posted>>,
+    wildcards: VecDeque<Posted>,
+    unexpected: BTreeMap<u32, VecDeque<Message>>,
+    /// Synchronous sends by peer and token. The ticket is gone if the send was let go.
+    unacknowledged: BTreeMap<(u32, u32), Option<Ticket>>,
+    /// Orders postings and arrivals, and makes tokens.
+    clock: u64,
+    staging: Vec<u8>,
+}
+
+impl Matcher {
+    pub const fn new() -> Matcher {
+        Matcher {
+            me: 0,
+            operations: Slab::new(),
+            named: FxHashMap::with_hasher(FxBuildHasher),
+            wildcards: VecDeque::new(),
+            unexpected: BTreeMap::new(),
+            unacknowledged: BTreeMap::new(),
+            clock: 0,
+            staging: Vec::new(),
+        }
+    }
+
+    pub fn set_rank(&mut self, me: u32) {
+        self.me = me;
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.clock += 1;
+        self.clock
+    }
+
+    fn open(&mut self, state: State) -> Ticket {
+        Ticket(self.operations.insert(Operation { state, abandoned: false }))
+    }
+
+    /// A ticket for work that is done elsewhere.
+    pub fn begin(&mut self) -> Ticket {
+        self.open(State::Running)
+    }
+
+    pub fn complete(&mut self, ticket: Ticket, receipt: Receipt) {
+        let operation = &mut self.operations[ticket.0];
+        operation.state = State::Done(receipt);
+        if operation.abandoned {
+            self.operations.remove(ticket.0);
+        }
+    }
+
+    pub fn receipt(&self, ticket: Ticket) -> Option<&Receipt> {
+        if let State::Done(receipt) = &self.operations[ticket.0].state { Some(receipt) } else { None }
+    }
+
+    /// Ends a finished operation.
+    pub fn collect(&mut self, ticket: Ticket) -> Receipt {
+        match self.operations.remove(ticket.0).state {
+            State::Done(receipt) => receipt,
+            _ => unreachable!("a receipt is collected only when it is there"),
+        }
+    }
+
+    /// Lets an operation run to its end unobserved.
+    pub fn abandon(&mut self, ticket: Ticket) {
+        self.operations[ticket.0].abandoned = true;
+        if self.receipt(ticket).is_some() {
+            self.collect(ticket);
+        }
+    }
+
+    pub fn send_bytes(&mut self, header: Header, payload: &[u8]) {
+        if header.peer == self.me {
+            return self.arrive_from_self(header, payload.to_vec());
+        }
+        runtime::send(Port { peer: header.peer, lane: Lane::Data }, header.envelope(), payload);
+    }
+
+    pub fn send(&mut self, header: Header, data: &Buffer) {
+        if let Some(payload) = data.contiguous() {
+            return self.send_bytes(header, payload);
+        }
+        if header.peer == self.me {
+            return self.arrive_from_self(header, data.pack());
+        }
+        let port = Port { peer: header.peer, lane: Lane::Data };
+        let mut envelope = Some(header.envelope());
+        data.stream_out(&mut self.staging, |piece| match envelope.take() {
+            Some(envelope) => runtime::send(port, envelope, piece),
+            None => runtime::send_more(port, piece),
+        });
+        if let Some(envelope) = envelope {
+            runtime::send(port, envelope, &[]);
+        }
+    }
+
+    /// The ticket is done when a receive has matched the message.
+    pub fn send_synchronously(&mut self, header: Header, data: &Buffer) -> Ticket {
+        let token = (self.tick() % u64::from(u32::MAX)) as u32 + 1;
+        let ticket = self.open(State::Unacknowledged(header.peer));
+        self.unacknowledged.insert((header.peer, token), Some(ticket));
+        self.send(Header { token, ..header }, data);
+        ticket
+    }
+
+    /// Posts a receive. Without a buffer it takes a message of any length, into the receipt.
+    pub fn post(&mut self, pattern: Pattern, into: Option<Buffer>) -> Ticket {
+        if let Some(message) = self.take_unexpected(pattern) {
+            return self.receive_matched(message, into);
+        }
+        let posted = Posted { pattern, order: self.tick(), ticket: Ticket(self.operations.vacant_key()) };
+        self.queue_of(pattern).push_back(posted);
+        self.open(State::Receiving(posted, into))
+    }
+
+    /// Receives a message that [`Matcher::take_unexpected`] gave out.
+    pub fn receive_matched(&mut self, message: Message, into: Option<Buffer>) -> Ticket {
+        let receipt = self.consume(message, into);
+        self.open(State::Done(receipt))
+    }
+
+    /// Withdraws a receive that has not matched. A message cannot be called back, so a synchronous send only stops
+    /// waiting, and counts as sent.
+    pub fn cancel(&mut self, ticket: Ticket) {
+        match self.operations[ticket.0].state {
+            State::Receiving(posted, _) => {
+                self.queue_of(posted.pattern).retain(|other| other.ticket != ticket);
+                self.complete(ticket, Receipt { cancelled: true, ..Receipt::default() });
+            }
+            State::Unacknowledged(_) => {
+                self.unacknowledged.values_mut().for_each(|waiter| _ = waiter.take_if(|other| *other == ticket));
+                self.complete(ticket, Receipt::default());
+            }
+            State::Running | State::Done(_) => {}
+        }
+    }
+
+    fn queue_of(&mut self, pattern: Pattern) -> &mut VecDeque<Posted> {
+        match pattern.peer {
+            Some(peer) => self.named.entry(peer).or_default(),
+            None => &mut self.wildcards,
+        }
+    }
+
+    /// The peer and place of the unexpected message that arrived first among those that match.
+    fn find_unexpected(&self, pattern: Pattern) -> Option<(u32, usize)> {
+        if self.unexpected.is_empty() {
+            return None;
+        }
+        let peers = pattern.peer.map_or(0..=u32::MAX, |peer| peer..=peer);
+        let firsts = self.unexpected.range(peers).filter_map(|(&peer, queue)| {
+            let place = queue.iter().position(|message| pattern.accepts(&message.header))?;
+            Some((queue[place].arrival, peer, place))
+        });
+        firsts.min().map(|(_, peer, place)| (peer, place))
+    }
+
+    pub fn peek_unexpected(&self, pattern: Pattern) -> Option<Header> {
+        self.find_unexpected(pattern).map(|(peer, place)| self.unexpected[&peer][place].header)
+    }
+
+    pub fn take_unexpected(&mut self, pattern: Pattern) -> Option<Message> {
+        let (peer, place) = self.find_unexpected(pattern)?;
+        let queue = self.unexpected.get_mut(&peer)?;
+        let message = queue.remove(place);
+        if queue.is_empty() {
+            self.unexpected.remove(&peer);
+        }
+        message
+    }
+
+    /// Removes the earliest posted receive that accepts a message, and gives its ticket and buffer.
+    fn take_posted(&mut self, header: &Header) -> Option<(Ticket, Option<Buffer>)> {
+        let first_in = |queue: &VecDeque<Posted>| {
+            let place = queue.iter().position(|posted| posted.pattern.accepts(header))?;
+            Some((queue[place].order, place))
+        };
+        let named = self.named.get_mut(&header.peer).and_then(|queue| Some((first_in(queue)?, queue)));
+        let wildcard = first_in(&self.wildcards).map(|first| (first, &mut self.wildcards));
+        let ((_, place), queue) = named.into_iter().chain(wildcard).min_by_key(|(first, _)| *first)?;
+        let ticket = queue.remove(place)?.ticket;
+        match &mut self.operations[ticket.0].state {
+            State::Receiving(_, into) => Some((ticket, into.take())),
+            _ => unreachable!("only receives are posted"),
+        }
+    }
+
+    /// Takes the next message from a port that has one.
+    pub fn deliver(&mut self, port: Port) {
+        let header = Header::of(port.peer, runtime::next(port));
+        if port.lane == Lane::Ack {
+            return self.acknowledged(port.peer, header.tag as u32);
+        }
+        let read = |into: &mut [u8]| {
+            if !into.is_empty() {
+                runtime::read(port, into);
+            }
+        };
+        let read_all = |bytes| {
+            let mut payload = vec![0; bytes];
+            read(&mut payload);
+            payload
+        };
+        match self.take_posted(&header) {
+            Some((ticket, Some(buffer))) => {
+                let stored = header.bytes.min(buffer.bytes());
+                buffer.stream_in(stored, &mut self.staging, read);
+                read_all(header.bytes - stored);
+                self.acknowledge(&header);
+                self.complete(ticket, receipt_for(header, &buffer));
+            }
+            posted => self.place(header, read_all(header.bytes), posted),
+        }
+    }
+
+    fn arrive_from_self(&mut self, header: Header, payload: Vec<u8>) {
+        let posted = self.take_posted(&header);
+        self.place(header, payload, posted);
+    }
+
+    fn place(&mut self, header: Header, payload: Vec<u8>, posted: Option<(Ticket, Option<Buffer>)>) {
+        let message = Message { header, payload, arrival: self.tick() };
+        match posted {
+            Some((ticket, into)) => {
+                let receipt = self.consume(message, into);
+                self.complete(ticket, receipt);
+            }
+            None => self.unexpected.entry(header.peer).or_default().push_back(message),
+        }
+    }
+
+    fn consume(&mut self, Message { header, payload, .. }: Message, into: Option<Buffer>) -> Receipt {
+        self.acknowledge(&header);
+        let Some(buffer) = into else { return Receipt { header: Some(header), payload, ..Receipt::default() } };
+        buffer.unpack(&payload);
+        receipt_for(header, &buffer)
+    }
+
+    fn acknowledge(&mut self, header: &Header) {
+        match header.token {
+            0 => {}
+            token if header.peer == self.me => self.acknowledged(self.me, token),
+            // The token goes back in the tag, since an envelope with a token asks for an answer.
+            token => {
+                let envelope = Envelope { tag: token as i32, ..Envelope::default() };
+                runtime::send(Port { peer: header.peer, lane: Lane::Ack }, envelope, &[]);
+            }
+        }
+    }
+
+    fn acknowledged(&mut self, peer: u32, token: u32) {
+        if let Some(ticket) = self.unacknowledged.remove(&(peer, token)).expect("an ack answers a synchronous send") {
+            self.complete(ticket, Receipt::default());
+        }
+    }
+
+    /// Whether an unfinished operation could use a message from this port.
+    pub fn expects(&self, port: Port) -> bool {
+        match port.lane {
+            Lane::Data => {
+                !self.wildcards.is_empty() || self.named.get(&port.peer).is_some_and(|queue| !queue.is_empty())
+            }
+            Lane::Ack => self.unacknowledged.range((port.peer, 0)..=(port.peer, u32::MAX)).next().is_some(),
+            _ => false,
+        }
+    }
+
+    pub fn need(&self, ticket: Ticket) -> Need {
+        match &self.operations[ticket.0].state {
+            State::Done(_) => Need::Nothing,
+            State::Running => Need::Choice,
+            State::Unacknowledged(peer) => self.need_from(*peer, Lane::Ack),
+            State::Receiving(posted, _) => self.need_to_match(posted.pattern, posted.order),
+        }
+    }
+
+    pub fn need_to_probe(&self, pattern: Pattern) -> Need {
+        if self.find_unexpected(pattern).is_some() { Need::Nothing } else { self.need_to_match(pattern, u64::MAX) }
+    }
+
+    /// An earlier wildcard could take the very message that a named receive waits for, so other ports get their chance.
+    fn need_to_match(&self, pattern: Pattern, order: u64) -> Need {
+        let mut earlier = self.wildcards.iter().take_while(|wildcard| wildcard.order < order);
+        match pattern.peer {
+            Some(peer) if !earlier.any(|wildcard| wildcard.pattern.overlaps(&pattern)) => {
+                self.need_from(peer, Lane::Data)
+            }
+            _ => Need::Choice,
+        }
+    }
+
+    fn need_from(&self, peer: u32, lane: Lane) -> Need {
+        if peer == self.me { Need::Itself } else { Need::Port(Port { peer, lane }) }
+    }
+}
+
+fn receipt_for(header: Header, buffer: &Buffer) -> Receipt {
+    let header_stored = Some(Header { bytes: header.bytes.min(buffer.bytes()), ..header });
+    Receipt { header: header_stored, error: truncation(header.bytes, buffer), ..Receipt::default() }
+}
+
+/// The error for data that do not fit the buffer that should receive them.
+pub fn truncation(bytes: usize, buffer: &Buffer) -> Option<Error> {
+    let room = buffer.bytes();
+    (bytes > room).then(|| error!(Truncate, "{bytes} bytes arrived for a buffer of {room}"))
+}

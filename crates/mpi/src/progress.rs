@@ -1,0 +1,161 @@
+//! Waiting: which port to read next, and when the runtime must record that choice.
+//!
+//! A wait that only one port can end reads that port, and nothing is recorded. A choice is made only where timing can
+//! change the result (wildcards, tests, waits for any) or where another rank may depend on a non-blocking collective
+//! that this rank has to carry forward.
+//!
+//! A collective is a future that suspends only in [`finished`]. [`run`] drives one to its end, and [`spawn`] leaves it
+//! to be driven by later waits and tests.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, Waker};
+
+use holdfast_rank::{self as runtime, Lane, Port};
+
+use crate::error::Result;
+use crate::handles::Global;
+use crate::matching::{Matcher, Need, Pattern, Receipt, Ticket};
+
+static MATCHER: Global<RefCell<Matcher>> = Global::new(RefCell::new(Matcher::new()));
+static TASKS: Global<RefCell<Vec<Task>>> = Global::new(RefCell::new(Vec::new()));
+/// Where a future that suspends leaves the ticket that it waits for.
+static AWAITED: Global<Cell<Option<Ticket>>> = Global::new(Cell::new(None));
+
+/// The rank's one matcher. It is never held across a wait or a call into the program.
+#[inline]
+pub fn matcher() -> RefMut<'static, Matcher> {
+    MATCHER.borrow_mut()
+}
+
+/// A non-blocking collective under way.
+struct Task {
+    ticket: Ticket,
+    awaited: Ticket,
+    future: Pin<Box<dyn Future<Output = Result>>>,
+}
+
+pub fn is_done(ticket: Ticket) -> bool {
+    MATCHER.borrow().receipt(ticket).is_some()
+}
+
+pub async fn finished(ticket: Ticket) -> Receipt {
+    std::future::poll_fn(|_| {
+        if is_done(ticket) {
+            return Poll::Ready(matcher().collect(ticket));
+        }
+        AWAITED.set(Some(ticket));
+        Poll::Pending
+    })
+    .await
+}
+
+/// Runs a future until it ends, or gives the ticket that it waits for.
+fn resume<F: Future + ?Sized>(future: Pin<&mut F>) -> std::result::Result<F::Output, Ticket> {
+    match future.poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(output) => Ok(output),
+        Poll::Pending => Err(AWAITED.take().expect("a collective suspends only in `finished`")),
+    }
+}
+
+pub fn run<T>(future: impl Future<Output = T>) -> T {
+    let mut future = pin!(future);
+    loop {
+        match resume(future.as_mut()) {
+            Ok(output) => return output,
+            Err(awaited) => wait(awaited),
+        }
+    }
+}
+
+pub fn spawn(future: impl Future<Output = Result> + 'static) -> Ticket {
+    let ticket = matcher().begin();
+    drive(ticket, Box::pin(future));
+    ticket
+}
+
+fn drive(ticket: Ticket, mut future: Pin<Box<dyn Future<Output = Result>>>) {
+    match resume(future.as_mut()) {
+        Ok(result) => matcher().complete(ticket, Receipt { error: result.err(), ..Receipt::default() }),
+        Err(awaited) => TASKS.borrow_mut().push(Task { ticket, awaited, future }),
+    }
+}
+
+/// Takes one message, and carries forward the collective that waited for it.
+fn deliver(port: Port) {
+    matcher().deliver(port);
+    let ready = TASKS.borrow().iter().position(|task| is_done(task.awaited));
+    if let Some(place) = ready {
+        let task = TASKS.borrow_mut().remove(place);
+        drive(task.ticket, task.future);
+    }
+}
+
+fn expected(port: Port) -> bool {
+    MATCHER.borrow().expects(port)
+}
+
+fn expected_or_probed(pattern: Pattern) -> impl Fn(Port) -> bool {
+    move |port| (port.lane == Lane::Data && pattern.peer.is_none_or(|peer| peer == port.peer)) || expected(port)
+}
+
+/// Blocks for one message. `alone` says that no collective but the awaited one is under way.
+fn step(need: Need, alone: bool, wanted: &dyn Fn(Port) -> bool) {
+    let port = match need {
+        Need::Itself => runtime::abort(1, "this rank waits for a send or receive of its own that it has not started"),
+        Need::Port(port) if alone => runtime::wait_for(port, &expected),
+        _ => runtime::choose(wanted, true).expect("a blocking choice gives a port"),
+    };
+    deliver(port);
+}
+
+pub fn wait(ticket: Ticket) {
+    loop {
+        let (awaited, alone) = match TASKS.borrow().as_slice() {
+            [] => (ticket, true),
+            [only] if only.ticket == ticket => (only.awaited, true),
+            _ => (ticket, false),
+        };
+        let need = MATCHER.borrow().need(awaited);
+        match need {
+            Need::Nothing => return,
+            need => step(need, alone, &expected),
+        }
+    }
+}
+
+/// Blocks until an unexpected message matches.
+pub fn wait_for_message(pattern: Pattern) {
+    loop {
+        let (need, alone) = (MATCHER.borrow().need_to_probe(pattern), TASKS.borrow().is_empty());
+        match need {
+            Need::Nothing => return,
+            need => step(need, alone, &expected_or_probed(pattern)),
+        }
+    }
+}
+
+/// Delivers messages that unfinished operations can use, as they come, until `done` holds.
+pub fn wait_until(done: impl Fn() -> bool) {
+    while !done() {
+        step(Need::Choice, false, &expected);
+    }
+}
+
+fn poll_ports(wanted: &dyn Fn(Port) -> bool, done: impl Fn() -> bool) -> bool {
+    while !done() {
+        let Some(port) = runtime::choose(wanted, false) else { return false };
+        deliver(port);
+    }
+    true
+}
+
+/// Delivers messages that are already here until `done` holds, and says whether it does.
+pub fn poll(done: impl Fn() -> bool) -> bool {
+    poll_ports(&expected, done)
+}
+
+/// As [`poll`], until an unexpected message matches.
+pub fn poll_for_message(pattern: Pattern) -> bool {
+    poll_ports(&expected_or_probed(pattern), || MATCHER.borrow().peek_unexpected(pattern).is_some())
+}

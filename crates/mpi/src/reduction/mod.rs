@@ -1,0 +1,154 @@
+//! Reduction operations, predefined and the program's own.
+
+mod kernels;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use crate::buffer::Buffer;
+use crate::datatype::Type;
+use crate::error::{Result, error};
+use crate::handles::{self, Handle, Object, object};
+
+/// A kind of number in memory.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scalar {
+    I8,
+    I16,
+    I32,
+    I64,
+    U8,
+    U16,
+    U32,
+    U64,
+    F16,
+    F32,
+    F64,
+    F80,
+    F128,
+}
+
+impl Scalar {
+    pub fn size(self) -> usize {
+        match self {
+            Scalar::I8 | Scalar::U8 => 1,
+            Scalar::I16 | Scalar::U16 | Scalar::F16 => 2,
+            Scalar::I32 | Scalar::U32 | Scalar::F32 => 4,
+            Scalar::I64 | Scalar::U64 | Scalar::F64 => 8,
+            Scalar::F80 | Scalar::F128 => 16,
+        }
+    }
+}
+
+/// Decides which predefined operations apply.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Family {
+    Integer,
+    Real,
+    Complex,
+    Logical,
+    Byte,
+    /// A value and an `int`.
+    Indexed,
+    /// A value and an index of the same type.
+    Twin,
+    Opaque,
+}
+
+#[derive(Clone, Copy)]
+pub struct Operand {
+    pub family: Family,
+    pub scalar: Scalar,
+}
+
+/// In the order of their handles.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Predefined {
+    Max,
+    Min,
+    Sum,
+    Prod,
+    Land,
+    Band,
+    Lor,
+    Bor,
+    Lxor,
+    Bxor,
+    Minloc,
+    Maxloc,
+    Replace,
+    NoOp,
+}
+
+/// The program's function. Its count is an `int` or an `MPI_Count`; for small counts one little-endian value is both.
+pub type UserFn = unsafe extern "C" fn(*mut u8, *mut u8, *mut i64, *mut i32);
+/// MPICH's C++ library calls the program's function for us.
+pub type UserProxy = unsafe extern "C" fn(*mut u8, *mut u8, i32, i32, UserFn);
+
+#[derive(Clone, Copy)]
+pub enum Function {
+    Predefined(Predefined),
+    User(UserFn, Option<UserProxy>),
+}
+
+pub type Op = Rc<Operation>;
+
+pub struct Operation {
+    pub handle: Handle<Operation>,
+    pub function: Cell<Function>,
+    /// Only reported back: operands are always combined in rank order.
+    pub commutative: bool,
+}
+object!(Operation, null: 0x1800_0000, Op, "operation");
+
+pub fn install() {
+    use Predefined::*;
+    for op in [Max, Min, Sum, Prod, Land, Band, Lor, Bor, Lxor, Bxor, Minloc, Maxloc, Replace, NoOp] {
+        let (function, commutative) = (Function::Predefined(op).into(), op != Replace && op != NoOp);
+        handles::predefine(0x5800_0001 + op as i32, |handle| Operation { handle, function, commutative });
+    }
+}
+
+/// An operation that is known to apply to a datatype.
+pub enum Reduction {
+    Kernel { kernel: kernels::Kernel, operands_per_item: usize },
+    User { function: UserFn, proxy: Option<UserProxy>, datatype: Type },
+}
+
+impl Reduction {
+    pub fn new(op: &Operation, datatype: &Type) -> Result<Reduction> {
+        match op.function.get() {
+            Function::User(function, proxy) => Ok(Reduction::User { function, proxy, datatype: datatype.clone() }),
+            Function::Predefined(op) => (datatype.operands)
+                .and_then(|(operand, n)| {
+                    Some(Reduction::Kernel { kernel: kernels::find(op, operand)?, operands_per_item: n })
+                })
+                .ok_or_else(|| error!(Op, "MPI_{} is not defined for this datatype", format!("{op:?}").to_uppercase())),
+        }
+    }
+
+    /// Sets `right` to `left` combined with `right`. Both are of this reduction's datatype and of equal length.
+    pub fn combine(&self, left: &Buffer, right: &Buffer) {
+        assert_eq!(left.count(), right.count());
+        match self {
+            // SAFETY: an item of the datatype is that many of the kernel's operands, side by side.
+            Reduction::Kernel { kernel, operands_per_item } => unsafe {
+                kernel(left.base(), right.base(), left.count() * operands_per_item)
+            },
+            Reduction::User { function, proxy, datatype } => {
+                const MOST: usize = i32::MAX as usize;
+                for start in (0..left.count()).step_by(MOST) {
+                    let items = start..left.count().min(start + MOST);
+                    let (left, right) = (left.part(items.clone()).base(), right.part(items.clone()).base());
+                    // SAFETY: the program registered the function for arrays of the datatype that it passed.
+                    unsafe {
+                        match proxy {
+                            Some(proxy) => proxy(left, right, items.len() as i32, datatype.handle(), *function),
+                            None => function(left, right, &mut (items.len() as i64), &mut datatype.handle()),
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
