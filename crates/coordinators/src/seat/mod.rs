@@ -9,6 +9,7 @@ mod credentials;
 mod plan;
 mod process;
 mod steward;
+mod tempo;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -26,6 +27,7 @@ use credentials::Credentials;
 use process::{Boot, Etcd, Exit};
 pub(crate) use process::{Settings, has_data, wipe};
 use steward::Steward;
+use tempo::Tempo;
 
 const PREFIX: &str = "holdfast";
 /// Between looks while the seats are changing. The pause grows if that goes on for long.
@@ -120,14 +122,22 @@ impl Keeper<'_> {
     /// Runs etcd, restarting it for as long as the majority may depend on it, and then wipes the seat.
     async fn hold(&self, mut boot: Boot) {
         let dir = &self.settings.dir;
+        let (log, mut tempo) = (self.settings.log(), Tempo::Brisk);
         loop {
-            let exit = match Etcd::start(&self.settings, &self.credentials, &boot) {
-                Ok(etcd) => self.run(etcd).await,
+            let exit = match Etcd::start(&self.settings, &self.credentials, &boot, tempo) {
+                Ok(etcd) => tokio::select! {
+                    exit = self.run(etcd) => exit,
+                    next = tempo.outlive(self.worker, &log) => {
+                        self.worker.set_serving(false);
+                        (boot, tempo) = (Boot::Restart, next);
+                        continue;
+                    }
+                },
                 Err(error) => Exit::Failed(format!("{}: {error}", self.settings.etcd.display())),
             };
             self.worker.set_serving(false);
             let Exit::Failed(why) = exit else { break };
-            self.worker.trouble(format!("etcd stopped ({why}); see {}", dir.join("etcd.log").display()));
+            self.worker.trouble(format!("etcd stopped ({why}); see {}", log.display()));
             if has_data(dir) {
                 if self.survey_others().await.is_some() {
                     break;

@@ -9,7 +9,9 @@ use super::cluster::{Member, MemberId};
 use crate::Seat;
 
 /// etcd takes one learner at a time, so one that never catches up must make way.
-const LEARNER_PATIENCE: Duration = Duration::from_secs(15);
+const LEARNER_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a dismissed voter waits for the invitation of a successor.
+const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(15);
 /// A live voter is not dismissed on a roster that may be about to change again, as after a cold start.
 const RETIRE_AFTER: Duration = Duration::from_millis(300);
 
@@ -65,7 +67,7 @@ impl Situation<'_> {
         let vacant = |seat: &&Seat| self.members.iter().all(|member| member.address != Address::of(seat));
         let invitation = self.roster.iter().find(vacant).cloned().map(Step::Invite);
         // A successor is seated before a live voter leaves, unless it has had its chance.
-        if invitation.is_some() && self.roster_age < LEARNER_PATIENCE || self.roster_age < RETIRE_AFTER {
+        if invitation.is_some() && self.roster_age < SUCCESSOR_PATIENCE || self.roster_age < RETIRE_AFTER {
             return invitation;
         }
         let heir = self.members.iter().find(|member| self.is_wanted(member) && self.is_alive(member));

@@ -10,12 +10,11 @@ use std::process::{Child, Command, Stdio};
 
 use super::address::Address;
 use super::credentials::Credentials;
+use super::tempo::Tempo;
 use crate::batch::ENTRY_BYTES_MAX;
 
 /// etcd's clock ticks at this rate even when nothing happens, so it sets the idle cost.
 const HEARTBEAT_MS: u32 = 100;
-/// A follower stands for election after one to two of these without a heartbeat.
-const ELECTION_MS: u32 = 500;
 /// etcd warns several times a second about a dead peer; the log starts again when it reaches this size.
 const LOG_BYTES_MAX: u64 = 4 << 20;
 
@@ -27,6 +26,10 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
+    pub(super) fn log(&self) -> PathBuf {
+        self.dir.join("etcd.log")
+    }
+
     pub(super) fn address(&self) -> Address {
         Address::new(&self.advertise_host, self.listen.port())
     }
@@ -57,21 +60,21 @@ pub(super) struct Etcd {
 }
 
 impl Etcd {
-    pub fn start(settings: &Settings, credentials: &Credentials, boot: &Boot) -> io::Result<Etcd> {
+    pub fn start(settings: &Settings, credentials: &Credentials, boot: &Boot, tempo: Tempo) -> io::Result<Etcd> {
         let dir = &settings.dir;
         DirBuilder::new().recursive(true).mode(0o700).create(dir.join("tls"))?;
         fs::write(dir.join("tls/authority.pem"), &credentials.authority)?;
         fs::write(dir.join("tls/seat.pem"), &credentials.certificate)?;
         fs::write(dir.join("tls/seat.key"), &credentials.key)?;
-        let log_path = dir.join("etcd.log");
+        let log_path = settings.log();
         let log = File::options().create(true).append(true).open(&log_path)?;
 
         // A bare name is looked up in PATH; any other must survive the change of directory.
         let bare = settings.etcd.components().count() == 1;
         let mut command = Command::new(if bare { settings.etcd.clone() } else { std::path::absolute(&settings.etcd)? });
-        // etcd would obey ETCD_ variables and proxy settings. One thread of Go code halves its idle cost.
+        // etcd would obey ETCD_ variables and proxy settings. One thread of Go code idles a third cheaper.
         command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path))).env("GOMAXPROCS", "1");
-        command.args(arguments(settings, boot)).current_dir(dir);
+        command.args(arguments(settings, boot, tempo)).current_dir(dir);
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.try_clone()?);
         let agent = std::process::id() as libc::pid_t;
         // SAFETY: between fork and exec the closure makes only system calls, which take no locks.
@@ -114,7 +117,7 @@ impl Drop for Etcd {
     }
 }
 
-fn arguments(settings: &Settings, boot: &Boot) -> Vec<String> {
+fn arguments(settings: &Settings, boot: &Boot, tempo: Tempo) -> Vec<String> {
     let (me, listen) = (settings.address(), Address::listening(settings.listen));
     let mut cluster = format!("--initial-cluster=seat={}", me.peer_url());
     let state = match boot {
@@ -135,7 +138,7 @@ fn arguments(settings: &Settings, boot: &Boot) -> Vec<String> {
         format!("--advertise-client-urls={}", me.client_url()),
         format!("--initial-advertise-peer-urls={}", me.peer_url()),
         format!("--heartbeat-interval={HEARTBEAT_MS}"),
-        format!("--election-timeout={ELECTION_MS}"),
+        format!("--election-timeout={}", tempo.election_ms()),
         format!("--max-request-bytes={}", 2 * ENTRY_BYTES_MAX),
     ];
     let fixed = [

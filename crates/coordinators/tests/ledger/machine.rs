@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
@@ -35,6 +35,20 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) -> Duration {
         sleep(Duration::from_millis(5));
     }
     began.elapsed()
+}
+
+fn slowness(delay: Duration) -> String {
+    format!("-f -qq -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter={}ms", delay.as_millis())
+}
+
+/// Killed when dropped.
+pub struct Process(pub Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
 }
 
 /// What outlives an agent.
@@ -159,6 +173,20 @@ impl Machine {
     pub fn signal_etcd(&self, signal: i32) {
         // SAFETY: the process is this machine's own etcd, and no memory is involved.
         assert_eq!(unsafe { libc::kill(self.etcd_pid().expect("etcd runs"), signal) }, 0);
+    }
+
+    /// Makes every sync of the running etcd take that much longer.
+    pub fn slow_down_syncs(&self, delay: Duration) -> Process {
+        let pid = self.etcd_pid().unwrap();
+        let strace = Command::new("strace")
+            .args(slowness(delay).split(' '))
+            .arg(format!("-p{pid}"))
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        let untraced = || fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("TracerPid:\t0");
+        wait_until("strace has attached", || !untraced());
+        Process(strace)
     }
 
     /// Runs `etcdctl` against this machine's etcd with the certificate in `seat_dir`.

@@ -1,6 +1,6 @@
 //! The embedded store, and a site's own etcd.
 
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use holdfast_coordinators::{Backend, EmbeddedStore};
 use tempfile::TempDir;
@@ -30,15 +30,6 @@ fn the_embedded_store_serves_the_roster_until_it_is_dropped() {
     assert!(!socket.exists());
 }
 
-struct SiteEtcd(Child);
-
-impl Drop for SiteEtcd {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
 #[test]
 fn a_sites_etcd_serves_past_a_dead_endpoint_and_a_compaction_and_keeps_pools_apart() {
     let (dir, ip) = (TempDir::new().unwrap(), fresh_host());
@@ -46,7 +37,7 @@ fn a_sites_etcd_serves_past_a_dead_endpoint_and_a_compaction_and_keeps_pools_apa
     let mut etcd = Command::new("etcd");
     etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
     etcd.arg(format!("--listen-peer-urls=http://{ip}:{}", PORT + 1)).current_dir(&dir).stderr(Stdio::null());
-    let _etcd = SiteEtcd(etcd.spawn().unwrap());
+    let _etcd = Process(etcd.spawn().unwrap());
     let endpoints = vec![format!("http://{ip}:{}", PORT + 5), url.clone()];
     let backend = Backend::Site { endpoints: endpoints.clone(), prefix: "one".into() };
     let mut machines = seat_and_replace(&backend);

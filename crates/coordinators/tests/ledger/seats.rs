@@ -187,3 +187,12 @@ fn a_port_in_use_is_reported() {
     drop(squatter);
     machine.commit("founded");
 }
+
+#[test]
+fn seats_whose_disks_turn_slow_still_replace_their_leader() {
+    let mut machines = pool(3);
+    let lost = machines.remove(leader_of(&machines));
+    let _slowness: Vec<_> = machines.iter().map(|machine| machine.slow_down_syncs(Duration::from_secs(1))).collect();
+    lost.signal_etcd(libc::SIGSTOP);
+    println!("stall {:?}", machines[0].commit("slowly"));
+}
