@@ -1,0 +1,163 @@
+//! The figures of journal/bulk-transfer.md. Both ends run in this process, so processor time is the sum of the two.
+//!
+//!     taskset -c 0 cargo run --release --example measure -- links|parcels|busy
+
+use std::fs::File;
+use std::io::Write;
+use std::net::TcpListener;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use holdfast_net::{Bytes, Depot, LinkEvent, Links, Origin, Place, Pulled, Source};
+use mio::{Events, Poll};
+
+const IMAGE_MIB: usize = 16;
+const IMAGES: usize = 16;
+
+struct Node {
+    links: Links,
+    poll: Poll,
+    events: Events,
+    address: String,
+}
+
+impl Node {
+    fn new(id: u64, secret: &str) -> Self {
+        let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().unwrap().to_string();
+        let links = Links::new(poll.registry(), 0..1000, id, Some(listener), secret.as_bytes()).unwrap();
+        Self { links, poll, events: Events::with_capacity(64), address }
+    }
+
+    fn turn(&mut self, reported: &mut Vec<LinkEvent>) {
+        self.links.flush();
+        let timeout = self.links.deadline().map(|deadline| deadline.saturating_duration_since(Instant::now()));
+        self.poll.poll(&mut self.events, timeout).unwrap();
+        let now = Instant::now();
+        self.events.iter().for_each(|event| self.links.handle_event(event, now, &mut |event| reported.push(event)));
+        self.links.tick(now);
+    }
+
+    fn round_trip(&mut self, frame: Bytes) -> Duration {
+        let (started, mut reported) = (Instant::now(), Vec::new());
+        self.links.send(1, frame);
+        while !reported.drain(..).any(|event| matches!(event, LinkEvent::Frame(..))) {
+            self.turn(&mut reported);
+        }
+        started.elapsed()
+    }
+}
+
+/// A server that echoes frames and publishes images, and a client of it.
+struct Pair {
+    client: Node,
+    server: Arc<Depot>,
+    origin: Origin,
+    depot: Depot,
+    pulled: mpsc::Receiver<Pulled>,
+    _folder: tempfile::TempDir,
+}
+
+impl Pair {
+    fn new(secret: &str) -> Self {
+        let (folder, (sender, pulled)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        let server = Arc::new(Depot::open(folder.path().join("server"), secret.as_bytes(), drop).unwrap());
+        let report = move |pulled| sender.send(pulled).unwrap();
+        let depot = Depot::open(folder.path().join("client"), secret.as_bytes(), report).unwrap();
+        let (mut node, mut client, serving) = (Node::new(1, secret), Node::new(2, secret), server.clone());
+        client.links.set_address(1, &node.address);
+        let (origin, mut reported) = (Origin::Address(node.address.clone()), Vec::new());
+        std::thread::spawn(move || {
+            loop {
+                node.turn(&mut reported);
+                for event in reported.drain(..) {
+                    match event {
+                        LinkEvent::Frame(peer, frame) => node.links.send(peer, frame),
+                        LinkEvent::Bulk(stream) => serving.serve(stream),
+                        _ => {}
+                    }
+                }
+            }
+        });
+        Self { client, server, origin, depot, pulled, _folder: folder }
+    }
+
+    fn publish(&self, generation: usize) {
+        let mut bytes = vec![0; IMAGE_MIB << 20];
+        fastrand::fill(&mut bytes);
+        for image in 0..IMAGES {
+            let mut file = File::from(rustix::fs::memfd_create("image", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+            file.write_all(&bytes).unwrap();
+            let source = Source::File { file: file.into(), length: bytes.len() as u64 };
+            self.server.publish(&format!("{generation}.{image}"), source);
+        }
+    }
+
+    /// Pulls a generation of images, and meanwhile times small frames if `pinging`.
+    fn pull(&mut self, label: &str, generation: usize, from: Origin, into: Place, urgent: bool, pinging: bool) {
+        let (started, processor) = (Instant::now(), processor_time());
+        (0..IMAGES).for_each(|image| self.depot.pull(&format!("{generation}.{image}"), from.clone(), into, urgent));
+        let (mut pings, mut delivered) = (Vec::new(), Vec::new());
+        while delivered.len() < IMAGES {
+            let wait = Duration::from_millis(if pinging { 10 } else { 1000 });
+            delivered.extend(self.pulled.recv_timeout(wait).map(|pulled| pulled.result.unwrap()));
+            pings.extend(pinging.then(|| self.client.round_trip("ping".into())));
+        }
+        let per_mib = |time: Duration| time.as_secs_f64() * 1e3 / (IMAGES * IMAGE_MIB) as f64;
+        let (wall, processor) = (per_mib(started.elapsed()), per_mib(processor_time() - processor));
+        println!("{label:44} wall {wall:6.2}  processor {processor:6.2} ms/MiB  {}", summary(pings));
+    }
+}
+
+fn processor_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap()
+}
+
+fn summary(mut times: Vec<Duration>) -> String {
+    times.sort();
+    let at = |percent: usize| times[(times.len() - 1) * percent / 100];
+    if times.is_empty() { String::new() } else { format!("round trip median {:.1?}, p99 {:.1?}", at(50), at(99)) }
+}
+
+fn main() {
+    let what = std::env::args().nth(1).unwrap_or_default();
+    for (mode, secret) in [("plain", ""), ("TLS", "secret")] {
+        let mut pair = Pair::new(secret);
+        let origin = pair.origin.clone();
+        match what.as_str() {
+            "links" => {
+                for (length, count) in [(8, 50_000), (16 << 10, 10_000), (1 << 20, 500)] {
+                    let frame = Bytes::from(vec![1; length]);
+                    let times = (0..count).map(|_| pair.client.round_trip(frame.clone())).collect();
+                    println!("{mode} {length} B: {}", summary(times));
+                }
+            }
+            "parcels" => {
+                for generation in 0..4 {
+                    pair.publish(generation);
+                    let urgent = generation == 3;
+                    let label = format!("{mode} generation {generation} to disk, urgent: {urgent}");
+                    pair.pull(&label, generation, origin.clone(), Place::Disk, urgent, true);
+                    for image in 0..IMAGES {
+                        pair.server.withdraw(&format!("{generation}.{image}"));
+                        pair.depot.remove(&format!("{}.{image}", generation.wrapping_sub(1)));
+                    }
+                }
+                pair.pull("own disk to Memory", 3, Origin::Local, Place::Memory, true, false);
+                pair.pull("own disk to Readable", 3, Origin::Local, Place::Readable, true, false);
+            }
+            "busy" => {
+                pair.publish(0);
+                let done = std::sync::atomic::AtomicBool::new(false);
+                std::thread::scope(|scope| {
+                    for _ in 0..16 {
+                        scope.spawn(|| while !done.load(std::sync::atomic::Ordering::Relaxed) {});
+                    }
+                    pair.pull(&format!("{mode} beside 16 spinning threads"), 0, origin, Place::Disk, false, true);
+                    done.store(true, std::sync::atomic::Ordering::Relaxed);
+                });
+            }
+            _ => return eprintln!("say what to measure: links, parcels or busy"),
+        }
+    }
+}
