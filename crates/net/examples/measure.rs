@@ -151,7 +151,11 @@ fn main() {
                 let done = std::sync::atomic::AtomicBool::new(false);
                 std::thread::scope(|scope| {
                     for _ in 0..16 {
-                        scope.spawn(|| while !done.load(std::sync::atomic::Ordering::Relaxed) {});
+                        scope.spawn(|| {
+                            while !done.load(std::sync::atomic::Ordering::Relaxed) {
+                                std::hint::spin_loop()
+                            }
+                        });
                     }
                     pair.pull(&format!("{mode} beside 16 spinning threads"), 0, origin, Place::Disk, false, true);
                     done.store(true, std::sync::atomic::Ordering::Relaxed);

@@ -14,6 +14,8 @@
 mod channel;
 mod client;
 mod depot;
+#[cfg(any(test, feature = "fuzz"))]
+pub mod fuzz;
 mod handshake;
 mod links;
 mod scribe;

@@ -5,8 +5,8 @@ use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, Builder};
 use std::time::Instant;
 
-/// About a ninth of a rank's weight: next to nothing while ranks can run, yet a turn every half second against 16 of
-/// them. At 19 the turns are so rare that the other end takes us for dead (journal/bulk-transfer.md).
+/// About a ninth of a rank's weight: under 1% of a core beside 16 busy ranks. At 19 it would be 0.1%, or a 3 ms turn
+/// every 3 s, which is all the patience that a puller has (journal/bulk-transfer.md).
 const POLITE_NICENESS: i32 = 10;
 
 /// Starts a detached thread.

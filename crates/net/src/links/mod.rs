@@ -3,7 +3,7 @@
 mod address;
 mod dial;
 mod guest;
-pub(crate) mod inbox;
+mod inbox;
 mod link;
 mod outbox;
 mod sockets;
