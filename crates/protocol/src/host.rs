@@ -144,7 +144,7 @@ pub struct Exit {
     pub code: i32,
     /// Set if the job must end now, without waiting for the other ranks.
     pub abort: Option<String>,
-    /// Where its other streams to the launcher end.
+    /// Where its stdout and file requests end. Its stderr, which a replay need not repeat, is sent ahead of this.
     pub ends: Vec<(Lane, Offset)>,
 }
 
@@ -166,6 +166,8 @@ pub enum Report {
         aborted: bool,
     },
     Crashed(Rank, Crash),
+    /// The process could not be started after all, because this machine is unfit.
+    CannotRun(Rank, String),
     Stored(Parcel, Result<(), TransferError>),
     Fetched(Rank, Result<(), TransferError>),
     Persisted {

@@ -114,6 +114,11 @@ impl Machine {
         self.draining = true;
     }
 
+    /// Puts a command's decree to the coordinators, once.
+    pub fn propose(&mut self, decree: Decree) {
+        self.node.outbox.proposals.push(decree);
+    }
+
     /// Decrees from the ledger or from another agent, the first of which has index `from`.
     pub fn handle_decrees(&mut self, from: View, decrees: Vec<Decree>) {
         self.node.learn(from, decrees);
@@ -235,7 +240,11 @@ impl Machine {
             }
         }
         let pool = &self.node.pool;
-        if pool.members.is_live(self.spec.id) {
+        if self.standing == Standing::Joining && pool.members.is_live(self.spec.id) {
+            if !pool.members.has_seen_disk(self.spec.disk) {
+                // What the disk has belongs to another pool's jobs of the same numbers.
+                std::mem::take(&mut self.shares).into_keys().for_each(|id| host.end_job(id));
+            }
             self.standing = Standing::Member;
         }
         let is_member = self.standing == Standing::Member;

@@ -96,7 +96,7 @@ impl Share {
                 tenants.values_mut().for_each(|tenant| tenant.committed(context, around, generation));
             });
             let work = host.gauges().checkpoint_work;
-            let spent = work - std::mem::replace(&mut self.work_before_generation, work);
+            let spent = work.saturating_sub(std::mem::replace(&mut self.work_before_generation, work));
             // Repairs and moves count as work too, so the cheaper generations say more.
             let cost = (spent / u64::from(context.members.live[&context.me].spec.cores.max(1))).max(1);
             self.cost = if self.cost == 0 { cost } else { cost.min(self.cost + self.cost / 4 + 1) };
@@ -132,10 +132,17 @@ impl Share {
             host.discard(rank);
             self.streams.close_rank(host, rank, false);
         }
+        self.close_tenants(context, host, |rank, epoch, context| !context.is_current(rank, epoch, context.me));
+    }
+
+    fn close_tenants(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        closes: impl Fn(Rank, Epoch, &Context) -> bool,
+    ) {
         self.with_tenants(context, host, |tenants, context, around| {
-            for (rank, tenant) in
-                tenants.extract_if(.., |rank, tenant| !context.is_current(*rank, tenant.epoch, context.me))
-            {
+            for (rank, tenant) in tenants.extract_if(.., |rank, tenant| closes(*rank, tenant.epoch, context)) {
                 let replays = tenant.has_crashed();
                 tenant.close(around);
                 around.streams.close_rank(around.host, rank, replays);
@@ -290,6 +297,10 @@ impl Share {
             }
             Report::Crashed(rank, crash) => {
                 self.with_tenant(context, host, rank, |tenant, _, around| tenant.handle_crashed(crash, around.gate))
+            }
+            Report::CannotRun(rank, reason) => {
+                self.close_tenants(context, host, |closing, _, _| closing == rank);
+                self.restores.insert(rank, Restore::unfit(rank, context.post(rank).epoch, reason));
             }
             Report::Stored(parcel, result) => self.keep.handle_stored(context, parcel, result),
             Report::Persisted { ticket, done } => self.keep.handle_persisted(context, ticket, done),

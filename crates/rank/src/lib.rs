@@ -136,7 +136,9 @@ pub fn scratch_dir() -> PathBuf {
 /// `MPI_Finalize` has completed, so that exiting is now a normal end.
 pub fn finalize() {
     if under_agent() {
-        enter().link.note(&Note::Finalized);
+        let mut runtime = enter();
+        runtime.finalized = true;
+        runtime.link.note(&Note::Finalized);
     }
 }
 

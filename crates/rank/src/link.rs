@@ -37,6 +37,8 @@ impl Link {
         if link.berth().pid.swap(pid, SeqCst) != 0 {
             return Err("this rank has already run an MPI program; start each with its own `holdfast run`".into());
         }
+        // Under a wrapper script this process is not the agent's child, and would outlive a killed agent.
+        let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
         link.note(&Note::Running { pid });
         Ok(link)

@@ -25,6 +25,7 @@ pub(crate) struct Runtime {
     pub snapshot_wanted: bool,
     pub snapshots_barred: bool,
     pub halted: bool,
+    pub finalized: bool,
     /// Bytes that the message being sent still lacks.
     pub unsent: u64,
 }
@@ -77,6 +78,7 @@ pub fn attach() -> World {
             snapshot_wanted: false,
             snapshots_barred: false,
             halted: false,
+            finalized: false,
             unsent: 0,
         };
         // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.

@@ -5,8 +5,9 @@ use holdfast_shm::{Arena, Mail, Note, descriptors};
 use std::time::Duration;
 
 use crate::hooks;
-use crate::link::{Link, inherited};
+use crate::link::{Link, inherited, seconds};
 use crate::runtime::{Runtime, exit};
+use rustix::time::ClockId;
 
 impl Runtime {
     #[inline]
@@ -56,17 +57,23 @@ impl Runtime {
     fn snapshot(&mut self) {
         hooks::run(|hooks| (hooks.before_snapshot)());
         let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors::ALL };
+        let began = seconds(ClockId::ThreadCPUTime);
         match capture(inherited(descriptors::SNAPSHOT), &exclusions) {
-            Ok(Capture::Taken { length }) => self.stand_still(length),
+            Ok(Capture::Taken { length }) => self.stand_still(length, seconds(ClockId::ThreadCPUTime) - began),
             Ok(Capture::Restored) => self.rejoin(),
             Err(error) => self.link.note(&Note::CannotSnapshot(error.to_string())),
         }
     }
 
-    fn stand_still(&mut self, length: u64) {
-        let (sent, received) = (self.ports.logs.offsets(), self.ports.sources.offsets());
+    fn stand_still(&mut self, length: u64, took: f64) {
+        let received = self.ports.sources.offsets();
         self.halted = true;
-        self.link.note(&Note::Snapshotted { length, sent, received, journal: self.journal.offset });
+        self.link.note(&Note::Snapshotted {
+            length,
+            received,
+            journal: self.journal.offset,
+            micros: (took * 1e6) as u64,
+        });
         while self.halted {
             self.link.berth().sleep(None, Duration::from_secs(1), || self.link.has_mail());
             self.read_mail();
@@ -84,6 +91,9 @@ impl Runtime {
             end.cursor = None;
         }
         self.read_mail();
+        if self.finalized {
+            self.link.note(&Note::Finalized);
+        }
         hooks::run(|hooks| (hooks.after_restore)());
     }
 }

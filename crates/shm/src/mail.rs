@@ -89,10 +89,11 @@ pub enum Note {
     /// The rank stands still until [`Mail::CarryOn`], so that the agent can see where its stdout ends.
     Snapshotted {
         length: u64,
-        sent: Vec<(Port, Offset)>,
         received: Vec<(Port, Offset)>,
         /// Bytes of outcomes that have been recorded or replayed.
         journal: Offset,
+        /// Processor time that the snapshot took.
+        micros: u64,
     },
     CannotSnapshot(String),
     Finalized,

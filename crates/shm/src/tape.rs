@@ -1,8 +1,11 @@
 //! A tape holds a window of one stream, as a chain of blocks with one writer. The sender's log is a tape, and a
 //! receiver on the same machine reads it in place, so logging costs no copy of its own.
 
+use bytes::Bytes;
 use holdfast_protocol::Offset;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
 
 use crate::arena::{Arena, BLOCK, BerthId, Pressure};
@@ -128,6 +131,16 @@ impl Cursor {
         self
     }
 
+    /// The next `length` bytes without a copy. They hold what the tape does only until it is trimmed past them.
+    pub fn lend(mut self, arena: &Arc<Arena>, length: u64) -> Vec<Bytes> {
+        let mut runs: Vec<Range<usize>> = Vec::new();
+        self.visit(arena, length, |piece| match (runs.last_mut(), piece.as_ptr() as usize) {
+            (Some(run), start) if run.end == start => run.end += piece.len(),
+            (_, start) => runs.push(start..start + piece.len()),
+        });
+        runs.into_iter().map(|addresses| Bytes::from_owner(Loan { _mapping: arena.clone(), addresses })).collect()
+    }
+
     /// Tells the agent how far the reader has come. True if the agent asked for a note at this point.
     #[inline]
     pub fn report_consumed(&self, arena: &Arena) -> bool {
@@ -152,6 +165,19 @@ impl Cursor {
         self.trim(arena, self.tape.end(arena));
         arena.give_back_block(self.block);
         arena.give_back_tape(self.tape);
+    }
+}
+
+struct Loan {
+    _mapping: Arc<Arena>,
+    addresses: Range<usize>,
+}
+
+impl AsRef<[u8]> for Loan {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: the addresses lie in the arena, which stays mapped. A borrower that reads on after a trim may see
+        // other bytes, and has been told to discard them.
+        unsafe { std::slice::from_raw_parts(self.addresses.start as *const u8, self.addresses.len()) }
     }
 }
 

@@ -44,6 +44,11 @@ impl Members {
         self.departed.contains_key(&machine)
     }
 
+    /// Whether a machine with this disk has been in the pool and gone.
+    pub fn has_seen_disk(&self, disk: DiskId) -> bool {
+        self.departed.values().any(|spec| spec.disk == disk)
+    }
+
     /// What is known of a machine, live or not.
     pub fn spec(&self, machine: MachineId) -> Option<&MachineSpec> {
         self.live.get(&machine).map(|member| &*member.spec).or_else(|| self.departed.get(&machine).map(|spec| &**spec))

@@ -1,0 +1,284 @@
+//! The agent's one loop.
+
+use holdfast_net::{Depot, Links, Scribe};
+use holdfast_platform::Processor;
+use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::{JobId, Machine, MachineId, Millis, Standing};
+use holdfast_wire::{Incoming, Request, Response, Survey, Transport, encode, random_id};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use rustix::event::EventfdFlags;
+use rustix::process::{Resource, Rlimit};
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsRawFd;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use crate::coordination::Coordination;
+use crate::data_dir::DataDir;
+use crate::host::{RealHost, Services};
+use crate::inbox::{News, Post};
+use crate::installation::Installation;
+use crate::job::{ProcessToken, parse_parcel};
+use crate::spawner::Spawner;
+use crate::{Config, Error};
+
+/// Other threads and ranks only need to end the wait, so they share a token.
+const WAKE: Token = Token(0);
+const LINKS: std::ops::Range<usize> = 1..1 << 24;
+
+const PATIENCE: Duration = Duration::from_millis(800);
+const TIDY_EVERY: Millis = 100;
+/// How long a signalled agent tries to drain: within a cloud's shortest notice, and briefly if no job needs it.
+const DRAIN_LIMIT: Millis = 27_000;
+const IDLE_DRAIN_LIMIT: Millis = 2_000;
+
+pub(crate) struct Agent {
+    machine: Machine,
+    host: RealHost,
+    poll: Poll,
+    news: Receiver<News>,
+    started: Instant,
+    tidied_at: Millis,
+    terminated: Arc<AtomicBool>,
+    terminated_at: Option<Millis>,
+    /// When a job last needed this machine while it drained.
+    needed_at: Millis,
+    standing: Standing,
+    _data: DataDir,
+}
+
+fn listen(config: &Config) -> Result<(TcpListener, SocketAddr), Error> {
+    let listener = TcpListener::bind(&config.listen).map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => Error::PortInUse(config.listen.clone()),
+        _ => Error::Listen(config.listen.clone(), error),
+    })?;
+    let bound = listener.local_addr()?;
+    if config.secret.is_empty() && !bound.ip().is_loopback() {
+        return Err(Error::NoSecret(config.listen.clone()));
+    }
+    Ok((listener, bound))
+}
+
+fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> MachineSpec {
+    let own_name = || format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), bound.port());
+    let address = if bound.ip().is_unspecified() { own_name() } else { bound.to_string() };
+    let (processor, system, id) = (Processor::here(), rustix::system::sysinfo(), MachineId(random_id()));
+    let cores = config.cores.unwrap_or(processor.cores);
+    MachineSpec {
+        id,
+        disk: data.disk,
+        process: id,
+        name: config.name.clone(),
+        address: config.advertise.clone().unwrap_or(address),
+        zone: config.zone.clone(),
+        slots: config.slots.unwrap_or(cores),
+        cores,
+        memory: config.memory.unwrap_or(system.totalram * u64::from(system.mem_unit)),
+        processor: encode(&processor).into(),
+    }
+}
+
+/// Puts the agent ahead of its ranks, or it would seem silent whenever they are busy. Returns the ranks' niceness.
+fn take_precedence() -> i32 {
+    let own = rustix::process::getpriority_process(None).unwrap_or(0);
+    if rustix::process::setpriority_process(None, own - 10).is_ok() { own } else { own + 5 }
+}
+
+impl Agent {
+    pub fn start(config: Config) -> Result<Agent, Error> {
+        let installation = Installation::find()?;
+        let (listener, bound) = listen(&config)?;
+        let data = DataDir::open(&config.data_dir, &config.name)?;
+        let spec = describe_machine(&config, bound, &data);
+        let files = rustix::process::getrlimit(Resource::Nofile);
+        let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+        let niceness = take_precedence();
+        let terminated = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register(signal_hook::consts::SIGTERM, terminated.clone())?;
+
+        let poll = Poll::new()?;
+        let (post, news) = Post::new(mio::Waker::new(poll.registry(), WAKE)?);
+        let doorbell =
+            rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
+        poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
+        let (for_depot, for_scribe) = (post.clone(), post.clone());
+        let depot =
+            Depot::open(data.path.join("parcels"), &config.secret, move |pulled| for_depot.send(News::Pulled(pulled)));
+        let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
+        depot.set_encryption(!config.plain_bulk);
+
+        let mut machine = Machine::new(spec.clone(), config.patience.unwrap_or(PATIENCE).as_millis() as Millis, 0);
+        let mut left: BTreeMap<JobId, (Vec<_>, Vec<_>)> = BTreeMap::new();
+        data.records().into_iter().for_each(|(job, records)| left.entry(job).or_default().0 = records);
+        depot
+            .stored()
+            .iter()
+            .filter_map(|name| parse_parcel(name))
+            .for_each(|(job, parcel)| left.entry(job).or_default().1.push(parcel));
+        left.into_iter().for_each(|(job, (records, parcels))| machine.load(job, records, parcels));
+
+        let host = RealHost {
+            transport: Transport::new(Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?),
+            coordination: Coordination::start(&config, &spec, bound, &data, &installation, &post),
+            jobs: BTreeMap::new(),
+            services: Rc::new(Services {
+                address: spec.address.clone(),
+                scratch: data.path.join("scratch"),
+                log_budget: config.log_budget.unwrap_or(spec.memory / 4),
+                cores: spec.cores,
+                registry: poll.registry().try_clone()?,
+                doorbell,
+                depot,
+                scribe: Scribe::new(&data.path, move |synced| for_scribe.send(News::Synced(synced))),
+                syncing: Default::default(),
+                spawner: Spawner::start(installation, niceness, post.clone()),
+                post,
+                dying: Default::default(),
+                serials: Default::default(),
+            }),
+        };
+        tracing::info!(name = spec.name, address = spec.address, slots = spec.slots, "listening");
+        let (started, standing) = (Instant::now(), Standing::Joining);
+        Ok(Agent {
+            machine,
+            host,
+            poll,
+            news,
+            started,
+            tidied_at: 0,
+            terminated,
+            terminated_at: None,
+            needed_at: 0,
+            standing,
+            _data: data,
+        })
+    }
+
+    fn millis(&self, instant: Instant) -> Millis {
+        (instant - self.started).as_millis() as Millis
+    }
+
+    pub fn run(mut self) -> Result<(), Error> {
+        let (mut events, mut incoming) = (Events::with_capacity(1024), Vec::new());
+        loop {
+            let instant = Instant::now();
+            let now = self.millis(instant);
+            for event in &events {
+                match ProcessToken::of(event.token()) {
+                    Some(token) => _ = self.host.jobs.entry(token.job).and_modify(|job| job.handle_ready(token)),
+                    None => self.host.transport.handle_event(event, instant, &mut incoming),
+                }
+            }
+            incoming.drain(..).for_each(|incoming| self.handle_incoming(incoming, now));
+            while let Ok(news) = self.news.try_recv() {
+                self.handle_news(news, now);
+            }
+            self.pass_on_reports(now);
+            let due = self.started + Duration::from_millis(self.machine.poll(now, &mut self.host));
+            self.host.transport.links.tick(instant);
+            self.host.transport.links.flush();
+            if self.tend(now) {
+                return Ok(());
+            }
+            self.wait(&mut events, due)?;
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events, due: Instant) -> Result<(), Error> {
+        let due = self.host.transport.links.deadline().map_or(due, |deadline| deadline.min(due));
+        let busy = self.host.jobs.values().fold(false, |busy, job| busy | !job.prepare_to_sleep());
+        let timeout = if busy { Duration::ZERO } else { due.saturating_duration_since(Instant::now()) };
+        match self.poll.poll(events, Some(timeout)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn pass_on_reports(&mut self, now: Millis) {
+        self.host.jobs.values_mut().for_each(|job| job.listen_to_ranks());
+        while let Some((id, report)) =
+            self.host.jobs.iter_mut().find_map(|(id, job)| Some((*id, job.reports.pop_front()?)))
+        {
+            self.machine.handle_report(id, report, now, &mut self.host);
+        }
+    }
+
+    fn handle_incoming(&mut self, incoming: Incoming, now: Millis) {
+        match incoming {
+            Incoming::Packet(from, packet) => self.machine.handle_packet(from, packet, now),
+            Incoming::Heard(peer) => self.machine.handle_heard(peer),
+            Incoming::Refused(peer) => self.machine.handle_refused(peer, now),
+            Incoming::Bulk(stream) => self.host.services.depot.serve(stream),
+            Incoming::Request(id, request) => {
+                let response = self.answer(request, now);
+                self.host.transport.links.reply(id, encode(&response));
+            }
+        }
+    }
+
+    fn answer(&mut self, request: Request, now: Millis) -> Response {
+        match request {
+            Request::Survey { from } => Response::Survey(Survey {
+                name: self.machine.spec().name.clone(),
+                from,
+                decrees: self.machine.history().iter().skip(from as usize).cloned().collect(),
+                in_touch: !self.machine.is_adrift(now),
+            }),
+            Request::Found => self.host.coordination.found(&self.machine),
+            Request::Propose(decree) => {
+                self.machine.propose(decree);
+                Response::Done
+            }
+        }
+    }
+
+    fn handle_news(&mut self, news: News, now: Millis) {
+        match news {
+            News::Ledger(event) => self.host.coordination.handle_event(&mut self.machine, event, now),
+            News::Surveyed(address, answer) => {
+                self.host.coordination.handle_survey(&mut self.machine, &address, answer, now)
+            }
+            News::Pulled(pulled) => self.host.handle_pulled(pulled),
+            News::Synced(synced) => self.host.handle_synced(synced),
+            News::Job(job, news) => self.host.handle_job_news(job, news),
+        }
+    }
+
+    /// Looks after the agent's own life. True when that is over.
+    fn tend(&mut self, now: Millis) -> bool {
+        if std::mem::replace(&mut self.standing, self.machine.standing()) != self.standing {
+            tracing::info!(standing = ?self.standing, "this machine's standing in the pool has changed");
+        }
+        if self.standing == Standing::Evicted {
+            let id = MachineId(random_id());
+            self.machine.rejoin(id);
+            self.host.transport.set_identity(id);
+        }
+        self.host.coordination.tend(&self.machine, &self.host.services.scribe, now);
+        if now < self.tidied_at + TIDY_EVERY / 2 {
+            return false;
+        }
+        self.tidied_at = now;
+        self.host.tidy();
+        if self.terminated.load(Relaxed) || self.standing == Standing::Left {
+            self.machine.drain();
+            self.terminated_at.get_or_insert(now);
+        }
+        let Some(since) = self.terminated_at else { return false };
+        let me = self.machine.spec().id;
+        let needed = self.machine.pool().running().any(|(_, job)| job.roster.contains(&me));
+        if needed && now < since + DRAIN_LIMIT {
+            self.needed_at = now;
+            return false;
+        }
+        // A seat that has left goes on voting until the others have struck it off.
+        let gone = self.standing != Standing::Member && !self.host.coordination.is_voting();
+        gone || now >= since.max(self.needed_at) + IDLE_DRAIN_LIMIT
+    }
+}

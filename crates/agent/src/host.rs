@@ -1,0 +1,109 @@
+//! The real world, as the protocol is handed it.
+
+use holdfast_net::{Depot, Pulled, Scribe, Synced};
+use holdfast_protocol::frame::Packet;
+use holdfast_protocol::host::{Host, JobHost, Network, Report};
+use holdfast_protocol::pool::{Decree, JobSpec};
+use holdfast_protocol::{JobId, MachineId};
+use holdfast_wire::{Transport, encode};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use crate::coordination::Coordination;
+use crate::data_dir::records_file;
+use crate::inbox::Post;
+use crate::job::{Dying, Job, JobNews, parse_parcel};
+use crate::spawner::Spawner;
+
+/// What all jobs on the machine use.
+pub(crate) struct Services {
+    pub address: String,
+    pub scratch: PathBuf,
+    pub log_budget: u64,
+    pub cores: u32,
+    pub registry: mio::Registry,
+    /// Ranks wake the event loop through this eventfd.
+    pub doorbell: OwnedFd,
+    pub depot: Depot,
+    pub scribe: Scribe,
+    /// Whose writes the scribe has yet to report, in order.
+    pub syncing: RefCell<VecDeque<JobId>>,
+    pub spawner: Spawner,
+    pub post: Post,
+    /// Killed processes that have not gone yet.
+    pub dying: RefCell<Vec<Dying>>,
+    pub serials: Cell<u64>,
+}
+
+impl Services {
+    /// A number that tells late news of one process or transfer from that of its successor.
+    pub fn serial(&self) -> u64 {
+        self.serials.replace(self.serials.get() + 1)
+    }
+}
+
+pub(crate) struct RealHost {
+    pub transport: Transport,
+    pub coordination: Coordination,
+    pub jobs: BTreeMap<JobId, Job>,
+    pub services: Rc<Services>,
+}
+
+impl RealHost {
+    pub fn handle_pulled(&mut self, pulled: Pulled) {
+        if let Some((job, parcel)) = parse_parcel(&pulled.name) {
+            self.jobs.entry(job).and_modify(|job| job.handle_pulled(parcel, pulled));
+        }
+    }
+
+    pub fn handle_synced(&mut self, Synced { ticket, result }: Synced) {
+        let job = self.services.syncing.borrow_mut().pop_front().expect("each sync is reported once");
+        let done = result.inspect_err(|error| tracing::warn!("{error}")).is_ok();
+        self.jobs.entry(job).and_modify(|job| job.reports.push_back(Report::Persisted { ticket, done }));
+    }
+
+    pub fn handle_job_news(&mut self, job: JobId, news: JobNews) {
+        match (self.jobs.get_mut(&job), news) {
+            (Some(job), news) => job.handle_news(news),
+            (None, JobNews::Spawned(_, Ok(child))) => self.services.dying.borrow_mut().push(Dying::kill(child)),
+            (None, _) => {}
+        }
+    }
+
+    /// What is done about ten times a second.
+    pub fn tidy(&mut self) {
+        self.services.dying.borrow_mut().retain_mut(|process| !process.is_gone());
+        let processes: usize = self.jobs.values().map(Job::processes).sum();
+        self.jobs.values_mut().for_each(|job| job.tidy(processes <= self.services.cores as usize));
+    }
+}
+
+impl Network for RealHost {
+    fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
+        self.transport.send(to, address, &packet);
+    }
+
+    fn forget(&mut self, node: MachineId) {
+        self.transport.forget(node);
+    }
+
+    fn append(&mut self, decree: Decree) {
+        self.coordination.ledger.append(encode(&decree));
+    }
+}
+
+impl Host for RealHost {
+    fn job(&mut self, id: JobId, spec: &JobSpec) -> &mut dyn JobHost {
+        self.jobs.entry(id).or_insert_with(|| Job::new(id, spec, self.services.clone()))
+    }
+
+    fn end_job(&mut self, id: JobId) {
+        self.jobs.remove(&id);
+        self.services.scribe.remove(records_file(id));
+        let is_ours = |name: &String| parse_parcel(name).is_some_and(|(job, _)| job == id);
+        self.services.depot.stored().into_iter().filter(is_ours).for_each(|name| self.services.depot.remove(&name));
+    }
+}

@@ -1,0 +1,146 @@
+//! One job on this machine: its shared memory, its processes and its parcels.
+
+mod process;
+mod processes;
+mod storage;
+mod tapes;
+
+pub(crate) use process::{Dying, ProcessToken};
+pub(crate) use storage::parse_parcel;
+
+use holdfast_protocol::host::Report;
+use holdfast_protocol::manifest::Parcel;
+use holdfast_protocol::pool::{JobSpec, Protect};
+use holdfast_protocol::{JobId, Rank, Stream};
+use holdfast_shm::{Arena, BerthId, Cursor, TapeId};
+use holdfast_wire::decode;
+use rustix::fs::{Mode, OFlags};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::io;
+use std::process::Child;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::host::Services;
+use crate::spawner::Runnable;
+use process::Process;
+use storage::Fetch;
+use tapes::{Inbox, Log};
+
+/// How long a rank with a core of its own spins before it sleeps.
+const SPIN_MICROS: u32 = 2_000;
+
+/// What other threads have done for a job. Each carries the serial that it was asked with.
+pub(crate) enum JobNews {
+    Spawned(u64, Result<Child, String>),
+    Unpacked(u64, io::Result<Vec<(Stream, Log)>>),
+}
+
+pub(crate) struct Job {
+    id: JobId,
+    size: u32,
+    protected: bool,
+    runnable: Option<Arc<Runnable>>,
+    services: Rc<Services>,
+    /// Made when the first rank comes: most machines of a pool have none of a given job.
+    arena: Option<Arc<Arena>>,
+    processes: BTreeMap<Rank, Process>,
+    logs: HashMap<Stream, Log>,
+    inboxes: HashMap<Stream, Inbox>,
+    /// Inboxes that a rank has been told to leave.
+    abandoned: HashMap<TapeId, (Rank, Cursor)>,
+    /// The heads of tapes, and the berths, that a killed process may touch until it is gone.
+    graveyard: Vec<Cursor>,
+    vacated: Vec<BerthId>,
+    free_berths: Vec<BerthId>,
+    berths: u32,
+    /// Processes that have been asked for and not reported yet.
+    spawning: usize,
+    fetches: BTreeMap<Rank, Fetch>,
+    published: BTreeSet<Parcel>,
+    storing: BTreeSet<Parcel>,
+    frozen: bool,
+    snapshot_micros: u64,
+    pub reports: VecDeque<Report>,
+}
+
+impl Job {
+    pub fn new(id: JobId, spec: &JobSpec, services: Rc<Services>) -> Job {
+        Job {
+            id,
+            size: spec.size,
+            protected: spec.protect != Protect::None,
+            runnable: decode(&spec.program).map(|program| Arc::new(Runnable { program, unfit: Default::default() })),
+            services,
+            arena: None,
+            processes: BTreeMap::new(),
+            logs: HashMap::new(),
+            inboxes: HashMap::new(),
+            abandoned: HashMap::new(),
+            graveyard: Vec::new(),
+            vacated: Vec::new(),
+            free_berths: Vec::new(),
+            berths: 0,
+            spawning: 0,
+            fetches: BTreeMap::new(),
+            published: BTreeSet::new(),
+            storing: BTreeSet::new(),
+            frozen: false,
+            snapshot_micros: 0,
+            reports: VecDeque::new(),
+        }
+    }
+
+    fn log_budget(&self) -> u64 {
+        self.runnable.as_ref().and_then(|runnable| runnable.program.log_budget).unwrap_or(self.services.log_budget)
+    }
+
+    fn make_arena(&mut self) -> io::Result<Arc<Arena>> {
+        if self.arena.is_none() {
+            let unnamed = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+            let spill = rustix::fs::open(&self.services.scratch, unnamed, Mode::RUSR | Mode::WUSR)?;
+            self.arena = Some(Arc::new(Arena::create(self.log_budget(), spill, self.services.doorbell.try_clone()?)?));
+        }
+        Ok(self.arena.clone().expect("made above"))
+    }
+
+    pub fn processes(&self) -> usize {
+        self.processes.len()
+    }
+
+    pub fn handle_news(&mut self, news: JobNews) {
+        match news {
+            JobNews::Spawned(serial, result) => self.handle_spawned(serial, result),
+            JobNews::Unpacked(serial, result) => self.handle_unpacked(serial, result),
+        }
+    }
+
+    /// Has ranks ring the doorbell from now on. False if there is work already.
+    pub fn prepare_to_sleep(&self) -> bool {
+        let waiting = |arena: &Arc<Arena>| {
+            arena.set_agent_asleep(true);
+            self.processes.values().any(|process| process.has_news(arena))
+        };
+        !self.arena.as_ref().is_some_and(waiting) && self.reports.is_empty()
+    }
+
+    /// Frees memory that is no longer used.
+    pub fn tidy(&mut self, ranks_have_cores: bool) {
+        let Some(arena) = &self.arena else { return };
+        arena.spin_micros().store(if ranks_have_cores { SPIN_MICROS } else { 0 }, Relaxed);
+        self.inboxes.values_mut().for_each(|inbox| inbox.trim(arena));
+        self.processes.values_mut().for_each(|process| process.trim(arena));
+        if self.spawning == 0 && self.services.dying.borrow().is_empty() {
+            self.graveyard.drain(..).for_each(|head| head.free(arena));
+            self.free_berths.append(&mut self.vacated);
+        }
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        std::mem::take(&mut self.processes).into_values().for_each(|process| _ = process.kill(&self.services));
+        self.drop_transfers();
+    }
+}

@@ -1,0 +1,188 @@
+//! One rank's process: its own tapes, its pipes, and how it ends.
+
+use holdfast_protocol::host::Exit;
+use holdfast_protocol::pool::Crash;
+use holdfast_protocol::{JobId, Lane, Offset, Rank};
+use holdfast_shm::{Arena, BerthId, Cursor, Mail};
+use mio::Token;
+use rustix::process::{Pid, Signal};
+use std::os::fd::OwnedFd;
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::{Child, ExitStatus};
+
+use crate::host::Services;
+
+/// How much of the end of stderr is kept, to show with a crash.
+const LAST_WORDS: usize = 2048;
+const LAST_LINES: usize = 10;
+
+/// Which process's pipes or exit an event of the poll is about.
+#[derive(Clone, Copy)]
+pub(crate) struct ProcessToken {
+    pub job: JobId,
+    pub rank: Rank,
+}
+
+impl ProcessToken {
+    /// Jobs count from 1, so that all other tokens lie below these.
+    pub fn of(Token(token): Token) -> Option<ProcessToken> {
+        (token >> 32 != 0).then_some(ProcessToken { job: JobId((token >> 32) as u32), rank: Rank(token as u32) })
+    }
+
+    pub fn token(self) -> Token {
+        Token((self.job.0 as usize) << 32 | self.rank.0 as usize)
+    }
+}
+
+fn signal_group(child: &Child, signal: Signal) {
+    let _ = rustix::process::kill_process_group(Pid::from_child(child), signal);
+}
+
+/// A process that has been killed, with all that it started.
+pub(crate) struct Dying(Child);
+
+impl Dying {
+    pub fn kill(child: Child) -> Dying {
+        signal_group(&child, Signal::KILL);
+        Dying(child)
+    }
+
+    pub fn is_gone(&mut self) -> bool {
+        !matches!(self.0.try_wait(), Ok(None))
+    }
+}
+
+pub(super) enum State {
+    /// With the spawner, under this serial.
+    Spawning(u64),
+    /// The pidfd tells the poll of its exit.
+    Alive {
+        child: Child,
+        _pidfd: OwnedFd,
+    },
+    Exited,
+    Crashed,
+}
+
+/// A tape that one side writes and the other reads and trims.
+pub(super) struct Channel {
+    pub head: Cursor,
+    /// The agent's own place on it.
+    pub cursor: Cursor,
+}
+
+impl Channel {
+    pub fn new(arena: &Arena) -> Channel {
+        let head = Cursor::new_tape(arena, 0);
+        Channel { head, cursor: head }
+    }
+}
+
+pub(super) struct Process {
+    pub state: State,
+    pub berth: BerthId,
+    pub mail: Channel,
+    pub notes: Channel,
+    pub journal: Cursor,
+    /// Where the outcomes that have been collected end.
+    pub journal_end: Offset,
+    pub replay: Cursor,
+    pub pipes: Vec<(Lane, OwnedFd)>,
+    /// A pipe was left unfinished, so that one rank's output does not hold up the loop.
+    pub has_output: bool,
+    pub last_words: Vec<u8>,
+    /// The buffer for snapshots, and the length of the last.
+    pub snapshot: (OwnedFd, u64),
+    pub scratch: PathBuf,
+    /// The process that attached, which under a wrapper script is not the child.
+    pub pid: Option<u32>,
+    pub finalized: bool,
+    pub abort: Option<(i32, String)>,
+}
+
+impl Process {
+    pub fn post(&mut self, arena: &Arena, mail: &Mail) {
+        if matches!(self.state, State::Spawning(_) | State::Alive { .. }) {
+            self.mail.cursor.post(arena, mail);
+            self.berth.wake(arena);
+        }
+    }
+
+    pub fn has_news(&self, arena: &Arena) -> bool {
+        self.has_output || self.notes.cursor.available(arena) > 0
+    }
+
+    pub fn trim(&mut self, arena: &Arena) {
+        self.notes.head.trim(arena, self.notes.cursor.offset);
+        self.mail.head.trim(arena, self.mail.head.tape.consumed(arena));
+    }
+
+    pub fn freeze(&self, frozen: bool) {
+        if let State::Alive { child, .. } = &self.state {
+            signal_group(child, if frozen { Signal::STOP } else { Signal::CONT });
+        }
+    }
+
+    pub fn remember_stderr(&mut self, bytes: &[u8]) {
+        self.last_words.extend_from_slice(&bytes[bytes.len().saturating_sub(LAST_WORDS)..]);
+        self.last_words.drain(..self.last_words.len().saturating_sub(LAST_WORDS));
+    }
+
+    /// The child's status and id, if it has just ended. Whatever it left running is killed.
+    pub fn reap(&mut self) -> Option<(ExitStatus, u32)> {
+        let State::Alive { child, .. } = &mut self.state else { return None };
+        let status = child.try_wait().ok()??;
+        signal_group(child, Signal::KILL);
+        Some((status, child.id()))
+    }
+
+    /// Returns the heads of its own tapes.
+    pub fn kill(self, services: &Services) -> [Cursor; 4] {
+        if let State::Alive { child, .. } = self.state {
+            services.dying.borrow_mut().push(Dying::kill(child));
+        }
+        let _ = std::fs::remove_dir_all(&self.scratch);
+        [self.mail.head, self.notes.head, self.journal, self.replay]
+    }
+
+    /// What an ended child means for the job. `sent` is how much the rank had sent in all.
+    pub fn judge(&self, rank: Rank, (status, child): (ExitStatus, u32), sent: u64) -> Result<Exit, Crash> {
+        let exit = |code, abort| Ok(Exit { code, abort, ends: Vec::new() });
+        if let Some((code, message)) = &self.abort {
+            return exit(*code, Some(message.clone()));
+        }
+        let code = status.code().unwrap_or(0);
+        // A shell passes on its child's signal as a code.
+        let wrapped = self.pid.is_some_and(|pid| pid != child) && (129..160).contains(&code) && !self.finalized;
+        let restorer_failed = code == 125 && self.pid.is_none();
+        if let Some(signal) = status.signal().or(wrapped.then_some(code - 128)) {
+            let name = signal_hook::low_level::signal_name(signal).unwrap_or("unknown");
+            return Err(self.crash(signal, sent, format!("signal {signal} ({name})")));
+        } else if restorer_failed {
+            return Err(self.crash(libc::SIGABRT, sent, "it could not be restored".into()));
+        }
+        match (self.finalized, code) {
+            (true, _) => exit(code, None),
+            (false, 0) if self.pid.is_none() => exit(
+                1,
+                Some(format!(
+                    "rank {rank} ended without calling MPI_Init; Holdfast runs MPI programs that are built for MPICH"
+                )),
+            ),
+            (false, 0) => exit(1, Some(format!("rank {rank} ended without calling MPI_Finalize"))),
+            (false, _) => exit(code, Some(format!("rank {rank} exited with code {code} before MPI_Finalize"))),
+        }
+    }
+
+    fn crash(&self, signal: i32, progress: u64, mut description: String) -> Crash {
+        let words = String::from_utf8_lossy(&self.last_words);
+        let lines: Vec<_> = words.lines().filter(|line| !line.trim().is_empty()).collect();
+        if !lines.is_empty() {
+            description += ". Its last lines on stderr:";
+            description
+                .extend(lines[lines.len().saturating_sub(LAST_LINES)..].iter().flat_map(|line| ["\n    ", line]));
+        }
+        Crash { signal, progress, description }
+    }
+}

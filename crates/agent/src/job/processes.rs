@@ -1,0 +1,314 @@
+//! Starting ranks, listening to them, and ending them.
+
+use holdfast_protocol::host::{Exit, Gauges, Processes, Report, Start};
+use holdfast_protocol::manifest::Snapshot;
+use holdfast_protocol::{Lane, Offset, Rank, Stream};
+use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port, Pressure, Ticket, collect_outcomes};
+use holdfast_wire::encode;
+use mio::Interest;
+use mio::unix::SourceFd;
+use rustix::fs::{MemfdFlags, OFlags, memfd_create};
+use rustix::process::{Pid, PidfdFlags};
+use rustix::time::{ClockId, clock_gettime};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::process::Child;
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::Job;
+use super::process::{Channel, Dying, Process, ProcessToken, State};
+use super::tapes::{Log, made};
+use crate::spawner::Spawn;
+
+/// The lanes that the agent writes for a rank.
+const AGENTS_LANES: [Lane; 3] = [Lane::Stdout, Lane::Stderr, Lane::Exit];
+/// One read empties a pipe of the usual size.
+const PIPE: usize = 64 << 10;
+
+fn to_launcher(from: Rank, lane: Lane) -> Stream {
+    Stream { from, to: Rank::LAUNCHER, lane }
+}
+
+fn sent(from: Rank, port: Port) -> Stream {
+    Stream { from, to: Rank(port.peer), lane: port.lane }
+}
+
+fn received(to: Rank, port: Port) -> Stream {
+    Stream { from: Rank(port.peer), to, lane: port.lane }
+}
+
+impl Job {
+    fn watch(&self, rank: Rank, descriptor: &OwnedFd) -> io::Result<()> {
+        let token = ProcessToken { job: self.id, rank }.token();
+        self.services.registry.register(&mut SourceFd(&descriptor.as_raw_fd()), token, Interest::READABLE)
+    }
+
+    fn take_berth(&mut self, arena: &Arena) -> io::Result<BerthId> {
+        if self.free_berths.is_empty() && self.berths < Arena::BERTHS {
+            self.berths += 1;
+            self.free_berths.push(BerthId(self.berths));
+        }
+        let berth = self.free_berths.pop().ok_or_else(|| io::Error::other("too many ranks on one machine"))?;
+        arena.berth(berth).pid.store(0, SeqCst);
+        arena.berth(berth).polled.store(0, SeqCst);
+        Ok(berth)
+    }
+
+    fn try_start(&mut self, start: &Start) -> io::Result<()> {
+        let runnable =
+            self.runnable.clone().ok_or_else(|| io::Error::other("the job is from another version of Holdfast"))?;
+        let (arena, rank, serial) = (self.make_arena()?, start.rank, self.services.serial());
+        let (image, logs) = self.fetches.remove(&rank).map(|fetch| fetch.into_parts()).unwrap_or_default();
+        let replay = Cursor::new_tape(&arena, 0);
+        let mut writer = replay;
+        writer.write(&arena, start.replay, Pressure::Spill);
+        writer.publish(&arena);
+        let mut process = Process {
+            state: if start.manifest.exited { State::Exited } else { State::Spawning(serial) },
+            berth: self.take_berth(&arena)?,
+            mail: Channel::new(&arena),
+            notes: Channel::new(&arena),
+            journal: Cursor::new_tape(&arena, 0),
+            journal_end: start.manifest.journal + start.replay.len() as u64,
+            replay,
+            pipes: Vec::new(),
+            has_output: false,
+            last_words: Vec::new(),
+            snapshot: (memfd_create("holdfast-snapshot", MemfdFlags::CLOEXEC)?, 0),
+            scratch: self.services.scratch.join(serial.to_string()),
+            pid: None,
+            finalized: false,
+            abort: None,
+        };
+        for (stream, log) in logs.iter().filter(|(stream, _)| !AGENTS_LANES.contains(&stream.lane)) {
+            process.post(&arena, &Mail::Log(Port { peer: stream.to.0, lane: stream.lane }, log.tail));
+        }
+        if !start.manifest.exited {
+            let ticket = Ticket {
+                rank: rank.0,
+                size: self.size,
+                berth: process.berth,
+                mail: process.mail.head,
+                notes: process.notes.head,
+                journal: self.protected.then_some(process.journal),
+                replay,
+                polled: start.polled,
+                launched: runnable.program.launched,
+                scratch: process.scratch.clone(),
+            };
+            let ticket_file = memfd_create("holdfast-ticket", MemfdFlags::CLOEXEC)?;
+            rustix::io::write(&ticket_file, &ticket.encode())?;
+            let [memory, spill, doorbell] = arena.descriptors().map(|descriptor| descriptor.try_clone_to_owned());
+            let inherited = [ticket_file, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?];
+            let output =
+                [self.open_pipe(rank, &mut process, Lane::Stdout)?, self.open_pipe(rank, &mut process, Lane::Stderr)?];
+            self.services.spawner.spawn(Spawn {
+                job: self.id,
+                serial,
+                rank: rank.0,
+                runnable,
+                scratch: ticket.scratch,
+                inherited,
+                output,
+                image,
+            });
+            self.spawning += 1;
+        }
+        self.logs.extend(logs);
+        self.processes.insert(rank, process);
+        Ok(())
+    }
+
+    /// Returns the end that the rank writes to.
+    fn open_pipe(&self, rank: Rank, process: &mut Process, lane: Lane) -> io::Result<OwnedFd> {
+        let (reader, writer) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
+        rustix::fs::fcntl_setfl(&reader, OFlags::NONBLOCK)?;
+        self.watch(rank, &reader)?;
+        process.pipes.push((lane, reader));
+        Ok(writer)
+    }
+
+    pub(super) fn handle_spawned(&mut self, serial: u64, result: Result<Child, String>) {
+        self.spawning = self.spawning.saturating_sub(1);
+        let awaited =
+            self.processes.iter().find(|(_, process)| matches!(process.state, State::Spawning(of) if of == serial));
+        match (awaited.map(|(rank, _)| *rank), result) {
+            (Some(rank), Ok(child)) => {
+                let pidfd =
+                    rustix::process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).map_err(io::Error::from);
+                let pidfd = pidfd.and_then(|pidfd| self.watch(rank, &pidfd).map(|()| pidfd));
+                let process = self.processes.get_mut(&rank).expect("found above");
+                process.state = State::Alive { child, _pidfd: pidfd.expect("the agent can watch its own child") };
+                if self.frozen {
+                    process.freeze(true);
+                }
+            }
+            (Some(rank), Err(reason)) => self.reports.push_back(Report::CannotRun(rank, reason)),
+            (None, Ok(child)) => self.services.dying.borrow_mut().push(Dying::kill(child)),
+            (None, Err(_)) => {}
+        }
+    }
+
+    /// A process has printed or ended.
+    pub fn handle_ready(&mut self, ProcessToken { rank, .. }: ProcessToken) {
+        let Some(process) = self.processes.get_mut(&rank) else { return };
+        process.has_output = true;
+        let Some(ended) = process.reap() else { return };
+        self.read_notes(rank);
+        while self.read_output(rank) {}
+        let ends: Vec<_> = self.log_ends(rank).collect();
+        let progress = ends.iter().filter(|(stream, _)| stream.lane != Lane::Stderr).map(|(_, end)| end).sum();
+        let process = self.processes.get_mut(&rank).expect("seen above");
+        process.pipes.clear();
+        match process.judge(rank, ended, progress) {
+            Err(crash) => {
+                process.state = State::Crashed;
+                self.reports.push_back(Report::Crashed(rank, crash));
+            }
+            Ok(exit) => {
+                process.state = State::Exited;
+                // A replay may print more or less on stderr, and must still end with the same record.
+                let end = |lane| Some((lane, ends.iter().find(|(stream, _)| *stream == to_launcher(rank, lane))?.1));
+                let exit = Exit { ends: [Lane::Stdout, Lane::Files].into_iter().filter_map(end).collect(), ..exit };
+                self.write_for(rank, Lane::Exit, &encode(&exit));
+                self.reports.push_back(Report::Exited { rank, aborted: exit.abort.is_some() });
+            }
+        }
+    }
+
+    fn log_ends(&self, rank: Rank) -> impl Iterator<Item = (Stream, Offset)> + '_ {
+        let logs = self.logs.iter().filter(move |(stream, _)| stream.from == rank);
+        logs.map(|(stream, log)| (*stream, log.head.tape.end(made(&self.arena))))
+    }
+
+    fn write_for(&mut self, rank: Rank, lane: Lane, bytes: &[u8]) {
+        let (arena, stream) = (made(&self.arena), to_launcher(rank, lane));
+        self.logs.entry(stream).or_insert_with(|| Log::new(Cursor::new_tape(arena, 0))).append(arena, bytes);
+        self.reports.push_back(Report::Wrote(stream));
+    }
+
+    /// Reads once from each pipe. True if there may be more.
+    fn read_output(&mut self, rank: Rank) -> bool {
+        let process = self.processes.get_mut(&rank).expect("only a process prints");
+        let read = |(lane, pipe): &(Lane, OwnedFd)| {
+            let mut bytes = Vec::with_capacity(PIPE);
+            rustix::io::read(pipe, rustix::buffer::spare_capacity(&mut bytes))
+                .is_ok_and(|length| length > 0)
+                .then_some((*lane, bytes))
+        };
+        let output: Vec<_> = process.pipes.iter().filter_map(read).collect();
+        process.has_output = !output.is_empty();
+        output.iter().filter(|(lane, _)| *lane == Lane::Stderr).for_each(|(_, bytes)| process.remember_stderr(bytes));
+        output.iter().for_each(|(lane, bytes)| self.write_for(rank, *lane, bytes));
+        !output.is_empty()
+    }
+
+    /// Turns what the ranks have noted and printed into reports.
+    pub fn listen_to_ranks(&mut self) {
+        let Some(arena) = &self.arena else { return };
+        arena.set_agent_asleep(false);
+        let talkative = self.processes.iter().filter(|(_, process)| process.has_news(arena));
+        for (rank, has_output) in talkative.map(|(rank, process)| (*rank, process.has_output)).collect::<Vec<_>>() {
+            self.read_notes(rank);
+            if has_output {
+                self.read_output(rank);
+            }
+        }
+    }
+
+    fn read_notes(&mut self, rank: Rank) {
+        loop {
+            let (arena, process) = (made(&self.arena), self.processes.get_mut(&rank).expect("only a process notes"));
+            let Some(note) = process.notes.cursor.collect(arena) else { return };
+            match note {
+                Note::Wrote(port) => self.reports.push_back(Report::Wrote(sent(rank, port))),
+                Note::Consumed(port) => self.reports.push_back(Report::Consumed(received(rank, port))),
+                Note::Opened(port, head) => {
+                    self.logs.insert(sent(rank, port), Log::new(head));
+                    self.reports.push_back(Report::Wrote(sent(rank, port)));
+                }
+                Note::Left(tape) => self.abandoned.remove(&tape).into_iter().for_each(|(_, head)| head.free(arena)),
+                Note::Running { pid } => {
+                    process.pid = Some(pid);
+                    self.reports.push_back(Report::Running { rank, pid });
+                }
+                Note::Snapshotted { length, received: read, journal, micros } => {
+                    process.snapshot.1 = length;
+                    self.snapshot_micros += micros;
+                    // The rank stands still, so its logs end where its image has them, and its pipes can be emptied.
+                    while self.read_output(rank) {}
+                    let received = read.into_iter().map(|(port, offset)| (received(rank, port), offset)).collect();
+                    let snapshot =
+                        Snapshot { image_bytes: Some(length), sent: self.log_ends(rank).collect(), received, journal };
+                    self.reports.push_back(Report::Snapshotted(rank, snapshot));
+                }
+                Note::CannotSnapshot(reason) => self.reports.push_back(Report::CannotSnapshot(rank, reason)),
+                Note::Finalized => process.finalized = true,
+                Note::Abort { code, message } => process.abort = Some((code, message)),
+            }
+        }
+    }
+}
+
+impl Processes for Job {
+    fn start(&mut self, start: Start<'_>) -> Result<(), String> {
+        self.try_start(&start).map_err(|error| format!("it cannot start a rank: {error}"))
+    }
+
+    fn stop(&mut self, rank: Rank) {
+        let Some(process) = self.processes.remove(&rank) else { return };
+        self.vacated.push(process.berth);
+        self.graveyard.extend(process.kill(&self.services));
+        self.graveyard.extend(self.abandoned.extract_if(|_, (reader, _)| *reader == rank).map(|(_, (_, head))| head));
+        self.reports.retain(|report| !matches!(report, Report::Snapshotted(of, _) if *of == rank));
+    }
+
+    fn snapshot(&mut self, rank: Rank) {
+        let (arena, process) = (made(&self.arena), self.processes.get_mut(&rank).expect("started"));
+        process.post(arena, &Mail::Snapshot);
+        if matches!(process.state, State::Exited) {
+            let journal = process.journal_end;
+            let inboxes = self.inboxes.iter().filter(|(stream, _)| stream.to == rank);
+            let received = inboxes.map(|(stream, inbox)| (*stream, inbox.consumed(arena))).collect();
+            let snapshot = Snapshot { image_bytes: None, sent: self.log_ends(rank).collect(), received, journal };
+            self.reports.push_back(Report::Snapshotted(rank, snapshot));
+        }
+    }
+
+    fn carry_on(&mut self, rank: Rank) {
+        self.processes.entry(rank).and_modify(|process| process.post(made(&self.arena), &Mail::CarryOn));
+    }
+
+    fn freeze(&mut self, frozen: bool) {
+        self.frozen = frozen;
+        self.processes.values().for_each(|process| process.freeze(frozen));
+    }
+
+    fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64)) {
+        let Some(arena) = &self.arena else { return };
+        let round = arena.round().fetch_add(1, SeqCst).wrapping_add(1);
+        let mut bytes = Vec::new();
+        for (rank, process) in &mut self.processes {
+            bytes.clear();
+            let polled = collect_outcomes(arena, arena.berth(process.berth), &mut process.journal, round, &mut bytes);
+            process.journal_end += bytes.len() as u64;
+            if polled > 0 || !bytes.is_empty() {
+                take(*rank, &bytes, polled);
+            }
+        }
+    }
+
+    fn gauges(&mut self) -> Gauges {
+        let millis = |clock| {
+            let time = clock_gettime(clock);
+            time.tv_sec as u64 * 1_000 + time.tv_nsec as u64 / 1_000_000
+        };
+        // The loop's own thread carries messages; the others move parcels.
+        let (this_thread, all_threads) = (millis(ClockId::ThreadCPUTime), millis(ClockId::ProcessCPUTime));
+        Gauges {
+            log_bytes: self.arena.as_ref().map_or(0, |arena| arena.used()),
+            log_budget: self.log_budget(),
+            checkpoint_work: all_threads.saturating_sub(this_thread) + self.snapshot_micros / 1_000,
+        }
+    }
+}

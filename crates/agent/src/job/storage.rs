@@ -1,0 +1,216 @@
+//! A job's parcels in the depot, and its records on disk.
+
+use holdfast_net::{Origin, Place, PullError, Pulled, Source};
+use holdfast_protocol::host::{Record, Report, Storage, TransferError};
+use holdfast_protocol::manifest::{Manifest, Parcel};
+use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::{Epoch, JobId, Offset, Rank, Stream};
+use holdfast_shm::{Arena, Cursor};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
+
+use super::tapes::{Log, made};
+use super::{Job, JobNews};
+use crate::data_dir::{pack_records, records_file};
+use crate::inbox::News;
+
+/// A checkpoint on its way into memory.
+pub(super) struct Fetch {
+    serial: u64,
+    manifest: Manifest,
+    image: Option<OwnedFd>,
+    logs: Option<Vec<(Stream, Log)>>,
+}
+
+impl Fetch {
+    pub fn into_parts(self) -> (Option<OwnedFd>, Vec<(Stream, Log)>) {
+        (self.image, self.logs.unwrap_or_default())
+    }
+}
+
+fn name(job: JobId, Parcel { rank, epoch, serial }: Parcel) -> String {
+    format!("{job}-{rank}-{epoch}-{serial}")
+}
+
+pub(crate) fn parse_parcel(name: &str) -> Option<(JobId, Parcel)> {
+    let numbers: Vec<u32> = name.split('-').map(|number| number.parse().ok()).collect::<Option<_>>()?;
+    let [job, rank, epoch, serial] = numbers[..] else { return None };
+    Some((JobId(job), Parcel { rank: Rank(rank), epoch: Epoch(epoch), serial }))
+}
+
+fn transfer_error(name: &str, error: PullError) -> TransferError {
+    match error {
+        PullError::Corrupt | PullError::Failed(_) | PullError::DiskFull => tracing::warn!("parcel {name}: {error}"),
+        PullError::Missing | PullError::Unreachable(_) => tracing::debug!("parcel {name}: {error}"),
+    }
+    match error {
+        PullError::Missing | PullError::Corrupt => TransferError::Unsound,
+        PullError::DiskFull => TransferError::DiskFull,
+        PullError::Unreachable(_) | PullError::Failed(_) => TransferError::Unreachable,
+    }
+}
+
+/// Makes the logs of a checkpoint, out of the parcel with what it owes.
+fn unpack(arena: &Arena, sent: &[(Stream, Range<Offset>)], owed: Option<File>) -> io::Result<Vec<(Stream, Log)>> {
+    let (mut logs, mut buffer, mut at) = (Vec::new(), vec![0; if owed.is_some() { 128 << 10 } else { 0 }], 0);
+    for (stream, range) in sent {
+        let mut log = Log::new(Cursor::new_tape(arena, range.start));
+        while let Some(file) = owed.as_ref().filter(|_| log.tail.offset < range.end) {
+            let length = buffer.len().min((range.end - log.tail.offset) as usize);
+            file.read_exact_at(&mut buffer[..length], at)?;
+            log.append(arena, &buffer[..length]);
+            at += length as u64;
+        }
+        logs.push((*stream, log));
+    }
+    Ok(logs)
+}
+
+impl Job {
+    fn origin(&self, from: &MachineSpec) -> Origin {
+        if from.address == self.services.address { Origin::Local } else { Origin::Address(from.address.clone()) }
+    }
+
+    fn publish(&mut self, parcel: Parcel, source: Source) {
+        self.published.insert(parcel);
+        self.services.depot.publish(&name(self.id, parcel), source);
+    }
+
+    pub fn handle_pulled(&mut self, parcel: Parcel, Pulled { name, into, result }: Pulled) {
+        let result = result.map_err(|error| transfer_error(&name, error));
+        if into == Place::Disk {
+            if self.storing.remove(&parcel) {
+                self.reports.push_back(Report::Stored(parcel, result.map(drop)));
+            }
+            return;
+        }
+        let rank = parcel.rank;
+        let Some(fetch) = self.fetches.get_mut(&rank).filter(|fetch| fetch.manifest.parcels().any(|of| of == parcel))
+        else {
+            return;
+        };
+        match result {
+            Ok(delivery) if fetch.manifest.owed == Some(parcel) => self.begin_unpacking(rank, delivery.file),
+            Ok(delivery) if fetch.image.is_none() => {
+                fetch.image = delivery.file;
+                self.report_if_fetched(rank);
+            }
+            Ok(_) => {}
+            Err(error) => self.fail_fetch(rank, error),
+        }
+    }
+
+    fn begin_unpacking(&mut self, rank: Rank, owed: Option<OwnedFd>) {
+        let arena = match self.make_arena() {
+            Ok(arena) => arena,
+            Err(error) => {
+                return self.fail_fetch(rank, TransferError::Unfit(format!("it has no room for logs: {error}")));
+            }
+        };
+        let (job, post, fetch) = (self.id, self.services.post.clone(), &self.fetches[&rank]);
+        let (serial, sent) = (fetch.serial, fetch.manifest.sent.clone());
+        std::thread::spawn(move || {
+            post.send(News::Job(job, JobNews::Unpacked(serial, unpack(&arena, &sent, owed.map(File::from)))))
+        });
+    }
+
+    pub(super) fn handle_unpacked(&mut self, serial: u64, result: io::Result<Vec<(Stream, Log)>>) {
+        match (self.fetches.iter_mut().find(|(_, fetch)| fetch.serial == serial && fetch.logs.is_none()), result) {
+            (Some((&rank, fetch)), Ok(logs)) => {
+                fetch.logs = Some(logs);
+                self.report_if_fetched(rank);
+            }
+            (Some((&rank, _)), Err(_)) => self.fail_fetch(rank, TransferError::Unsound),
+            (None, logs) => self.graveyard.extend(logs.into_iter().flatten().map(|(_, log)| log.head)),
+        }
+    }
+
+    fn report_if_fetched(&mut self, rank: Rank) {
+        let fetch = &self.fetches[&rank];
+        if fetch.logs.is_some() && fetch.image.is_some() == fetch.manifest.image.is_some() {
+            self.reports.push_back(Report::Fetched(rank, Ok(())));
+        }
+    }
+
+    fn fail_fetch(&mut self, rank: Rank, error: TransferError) {
+        self.discard(rank);
+        self.reports.push_back(Report::Fetched(rank, Err(error)));
+    }
+
+    pub(super) fn drop_transfers(&mut self) {
+        let fetching = self.fetches.values().flat_map(|fetch| fetch.manifest.parcels());
+        fetching.for_each(|parcel| self.services.depot.cancel(&name(self.id, parcel)));
+        self.storing.iter().for_each(|parcel| self.services.depot.remove(&name(self.id, *parcel)));
+        self.published.iter().for_each(|parcel| self.services.depot.withdraw(&name(self.id, *parcel)));
+    }
+}
+
+impl Storage for Job {
+    fn publish_image(&mut self, parcel: Parcel) {
+        let (file, length) = &self.processes[&parcel.rank].snapshot;
+        let source =
+            Source::File { file: file.try_clone().expect("the agent has descriptors to spare"), length: *length };
+        self.publish(parcel, source);
+    }
+
+    fn publish_owed(&mut self, parcel: Parcel, ranges: &[(Stream, Range<Offset>)]) {
+        let (arena, mut pieces) = (made(&self.arena), Vec::new());
+        for (stream, range) in ranges.iter().filter(|(_, range)| !range.is_empty()) {
+            let log = self.logs.get_mut(stream).expect("open");
+            pieces.extend(log.seek(arena, range.start).lend(arena, range.end - range.start));
+        }
+        self.publish(parcel, Source::Ranges(pieces));
+    }
+
+    fn withdraw(&mut self, parcel: Parcel) {
+        self.published.remove(&parcel);
+        self.services.depot.withdraw(&name(self.id, parcel));
+    }
+
+    fn store(&mut self, parcel: Parcel, from: &MachineSpec) {
+        self.storing.insert(parcel);
+        self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Disk, false);
+    }
+
+    fn remove(&mut self, parcel: Parcel) {
+        self.storing.remove(&parcel);
+        self.services.depot.remove(&name(self.id, parcel));
+    }
+
+    fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec) {
+        self.discard(rank);
+        self.fetches.insert(
+            rank,
+            Fetch { serial: self.services.serial(), manifest: manifest.clone(), image: None, logs: None },
+        );
+        manifest.parcels().for_each(|parcel| {
+            self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Readable, true)
+        });
+        if manifest.owed.is_none() {
+            self.begin_unpacking(rank, None);
+        }
+    }
+
+    fn discard(&mut self, rank: Rank) {
+        let Some(fetch) = self.fetches.remove(&rank) else { return };
+        // Cancelling would also end a pull of the same parcel to disk.
+        let unwanted = fetch.manifest.parcels().filter(|parcel| !self.storing.contains(parcel));
+        unwanted.for_each(|parcel| self.services.depot.cancel(&name(self.id, parcel)));
+        self.graveyard.extend(fetch.into_parts().1.into_iter().map(|(_, log)| log.head));
+        self.reports.retain(|report| !matches!(report, Report::Fetched(of, _) if *of == rank));
+    }
+
+    fn persist(&mut self, records: Vec<Record>, replace: bool, ticket: u64) {
+        let (scribe, file, bytes) = (&self.services.scribe, records_file(self.id), pack_records(&records));
+        if replace {
+            scribe.write_atomically(file, bytes)
+        } else {
+            scribe.append(file, bytes)
+        }
+        self.services.syncing.borrow_mut().push_back(self.id);
+        scribe.sync(ticket);
+    }
+}

@@ -1,0 +1,143 @@
+//! Logs and inboxes, as tapes in the job's shared memory.
+
+use bytes::Bytes;
+use holdfast_protocol::host::Tapes;
+use holdfast_protocol::{Offset, Stream};
+use holdfast_shm::{Arena, Cursor, Mail, Port, Pressure};
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Job;
+
+pub(crate) struct Log {
+    pub head: Cursor,
+    /// Where the last read began. Reads mostly go forward, and so need not walk from the head.
+    recent: Cursor,
+    /// The end, as long as it is the agent that writes.
+    pub tail: Cursor,
+}
+
+impl Log {
+    pub fn new(head: Cursor) -> Log {
+        Log { head, recent: head, tail: head }
+    }
+
+    pub fn append(&mut self, arena: &Arena, bytes: &[u8]) {
+        self.tail.write(arena, bytes, Pressure::Spill);
+        self.tail.publish(arena);
+    }
+
+    pub fn seek(&mut self, arena: &Arena, offset: Offset) -> Cursor {
+        let known = if (self.head.offset..=offset).contains(&self.recent.offset) { self.recent } else { self.head };
+        self.recent = known.at(arena, offset);
+        self.recent
+    }
+}
+
+pub(super) enum Inbox {
+    /// The agent writes it.
+    Own { head: Cursor, tail: Cursor },
+    /// The sender's log.
+    Shared(Cursor),
+}
+
+impl Inbox {
+    pub fn consumed(&self, arena: &Arena) -> Offset {
+        self.cursor().tape.consumed(arena)
+    }
+
+    fn cursor(&self) -> Cursor {
+        let (Inbox::Own { head: cursor, .. } | Inbox::Shared(cursor)) = self;
+        *cursor
+    }
+
+    pub fn trim(&mut self, arena: &Arena) {
+        if let Inbox::Own { head, .. } = self {
+            head.trim(arena, head.tape.consumed(arena));
+        }
+    }
+}
+
+/// Streams belong to ranks, and a rank has an arena.
+pub(super) fn made(arena: &Option<Arc<Arena>>) -> &Arc<Arena> {
+    arena.as_ref().expect("no stream is opened before its rank is started")
+}
+
+impl Job {
+    /// Has the receiver of `stream`, which has read up to `cursor`, read on from there.
+    fn point_reader(&mut self, stream: Stream, cursor: Cursor) {
+        let (arena, reader) = (made(&self.arena), self.processes.get_mut(&stream.to).expect("an inbox has a reader"));
+        cursor.tape.set_reader(arena, reader.berth, cursor.offset);
+        reader.post(arena, &Mail::Source(Port { peer: stream.from.0, lane: stream.lane }, cursor));
+    }
+}
+
+impl Tapes for Job {
+    fn log_end(&mut self, stream: Stream) -> Offset {
+        self.logs[&stream].head.tape.end(made(&self.arena))
+    }
+
+    fn watch_log(&mut self, stream: Stream) {
+        self.logs[&stream].head.tape.watch(made(&self.arena));
+    }
+
+    fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {
+        let (arena, log) = (made(&self.arena), self.logs.get_mut(&stream).expect("open"));
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        log.seek(arena, range.start).visit(arena, range.end - range.start, |piece| bytes.extend_from_slice(piece));
+        bytes.into()
+    }
+
+    fn trim_log(&mut self, stream: Stream, before: Offset) {
+        let (arena, log) = (made(&self.arena), self.logs.get_mut(&stream).expect("open"));
+        let shared = self.inboxes.get(&stream).filter(|inbox| matches!(inbox, Inbox::Shared(_)));
+        log.head.trim(arena, shared.map_or(before, |inbox| before.min(inbox.consumed(arena))));
+    }
+
+    fn close_log(&mut self, stream: Stream) {
+        let (arena, head) = (made(&self.arena), self.logs.remove(&stream).expect("open").head);
+        match self.inboxes.get_mut(&stream) {
+            Some(inbox @ Inbox::Shared(_)) => *inbox = Inbox::Own { head, tail: head.at(arena, head.tape.end(arena)) },
+            _ => self.graveyard.push(head),
+        }
+    }
+
+    fn open_inbox(&mut self, stream: Stream, at: Offset) {
+        let head = Cursor::new_tape(made(&self.arena), at);
+        self.inboxes.insert(stream, Inbox::Own { head, tail: head });
+        self.point_reader(stream, head);
+    }
+
+    fn deliver(&mut self, stream: Stream, bytes: &[u8]) {
+        let Some(Inbox::Own { tail, .. }) = self.inboxes.get_mut(&stream) else { panic!("{stream:?} has no inbox") };
+        tail.write(made(&self.arena), bytes, Pressure::Spill);
+        tail.publish(made(&self.arena));
+    }
+
+    fn share(&mut self, stream: Stream) {
+        let arena = made(&self.arena);
+        let cursor = self.logs.get_mut(&stream).expect("open").seek(arena, self.inboxes[&stream].consumed(arena));
+        if let Some(Inbox::Own { head, .. }) = self.inboxes.insert(stream, Inbox::Shared(cursor)) {
+            self.abandoned.insert(head.tape, (stream.to, head));
+        }
+        self.point_reader(stream, cursor);
+    }
+
+    fn consumed(&mut self, stream: Stream, report_after: u64) -> Offset {
+        let (arena, inbox) = (made(&self.arena), self.inboxes.get_mut(&stream).expect("open"));
+        inbox.trim(arena);
+        loop {
+            let consumed = inbox.consumed(arena);
+            inbox.cursor().tape.report_at(arena, consumed + report_after);
+            if inbox.consumed(arena) < consumed + report_after {
+                return consumed;
+            }
+        }
+    }
+
+    fn close_inbox(&mut self, stream: Stream) {
+        if let Some(Inbox::Own { head, .. }) = self.inboxes.remove(&stream) {
+            self.graveyard.push(head);
+        }
+    }
+}

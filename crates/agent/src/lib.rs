@@ -1,0 +1,80 @@
+//! One machine of a pool. A single event loop drives the protocol with real sockets, a real disk and real processes;
+//! all that could block is done by other threads, which report back through one queue.
+
+mod coordination;
+mod data_dir;
+mod event_loop;
+mod host;
+mod inbox;
+mod installation;
+mod job;
+mod spawner;
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// Where the pool's ledger is kept.
+#[derive(Clone, Debug, Default)]
+pub enum Store {
+    /// In etcd, run by the agents themselves.
+    #[default]
+    Seats,
+    /// In a site's own etcd, at these endpoints.
+    Site(Vec<String>),
+    /// In the launcher of a local pool, behind this socket.
+    Embedded(PathBuf),
+}
+
+/// How an agent is set up.
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    pub name: String,
+    pub listen: String,
+    /// The address by which others reach it, if that is not `listen`.
+    pub advertise: Option<String>,
+    /// Addresses of any agents of the pool.
+    pub join: Vec<String>,
+    pub data_dir: PathBuf,
+    /// By default, one for each core.
+    pub slots: Option<u32>,
+    pub zone: Option<String>,
+    pub secret: Vec<u8>,
+    pub store: Store,
+    /// Memory for each job's logs; by default a quarter of the machine's.
+    pub log_budget: Option<u64>,
+    /// How long another machine may be silent before it is given up.
+    pub patience: Option<Duration>,
+    /// Leave checkpoints unencrypted on the wire.
+    pub plain_bulk: bool,
+    /// By default, those that the agent may run on.
+    pub cores: Option<u32>,
+    pub memory: Option<u64>,
+}
+
+/// Why an agent cannot run.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot listen on {0}: the port is in use; stop what has it, or give another --listen")]
+    PortInUse(String),
+    #[error("cannot listen on {0}: {1}; give an address of this machine as --listen HOST:PORT")]
+    Listen(String, io::Error),
+    #[error(
+        "an agent runs programs on request, so it will not listen on {0} without the pool's secret; put one in a file \
+         and name that with --token-file or HOLDFAST_TOKEN_FILE"
+    )]
+    NoSecret(String),
+    #[error("cannot use {0} as the data folder: {1}; give another --data-dir")]
+    DataDir(PathBuf, io::Error),
+    #[error("another agent is using {0}; give each its own --data-dir")]
+    DataDirInUse(PathBuf),
+    #[error("the installation lacks {0}; run `make dist`, and copy the folder whole")]
+    Incomplete(PathBuf),
+    #[error("the agent cannot go on: {0}")]
+    System(#[from] io::Error),
+}
+
+/// Runs an agent until it has drained. It must be called on a thread that lives as long as the process.
+pub fn run(config: Config) -> Result<(), Error> {
+    event_loop::Agent::start(config)?.run()
+}

@@ -1,0 +1,136 @@
+//! Starts ranks' processes, on a thread of its own: a fork on a busy core can take longer than a machine may be silent.
+
+use holdfast_platform::{Environment, Processor};
+use holdfast_protocol::JobId;
+use holdfast_shm::descriptors;
+use holdfast_wire::Program;
+use std::ffi::{OsStr, OsString};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, OnceLock};
+
+use crate::inbox::{News, Post};
+use crate::installation::Installation;
+use crate::job::JobNews;
+
+/// Where the restorer finds the image.
+const IMAGE: i32 = descriptors::SNAPSHOT + 1;
+
+/// A job's program, and whether this machine can run it.
+pub(crate) struct Runnable {
+    pub program: Program,
+    pub unfit: OnceLock<Option<String>>,
+}
+
+/// One process to start.
+pub(crate) struct Spawn {
+    pub job: JobId,
+    /// Comes back with the result.
+    pub serial: u64,
+    pub rank: u32,
+    pub runnable: Arc<Runnable>,
+    pub scratch: PathBuf,
+    /// What it inherits as [`descriptors::ALL`].
+    pub inherited: [OwnedFd; 5],
+    pub output: [OwnedFd; 2],
+    /// None to start the program from its beginning.
+    pub image: Option<OwnedFd>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Spawner(Sender<Spawn>);
+
+impl Spawner {
+    /// Ranks run with `niceness`. The thread must last, since they are killed when it ends.
+    pub fn start(installation: Installation, niceness: i32, post: Post) -> Spawner {
+        let (sender, receiver) = channel::<Spawn>();
+        std::thread::spawn(move || {
+            for spawn in receiver {
+                let (job, serial) = (spawn.job, spawn.serial);
+                post.send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, niceness))));
+            }
+        });
+        Spawner(sender)
+    }
+
+    pub fn spawn(&self, spawn: Spawn) {
+        self.0.send(spawn).expect("the spawner outlives the event loop");
+    }
+}
+
+fn check_fitness(program: &Program) -> Option<String> {
+    let needs = program.needs.as_ref()?;
+    let checked =
+        needs.check_processor(Processor::here()).and_then(|()| needs.check_files(&program.path, &program.environment));
+    checked.err().map(|unfit| unfit.to_string())
+}
+
+fn prepend(environment: &mut Environment, name: &str, path: &Path) {
+    let mut value = OsString::from(path);
+    if let Some(old) = environment.get(OsStr::new(name)).filter(|old| !old.is_empty()) {
+        value.extend([OsStr::new(":"), old]);
+    }
+    environment.insert(name.into(), value);
+}
+
+fn program_command(spawn: &Spawn, installation: &Installation) -> Command {
+    let program = &spawn.runnable.program;
+    let mut environment = program.environment.clone();
+    program.needs.iter().for_each(|needs| needs.confine(&mut environment));
+    prepend(&mut environment, "LD_LIBRARY_PATH", &installation.libraries);
+    prepend(&mut environment, "LD_PRELOAD", &installation.mpi);
+    let mut command = Command::new(&program.path);
+    command.arg0(program.arguments.first().map_or(program.path.as_os_str(), OsString::as_os_str));
+    command.args(program.arguments.iter().skip(1)).env_clear().envs(environment);
+    command.env("HOLDFAST_RANK", spawn.rank.to_string()).env("HOLDFAST_JOB", spawn.job.to_string());
+    command.env("HOLDFAST_DIR", &program.directory);
+    command
+}
+
+fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Child, String> {
+    let Runnable { program, unfit } = &*spawn.runnable;
+    if let Some(reason) = unfit.get_or_init(|| check_fitness(program)) {
+        return Err(reason.clone());
+    }
+    let failed = |error: io::Error| format!("{} cannot be started: {error}", program.path.display());
+    std::fs::create_dir_all(&spawn.scratch).map_err(failed)?;
+    let mut command = program_command(&spawn, installation);
+    let mut placed: Vec<_> = spawn.inherited.iter().map(AsRawFd::as_raw_fd).zip(descriptors::ALL).collect();
+    if let Some(image) = &spawn.image {
+        command = Command::new(&installation.restorer);
+        command.arg(IMAGE.to_string()).env_clear();
+        placed.push((image.as_raw_fd(), IMAGE));
+    }
+    let [stdout, stderr] = spawn.output;
+    command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).process_group(0);
+    command.current_dir(if program.directory.is_dir() { &program.directory } else { &spawn.scratch });
+    let agent = std::process::id() as i32;
+    // SAFETY: the closure makes only system calls, which are safe between fork and exec.
+    unsafe { command.pre_exec(move || prepare_child(&mut placed, agent, niceness)) };
+    command.spawn().map_err(failed)
+}
+
+fn prepare_child(placed: &mut [(i32, i32)], agent: i32, niceness: i32) -> io::Result<()> {
+    let check = |result: i32| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
+    // SAFETY: these calls take no pointers, and touch only this new process.
+    unsafe {
+        libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+        if libc::getppid() != agent {
+            libc::_exit(1);
+        }
+        libc::setpriority(libc::PRIO_PROCESS, 0, niceness);
+        // A rank that restarts from the program's beginning must get the addresses that it had.
+        libc::personality(libc::ADDR_NO_RANDOMIZE as _);
+        // A descriptor that leaked from the user's shell could not be checkpointed.
+        libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32);
+        // In two steps, since a busy agent's own descriptors may have the very numbers.
+        for (from, _) in placed.iter_mut() {
+            *from = check(libc::fcntl(*from, libc::F_DUPFD_CLOEXEC, IMAGE + 1))?;
+        }
+        placed.iter().try_for_each(|(from, to)| check(libc::dup2(*from, *to)).map(drop))
+    }
+}
