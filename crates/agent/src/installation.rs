@@ -1,11 +1,14 @@
 //! The other files of the installation, which are found relative to the running program.
 
-use std::path::PathBuf;
+use holdfast_platform::Environment;
+use std::ffi::{OsStr, OsString};
+use std::path::{Path, PathBuf};
 
 use crate::Error;
 
+/// Where the parts of Holdfast are on this machine.
 #[derive(Clone)]
-pub(crate) struct Installation {
+pub struct Installation {
     pub libraries: PathBuf,
     pub mpi: PathBuf,
     pub restorer: PathBuf,
@@ -26,4 +29,18 @@ impl Installation {
             libraries,
         })
     }
+
+    /// Makes a program that starts in `environment` use our MPI.
+    pub fn add_library(&self, environment: &mut Environment) {
+        prepend(environment, "LD_LIBRARY_PATH", &self.libraries);
+        prepend(environment, "LD_PRELOAD", &self.mpi);
+    }
+}
+
+fn prepend(environment: &mut Environment, name: &str, path: &Path) {
+    let mut value = OsString::from(path);
+    if let Some(old) = environment.get(OsStr::new(name)).filter(|old| !old.is_empty()) {
+        value.extend([OsStr::new(":"), old]);
+    }
+    environment.insert(name.into(), value);
 }

@@ -10,6 +10,8 @@ mod installation;
 mod job;
 mod spawner;
 
+pub use installation::Installation;
+
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;

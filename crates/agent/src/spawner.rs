@@ -1,14 +1,14 @@
 //! Starts ranks' processes, on a thread of its own: a fork on a busy core can take longer than a machine may be silent.
 
-use holdfast_platform::{Environment, Processor};
+use holdfast_platform::Processor;
 use holdfast_protocol::JobId;
 use holdfast_shm::descriptors;
 use holdfast_wire::Program;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
@@ -62,27 +62,20 @@ impl Spawner {
     }
 }
 
-fn check_fitness(program: &Program) -> Option<String> {
+fn check_fitness(program: &Program, installation: &Installation) -> Option<String> {
     let needs = program.needs.as_ref()?;
+    let mut environment = program.environment.clone();
+    installation.add_library(&mut environment);
     let checked =
-        needs.check_processor(Processor::here()).and_then(|()| needs.check_files(&program.path, &program.environment));
+        needs.check_processor(Processor::here()).and_then(|()| needs.check_files(&program.path, &environment));
     checked.err().map(|unfit| unfit.to_string())
-}
-
-fn prepend(environment: &mut Environment, name: &str, path: &Path) {
-    let mut value = OsString::from(path);
-    if let Some(old) = environment.get(OsStr::new(name)).filter(|old| !old.is_empty()) {
-        value.extend([OsStr::new(":"), old]);
-    }
-    environment.insert(name.into(), value);
 }
 
 fn program_command(spawn: &Spawn, installation: &Installation) -> Command {
     let program = &spawn.runnable.program;
     let mut environment = program.environment.clone();
     program.needs.iter().for_each(|needs| needs.confine(&mut environment));
-    prepend(&mut environment, "LD_LIBRARY_PATH", &installation.libraries);
-    prepend(&mut environment, "LD_PRELOAD", &installation.mpi);
+    installation.add_library(&mut environment);
     let mut command = Command::new(&program.path);
     command.arg0(program.arguments.first().map_or(program.path.as_os_str(), OsString::as_os_str));
     command.args(program.arguments.iter().skip(1)).env_clear().envs(environment);
@@ -93,7 +86,7 @@ fn program_command(spawn: &Spawn, installation: &Installation) -> Command {
 
 fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Child, String> {
     let Runnable { program, unfit } = &*spawn.runnable;
-    if let Some(reason) = unfit.get_or_init(|| check_fitness(program)) {
+    if let Some(reason) = unfit.get_or_init(|| check_fitness(program, installation)) {
         return Err(reason.clone());
     }
     let failed = |error: io::Error| format!("{} cannot be started: {error}", program.path.display());

@@ -1,0 +1,102 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use holdfast_agent::{Config, Store};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+use crate::contact::Token;
+use crate::units::{parse_duration, parse_size};
+
+/// Make this machine part of a pool
+///
+/// Founders, newcomers and restarted machines all use the same command. The agent stays in the foreground. On SIGTERM
+/// it moves its ranks and copies elsewhere, and then ends.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  holdfast agent --listen 192.0.2.7:7400 --join a:7400,b:7400 --data-dir /var/lib/holdfast"
+)]
+pub struct Agent {
+    /// What the machine is called in events and in `status` [default: its host name]
+    #[arg(long)]
+    name: Option<String>,
+    /// The address to listen on; the nine ports above it may be used too
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// The address by which others reach this machine [default: --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Any of the pool's agents; this one may be among them
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    join: Vec<String>,
+    /// The only folder that the agent writes to
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// How many ranks the machine takes when the pool has room [default: its cores]
+    #[arg(long, value_name = "N")]
+    slots: Option<u32>,
+    /// Machines of one zone may fail together, so copies and coordinators are spread over zones
+    #[arg(long)]
+    zone: Option<String>,
+    #[command(flatten)]
+    token: Token,
+    /// Use the site's own etcd, and run none
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    etcd: Vec<String>,
+    /// The store of a local pool
+    #[arg(long, hide = true, conflicts_with = "etcd")]
+    embedded_store: Option<PathBuf>,
+    /// Memory for each job's message logs, such as 2G
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    log_budget: Option<u64>,
+    /// How long another machine may be silent before it is given up
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    patience: Option<Duration>,
+    /// Do not encrypt checkpoints on the wire; for a trusted network
+    #[arg(long)]
+    plain_bulk: bool,
+    /// How many cores the ranks have [default: all that the agent may run on]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    cores: Option<u32>,
+    /// How much memory the ranks have [default: the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// Write the log on stderr as one JSON object a line
+    #[arg(long)]
+    log_json: bool,
+    /// The least that is logged: error, warn, info or debug
+    #[arg(long, env = "HOLDFAST_LOG", value_name = "LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+}
+
+impl Agent {
+    pub fn run(self) -> Result<()> {
+        let ours = Targets::new().with_target("holdfast", self.log_level);
+        let log = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
+        let log = if self.log_json { log.json().flatten_event(true).boxed() } else { log.boxed() };
+        tracing_subscriber::registry().with(log.with_filter(ours)).init();
+        let store = match self.embedded_store {
+            Some(socket) => Store::Embedded(socket),
+            None if self.etcd.is_empty() => Store::Seats,
+            None => Store::Site(self.etcd),
+        };
+        let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        Ok(holdfast_agent::run(Config {
+            name: self.name.unwrap_or_else(host_name),
+            listen: self.listen,
+            advertise: self.advertise,
+            join: self.join,
+            data_dir: self.data_dir,
+            slots: self.slots,
+            zone: self.zone,
+            secret: self.token.read()?,
+            store,
+            log_budget: self.log_budget,
+            patience: self.patience,
+            plain_bulk: self.plain_bulk,
+            cores: self.cores,
+            memory: self.memory,
+        })?)
+    }
+}

@@ -1,0 +1,100 @@
+//! The terminal, which the job's output, our own lines and the live line share.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal};
+use std::os::fd::BorrowedFd;
+use std::sync::{LazyLock, Mutex};
+
+use holdfast_launcher::{Chunk, Sink};
+use indicatif::{ProgressBar, ProgressStyle};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+
+/// The line at the bottom of a terminal, and whether there is room for it.
+#[derive(Default)]
+struct Screen {
+    live: Option<ProgressBar>,
+    /// The job has begun a line, perhaps a prompt, that the live line would wipe out.
+    mid_line: bool,
+}
+
+static SCREEN: LazyLock<Mutex<Screen>> = LazyLock::new(Mutex::default);
+
+/// Our stdout or stderr.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Outlet {
+    Stdout,
+    Stderr,
+}
+
+impl Outlet {
+    /// Writes all of `bytes`, unbuffered, above the live line.
+    pub fn write(self, bytes: &[u8]) -> io::Result<()> {
+        let descriptor = if self == Outlet::Stdout { rustix::stdio::stdout() } else { rustix::stdio::stderr() };
+        if !descriptor.is_terminal() {
+            return write_all(descriptor, bytes);
+        }
+        let mut screen = SCREEN.lock().expect("a panic aborts");
+        screen.mid_line = bytes.last().map_or(screen.mid_line, |&last| last != b'\n');
+        if screen.mid_line {
+            screen.live.take().inspect(|live| live.finish_and_clear());
+        }
+        match &screen.live {
+            Some(live) => live.suspend(|| write_all(descriptor, bytes)),
+            None => write_all(descriptor, bytes),
+        }
+    }
+}
+
+/// Whoever shares the descriptor may have made it non-blocking.
+fn write_all(descriptor: BorrowedFd, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match rustix::io::write(descriptor, bytes) {
+            Ok(written) => bytes = &bytes[written..],
+            Err(Errno::AGAIN) => _ = poll(&mut [PollFd::new(&descriptor, PollFlags::OUT)], None),
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+impl Sink for Outlet {
+    fn publish(&mut self, chunks: &[Chunk]) -> io::Result<()> {
+        let written = self.write(&chunks.iter().map(|chunk| &chunk.bytes[..]).collect::<Vec<_>>().concat());
+        // A job is not stopped for want of a place to complain.
+        if *self == Outlet::Stderr { Ok(()) } else { written }
+    }
+}
+
+/// Tells the user one line, on stderr.
+pub fn say(line: impl Display) {
+    Outlet::Stderr.write(format!("holdfast: {line}\n").as_bytes()).ok();
+}
+
+/// Prints a command's result. A reader that has seen enough is no error.
+pub fn print(text: impl Display) {
+    Outlet::Stdout.write(format!("{text}\n").as_bytes()).ok();
+}
+
+/// Shows the live line, if stderr is a terminal.
+pub fn show_live(text: String) {
+    let mut screen = SCREEN.lock().expect("a panic aborts");
+    if !screen.mid_line {
+        let style = || ProgressStyle::with_template("{wide_msg:.dim}").expect("a valid template");
+        screen.live.get_or_insert_with(|| ProgressBar::no_length().with_style(style())).set_message(text);
+    }
+}
+
+/// Takes the live line away.
+pub fn hide_live() {
+    SCREEN.lock().expect("a panic aborts").live.take().inspect(|live| live.finish_and_clear());
+}
+
+/// Lines up rows whose cells are separated by tabs.
+pub fn table(rows: impl IntoIterator<Item = String>) -> String {
+    let mut writer = tabwriter::TabWriter::new(Vec::new());
+    rows.into_iter().try_for_each(|row| io::Write::write_all(&mut writer, (row + "\n").as_bytes())).expect("in memory");
+    let text = writer.into_inner().expect("in memory");
+    String::from_utf8_lossy(&text).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
+}

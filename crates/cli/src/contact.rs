@@ -1,0 +1,169 @@
+//! Reaching a pool through any of its agents.
+
+use std::path::PathBuf;
+use std::sync::mpsc::channel;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use holdfast_protocol::pool::{Decree, Pool};
+use holdfast_wire::{Request, Survey, request, survey};
+
+pub const TIMEOUT: Duration = Duration::from_secs(4);
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
+
+/// Where the pool's secret is.
+#[derive(clap::Args, Clone)]
+pub struct Token {
+    /// A file with the pool's secret
+    #[arg(long, env = "HOLDFAST_TOKEN_FILE", value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+}
+
+impl Token {
+    /// Empty if there is none.
+    pub fn read(&self) -> Result<Vec<u8>> {
+        let Some(path) = &self.token_file else { return Ok(Vec::new()) };
+        let secret = std::fs::read(path).with_context(|| format!("cannot read the token file {}", path.display()))?;
+        let name = path.display();
+        ensure!(!secret.trim_ascii().is_empty(), "the token file {name} is empty; try `openssl rand -hex 32 > {name}`");
+        Ok(secret.trim_ascii().to_vec())
+    }
+}
+
+/// The options of a command that needs a pool.
+#[derive(clap::Args)]
+pub struct PoolOptions {
+    /// Any of the pool's agents; one that answers is enough
+    #[arg(long, env = "HOLDFAST_POOL", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    pub pool: Vec<String>,
+    #[command(flatten)]
+    pub token: Token,
+}
+
+impl PoolOptions {
+    pub fn contact(&self) -> Result<Contact> {
+        Ok(Contact { addresses: self.pool.clone(), secret: self.token.read()? })
+    }
+}
+
+/// How to reach a pool.
+#[derive(Clone)]
+pub struct Contact {
+    pub addresses: Vec<String>,
+    pub secret: Vec<u8>,
+}
+
+/// A pool, as one of its agents knows it.
+pub struct Sight {
+    contact: Contact,
+    /// The agent that was last asked.
+    pub address: String,
+    pub history: Vec<Decree>,
+    pub pool: Pool,
+    /// Whether that agent has news of a majority of the coordinators. If not, all this may be stale.
+    pub in_touch: bool,
+}
+
+impl Contact {
+    /// Asks all addresses at once. The answers come as they arrive.
+    pub fn survey_all(&self) -> impl Iterator<Item = (String, Result<Survey, holdfast_wire::Error>)> + use<> {
+        let (sender, answers) = channel();
+        for address in self.addresses.clone() {
+            let (sender, secret) = (sender.clone(), self.secret.clone());
+            std::thread::spawn(move || sender.send((address.clone(), survey(&address, &secret, 0, TIMEOUT))).ok());
+        }
+        answers.into_iter()
+    }
+
+    /// The first agent that is in touch with the coordinators, or else the one that knows most.
+    pub fn survey_best(&self) -> Result<(String, Survey)> {
+        let (mut best, mut failures) = (None::<(String, Survey)>, Vec::new());
+        for (address, answer) in self.survey_all() {
+            match answer {
+                Ok(survey) if survey.in_touch && !survey.decrees.is_empty() => return Ok((address, survey)),
+                Ok(survey) if best.as_ref().is_some_and(|(_, best)| best.decrees.len() >= survey.decrees.len()) => {}
+                Ok(survey) => best = Some((address, survey)),
+                Err(error) => failures.push((address, error.to_string())),
+            }
+        }
+        best.ok_or_else(|| {
+            // An agent that answered, if only to refuse, says more than an address that did not.
+            let telling = failures.iter().min_by_key(|(_, error)| error.starts_with("cannot be reached"));
+            let (address, error) = telling.expect("a pool has an address");
+            anyhow!("no agent of the pool {} answers: {address}: {error}", self.addresses.join(","))
+        })
+    }
+
+    pub fn look(&self) -> Result<Sight> {
+        let (address, survey) = self.survey_best()?;
+        let pool = self.addresses.join(",");
+        ensure!(
+            !survey.decrees.is_empty(),
+            "the agent at {address} is in no pool yet; try `holdfast init --pool {pool}`"
+        );
+        Ok(self.sight(address, survey))
+    }
+
+    pub fn sight(&self, address: String, survey: Survey) -> Sight {
+        let mut sight =
+            Sight { contact: self.clone(), address, history: Vec::new(), pool: Pool::default(), in_touch: false };
+        sight.learn(survey);
+        sight
+    }
+}
+
+impl Sight {
+    fn learn(&mut self, survey: Survey) {
+        self.in_touch = survey.in_touch;
+        let Some(known) = self.pool.view.checked_sub(survey.from) else { return };
+        for decree in survey.decrees.into_iter().skip(known as usize) {
+            self.pool.apply(&decree);
+            self.history.push(decree);
+        }
+    }
+
+    /// Catches up, through another of the pool's machines if the last one fails.
+    pub fn refresh(&mut self) -> Result<()> {
+        match survey(&self.address, &self.contact.secret, self.pool.view, TIMEOUT) {
+            Ok(survey) if survey.in_touch => self.learn(survey),
+            _ => {
+                let members = &self.pool.members;
+                let mut wider = self.contact.clone();
+                wider.addresses.extend(members.seats.iter().map(|seat| members.live[seat].spec.address.clone()));
+                wider.addresses.sort();
+                wider.addresses.dedup();
+                let (address, survey) = wider.survey_best()?;
+                self.address = address;
+                self.learn(survey);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `condition` comes to hold in time.
+    pub fn wait(&mut self, limit: Duration, mut condition: impl FnMut(&Pool) -> bool) -> Result<bool> {
+        let deadline = Instant::now() + limit;
+        while !condition(&self.pool) {
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            std::thread::sleep(LOOK_AGAIN);
+            self.refresh()?;
+        }
+        Ok(true)
+    }
+
+    /// Proposes `decree` until the pool shows its `effect`.
+    pub fn enact(&mut self, decree: Decree, mut effect: impl FnMut(&Pool) -> bool) -> Result<()> {
+        let proposal = Request::Propose(decree);
+        for _ in 0..30 {
+            // If the agent has gone, the wait finds another.
+            request(&self.address, &self.contact.secret, &proposal, TIMEOUT).ok();
+            if self.wait(PROPOSE_AGAIN, &mut effect)? {
+                return Ok(());
+            }
+        }
+        bail!("no majority of the pool's coordinators can be reached; see `holdfast status`, and try again")
+    }
+}

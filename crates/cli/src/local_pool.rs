@@ -1,0 +1,177 @@
+//! A pool of agents on this computer, which lasts as long as this process and no longer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{PipeWriter, pipe};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Receiver, channel};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use holdfast_coordinators::{Backend, EmbeddedStore, Event, Ledger, Seat};
+use holdfast_protocol::pool::{Decree, Pool};
+use rustix::process::{self, Pid, Signal, WaitOptions};
+
+use crate::contact::Contact;
+
+const STARTING_TIME: Duration = Duration::from_secs(60);
+
+/// One agent's share of the computer.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub slots: u32,
+    /// Into how many parts the cores and the memory are divided.
+    pub parts: u32,
+}
+
+impl Shape {
+    /// All ranks on one machine, where they talk fastest, and `spares` more to hold the copies.
+    pub fn together(ranks: u32, spares: usize) -> Vec<Shape> {
+        vec![Shape { slots: ranks, parts: 1 }; 1 + spares]
+    }
+
+    /// The ranks spread evenly over `machines`.
+    pub fn spread(ranks: u32, machines: u32) -> Vec<Shape> {
+        let shape = |index| Shape { slots: ranks / machines + u32::from(index < ranks % machines), parts: machines };
+        (0..machines).map(shape).collect()
+    }
+}
+
+/// Machines are named `m1`, `m2` and so on. Dropping the pool ends their processes and deletes their folders.
+pub struct LocalPool {
+    folder: PathBuf,
+    secret: Vec<u8>,
+    /// Each leads a process group, out of the reach of Ctrl-C.
+    agents: BTreeMap<String, Child>,
+    /// Deletes the folder once this process and all agents have closed `lifeline`, which even SIGKILL does.
+    janitor: Child,
+    lifeline: Option<PipeWriter>,
+    store: Option<EmbeddedStore>,
+    started: usize,
+}
+
+impl LocalPool {
+    /// Starts the agents, without waiting for them.
+    pub fn start(shapes: &[Shape]) -> Result<LocalPool> {
+        let folder = tempfile::Builder::new().prefix("holdfast-").tempdir();
+        let folder = folder.context("cannot make a folder for the local pool; set TMPDIR to a writable one")?;
+        let (end_of_life, lifeline) = pipe()?;
+        let mut janitor = Command::new("/bin/sh");
+        janitor.args(["-c", r#"read -r _; rm -rf -- "$0""#]).arg(folder.path()).env("PATH", "/usr/bin:/bin");
+        let janitor =
+            janitor.stdin(end_of_life).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0).spawn()?;
+        let mut random = [0; 16];
+        rustix::rand::getrandom(&mut random, rustix::rand::GetRandomFlags::empty())?;
+        let mut pool = LocalPool {
+            folder: folder.keep(),
+            secret: format!("{:032x}", u128::from_le_bytes(random)).into(),
+            agents: BTreeMap::new(),
+            janitor,
+            lifeline: Some(lifeline),
+            store: None,
+            started: 0,
+        };
+        // Ranks whose agent has died become our children, so that we can wait for them.
+        process::set_child_subreaper(Some(process::getpid()))?;
+        fs::write(pool.folder.join("token"), &pool.secret)?;
+        let store = EmbeddedStore::serve(pool.socket());
+        pool.store = Some(store.context("cannot start the local pool's store; set TMPDIR to a short path")?);
+        shapes.iter().try_for_each(|shape| pool.add(*shape).map(drop))?;
+        Ok(pool)
+    }
+
+    fn socket(&self) -> PathBuf {
+        self.folder.join("ledger")
+    }
+
+    fn log(&self, name: &str) -> PathBuf {
+        self.folder.join(name).with_extension("log")
+    }
+
+    /// Starts one more machine, and returns its name. It dies with the calling thread.
+    pub fn add(&mut self, shape: Shape) -> Result<String> {
+        self.started += 1;
+        let name = format!("m{}", self.started);
+        let mut agent = Command::new(std::env::current_exe()?);
+        agent.args(["agent", "--name", &name, "--listen", "127.0.0.1:0", "--plain-bulk"]);
+        agent.arg("--data-dir").arg(self.folder.join(&name)).args(["--slots", &shape.slots.to_string()]);
+        agent.arg("--token-file").arg(self.folder.join("token")).arg("--embedded-store").arg(self.socket());
+        if shape.parts > 1 {
+            let cores = holdfast_platform::Processor::here().cores / shape.parts;
+            let system = rustix::system::sysinfo();
+            let memory = system.totalram * u64::from(system.mem_unit) / u64::from(shape.parts);
+            agent.args(["--cores", &cores.max(1).to_string(), "--memory", &memory.to_string()]);
+        }
+        let (log, lifeline) = (File::create(self.log(&name))?, self.lifeline.as_ref().expect("open until dropped"));
+        agent.stdin(lifeline.try_clone()?).stdout(log.try_clone()?).stderr(log).process_group(0);
+        let die_with_us = || Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?);
+        // SAFETY: the closure makes one system call, and neither allocates nor locks.
+        unsafe { agent.pre_exec(die_with_us) };
+        self.agents.insert(name.clone(), agent.spawn().context("cannot start an agent")?);
+        Ok(name)
+    }
+
+    /// Waits until every machine has joined. Returns how to reach them, and the ledger so far.
+    pub fn assemble(&mut self) -> Result<(Contact, Vec<Decree>)> {
+        let (_ledger, decrees) = self.follow_ledger();
+        let (mut pool, mut history, deadline) = (Pool::default(), Vec::new(), Instant::now() + STARTING_TIME);
+        while pool.members.live.len() < self.agents.len() || !pool.members.live.values().any(|member| member.seated) {
+            if let Ok(decree) = decrees.recv_timeout(Duration::from_millis(50)) {
+                pool.apply(&decree);
+                history.push(decree);
+                continue;
+            }
+            let ended = self.agents.iter_mut().find_map(|(name, agent)| Some((name.clone(), agent.try_wait().ok()??)));
+            if let Some((name, status)) = ended {
+                let log = fs::read_to_string(self.log(&name)).unwrap_or_default();
+                let last_words = log.lines().last().unwrap_or_default().trim_start_matches("holdfast: ");
+                bail!("the local pool's agent {name} ended with {status}: {last_words}");
+            }
+            ensure!(Instant::now() < deadline, "the local pool did not come together; is this computer overloaded?");
+        }
+        let addresses = pool.members.live.values().map(|member| member.spec.address.clone()).collect();
+        Ok((Contact { addresses, secret: self.secret.clone() }, history))
+    }
+
+    /// The agents choose their own ports, and only the ledger says which.
+    fn follow_ledger(&self) -> (Ledger, Receiver<Decree>) {
+        let (sender, decrees) = channel();
+        let on_event = move |event| {
+            if let Event::Entry { bytes, .. } = event {
+                sender.send(holdfast_wire::decode(&bytes).expect("our own agents wrote it")).ok();
+            }
+        };
+        let ledger = Ledger::start(Backend::Embedded { socket: self.socket() }, Box::new(on_event));
+        ledger.set_roster(0, vec![Seat { id: 0, host: String::new(), port: 0 }]);
+        (ledger, decrees)
+    }
+}
+
+/// The process groups of our children, but for our own, in which the commands of the ranks' `system` calls run.
+fn groups_of_children() -> BTreeSet<i32> {
+    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let lists: String = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()).collect();
+    let children = lists.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?));
+    let groups = children.filter_map(|child| process::getpgid(Some(child)).ok());
+    groups.filter(|group| *group != process::getpgrp()).map(Pid::as_raw_pid).collect()
+}
+
+fn end_groups(groups: impl Iterator<Item = Pid> + Clone) {
+    groups.clone().for_each(|group| _ = process::kill_process_group(group, Signal::KILL));
+    for group in groups {
+        while process::waitpgid(group, WaitOptions::empty()).is_ok() {}
+    }
+}
+
+impl Drop for LocalPool {
+    fn drop(&mut self) {
+        end_groups(self.agents.values().map(Pid::from_child));
+        // Each rank leads a group, with whatever its script has started.
+        let janitor = Pid::from_child(&self.janitor);
+        end_groups(groups_of_children().iter().filter_map(|&group| Pid::from_raw(group)).filter(|it| *it != janitor));
+        (self.store, self.lifeline) = (None, None);
+        self.janitor.wait().ok();
+    }
+}

@@ -1,0 +1,55 @@
+//! The `holdfast` command.
+
+mod commands;
+mod console;
+mod contact;
+mod launch;
+mod local_pool;
+mod overview;
+mod program;
+mod progress;
+mod tally;
+mod units;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use clap::error::ErrorKind;
+
+/// An MPI that outlives its machines: they vanish, stall and join, and the job still ends with the same bytes.
+#[derive(Parser)]
+#[command(name = "holdfast", version, after_help = EXAMPLES)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  holdfast run -n 8 ./model input.nml                  on this computer
+  holdfast run --pool a:7400,b:7400 -n 64 ./model      on a pool of agents
+  holdfast status --pool a:7400";
+
+fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
+            error.exit()
+        }
+        Err(error) => {
+            console::say(format_args!("{}; see --help", first_paragraph(&error)));
+            return ExitCode::from(2);
+        }
+    };
+    arguments.command.run().unwrap_or_else(|error| {
+        console::say(format_args!("{error:#}"));
+        ExitCode::FAILURE
+    })
+}
+
+/// The complaint itself, on one line and without the usage.
+fn first_paragraph(error: &clap::Error) -> String {
+    let text = error.to_string();
+    let lines = text.trim_start_matches("error: ").lines().take_while(|line| !line.is_empty());
+    lines.map(str::trim).collect::<Vec<_>>().join(" ")
+}

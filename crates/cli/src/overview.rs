@@ -1,0 +1,148 @@
+//! A pool's machines and jobs, as tables and as JSON.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::pool::{Job, Place, name_ranks};
+use holdfast_protocol::{JobId, MachineId, Rank};
+use holdfast_wire::Program;
+use serde::Serialize;
+
+use crate::console::table;
+use crate::contact::Sight;
+
+const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
+
+#[derive(Serialize)]
+pub struct Overview {
+    pub machines: Vec<MachineRow>,
+    pub jobs: Vec<JobRow>,
+    /// If false, the rest is what one agent last heard.
+    pub majority: bool,
+}
+
+#[derive(Serialize)]
+pub struct MachineRow {
+    pub name: String,
+    pub address: String,
+    pub coordinator: bool,
+    /// Of all jobs.
+    pub ranks: Vec<u32>,
+    pub zone: Option<String>,
+    pub slots: u32,
+    /// How many ranks it holds copies of.
+    pub copies: usize,
+    pub state: &'static str,
+    #[serde(skip)]
+    ranks_by_job: BTreeMap<JobId, Vec<Rank>>,
+}
+
+#[derive(Serialize)]
+pub struct JobRow {
+    pub id: u32,
+    pub state: &'static str,
+    pub reason: Option<String>,
+    pub ranks: u32,
+    pub losses: u32,
+    pub exit_code: Option<i32>,
+    /// In Unix seconds.
+    pub launched: Option<f64>,
+    pub command: String,
+}
+
+impl Overview {
+    pub fn of(sight: &Sight) -> Overview {
+        let members = &sight.pool.members;
+        let mut hosted = BTreeMap::<MachineId, BTreeMap<JobId, Vec<Rank>>>::new();
+        let mut held = BTreeMap::<MachineId, usize>::new();
+        for (id, job) in sight.pool.running() {
+            for (rank, post) in job.ranks() {
+                if let Place::On(machine) = post.place {
+                    hosted.entry(machine).or_default().entry(id).or_default().push(rank);
+                }
+                post.sources(members).for_each(|holder| *held.entry(holder).or_default() += 1);
+            }
+        }
+        let mut live: Vec<_> = members.live.values().collect();
+        live.sort_by_key(|member| member.order());
+        let machines = live.into_iter().map(|member| {
+            let ranks_by_job = hosted.remove(&member.spec.id).unwrap_or_default();
+            MachineRow {
+                name: member.spec.name.clone(),
+                address: member.spec.address.clone(),
+                coordinator: member.seated && members.seats.contains(&member.spec.id),
+                ranks: ranks_by_job.values().flatten().map(|rank| rank.0).collect(),
+                zone: member.spec.zone.clone(),
+                slots: member.spec.slots,
+                copies: held.get(&member.spec.id).copied().unwrap_or(0),
+                state: match () {
+                    () if member.draining => "draining",
+                    () if member.disk_full => "disk full",
+                    () if ranks_by_job.is_empty() => "spare",
+                    () => "working",
+                },
+                ranks_by_job,
+            }
+        });
+        let jobs = sight.pool.jobs.iter().map(|(id, job)| JobRow::of(*id, job, sight)).collect();
+        Overview { machines: machines.collect(), jobs, majority: sight.in_touch }
+    }
+
+    /// The machines, and the jobs that have not ended.
+    pub fn text(&self) -> String {
+        let heading = "MACHINE\tADDRESS\tZONE\tSTATE\tCOORDINATOR\tSLOTS\tCOPIES\tRANKS".to_owned();
+        let machines = table([heading].into_iter().chain(self.machines.iter().map(MachineRow::cells)));
+        let jobs = jobs_table(self.jobs.iter().filter(|job| job.exit_code.is_none()));
+        let warning = if self.majority { String::new() } else { format!("This may be stale: {NO_MAJORITY}.\n\n") };
+        format!("{warning}{machines}\n\n{}", jobs.unwrap_or("No job is running.".into()))
+    }
+}
+
+impl MachineRow {
+    fn cells(&self) -> String {
+        let MachineRow { name, address, state, slots, copies, .. } = self;
+        let ranks = self.ranks_by_job.iter().map(|(job, ranks)| format!("job {job}: {}", name_ranks(ranks)));
+        let ranks = ranks.collect::<Vec<_>>().join("; ");
+        let (zone, seat) = (self.zone.as_deref().unwrap_or("-"), if self.coordinator { "yes" } else { "-" });
+        format!("{name}\t{address}\t{zone}\t{state}\t{seat}\t{slots}\t{copies}\t{ranks}")
+    }
+}
+
+impl JobRow {
+    fn of(id: JobId, job: &Job, sight: &Sight) -> JobRow {
+        let pause = if sight.in_touch { job.pause(&sight.pool.members) } else { Some(NO_MAJORITY.into()) };
+        let (state, reason) = match &job.ending {
+            Some(ending) if ending.code == 0 => ("finished", ending.reason.clone()),
+            Some(ending) => ("failed", ending.reason.clone()),
+            None if pause.is_some() => ("paused", pause),
+            None => ("running", None),
+        };
+        let program = holdfast_wire::decode::<Program>(&job.spec.program);
+        let words = program.iter().flat_map(|program| &program.arguments).map(|word| word.to_string_lossy());
+        JobRow {
+            id: id.0,
+            state,
+            reason,
+            ranks: job.spec.size,
+            losses: job.losses,
+            exit_code: job.ending.as_ref().map(|ending| ending.code),
+            command: words.collect::<Vec<_>>().join(" "),
+            launched: program.map(|program| program.launched),
+        }
+    }
+
+    fn cells(&self) -> String {
+        let JobRow { id, ranks, losses, command, .. } = self;
+        let launched = std::time::UNIX_EPOCH + std::time::Duration::from_secs(self.launched.unwrap_or(0.0) as u64);
+        let code = self.exit_code.filter(|&code| code != 0).map(|code| format!(" ({code})")).unwrap_or_default();
+        let reason = self.reason.as_deref().and_then(|reason| reason.lines().next()).unwrap_or("-");
+        let (state, launched) = (self.state, humantime::format_rfc3339(launched));
+        format!("{id}\t{state}{code}\t{ranks}\t{losses}\t{launched}\t{reason}\t{command}")
+    }
+}
+
+/// None if there are no jobs.
+pub fn jobs_table<'a>(jobs: impl IntoIterator<Item = &'a JobRow>) -> Option<String> {
+    let rows: Vec<_> = jobs.into_iter().map(JobRow::cells).collect();
+    let heading = "JOB\tSTATE\tRANKS\tLOSSES\tLAUNCHED\tREASON\tCOMMAND".to_owned();
+    (!rows.is_empty()).then(|| table([heading].into_iter().chain(rows)))
+}

@@ -1,0 +1,151 @@
+//! Tells the user how the job is doing: the events file, lines of news, the live line and the summary.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::Write;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use holdfast_launcher::event::{Event, Record, unix_time};
+use holdfast_protocol::Rank;
+use holdfast_protocol::pool::name_ranks;
+use indicatif::HumanBytes;
+
+use crate::console::{self, say};
+use crate::tally::Tally;
+use crate::units::{count, seconds};
+
+/// A job that is over sooner than this, in seconds, gets no commentary.
+const BRIEF: f64 = 2.0;
+const REDRAW: Duration = Duration::from_millis(250);
+const WARNINGS_MAX: usize = 20;
+
+#[derive(Default)]
+pub struct Progress {
+    /// Where events are appended.
+    files: Vec<File>,
+    /// Only warnings and pauses are told.
+    quiet: bool,
+    tally: Tally,
+    introduced: bool,
+    warnings: HashSet<String>,
+    /// Since when ranks have been recovering, and how many restorations there had been before.
+    recovery: Option<(f64, usize)>,
+}
+
+impl Progress {
+    pub fn new(files: Vec<File>, quiet: bool) -> Progress {
+        Progress { files, quiet, ..Progress::default() }
+    }
+
+    /// Follows a session to its end.
+    pub fn follow(mut self, records: Receiver<Record>) {
+        let mut drawn = Instant::now();
+        loop {
+            match records.recv_timeout(REDRAW) {
+                Ok(record) => self.take(&record),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return console::hide_live(),
+            }
+            if drawn.elapsed() >= REDRAW {
+                drawn = Instant::now();
+                self.draw(unix_time());
+            }
+        }
+    }
+
+    fn take(&mut self, record: &Record) {
+        let line = serde_json::to_string(record).expect("an event is plain data") + "\n";
+        self.files.retain_mut(|file| {
+            let written = file.write_all(line.as_bytes());
+            written.inspect_err(|error| say(format!("no more events are recorded: {error}"))).is_ok()
+        });
+        let restorations = self.tally.restorations;
+        self.tally.add(record);
+        self.tell(record);
+        if !self.tally.recovering.is_empty() {
+            self.recovery.get_or_insert((record.time, restorations));
+        } else if let Some((since, before)) = self.recovery.take() {
+            let (ranks, time) = (count(self.tally.restorations - before, "rank"), seconds(record.time - since));
+            self.remark(format!("{ranks} restored and caught up in {time}"));
+        }
+    }
+
+    fn tell(&mut self, Record { time, event }: &Record) {
+        match event {
+            Event::Lost { machine } => {
+                let ranks: Vec<_> = self.tally.ranks_on(machine).into_iter().map(Rank).collect();
+                let with = if ranks.is_empty() { "no ranks".into() } else { name_ranks(&ranks) };
+                self.remark(format!("machine {machine} is lost, with {with}"));
+            }
+            Event::Restored { rank, machine, .. } if self.recovery.is_none() => {
+                self.remark(format!("rank {rank} has failed, and runs again on {machine}"));
+            }
+            Event::Joined { machine } => self.remark(format!("machine {machine} has joined")),
+            Event::Left { machine } => self.remark(format!("machine {machine} has left")),
+            Event::Paused { reason } => say(format!("paused: {reason}")),
+            Event::Resumed => say("resumed"),
+            Event::Warning { message } if self.warnings.len() < WARNINGS_MAX => {
+                if self.warnings.insert(message.clone()) {
+                    say(message);
+                }
+                if self.warnings.len() == WARNINGS_MAX {
+                    say("further warnings go only to the events file");
+                }
+            }
+            Event::Finished { reason, .. } => {
+                let introduced = std::mem::replace(&mut self.introduced, false);
+                self.tally.ranks = 0;
+                console::hide_live();
+                if introduced {
+                    say(self.summary(*time));
+                }
+                reason.iter().for_each(say);
+            }
+            _ => {}
+        }
+    }
+
+    fn remark(&mut self, line: String) {
+        if !self.quiet {
+            self.introduce();
+            say(line);
+        }
+    }
+
+    fn introduce(&mut self) {
+        if !std::mem::replace(&mut self.introduced, true) {
+            let Tally { job, ranks, machines, .. } = &self.tally;
+            let (ranks, machines) = (count(*ranks as usize, "rank"), count(machines.len(), "machine"));
+            say(format!("job {job} has {ranks}, in a pool of {machines}"));
+        }
+    }
+
+    fn draw(&mut self, now: f64) {
+        if self.quiet || self.tally.ranks == 0 || now < self.tally.began + BRIEF {
+            return;
+        }
+        self.introduce();
+        let tally = &self.tally;
+        let state = match &tally.pause {
+            Some(_) => "paused".into(),
+            None => format!("{} recovering", count(tally.recovering.len(), "rank")),
+        };
+        let saved = tally.oldest_save().map(|time| format!("oldest checkpoint {} ago", seconds(now - time)));
+        let (saved, machines) = (saved.unwrap_or("not saved yet".into()), count(tally.machines.len(), "machine"));
+        let goodput = 100.0 * (1.0 - tally.stalled(now) / (now - tally.began));
+        console::show_live(format!("{machines} | {state} | {saved} | goodput up to {goodput:.0}%"));
+    }
+
+    fn summary(&self, now: f64) -> String {
+        let tally = &self.tally;
+        format!(
+            "ran for {}; {} lost, {} restored, {} stalled, {} logged",
+            seconds(now - tally.began),
+            count(tally.losses, "machine"),
+            count(tally.restorations, "rank"),
+            seconds(tally.stalled(now)),
+            HumanBytes(tally.logged_bytes()),
+        )
+    }
+}

@@ -1,0 +1,87 @@
+//! A job's figures so far, from its events alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_launcher::event::{Event, Record};
+
+#[derive(Default)]
+pub struct Tally {
+    pub job: u32,
+    pub ranks: u32,
+    pub began: f64,
+    pub machines: BTreeSet<String>,
+    pub losses: usize,
+    pub restorations: usize,
+    pub pause: Option<String>,
+    /// Ranks that are lost or replaying. All others soon wait for them.
+    pub recovering: BTreeSet<u32>,
+    places: BTreeMap<u32, String>,
+    saves: BTreeMap<u32, Save>,
+    stalled: f64,
+    stalled_since: Option<f64>,
+}
+
+struct Save {
+    time: f64,
+    logged_bytes: u64,
+}
+
+impl Tally {
+    pub fn add(&mut self, Record { time, event }: &Record) {
+        match event {
+            Event::Accepted { job, ranks, machines } => {
+                self.began = if self.ranks == 0 { *time } else { self.began };
+                (self.job, self.ranks, self.machines) = (*job, *ranks, machines.iter().cloned().collect());
+            }
+            Event::Joined { machine } => _ = self.machines.insert(machine.clone()),
+            Event::Left { machine } => _ = self.machines.remove(machine),
+            Event::Lost { machine } => {
+                self.machines.remove(machine);
+                self.losses += 1;
+                self.recovering.extend(self.ranks_on(machine));
+            }
+            // A rank may be lost before it has started, and may move only once it has caught up.
+            Event::Started { rank, machine, .. } | Event::Moved { rank, machine, .. } => {
+                self.places.insert(*rank, machine.clone());
+                self.recovering.remove(rank);
+            }
+            Event::Restored { rank, machine, .. } => {
+                self.places.insert(*rank, machine.clone());
+                self.recovering.insert(*rank);
+                self.restorations += 1;
+            }
+            Event::CaughtUp { rank, .. } => _ = self.recovering.remove(rank),
+            Event::Saved { rank, logged_bytes, .. } => {
+                self.saves.insert(*rank, Save { time: *time, logged_bytes: *logged_bytes });
+            }
+            Event::Paused { reason } => self.pause = Some(reason.clone()),
+            Event::Resumed => self.pause = None,
+            Event::Replaced { .. } | Event::Fenced { .. } | Event::Warning { .. } | Event::Finished { .. } => {}
+        }
+        if self.pause.is_some() || !self.recovering.is_empty() {
+            self.stalled_since.get_or_insert(*time);
+        } else if let Some(since) = self.stalled_since.take() {
+            self.stalled += time - since;
+        }
+    }
+
+    pub fn ranks_on(&self, machine: &str) -> Vec<u32> {
+        self.places.iter().filter(|(_, place)| *place == machine).map(|(rank, _)| *rank).collect()
+    }
+
+    /// Seconds of pauses and recoveries. The time that it took to notice a loss is not known here.
+    pub fn stalled(&self, now: f64) -> f64 {
+        self.stalled + self.stalled_since.map_or(0.0, |since| now - since)
+    }
+
+    /// When the oldest of the ranks' last checkpoints was saved, if all have one.
+    pub fn oldest_save(&self) -> Option<f64> {
+        let times = self.saves.values().map(|save| save.time);
+        times.min_by(f64::total_cmp).filter(|_| self.saves.len() == self.ranks as usize)
+    }
+
+    /// All that the ranks had sent by their last saved checkpoints.
+    pub fn logged_bytes(&self) -> u64 {
+        self.saves.values().map(|save| save.logged_bytes).sum()
+    }
+}

@@ -1,0 +1,112 @@
+//! Turns what the protocol reports into the events that the user sees.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::Sender;
+
+use holdfast_protocol::event::{self as protocol, RankEvent};
+use holdfast_protocol::pool::{Members, Place};
+use holdfast_protocol::{Epoch, Launcher, MachineId, Rank, View};
+
+use crate::event::{Event, Record};
+
+pub(crate) struct Chronicle {
+    records: Sender<Record>,
+    /// The view that `live` and `places` are of, once the job is this launcher's.
+    view: Option<View>,
+    live: BTreeSet<MachineId>,
+    /// The ranks that each machine had when last seen, until its loss is concluded.
+    places: BTreeMap<MachineId, Vec<Rank>>,
+}
+
+impl Chronicle {
+    pub fn new(records: Sender<Record>) -> Chronicle {
+        Chronicle { records, view: None, live: BTreeSet::new(), places: BTreeMap::new() }
+    }
+
+    pub fn note(&self, event: Event) {
+        // The job does not depend on anybody listening.
+        self.records.send(Record::now(event)).ok();
+    }
+
+    pub fn warn(&self, message: String) {
+        self.note(Event::Warning { message });
+    }
+
+    /// Notes all that has happened since the last call.
+    pub fn follow(&mut self, launcher: &mut Launcher) {
+        if let Some((id, job)) = launcher.job().filter(|_| self.view.is_none()) {
+            let members = &launcher.pool().members;
+            let mut machines: Vec<_> = members.live.values().collect();
+            machines.sort_by_key(|member| member.order());
+            let machines = machines.iter().map(|member| member.spec.name.clone()).collect();
+            self.live = members.live.keys().copied().collect();
+            self.note(Event::Accepted { job: id.0, ranks: job.spec.size, machines });
+        }
+        while let Some(event) = launcher.next_event() {
+            self.translate(event, launcher);
+        }
+        let pool = launcher.pool();
+        let Some((_, job)) = launcher.job().filter(|_| self.view != Some(pool.view)) else { return };
+        self.view = Some(pool.view);
+        self.follow_members(&pool.members);
+        self.places.retain(|machine, _| job.posts.iter().any(|post| post.place == Place::Lost(*machine)));
+        self.places.values_mut().for_each(Vec::clear);
+        for (rank, post) in job.ranks() {
+            if let Place::On(machine) | Place::Lost(machine) = post.place {
+                self.places.entry(machine).or_default().push(rank);
+            }
+        }
+    }
+
+    fn follow_members(&mut self, members: &Members) {
+        let live: BTreeSet<_> = members.live.keys().copied().collect();
+        self.live.difference(&live).for_each(|&gone| self.note(Event::Left { machine: members.name(gone) }));
+        live.difference(&self.live).for_each(|&new| self.note(Event::Joined { machine: members.name(new) }));
+        self.live = live;
+    }
+
+    fn translate(&mut self, event: protocol::Event, launcher: &Launcher) {
+        let members = &launcher.pool().members;
+        match event {
+            protocol::Event::Rank { rank, epoch, machine, what } => {
+                self.note(of_rank(rank, epoch, members.name(machine), what, members));
+            }
+            protocol::Event::Lost(machine) => {
+                self.live.remove(&machine);
+                self.note(Event::Lost { machine: members.name(machine) });
+            }
+            protocol::Event::Concluded(machine) => {
+                for rank in self.places.remove(&machine).unwrap_or_default() {
+                    if let Some(post) = launcher.job().and_then(|(_, job)| job.post(rank)) {
+                        self.note(Event::Replaced { rank: rank.0, epoch: post.epoch.0 });
+                    }
+                }
+            }
+            protocol::Event::PassedOver(machine, reason) => {
+                // When no machine is fit, the job ends with the same words.
+                if launcher.job().is_some_and(|(_, job)| job.ending.is_none()) {
+                    self.warn(format!("machine {} is passed over: {reason}", members.name(machine)));
+                }
+            }
+            protocol::Event::Paused(reason) => self.note(Event::Paused { reason }),
+            protocol::Event::Resumed => self.note(Event::Resumed),
+        }
+    }
+}
+
+fn of_rank(Rank(rank): Rank, Epoch(epoch): Epoch, machine: String, what: RankEvent, members: &Members) -> Event {
+    match what {
+        RankEvent::Started { pid } => Event::Started { rank, epoch, machine, pid },
+        RankEvent::Saved { checkpoint, holders, image_bytes, logged_bytes } => {
+            let holders = holders.into_iter().map(|holder| members.name(holder)).collect();
+            Event::Saved { rank, epoch, checkpoint: checkpoint.0, holders, image_bytes, logged_bytes }
+        }
+        RankEvent::Restored { pid, checkpoint } => {
+            Event::Restored { rank, epoch, machine, pid, checkpoint: checkpoint.0 }
+        }
+        RankEvent::CaughtUp => Event::CaughtUp { rank, epoch },
+        RankEvent::Moved { pid } => Event::Moved { rank, epoch, machine, pid },
+        RankEvent::Fenced => Event::Fenced { rank, epoch, machine },
+        RankEvent::Warning(text) => Event::Warning { message: format!("rank {rank}: {text}") },
+    }
+}

@@ -1,0 +1,20 @@
+//! The user's end of a job: publishes its output and files exactly once, and tells what happens to it.
+//!
+//! A [`Session`] drives the protocol's launcher on one thread. Whatever could be slow, such as a pipe to a pager, is
+//! written by a [`Sink`] on a thread of its own, and holds back only the ranks that print.
+#![forbid(unsafe_code)]
+#![warn(missing_docs)]
+
+mod chronicle;
+pub mod event;
+mod exits;
+mod lines;
+mod mailbox;
+mod printer;
+mod session;
+mod tapes;
+
+pub use lines::Chunk;
+pub use mailbox::Remote;
+pub use printer::Sink;
+pub use session::{Parting, Session, Settings};

@@ -1,0 +1,48 @@
+//! How other threads reach the session.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+
+use holdfast_protocol::pool::Ending;
+use holdfast_protocol::{Offset, Stream};
+use holdfast_wire::Survey;
+use mio::Waker;
+
+pub(crate) enum Mail {
+    /// So many more bytes of each stream have been printed.
+    Printed(Vec<(Stream, Offset)>),
+    CannotPrint(io::Error),
+    Survey(Survey),
+    End(Ending),
+    Leave,
+}
+
+/// A handle on a running [`Session`](crate::Session), for any thread.
+#[derive(Clone)]
+pub struct Remote {
+    pub(crate) mail: Sender<Mail>,
+    pub(crate) waker: Arc<Waker>,
+}
+
+impl Remote {
+    /// Has the pool end the job like this, unless it is already ending.
+    pub fn end(&self, ending: Ending) {
+        self.post(Mail::End(ending));
+    }
+
+    /// Has the session return, and leave the job as it is.
+    pub fn leave(&self) {
+        self.post(Mail::Leave);
+    }
+
+    pub(crate) fn post(&self, mail: Mail) {
+        // A session that is over needs no news.
+        self.mail.send(mail).ok();
+        self.wake();
+    }
+
+    pub(crate) fn wake(&self) {
+        self.waker.wake().ok();
+    }
+}

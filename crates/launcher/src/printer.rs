@@ -1,0 +1,57 @@
+//! Prints one lane of all ranks, on a thread of its own.
+
+use std::io;
+use std::sync::mpsc::{Sender, channel};
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use holdfast_protocol::{Lane, Rank, Stream};
+
+use crate::lines::{Chunk, Lines};
+use crate::mailbox::{Mail, Remote};
+
+/// Where the job's stdout or stderr goes.
+pub trait Sink: Send {
+    /// Takes as long as it needs. Afterwards the ranks are free to forget these bytes. An error ends the job.
+    fn publish(&mut self, chunks: &[Chunk]) -> io::Result<()>;
+}
+
+pub(crate) struct Printer {
+    pub lines: Lines,
+    /// Bounded by the streams' windows, which open only as chunks are printed.
+    queue: Sender<Vec<Chunk>>,
+    thread: JoinHandle<()>,
+}
+
+impl Printer {
+    pub fn start(lane: Lane, mut sink: Box<dyn Sink>, session: Remote) -> Printer {
+        let (queue, batches) = channel::<Vec<Chunk>>();
+        let thread = std::thread::spawn(move || {
+            while let Ok(mut chunks) = batches.recv() {
+                chunks.extend(batches.try_iter().flatten());
+                if let Err(error) = sink.publish(&chunks) {
+                    return session.post(Mail::CannotPrint(error));
+                }
+                let stream = |chunk: &Chunk| Stream { from: Rank(chunk.rank), to: Rank::LAUNCHER, lane };
+                session.post(Mail::Printed(chunks.iter().map(|it| (stream(it), it.bytes.len() as u64)).collect()));
+            }
+        });
+        Printer { lines: Lines::default(), queue, thread }
+    }
+
+    /// Hands over the lines that are ready.
+    pub fn flush(&mut self, now: Instant) {
+        let chunks = self.lines.take(now);
+        if !chunks.is_empty() {
+            // If the thread has stopped, it has said why.
+            self.queue.send(chunks).ok();
+        }
+    }
+
+    /// Waits until all that was handed over is printed.
+    pub fn finish(mut self) {
+        self.flush(Instant::now());
+        drop(self.queue);
+        self.thread.join().expect("a panic aborts");
+    }
+}

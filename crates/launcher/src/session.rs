@@ -1,0 +1,297 @@
+//! The launcher's event loop.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+
+use holdfast_files::{Action, FileService};
+use holdfast_net::Links;
+use holdfast_protocol::frame::Packet;
+use holdfast_protocol::host::Network;
+use holdfast_protocol::pool::{Decree, Ending};
+use holdfast_protocol::{Errand, JobId, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
+use holdfast_wire::{Incoming, Scout, Transport, random_id};
+use mio::{Events, Poll, Token, Waker};
+
+use crate::chronicle::Chronicle;
+use crate::event::{Event, Record};
+use crate::exits::Exits;
+use crate::mailbox::{Mail, Remote};
+use crate::printer::{Printer, Sink};
+use crate::tapes::MemoryTapes;
+
+const WAKER: Token = Token(0);
+/// The shell's code for a process that wrote to a closed pipe.
+const BROKEN_PIPE: i32 = 128 + 13;
+
+/// What a session needs.
+pub struct Settings {
+    /// Agents to ask when no news comes.
+    pub addresses: Vec<String>,
+    /// The pool's secret.
+    pub secret: Vec<u8>,
+    /// The ledger, as one of the agents knew it.
+    pub history: Vec<Decree>,
+    /// The job.
+    pub errand: Errand,
+    /// The pool ends with this session, so it need not be told that the job has.
+    pub owns_pool: bool,
+    /// Takes the job's stdout.
+    pub stdout: Box<dyn Sink>,
+    /// Takes the job's stderr.
+    pub stderr: Box<dyn Sink>,
+    /// Is told of all that happens.
+    pub records: Sender<Record>,
+}
+
+/// Why a session is over.
+#[derive(Debug)]
+pub enum Parting {
+    /// The job has ended, and its output is published.
+    Ended(Ending),
+    /// It was asked to [`Remote::leave`], perhaps before the pool had the job.
+    Left(Option<JobId>),
+    /// Another launcher has taken the job over.
+    Superseded(JobId),
+}
+
+struct Uplink(Transport);
+
+impl Network for Uplink {
+    fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
+        self.0.send(to, address, &packet);
+    }
+
+    fn forget(&mut self, node: MachineId) {
+        self.0.forget(node);
+    }
+
+    fn append(&mut self, _: Decree) {
+        unreachable!("a launcher holds no seat");
+    }
+}
+
+/// One launcher's time with one job.
+pub struct Session {
+    me: MachineId,
+    began: Instant,
+    poll: Poll,
+    uplink: Uplink,
+    scout: Scout,
+    remote: Remote,
+    mail: Receiver<Mail>,
+    launcher: Launcher,
+    tapes: MemoryTapes,
+    stdout: Printer,
+    stderr: Printer,
+    files: FileService,
+    exits: Exits,
+    chronicle: Chronicle,
+    /// Streams whose senders have yet to hear how far they are published.
+    newly_published: BTreeMap<Stream, Offset>,
+    owns_pool: bool,
+    ending: Option<Ending>,
+    leaving: bool,
+}
+
+impl Session {
+    /// Nothing is sent before [`Session::run`].
+    pub fn new(settings: Settings) -> io::Result<Session> {
+        let (poll, me) = (Poll::new()?, MachineId(random_id()));
+        let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
+        let (sender, mail) = channel();
+        let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
+        let (for_scout, for_files) = (remote.clone(), remote.clone());
+        let scout = Scout::new(settings.addresses, &settings.secret, move |_, answer| {
+            answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(survey)));
+        });
+        Ok(Session {
+            me,
+            began: Instant::now(),
+            poll,
+            uplink: Uplink(Transport::new(links)),
+            scout,
+            mail,
+            launcher: Launcher::new(me, settings.errand, settings.history, 0),
+            tapes: MemoryTapes::default(),
+            stdout: Printer::start(Lane::Stdout, settings.stdout, remote.clone()),
+            stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
+            remote,
+            files: FileService::new(move || for_files.wake()),
+            exits: Exits::default(),
+            chronicle: Chronicle::new(settings.records),
+            newly_published: BTreeMap::new(),
+            owns_pool: settings.owns_pool,
+            ending: None,
+            leaving: false,
+        })
+    }
+
+    /// A handle for other threads.
+    pub fn remote(&self) -> Remote {
+        self.remote.clone()
+    }
+
+    /// Runs until the job ends or the session is asked to leave.
+    pub fn run(mut self) -> io::Result<Parting> {
+        let mut events = Events::with_capacity(1024);
+        let parting = loop {
+            let due = self.turn();
+            if let Some(parting) = self.parting() {
+                break parting;
+            }
+            self.wait(&mut events, due)?;
+        };
+        for mut printer in [self.stdout, self.stderr] {
+            if matches!(parting, Parting::Ended(_)) {
+                printer.lines.release_all();
+            }
+            printer.finish();
+        }
+        if let Parting::Ended(Ending { code, reason }) = &parting {
+            self.chronicle.note(Event::Finished { exit_code: *code, reason: reason.clone() });
+        }
+        Ok(parting)
+    }
+
+    fn millis(&self) -> Millis {
+        self.began.elapsed().as_millis() as Millis
+    }
+
+    fn parting(&self) -> Option<Parting> {
+        let job = self.launcher.job();
+        let decreed = job.and_then(|(_, job)| job.ending.as_ref());
+        if let Some(ending) = decreed.or(self.ending.as_ref().filter(|_| self.owns_pool)) {
+            Some(Parting::Ended(ending.clone()))
+        } else if let Some((id, _)) = job.filter(|(_, job)| job.launcher.1 != self.me) {
+            Some(Parting::Superseded(id))
+        } else {
+            self.leaving.then(|| Parting::Left(job.map(|(id, _)| id)))
+        }
+    }
+
+    /// Sleeps until something happens, and hands the packets that came to the protocol.
+    fn wait(&mut self, events: &mut Events, due: Instant) -> io::Result<()> {
+        match self.poll.poll(events, Some(due.saturating_duration_since(Instant::now()))) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        let (now, mut incoming) = (Instant::now(), Vec::new());
+        events.iter().for_each(|event| self.uplink.0.handle_event(event, now, &mut incoming));
+        self.uplink.0.links.tick(now);
+        for incoming in incoming {
+            if let Incoming::Packet(from, packet) = incoming {
+                self.launcher.handle_packet(from, packet, self.millis());
+            }
+        }
+        Ok(())
+    }
+
+    /// Does all that can be done now, and returns when to come again at the latest.
+    fn turn(&mut self) -> Instant {
+        self.read_mail();
+        self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
+        self.chronicle.follow(&mut self.launcher);
+        self.take_arrivals();
+        self.serve_files();
+        self.look_for_the_end();
+        let now = Instant::now();
+        self.stdout.flush(now);
+        self.stderr.flush(now);
+
+        let published: Vec<_> = std::mem::take(&mut self.newly_published).into_iter().collect();
+        self.launcher.handle_published(&published, self.millis(), &mut self.tapes);
+        let due = self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
+        self.uplink.0.links.flush();
+        if self.launcher.is_adrift(self.millis()) {
+            self.scout.search(self.launcher.pool(), self.launcher.pool().view);
+        }
+        let others = [self.uplink.0.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
+        others.into_iter().flatten().fold(self.began + Duration::from_millis(due), Instant::min)
+    }
+
+    fn read_mail(&mut self) {
+        while let Ok(mail) = self.mail.try_recv() {
+            match mail {
+                Mail::Printed(lengths) => lengths.into_iter().for_each(|(stream, length)| self.publish(stream, length)),
+                Mail::CannotPrint(error) if error.kind() == ErrorKind::BrokenPipe => {
+                    self.end(Ending { code: BROKEN_PIPE, reason: Some("the reader of stdout has gone".into()) });
+                }
+                Mail::CannotPrint(error) => self.end(Ending::failure(format!(
+                    "cannot write the job's output: {error}; put that right and run the job again"
+                ))),
+                Mail::Survey(survey) => self.launcher.handle_decrees(survey.from, survey.decrees),
+                Mail::End(ending) => self.end(ending),
+                Mail::Leave => self.leaving = true,
+            }
+        }
+    }
+
+    fn end(&mut self, ending: Ending) {
+        if self.ending.is_none() {
+            self.ending = Some(ending.clone());
+            self.launcher.end(ending);
+        }
+    }
+
+    fn publish(&mut self, stream: Stream, length: u64) {
+        self.newly_published.insert(stream, self.tapes.publish(stream, length));
+    }
+
+    fn take_arrivals(&mut self) {
+        let now = Instant::now();
+        for (stream, bytes) in std::mem::take(&mut self.tapes.arrivals) {
+            match stream.lane {
+                Lane::Stdout => self.stdout.lines.push(stream.from.0, &bytes, now),
+                Lane::Stderr => self.stderr.lines.push(stream.from.0, &bytes, now),
+                Lane::Files => {
+                    self.files.feed(stream.from.0, &bytes);
+                    self.publish(stream, bytes.len() as u64);
+                }
+                // An exit is never called published, so its rank keeps it for any later launcher.
+                Lane::Exit => self.exits.feed(stream.from, &bytes),
+                Lane::Data | Lane::Ack => unreachable!("{stream:?} runs between ranks"),
+            }
+        }
+    }
+
+    fn serve_files(&mut self) {
+        while let Some(action) = self.files.poll() {
+            match action {
+                Action::Reply { rank, bytes } => {
+                    let stream = Stream { from: Rank::LAUNCHER, to: Rank(rank), lane: Lane::Files };
+                    self.tapes.append(stream, &bytes);
+                    self.launcher.handle_wrote(stream, self.millis());
+                }
+                Action::Flush { rank } => self.files.flushed(rank),
+                Action::Notice(text) => self.chronicle.warn(text),
+                Action::Failed(reason) => self.end(Ending::failure(reason)),
+            }
+        }
+    }
+
+    fn look_for_the_end(&mut self) {
+        let Some(size) = self.launcher.job().map(|(_, job)| job.spec.size) else { return };
+        let published = |from, lane| self.tapes.published(Stream { from, to: Rank::LAUNCHER, lane });
+        for (&rank, exit) in &self.exits.unpublished {
+            for &(lane, end) in &exit.ends {
+                let lines = match lane {
+                    Lane::Stdout => &mut self.stdout.lines,
+                    Lane::Stderr => &mut self.stderr.lines,
+                    _ => continue,
+                };
+                // The rank's last line has no end.
+                if published(rank, lane) + lines.held(rank.0) as u64 >= end {
+                    lines.release(rank.0);
+                }
+            }
+        }
+        let now = Instant::now();
+        self.exits.settle(published, now);
+        if let Some(ending) = self.exits.ending(size, self.files.is_idle(), now) {
+            self.end(ending);
+        }
+    }
+}
