@@ -3,6 +3,8 @@
 //! `SA_RESTART` covers reads and untimed waits, but sleeps and polls fail with `EINTR` whatever the handler asks. They
 //! are resumed here, so that a checkpoint neither cuts a sleep short nor, by starting it afresh, keeps it from ending.
 
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
 use libc::{REG_EFL, REG_R8, REG_R10, REG_RAX, REG_RBP, REG_RBX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 
 use super::frame;
@@ -11,6 +13,36 @@ use super::own_state::swap_mask;
 type Registers = [i64; 23];
 
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
+
+/// How many threads are in the stop signal's handler.
+static IN_HANDLER: AtomicU32 = AtomicU32::new(0);
+
+/// Counts a thread as in the handler until it is dropped.
+pub struct InHandler(());
+
+impl InHandler {
+    pub fn enter() -> InHandler {
+        IN_HANDLER.fetch_add(1, SeqCst);
+        InHandler(())
+    }
+}
+
+impl Drop for InHandler {
+    fn drop(&mut self) {
+        IN_HANDLER.fetch_sub(1, SeqCst);
+    }
+}
+
+/// Lets the threads of the last snapshot leave. A second stop signal on the way out would cost a sleeper its deadline.
+pub fn wait_until_all_have_left() {
+    // Bounded, since the program's own handler may have taken a thread away for good.
+    for _ in 0..1000 {
+        if IN_HANDLER.load(SeqCst) == 0 {
+            return;
+        }
+        let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 200_000 });
+    }
+}
 
 enum Wait {
     /// Making the same call again is exact: it has no deadline, or the kernel has updated the time left.
@@ -72,7 +104,7 @@ pub unsafe fn begin_again(interrupted: *mut libc::ucontext_t) {
 ///
 /// # Safety
 /// `interrupted` must be the context of the handler that is running, which must hold nothing that needs dropping.
-pub unsafe fn carry_on(interrupted: *mut libc::ucontext_t) {
+pub unsafe fn carry_on(interrupted: *mut libc::ucontext_t, in_handler: InHandler) {
     // SAFETY: the caller's promise.
     unsafe {
         let (registers, vectors) = (&mut (*interrupted).uc_mcontext.gregs, (*interrupted).uc_mcontext.fpregs.cast());
@@ -82,6 +114,7 @@ pub unsafe fn carry_on(interrupted: *mut libc::ucontext_t) {
                 // own signal comes first, the kernel forgets after all, and the wait fails with EINTR as it should.
                 rewind(registers, libc::SYS_restart_syscall);
                 swap_mask((&raw const (*interrupted).uc_sigmask).cast::<u64>().read());
+                drop(in_handler);
                 load_and_jump(registers, vectors, components)
             }
             (Some((number, _)), _) => rewind(registers, number),

@@ -46,6 +46,7 @@ pub struct Standstill {
 impl Standstill {
     pub fn begin() -> Result<Standstill, Failure> {
         let _mask = SignalMask::block_all();
+        interrupted::wait_until_all_have_left();
         let standstill = Standstill { own_seat: ROSTER.begin_round(rustix::thread::gettid().as_raw_pid()), _mask };
         // A thread may start another before it stops, and a listing may skip one while others end.
         while thread_count()? != ROSTER.present().count() {
@@ -154,16 +155,18 @@ unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interr
         }
         return;
     }
+    let in_handler = interrupted::InHandler::enter();
     let layout = frame::Layout::of_this_processor();
     let woke = ROSTER.claim(seat, round).map(|seat| take_seat(seat, || ROSTER.wait_for_end_of(round)));
     // SAFETY: this is the context that the kernel gave to this handler, which holds nothing that needs dropping.
     unsafe {
         if let Some(Woke::Restored) = woke {
             ROSTER.wait_for_end_of(round);
+            drop(in_handler);
             interrupted::begin_again(interrupted);
             frame::return_on_this_processor(interrupted, layout);
         }
-        interrupted::carry_on(interrupted);
+        interrupted::carry_on(interrupted, in_handler);
     }
 }
 

@@ -1,4 +1,4 @@
-/* Checkpoints come far more often than these threads wake. */
+/* Checkpoints come far more often than these threads wake, and in bursts that leave them no time to lie down again. */
 #include "check.h"
 #include <poll.h>
 #include <sys/select.h>
@@ -27,6 +27,6 @@ int main(void) {
     for (long way = 0; way < 3; way++) pthread_create(&thread, NULL, doze, (void *)way);
     /* A restore begins a sleep again, so those must stop coming. */
     for (int restores = 0; asleep; usleep(10000))
-        if (restores < 3) restores += checkpoint();
+        for (int burst = 0; burst < 3 && restores < 3; burst++) restores += checkpoint();
     puts("awake");
 }

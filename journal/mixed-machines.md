@@ -1,0 +1,40 @@
+# Mixed machines
+
+**Problem.** Libraries pick code by processor when they start. A rank that starts again on another processor then computes
+other bits, and an image holds pointers to code that the next processor may not run.
+
+**What was seen.** On an AVX-512 Xeon and on QEMU's Nehalem, Haswell and EPYC models, libm, and numpy over OpenBLAS, each gave
+differing bits. Under the environment of `crates/platform` they agree; the tests check both halves.
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| Trap `cpuid` and answer it ourselves | Reaches every library | Needs a processor feature that most AMD machines lack |
+| Use one kind of processor only | Always right | Gives up much of a spot pool |
+| Hold each library to the pool's common level by its own variable | Uses the whole pool | Reaches only libraries that have one |
+
+The third is the rule, and the second is the fallback for a program that the third cannot reach.
+
+- glibc: `glibc.cpu.hwcaps` masks all above the level, and always RTM, whose `xtest` is in the string functions.
+- `LD_BIND_NOW`: lazy binding saves registers in as much stack as the first processor needed, with its instruction.
+- OpenBLAS: the kernel by name, and a thread count that every machine has cores for, since it caps itself silently.
+- numpy: one list with both its old and new feature names. Old versions warn of the unknown ones, so that is filtered.
+- `OMP_NUM_THREADS` is 1 unless the user sets it; the default would be each machine's core count.
+- glibc's cache-size tunables are left alone. They choose between copying loops, and change no result.
+
+**A wrong guess** was that variables would be enough for Fortran. gfortran's `MATMUL` asks the processor for its vendor and
+features itself, and gave four different results on the four processors. So a program that imports it, or loads MKL, FFTW,
+BLIS or libmvec (which uses the approximate reciprocals, where vendors differ), keeps to the pool's commonest kind of
+processor. The other machines are passed over with that reason. Only `MATMUL` was measured.
+
+## The same program
+
+The loader is asked what it would load under the job's environment, and those files, the program and a script's
+interpreter are hashed whole. Names count and paths do not, because Holdfast may be installed elsewhere on each machine.
+
+## Limits
+
+- What a program loads later (Python modules), or a script starts, is not in the fingerprint. The restorer checks every
+  mapped file, but a rank that starts from the beginning is not checked for them.
+- A program's own use of `cpuid`, of `-march=native`, or of approximate reciprocals under `-ffast-math`, is not detected.
