@@ -258,6 +258,9 @@ impl Session {
     }
 
     fn serve_files(&mut self) {
+        while let Some(rank) = self.launcher.next_flushed() {
+            self.files.flushed(rank.0);
+        }
         while let Some(action) = self.files.poll() {
             match action {
                 Action::Reply { rank, bytes } => {
@@ -265,7 +268,7 @@ impl Session {
                     self.tapes.append(stream, &bytes);
                     self.launcher.handle_wrote(stream, self.millis());
                 }
-                Action::Flush { rank } => self.files.flushed(rank),
+                Action::Flush { rank } => self.launcher.flush(Rank(rank)),
                 Action::Notice(text) => self.chronicle.warn(text),
                 Action::Failed(reason) => self.end(Ending::failure(reason)),
             }

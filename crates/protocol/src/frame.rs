@@ -74,6 +74,18 @@ pub enum JobFrame {
         number: Stamp,
         tally: Tally,
     },
+    /// From the launcher to a rank's machine: how much has it written to the file service? Asked until it is answered.
+    Sound {
+        rank: Rank,
+        epoch: Epoch,
+        serial: u64,
+    },
+    Sounded {
+        rank: Rank,
+        epoch: Epoch,
+        serial: u64,
+        end: Offset,
+    },
     /// Up the tree: somebody waits for roll calls.
     Hurry,
     Event(Event),

@@ -23,6 +23,8 @@ pub(crate) struct Gate {
     held: VecDeque<(Batch, Stream, Offset)>,
     /// Ends of output, each waiting for its stamp to be durable: what is published cannot be taken back after a power cut.
     unpublished: VecDeque<(Stamp, Stream, Offset)>,
+    /// How far somebody waits for each stream of output. Printing, or writing a log, never makes anybody wait.
+    urgent: BTreeMap<Stream, Offset>,
 }
 
 impl Gate {
@@ -76,7 +78,12 @@ impl Gate {
         self.held.push_back((self.barrier(), stream, end));
     }
 
-    /// The next log end that may leave.
+    /// Somebody waits for this much of a stream to be published.
+    pub fn urge(&mut self, stream: Stream, end: Offset) {
+        self.urgent.insert(stream, end);
+    }
+
+    /// The next log end that may leave. No outcome that has had any effect here is stamped later than `stamp`.
     pub fn release(&mut self, stamp: Stamp, durable: Stamp) -> Option<(Stream, Offset)> {
         while let Some(&(_, stream, end)) = self.held.front().filter(|(barrier, ..)| self.has_passed(*barrier)) {
             self.held.pop_front();
@@ -85,15 +92,20 @@ impl Gate {
             }
             self.unpublished.push_back((stamp, stream, end));
         }
-        self.unpublished.pop_front_if(|(stamp, ..)| *stamp < durable).map(|(_, stream, end)| (stream, end))
+        let (_, stream, end) = self.unpublished.pop_front_if(|(stamp, ..)| *stamp < durable)?;
+        if self.urgent.get(&stream).is_some_and(|wanted| *wanted <= end) {
+            self.urgent.remove(&stream);
+        }
+        Some((stream, end))
     }
 
-    /// Whether a rank or the job's end may be waiting for output to be published. Printing never makes anybody wait.
+    /// Whether a rank or the job's end may be waiting for output to be published.
     pub fn is_awaited(&self) -> bool {
-        self.unpublished.iter().any(|(_, stream, _)| matches!(stream.lane, Lane::Files | Lane::Exit))
+        !self.urgent.is_empty() && self.unpublished.iter().any(|(_, stream, _)| self.urgent.contains_key(stream))
     }
 
     pub fn drop_rank(&mut self, rank: Rank) {
+        self.urgent.retain(|stream, _| stream.from != rank);
         self.held.retain(|(_, stream, _)| stream.from != rank);
         self.unpublished.retain(|(_, stream, _)| stream.from != rank);
     }

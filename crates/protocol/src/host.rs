@@ -154,6 +154,8 @@ pub enum Report {
     /// A log has grown, or been opened.
     Wrote(Stream),
     Consumed(Stream),
+    /// The rank waits for the file service to reply.
+    AwaitsReply(Rank),
     Running {
         rank: Rank,
         pid: u32,

@@ -11,6 +11,7 @@ use crate::host::{Network, Tapes};
 use crate::ids::*;
 use crate::node::Node;
 use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, Pool};
+use crate::soundings::Soundings;
 use crate::streams::Streams;
 
 const TICK: Millis = 100;
@@ -34,6 +35,7 @@ pub struct Launcher {
     errand: Option<Errand>,
     job: Option<JobId>,
     streams: Streams,
+    soundings: Soundings,
     events: VecDeque<Event>,
     ending: Option<Ending>,
     pause: Option<String>,
@@ -53,6 +55,7 @@ impl Launcher {
             errand: Some(errand),
             job: None,
             streams: Streams::default(),
+            soundings: Soundings::default(),
             events: VecDeque::new(),
             ending: None,
             pause: None,
@@ -109,6 +112,16 @@ impl Launcher {
         }
     }
 
+    /// Asks for all that `rank` has written to the file service so far. [`Launcher::next_flushed`] says when it is here.
+    pub fn flush(&mut self, rank: Rank) {
+        self.soundings.begin(rank);
+    }
+
+    /// A rank whose [`Launcher::flush`] is complete: the tapes have been given all of those bytes.
+    pub fn next_flushed(&mut self) -> Option<Rank> {
+        self.soundings.next_complete(&self.streams)
+    }
+
     /// Does all that can be done now. Returns when to call again at the latest.
     pub fn poll(&mut self, now: Millis, network: &mut dyn Network, tapes: &mut dyn Tapes) -> Millis {
         while let Some(changes) = self.node.apply_next() {
@@ -127,10 +140,14 @@ impl Launcher {
                         self.events.push_back(Event::Rank { rank, epoch, machine, what });
                     }
                 }
+                (JobFrame::Sounded { rank, epoch, serial, end }, _) => {
+                    self.soundings.handle_end(rank, epoch, serial, end)
+                }
                 _ => {}
             }
         }
         if let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
+            self.soundings.ask(&mut context);
             for (stream, end) in self.streams.take_written(&mut context, tapes) {
                 self.streams.clear(&mut context, tapes, stream, end);
             }

@@ -22,6 +22,7 @@ mod node;
 mod roll_call;
 mod schedule;
 mod share;
+mod soundings;
 mod streams;
 mod tenant;
 

@@ -12,6 +12,7 @@ use crate::keep::Keep;
 use crate::manifest::Manifest;
 use crate::pool::{JobDecree, Origin, Place, Protect, Testimony};
 use crate::roll_call::{RollCall, first_stamp};
+use crate::soundings::files_of;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
 
@@ -198,6 +199,7 @@ impl Share {
             return;
         }
         self.streams.stamp = self.streams.stamp.max(tip.stamp).max(manifest.stamp);
+        self.streams.exposed = self.streams.stamp;
         self.streams.open_rank(context, host, rank, &manifest.sent, &manifest.received);
         let mut tenant = Tenant::new(context, rank, post.origin, manifest, base, journal);
         self.with_tenants(context, host, |tenants, context, around| {
@@ -237,8 +239,22 @@ impl Share {
             JobFrame::Call(call) => self.roll_call.handle_call(context, call),
             JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),
             JobFrame::Hurry => self.roll_call.hurry(context),
-            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::Event(_) => {}
+            JobFrame::Sound { rank, epoch, serial } => {
+                let tenant = self.tenants.get(&rank).filter(|tenant| tenant.epoch == epoch);
+                if tenant.is_some_and(|tenant| tenant.is_abreast(&self.streams, host)) {
+                    let end = self.urge_files(host, rank);
+                    context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
+                }
+            }
+            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::Event(_) | JobFrame::Sounded { .. } => {}
         }
+    }
+
+    /// Hurries out all that `rank` has written to the file service, and says how much that is.
+    fn urge_files(&mut self, host: &mut dyn JobHost, rank: Rank) -> Offset {
+        let end = self.streams.written(host, files_of(rank));
+        self.gate.urge(files_of(rank), end);
+        end
     }
 
     fn handle_host_frame(
@@ -276,13 +292,14 @@ impl Share {
     }
 
     pub fn handle_report(&mut self, context: &mut Context, host: &mut dyn JobHost, report: Report) {
-        self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_));
+        self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(_));
         if matches!(report, Report::Snapshotted(..) | Report::Crashed(..)) {
             self.collect_outcomes(host);
         }
         match report {
             Report::Wrote(stream) => self.streams.wrote(context, stream),
             Report::Consumed(stream) => self.streams.consumed(context, host, stream),
+            Report::AwaitsReply(rank) => _ = self.urge_files(host, rank),
             Report::Running { rank, pid } => {
                 self.with_tenant(context, host, rank, |tenant, context, _| tenant.handle_running(context, pid))
             }
@@ -333,7 +350,9 @@ impl Share {
     fn collect_outcomes(&mut self, host: &mut dyn JobHost) {
         host.collect_outcomes(&mut |rank, bytes, polled| {
             let tenant = self.tenants.get_mut(&rank).expect("only started ranks have outcomes");
-            self.gate.unsent |= tenant.journal.record(self.streams.stamp, bytes, polled);
+            if tenant.journal.record(self.streams.stamp, bytes, polled) {
+                (self.gate.unsent, self.streams.exposed) = (true, self.streams.stamp);
+            }
         });
     }
 
@@ -346,17 +365,21 @@ impl Share {
         if !leaving.is_empty() {
             self.collect_outcomes(host);
         }
-        let awaited = leaving.iter().any(|(stream, _)| matches!(stream.lane, Lane::Files | Lane::Exit));
-        leaving.into_iter().for_each(|(stream, end)| self.gate.hold(stream, end));
+        for (stream, end) in leaving {
+            self.gate.hold(stream, end);
+            if stream.lane == Lane::Exit {
+                self.gate.urge(stream, end);
+            }
+        }
         if self.gate.can_send() {
             let (batch, mut pieces) = (self.gate.barrier(), BTreeMap::new());
             self.tenants.values_mut().for_each(|tenant| tenant.fill_batch(batch, &mut pieces));
             self.gate.send(context, pieces);
         }
-        while let Some((stream, end)) = self.gate.release(self.streams.stamp, self.roll_call.durable) {
+        while let Some((stream, end)) = self.gate.release(self.streams.exposed, self.roll_call.durable) {
             self.streams.clear(context, host, stream, end);
         }
-        if awaited {
+        if self.gate.is_awaited() {
             self.roll_call.hurry(context);
         }
     }

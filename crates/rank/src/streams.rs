@@ -138,6 +138,10 @@ impl Runtime {
         while !into.is_empty() {
             let available = self.available(source);
             if available == 0 {
+                if port.lane == Lane::Files {
+                    // Again after each wait, since a restored process has another agent.
+                    self.link.note(&Note::AwaitsReply);
+                }
                 self.wait(Some(source), PATIENCE, |runtime| runtime.available(source) > 0);
                 continue;
             }

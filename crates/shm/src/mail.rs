@@ -84,6 +84,8 @@ pub enum Note {
     Wrote(Port),
     /// The reader has come as far as the agent asked.
     Consumed(Port),
+    /// The rank waits for the file service to reply.
+    AwaitsReply,
     /// The rank will not touch this source again.
     Left(TapeId),
     /// The rank stands still until [`Mail::CarryOn`], so that the agent can see where its stdout ends.

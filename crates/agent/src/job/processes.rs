@@ -223,6 +223,7 @@ impl Job {
             match note {
                 Note::Wrote(port) => self.reports.push_back(Report::Wrote(sent(rank, port))),
                 Note::Consumed(port) => self.reports.push_back(Report::Consumed(received(rank, port))),
+                Note::AwaitsReply => self.reports.push_back(Report::AwaitsReply(rank)),
                 Note::Opened(port, head) => {
                     self.logs.insert(sent(rank, port), Log::new(head));
                     self.reports.push_back(Report::Wrote(sent(rank, port)));

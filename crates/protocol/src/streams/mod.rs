@@ -64,6 +64,9 @@ pub(crate) struct Streams {
     written: Vec<Stream>,
     /// The latest stamp that this node has heard of.
     pub stamp: Stamp,
+    /// What `stamp` was when an outcome last had an effect here: one of its own ranks', or one behind a message.
+    /// Output waits only for this to be durable, so a rank that goes from one file to the next waits once.
+    pub exposed: Stamp,
     /// Why the job must stop.
     pub failure: Option<String>,
 }
@@ -201,6 +204,9 @@ impl Streams {
             }
             StreamFrame::Data { start, bytes, checksum, stamp, replayable } => {
                 self.stamp = self.stamp.max(stamp);
+                if stream.from != Rank::LAUNCHER {
+                    self.exposed = self.stamp;
+                }
                 let inbound = self.inbound(context, stream);
                 assert!(
                     inbound.resumed && start == inbound.delivered,
@@ -274,6 +280,21 @@ impl Streams {
         let mut end = |stream: Stream, out: &Outbound| if out.open { tapes.log_end(stream) } else { 0 };
         let found = checked.find(|(stream, out)| out.flow.as_ref().is_some_and(|flow| end(**stream, out) < flow.next));
         found.map(|(stream, _)| *stream)
+    }
+
+    /// Where the log of `stream` ends, or 0 if there is none yet.
+    pub fn written(&self, tapes: &mut dyn Tapes, stream: Stream) -> Offset {
+        if self.outbound.get(&stream).is_some_and(|out| out.open) { tapes.log_end(stream) } else { 0 }
+    }
+
+    /// How much of `stream` has come here.
+    pub fn delivered(&self, stream: Stream) -> Offset {
+        self.inbound.get(&stream).map_or(0, |inbound| inbound.delivered)
+    }
+
+    /// Whether `rank` has written all that its receivers have, and each that it knows of has said how much that is.
+    pub fn is_abreast(&self, tapes: &mut dyn Tapes, rank: Rank) -> bool {
+        self.outbound.range(sent_by(rank)).all(|(_, out)| out.flow.is_some()) && self.lagging(tapes, rank).is_none()
     }
 
     /// Fails the job if `rank`, which has exited, sent less than it did before.

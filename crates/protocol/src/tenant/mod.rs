@@ -136,6 +136,11 @@ impl Tenant {
         self.copies.holders()
     }
 
+    /// Whether this process has done all that any survivor has seen the rank do.
+    pub fn is_abreast(&self, streams: &Streams, host: &mut dyn JobHost) -> bool {
+        self.epoch == Epoch(0) || self.caught_up && streams.is_abreast(host, self.rank)
+    }
+
     pub fn has_crashed(&self) -> bool {
         matches!(self.life, Life::Crashed(..))
     }
