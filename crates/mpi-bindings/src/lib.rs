@@ -13,7 +13,7 @@ use syn::{FnArg, Ident, ItemFn, Token, parse_macro_input};
 ///
 /// A function that is generic over a count type `C` gets `int` for it, and its first name also gets a `_c` form with
 /// `MPI_Count`, as does any name that ends in `_x`. The word `anytime` allows the call before `MPI_Init` and after
-/// `MPI_Finalize`. Names that begin with `MPI` are exported as they stand, without a profiling name.
+/// `MPI_Finalize`. Names that have a prefix of their own, such as `MPII_`, are exported as they stand.
 #[proc_macro_attribute]
 pub fn call(names: TokenStream, function: TokenStream) -> TokenStream {
     let names = parse_macro_input!(names with Punctuated::<Ident, Token![,]>::parse_terminated);
@@ -92,7 +92,7 @@ fn entry_point(function: &ItemFn, name: &str, form: Form) -> Tokens {
     let guard = (form != Form::Anytime).then(|| quote!(crate::calls::require_running()?;));
 
     let symbols =
-        if name.starts_with("MPI") { vec![name.into()] } else { vec![format!("MPI_{name}"), format!("PMPI_{name}")] };
+        if name.contains("MPI") { vec![name.into()] } else { vec![format!("MPI_{name}"), format!("PMPI_{name}")] };
     let shown = &symbols[0];
     let parameters = quote!(#(#raws: #raw_types),*);
     let forwarded = quote!(#(#raws),*);

@@ -27,10 +27,9 @@ pub struct Info {
 }
 object!(Info, null: 0x1c00_0000, Info, "info object");
 
-pub fn install(world_size: u32) {
-    let mut hints = Hints::default();
-    hints.set(b"maxprocs", world_size.to_string().as_bytes());
-    handles::predefine(abi::INFO_ENV, |handle| Info { handle, hints: hints.into() });
+/// `MPI_INFO_ENV` is empty: its keys are optional, and most describe a machine that the rank may leave.
+pub fn install() {
+    handles::predefine(abi::INFO_ENV, |handle| Info { handle, hints: RefCell::default() });
 }
 
 /// A new handle for the program.

@@ -95,8 +95,8 @@ struct Posted {
 
 enum State {
     Receiving(Posted, Option<Buffer>),
-    /// A synchronous send to this peer.
-    Unacknowledged(u32),
+    /// A synchronous send to this peer, with this token.
+    Unacknowledged(u32, u32),
     /// Somebody else will call `complete`.
     Running,
     Done(Receipt),
@@ -221,7 +221,7 @@ impl Matcher {
     /// The ticket is done when a receive has matched the message.
     pub fn send_synchronously(&mut self, header: Header, data: &Buffer) -> Ticket {
         let token = (self.tick() % u64::from(u32::MAX)) as u32 + 1;
-        let ticket = self.open(State::Unacknowledged(header.peer));
+        let ticket = self.open(State::Unacknowledged(header.peer, token));
         self.unacknowledged.insert((header.peer, token), Some(ticket));
         self.send(Header { token, ..header }, data);
         ticket
@@ -243,16 +243,22 @@ impl Matcher {
         self.open(State::Done(receipt))
     }
 
-    /// Withdraws a receive that has not matched. A message cannot be called back, so a synchronous send only stops
-    /// waiting, and counts as sent.
+    /// Withdraws a receive that has not matched. A message to another rank cannot be called back, so such a
+    /// synchronous send only stops waiting, and counts as sent.
     pub fn cancel(&mut self, ticket: Ticket) {
         match self.operations[ticket.0].state {
             State::Receiving(posted, _) => {
                 self.queue_of(posted.pattern).retain(|other| other.ticket != ticket);
                 self.complete(ticket, Receipt { cancelled: true, ..Receipt::default() });
             }
-            State::Unacknowledged(_) => {
-                self.unacknowledged.values_mut().for_each(|waiter| _ = waiter.take_if(|other| *other == ticket));
+            State::Unacknowledged(peer, token) if peer == self.me => {
+                self.unacknowledged.remove(&(peer, token));
+                self.unexpected.entry(peer).or_default().retain(|message| message.header.token != token);
+                self.unexpected.retain(|_, queue| !queue.is_empty());
+                self.complete(ticket, Receipt { cancelled: true, ..Receipt::default() });
+            }
+            State::Unacknowledged(peer, token) => {
+                self.unacknowledged.insert((peer, token), None);
                 self.complete(ticket, Receipt::default());
             }
             State::Running | State::Done(_) => {}
@@ -393,7 +399,7 @@ impl Matcher {
         match &self.operations[ticket.0].state {
             State::Done(_) => Need::Nothing,
             State::Running => Need::Choice,
-            State::Unacknowledged(peer) => self.need_from(*peer, Lane::Ack),
+            State::Unacknowledged(peer, _) => self.need_from(*peer, Lane::Ack),
             State::Receiving(posted, _) => self.need_to_match(posted.pattern, posted.order),
         }
     }

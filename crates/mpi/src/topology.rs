@@ -121,11 +121,15 @@ pub fn balance(size: i32, lengths: &mut [i32]) -> Result {
     Ok(())
 }
 
-/// Tries the falling sequences of `left` more factors, and keeps the one whose ends differ least.
+/// Tries the falling sequences of `left` more factors, and keeps the one whose ends differ least. Ties go as in
+/// MPICH, to the larger small factors, so that a program splits its domain in the same way on both.
 fn factorise(rest: i64, left: usize, divisors: &[i64], chosen: &mut Vec<i64>, best: &mut Vec<i64>) {
     if rest == 1 {
         let candidate = [chosen.as_slice(), &vec![1; left]].concat();
-        let spread = |factors: &[i64]| Some(factors.first()? - factors.last()?);
+        let spread = |factors: &[i64]| {
+            let smallest_first: Vec<i64> = factors.iter().rev().map(|factor| -factor).collect();
+            Some((factors.first()? - factors.last()?, smallest_first))
+        };
         if best.is_empty() || spread(&candidate) < spread(best) {
             *best = candidate;
         }

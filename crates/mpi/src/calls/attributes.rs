@@ -30,6 +30,16 @@ fn require_kind<T: Object>(key: &Keyval) -> Result {
     Ok(())
 }
 
+/// As in MPICH, a key may be freed again while an attribute still uses it, which delete callbacks do.
+fn free<T: Object>(key: Out<i32>) -> Result {
+    let keyval = handles::find(key.get())?;
+    require_kind::<T>(&keyval)?;
+    if handles::holders(&*keyval) > 0 {
+        handles::release(&keyval)?;
+    }
+    key.set(Keyval::NULL)
+}
+
 fn get(attributes: &Attributes, key: &Keyval, value: Out<usize>, found: Out<i32>, passed_as: i32) -> Result {
     found.set(attributes.get(key, passed_as).map(|stored| value.put(stored)).is_some().into())
 }
@@ -54,7 +64,7 @@ fn comm_create_keyval(copy: Callback<CopyFn>, delete: Callback<DeleteFn>, key: O
 
 #[call(Comm_free_keyval, Keyval_free)]
 fn comm_free_keyval(key: Out<i32>) -> Result {
-    key.free(require_kind::<Communicator>)
+    free::<Communicator>(key)
 }
 
 #[call(MPII_Comm_set_attr)]
@@ -101,7 +111,7 @@ fn type_create_keyval(copy: Callback<CopyFn>, delete: Callback<DeleteFn>, key: O
 
 #[call(Type_free_keyval)]
 fn type_free_keyval(key: Out<i32>) -> Result {
-    key.free(require_kind::<Datatype>)
+    free::<Datatype>(key)
 }
 
 #[call(MPII_Type_set_attr)]

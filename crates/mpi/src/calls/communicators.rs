@@ -1,13 +1,16 @@
 //! Making communicators and asking about them.
 
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use holdfast_mpi_bindings::call;
+use rustc_hash::FxBuildHasher;
 
 use super::arguments::{Array, Nullable, Out, Text};
 use crate::collective::{Round, spread};
 use crate::communicator::{Comm, Communicator, Identity, check_tag};
 use crate::creation::{self, Bridge};
+use crate::errhandler::Errhandler;
 use crate::error::{Result, ensure};
 use crate::group::{self, Group, Members};
 use crate::handles::{self, Object};
@@ -141,6 +144,44 @@ fn intercomm_create(comm: Comm, leader: i32, bridge: i32, remote_leader: i32, ta
         None
     };
     publish(creation::connect(&comm, leader as usize, bridge)?, new)
+}
+
+/// A communicator of a group with no parent but the world, and the tag that stands for the program's label.
+fn from_group(group: &Group, label: &Text, errhandler: Rc<Errhandler>) -> Result<(Comm, Option<Comm>, i32)> {
+    // Negative, to stay apart from the tags that programs choose.
+    let tag = FxBuildHasher.hash_one(label.bytes()?) as i32 | i32::MIN;
+    let world = handles::find(abi::COMM_WORLD)?;
+    let comm =
+        creation::among(&world, group.members.clone(), tag)?.inspect(|comm| drop(comm.errhandler.replace(errhandler)));
+    Ok((world, comm, tag))
+}
+
+#[call(Comm_create_from_group)]
+fn create_from_group(
+    group: Rc<Group>,
+    label: Text,
+    _info: Nullable<Info>,
+    errhandler: Rc<Errhandler>,
+    new: Out<i32>,
+) -> Result {
+    publish(from_group(&group, &label, errhandler)?.1, new)
+}
+
+#[call(Intercomm_create_from_groups)]
+fn intercomm_create_from_groups(
+    local: Rc<Group>,
+    leader: i32,
+    remote: Rc<Group>,
+    remote_leader: i32,
+    label: Text,
+    _info: Nullable<Info>,
+    errhandler: Rc<Errhandler>,
+    new: Out<i32>,
+) -> Result {
+    let (world, Some(comm), tag) = from_group(&local, &label, errhandler)? else { return publish(None, new) };
+    ensure!((remote_leader as usize) < remote.members.size(), Rank, "the remote group has no rank {remote_leader}");
+    let bridge = Bridge { comm: world, peer: remote.members.peer(remote_leader as usize), tag };
+    publish(creation::connect(&comm, leader as usize, (comm.peer(leader)? == comm.me()).then_some(bridge))?, new)
 }
 
 #[call(Intercomm_merge)]

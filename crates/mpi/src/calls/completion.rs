@@ -54,6 +54,10 @@ fn test(request: Out<i32>, flag: Out<i32>, status: Statuses) -> Result {
 fn request_get_status(request: i32, flag: Out<i32>, status: Statuses) -> Result {
     status.check(1)?;
     let ended = has_ended(request)?;
+    if is(Phase::Inactive, request) {
+        // The empty status has every field set.
+        status.put_error(0, 0);
+    }
     flag.put(ended.into());
     if ended { report(request::inspect(request)?, status) } else { Ok(()) }
 }

@@ -29,8 +29,12 @@ pub fn raise(call: &str, comm: i32, error: Error) -> i32 {
         Reaction::Return => {}
         // SAFETY: the program registered the function as a communicator's error handler.
         Reaction::Call(handler, None) => unsafe { handler(&mut handle, &mut code) },
-        // SAFETY: as above, through the C++ library.
-        Reaction::Call(handler, Some(proxy)) => unsafe { proxy(0, &mut handle, &mut code, handler) },
+        Reaction::Call(handler, Some(proxy)) => {
+            // SAFETY: as above, through the C++ library.
+            unsafe { proxy(0, &mut handle, &mut code, handler) };
+            // That library would call the handler again for any code that came back.
+            return 0;
+        }
     }
     code
 }
@@ -67,6 +71,12 @@ fn errhandler_set_cxx(errhandler: Rc<Errhandler>, proxy: Callback<HandlerProxy>)
 #[call(Comm_set_errhandler, Errhandler_set)]
 fn comm_set_errhandler(comm: Comm, errhandler: Rc<Errhandler>) -> Result {
     comm.errhandler.replace(errhandler);
+    Ok(())
+}
+
+/// C++ programs set the default for files whether or not they use any. No file can be opened, so it has no effect.
+#[call(File_set_errhandler)]
+fn file_set_errhandler(_file: usize, _errhandler: Rc<Errhandler>) -> Result {
     Ok(())
 }
 

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use holdfast_mpi_bindings::call;
 
 use super::arguments::{Array, Count, Out, Text};
+use crate::abi;
 use crate::error::{Result, ensure, error};
 use crate::info::{Hints, Info, publish};
-use crate::{abi, handles};
 
 fn valid(key: &Text) -> Result<&[u8]> {
     let key = key.bytes().unwrap_or_default();
@@ -29,7 +29,7 @@ fn create(info: Out<i32>) -> Result {
 
 #[call(Info_create_env, anytime)]
 fn create_env(_argc: i32, _argv: usize, info: Out<i32>) -> Result {
-    handles::find(abi::INFO_ENV).map_or_else(|_| create(info), |environment| dup(environment, info))
+    create(info)
 }
 
 #[call(Info_dup, anytime)]

@@ -88,6 +88,7 @@ fn cart_create(
     _reorder: bool,
     new: Out<i32>,
 ) -> Result {
+    new.put(abi::COMM_NULL);
     let grid = new_grid(dimensions, lengths, periodic)?;
     arrange(&comm, comm.local.subset(0..within(&comm, grid.size())?), Topology::Cartesian(grid), new)
 }
@@ -106,6 +107,8 @@ fn cart_sub(comm: Comm, keep: Array<i32>, new: Out<i32>) -> Result {
     let whole = grid(&comm)?;
     let keep: Vec<bool> = keep.read(whole.axes.len())?.iter().map(|&keep| keep != 0).collect();
     let (slice, ranks) = whole.slice(comm.rank, &keep);
+    // As in MPICH, a grid of no dimensions goes to the first rank alone.
+    let ranks = if slice.axes.is_empty() { vec![0] } else { ranks };
     arrange(&comm, comm.local.subset(ranks), Topology::Cartesian(slice), new)
 }
 

@@ -55,23 +55,22 @@ unsupported! {
         MPI_File_read_at_all_c MPI_File_read_at_all_end MPI_File_read_at_c MPI_File_read_c MPI_File_read_ordered
         MPI_File_read_ordered_begin MPI_File_read_ordered_begin_c MPI_File_read_ordered_c MPI_File_read_ordered_end
         MPI_File_read_shared MPI_File_read_shared_c MPI_File_seek MPI_File_seek_shared MPI_File_set_atomicity
-        MPI_File_set_errhandler MPI_File_set_info MPI_File_set_size MPI_File_set_view MPI_File_sync MPI_File_write
-        MPI_File_write_all MPI_File_write_all_begin MPI_File_write_all_begin_c MPI_File_write_all_c
-        MPI_File_write_all_end MPI_File_write_at MPI_File_write_at_all MPI_File_write_at_all_begin
-        MPI_File_write_at_all_begin_c MPI_File_write_at_all_c MPI_File_write_at_all_end MPI_File_write_at_c
-        MPI_File_write_c MPI_File_write_ordered MPI_File_write_ordered_begin MPI_File_write_ordered_begin_c
-        MPI_File_write_ordered_c MPI_File_write_ordered_end MPI_File_write_shared MPI_File_write_shared_c
-        MPI_Register_datarep MPI_Register_datarep_c
+        MPI_File_set_info MPI_File_set_size MPI_File_set_view MPI_File_sync MPI_File_write MPI_File_write_all
+        MPI_File_write_all_begin MPI_File_write_all_begin_c MPI_File_write_all_c MPI_File_write_all_end
+        MPI_File_write_at MPI_File_write_at_all MPI_File_write_at_all_begin MPI_File_write_at_all_begin_c
+        MPI_File_write_at_all_c MPI_File_write_at_all_end MPI_File_write_at_c MPI_File_write_c MPI_File_write_ordered
+        MPI_File_write_ordered_begin MPI_File_write_ordered_begin_c MPI_File_write_ordered_c
+        MPI_File_write_ordered_end MPI_File_write_shared MPI_File_write_shared_c MPI_Register_datarep
+        MPI_Register_datarep_c
     }
     refuse("dynamic processes") {
         MPI_Close_port MPI_Comm_accept MPI_Comm_connect MPI_Comm_join MPI_Comm_spawn MPI_Comm_spawn_multiple
         MPI_Lookup_name MPI_Open_port MPI_Publish_name MPI_Unpublish_name
     }
     refuse("sessions") {
-        MPI_Comm_create_from_group MPI_Group_from_session_pset MPI_Intercomm_create_from_groups
-        MPI_Session_call_errhandler MPI_Session_create_errhandler MPI_Session_finalize MPI_Session_get_errhandler
-        MPI_Session_get_info MPI_Session_get_nth_pset MPI_Session_get_num_psets MPI_Session_get_pset_info
-        MPI_Session_init MPI_Session_set_errhandler
+        MPI_Group_from_session_pset MPI_Session_call_errhandler MPI_Session_create_errhandler MPI_Session_finalize
+        MPI_Session_get_errhandler MPI_Session_get_info MPI_Session_get_nth_pset MPI_Session_get_num_psets
+        MPI_Session_get_pset_info MPI_Session_init MPI_Session_set_errhandler
     }
     refuse("persistent collectives") {
         MPI_Allgather_init MPI_Allgather_init_c MPI_Allgatherv_init MPI_Allgatherv_init_c MPI_Allreduce_init
