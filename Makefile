@@ -13,7 +13,7 @@ dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
 	@scripts/fill-dist.sh
 
-test: lint dist
+test: lint dist build/python/ready
 	cargo test --workspace --no-fail-fast
 
 lint: | packages
@@ -29,6 +29,12 @@ packages:
 build/ocean: $(wildcard examples/ocean/*.[ch]) Makefile | packages
 	@mkdir -p build
 	$(MPICC) $(CFLAGS) -o $@ $(filter %.c,$^) -lm
+
+# PyPI's own wheel of mpi4py, for the Python example's test.
+build/python/ready: | packages
+	/usr/bin/python3 -m venv --system-site-packages $(@D)
+	$(@D)/bin/pip install --quiet --only-binary :all: mpi4py==4.1.2
+	@touch $@
 
 clean:
 	rm -rf build dist target

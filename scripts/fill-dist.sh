@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 built=${CARGO_TARGET_DIR:-target}/release
-mkdir -p dist/bin dist/lib
+mkdir -p dist/bin dist/include dist/lib
 
 # Replaces by rename, because a running program must keep the file that it has mapped.
 put() {
@@ -13,6 +13,8 @@ put() {
   cp --dereference --preserve=mode,timestamps "$from" "$to.$$"
   mv -f "$to.$$" "$to"
 }
+
+link() { [[ -L dist/$2 ]] || ln -s "$1" "dist/$2"; }
 
 put "$built/holdfast" bin/holdfast
 put "$built/holdfast-restore" bin/holdfast-restore
@@ -24,6 +26,15 @@ put "$built/libmpi.so" lib/libmpich.so.12
 for library in libmpichfort.so.12 libmpichcxx.so.12 libgfortran.so.5 libquadmath.so.0 libstdc++.so.6 libgcc_s.so.1; do
   put "$(gcc -print-file-name=$library)" "lib/$library"
 done
+# The linker wants the names without a number, and mpi4py would take another MPI's libmpi.so if we had none.
 for name in "" fort cxx; do
-  [[ -L dist/lib/libmpi$name.so.12 ]] || ln -s "libmpich$name.so.12" "dist/lib/libmpi$name.so.12"
+  for alias in "libmpi$name.so.12" "libmpi$name.so" "libmpich$name.so"; do
+    link "libmpich$name.so.12" "lib/$alias"
+  done
 done
+
+# The usual MPI commands, and MPICH's headers and Fortran modules for the compilers among them.
+put scripts/commands/mpiexec bin/mpiexec
+link mpiexec bin/mpirun
+for name in mpicc mpicxx mpic++ mpifort mpif90 mpif77; do put scripts/commands/mpicc "bin/$name"; done
+for header in "/usr/include/$(gcc -print-multiarch)"/mpich/*; do put "$header" "include/${header##*/}"; done
