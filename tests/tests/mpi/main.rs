@@ -1,0 +1,7 @@
+//! MPI as programs see it: the interface, the commands, the examples, and programs that were written elsewhere.
+
+mod commands;
+mod examples;
+mod interface;
+mod outside;
+mod stage;
