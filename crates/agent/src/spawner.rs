@@ -42,23 +42,38 @@ pub(crate) struct Spawn {
 }
 
 #[derive(Clone)]
-pub(crate) struct Spawner(Sender<Spawn>);
+pub(crate) struct Spawner {
+    queue: Sender<Spawn>,
+    installation: Arc<Installation>,
+}
 
 impl Spawner {
     /// Ranks run with `niceness`. The thread must last, since they are killed when it ends.
     pub fn start(installation: Installation, niceness: i32, post: Post) -> Spawner {
         let (sender, receiver) = channel::<Spawn>();
+        let spawner = Spawner { queue: sender, installation: Arc::new(installation.clone()) };
         std::thread::spawn(move || {
             for spawn in receiver {
                 let (job, serial) = (spawn.job, spawn.serial);
                 post.send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, niceness))));
             }
         });
-        Spawner(sender)
+        spawner
+    }
+
+    /// Checks the program's files ahead of need, so that a spare does not first read them while a job waits for it.
+    /// Only a pass is remembered: a newcomer's files may yet arrive.
+    pub fn check_early(&self, runnable: Arc<Runnable>) {
+        let installation = self.installation.clone();
+        std::thread::spawn(move || {
+            if check_fitness(&runnable.program, &installation).is_none() {
+                let _ = runnable.unfit.set(None);
+            }
+        });
     }
 
     pub fn spawn(&self, spawn: Spawn) {
-        self.0.send(spawn).expect("the spawner outlives the event loop");
+        self.queue.send(spawn).expect("the spawner outlives the event loop");
     }
 }
 

@@ -315,10 +315,9 @@ impl Share {
             Report::Crashed(rank, crash) => {
                 self.with_tenant(context, host, rank, |tenant, _, around| tenant.handle_crashed(crash, around.gate))
             }
-            Report::CannotRun(rank, reason) => {
-                self.close_tenants(context, host, |closing, _, _| closing == rank);
-                self.restores.insert(rank, Restore::unfit(rank, context.post(rank).epoch, reason));
-            }
+            Report::CannotRun(rank, reason) => self.with_tenant(context, host, rank, |tenant, context, around| {
+                tenant.handle_cannot_run(context, reason, around.gate);
+            }),
             Report::Stored(parcel, result) => self.keep.handle_stored(context, parcel, result),
             Report::Persisted { ticket, done } => self.keep.handle_persisted(context, ticket, done),
             Report::Fetched(rank, result) => self.handle_fetched(context, host, rank, result),

@@ -67,11 +67,13 @@ pub(crate) struct Job {
 
 impl Job {
     pub fn new(id: JobId, spec: &JobSpec, services: Rc<Services>) -> Job {
+        let runnable = decode(&spec.program).map(|program| Arc::new(Runnable { program, unfit: Default::default() }));
+        runnable.iter().for_each(|runnable| services.spawner.check_early(runnable.clone()));
         Job {
             id,
             size: spec.size,
             protected: spec.protect != Protect::None,
-            runnable: decode(&spec.program).map(|program| Arc::new(Runnable { program, unfit: Default::default() })),
+            runnable,
             services,
             arena: None,
             processes: BTreeMap::new(),

@@ -16,6 +16,8 @@ use crate::host::Services;
 /// How much of the end of stderr is kept, to show with a crash.
 const LAST_WORDS: usize = 2048;
 const LAST_LINES: usize = 10;
+/// The exit code of `holdfast-restore` when it gives up.
+const RESTORE_FAILED: i32 = 125;
 
 /// Which process's pipes or exit an event of the poll is about.
 #[derive(Clone, Copy)]
@@ -146,6 +148,14 @@ impl Process {
         [self.mail.head, self.notes.head, self.journal, self.replay]
     }
 
+    /// What the restorer found wrong with this machine, if that is why the child ended: say, another build of a
+    /// library that the program loaded after its start.
+    pub fn restorers_complaint(&self, status: ExitStatus) -> Option<String> {
+        let words = String::from_utf8_lossy(&self.last_words);
+        let complaint = words.lines().next_back()?.strip_prefix("holdfast-restore: ")?;
+        (status.code() == Some(RESTORE_FAILED) && self.pid.is_none()).then(|| complaint.into())
+    }
+
     /// What an ended child means for the job. `sent` is how much the rank had sent in all.
     pub fn judge(&self, rank: Rank, (status, child): (ExitStatus, u32), sent: u64) -> Result<Exit, Crash> {
         let exit = |code, abort| Ok(Exit { code, abort, ends: Vec::new() });
@@ -155,12 +165,9 @@ impl Process {
         let code = status.code().unwrap_or(0);
         // A shell passes on its child's signal as a code.
         let wrapped = self.pid.is_some_and(|pid| pid != child) && (129..160).contains(&code) && !self.finalized;
-        let restorer_failed = code == 125 && self.pid.is_none();
         if let Some(signal) = status.signal().or(wrapped.then_some(code - 128)) {
             let name = signal_hook::low_level::signal_name(signal).unwrap_or("unknown");
             return Err(self.crash(signal, sent, format!("signal {signal} ({name})")));
-        } else if restorer_failed {
-            return Err(self.crash(libc::SIGABRT, sent, "it could not be restored".into()));
         }
         match (self.finalized, code) {
             (true, _) => exit(code, None),

@@ -160,6 +160,10 @@ impl Job {
         let progress = ends.iter().filter(|(stream, _)| stream.lane != Lane::Stderr).map(|(_, end)| end).sum();
         let process = self.processes.get_mut(&rank).expect("seen above");
         process.pipes.clear();
+        if let Some(complaint) = process.restorers_complaint(ended.0) {
+            process.state = State::Crashed;
+            return self.reports.push_back(Report::CannotRun(rank, complaint));
+        }
         match process.judge(rank, ended, progress) {
             Err(crash) => {
                 process.state = State::Crashed;

@@ -50,7 +50,7 @@ enum Life {
         aborted: bool,
     },
     /// It is replaced once the batch with its last outcomes is held.
-    Crashed(Crash, Batch),
+    Crashed(JobDecree, Batch),
 }
 
 /// A snapshot that is not saved yet.
@@ -182,7 +182,13 @@ impl Tenant {
 
     /// The rank's outcomes must have been collected.
     pub fn handle_crashed(&mut self, crash: Crash, gate: &Gate) {
-        self.life = Life::Crashed(crash, gate.barrier());
+        self.life = Life::Crashed(JobDecree::Crashed { rank: self.rank, epoch: self.epoch, crash }, gate.barrier());
+    }
+
+    /// As after a crash, the rank's streams stay open until the decree fences it, since peers go on sending till then.
+    pub fn handle_cannot_run(&mut self, context: &Context, reason: String, gate: &Gate) {
+        let decree = JobDecree::Unfit { machine: context.me, rank: Some((self.rank, self.epoch)), reason };
+        self.life = Life::Crashed(decree, gate.barrier());
     }
 
     fn request_snapshot(&mut self, context: &Context, around: &mut Surroundings) {
@@ -257,8 +263,8 @@ impl Tenant {
     pub fn advance(&mut self, context: &mut Context, around: &mut Surroundings) {
         let (rank, epoch) = (self.rank, self.epoch);
         match &self.life {
-            Life::Crashed(crash, barrier) if around.gate.has_passed(*barrier) => {
-                return context.propose(JobDecree::Crashed { rank, epoch, crash: crash.clone() });
+            Life::Crashed(decree, barrier) if around.gate.has_passed(*barrier) => {
+                return context.propose(decree.clone());
             }
             Life::Crashed(..) => return,
             Life::Exited { aborted: false } => around.streams.check_complete(around.host, rank),
