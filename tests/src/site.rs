@@ -56,6 +56,7 @@ impl Site {
     pub fn command(&self, host: &Host, program: &str) -> Command {
         let mut command = host.command(&self.path("work"), program);
         command.env("HOLDFAST_TOKEN_FILE", self.path("token")).env("TMPDIR", self.path("tmp"));
+        command.env("HOLDFAST_STATE_DIR", self.path("state"));
         command
     }
 

@@ -28,9 +28,13 @@ pub enum Outlet {
 }
 
 impl Outlet {
+    pub fn descriptor(self) -> BorrowedFd<'static> {
+        if self == Outlet::Stdout { rustix::stdio::stdout() } else { rustix::stdio::stderr() }
+    }
+
     /// Writes all of `bytes`, unbuffered, above the live line.
     pub fn write(self, bytes: &[u8]) -> io::Result<()> {
-        let descriptor = if self == Outlet::Stdout { rustix::stdio::stdout() } else { rustix::stdio::stderr() };
+        let descriptor = self.descriptor();
         if !descriptor.is_terminal() {
             return write_all(descriptor, bytes);
         }

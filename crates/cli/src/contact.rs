@@ -5,7 +5,8 @@ use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use holdfast_protocol::pool::{Decree, Pool};
+use holdfast_protocol::JobId;
+use holdfast_protocol::pool::{Decree, Job, Pool};
 use holdfast_wire::{Request, Survey, request, survey};
 
 pub const TIMEOUT: Duration = Duration::from_secs(4);
@@ -121,6 +122,15 @@ impl Sight {
             self.pool.apply(&decree);
             self.history.push(decree);
         }
+    }
+
+    /// The job of this number, or the latest.
+    pub fn job(&self, number: Option<u32>) -> Result<(JobId, &Job)> {
+        let id = number.map(JobId).or(self.pool.jobs.keys().last().copied()).context("the pool has had no job")?;
+        Ok((
+            id,
+            self.pool.jobs.get(&id).with_context(|| format!("the pool has no job {id}; see `holdfast jobs --all`"))?,
+        ))
     }
 
     /// Catches up, through another of the pool's machines if the last one fails.

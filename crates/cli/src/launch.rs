@@ -1,21 +1,25 @@
-//! Sees a job through in the foreground, with the user's signals and progress on the terminal.
+//! Sees a job through, with the user's signals and progress on the terminal.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use holdfast_launcher::{Parting, Remote, Session, Settings};
-use holdfast_protocol::Errand;
+use holdfast_launcher::{Parting, Remote, Session, Settings, Sink, Task};
 use holdfast_protocol::pool::{Decree, Ending};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use holdfast_protocol::{Lane, Offset, Rank, Stream};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::console::{Outlet, say};
 use crate::contact::Contact;
+use crate::job_folder::{JobFolder, MAKE_WAY};
 use crate::progress::Progress;
+use crate::spool::Spool;
 
 /// How long a cancelled job's launcher waits for the pool to agree, and then for its last output to be read.
 const CANCEL_TIME: Duration = Duration::from_secs(5);
@@ -41,57 +45,123 @@ fn append_to(path: &Path) -> Result<File> {
     File::options().append(true).create(true).open(path).with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Where a job's output goes.
+pub struct Output {
+    stdout: Box<dyn Sink>,
+    stderr: Box<dyn Sink>,
+    /// Only a job that can outlive its launcher has one.
+    folder: Option<JobFolder>,
+    /// What earlier launchers have published.
+    pub published: Vec<(Stream, Offset)>,
+    incomplete: Arc<AtomicBool>,
+}
+
+impl Output {
+    /// For a job whose pool ends with its launcher.
+    pub fn direct(stdout: impl Sink + 'static, stderr: impl Sink + 'static) -> Output {
+        let (stdout, stderr) = (Box::new(stdout), Box::new(stderr));
+        Output { stdout, stderr, folder: None, published: Vec::new(), incomplete: Arc::default() }
+    }
+
+    /// Through the job's folder. If output is to be `shown`, that begins with what no launcher has shown yet.
+    pub fn spooled(folder: JobFolder, shown: bool) -> Result<Output> {
+        let (incomplete, mut published) = (Arc::<AtomicBool>::default(), Vec::new());
+        let mut open = |lane, outlet| {
+            let path = folder.spool(lane);
+            let opened = Spool::open(&path, shown.then_some(outlet), incomplete.clone());
+            let (spool, lengths) = opened.with_context(|| format!("cannot use {}", path.display()))?;
+            let stream = |rank| Stream { from: Rank(rank), to: Rank::LAUNCHER, lane };
+            published.extend(lengths.into_iter().map(|(rank, length)| (stream(rank), length)));
+            anyhow::Ok(Box::new(spool))
+        };
+        let (stdout, stderr) = (open(Lane::Stdout, Outlet::Stdout)?, open(Lane::Stderr, Outlet::Stderr)?);
+        Ok(Output { stdout, stderr, folder: Some(folder), published, incomplete })
+    }
+}
+
 pub struct Launch {
     pub contact: Contact,
     pub history: Vec<Decree>,
-    pub errand: Errand,
-    pub owns_pool: bool,
+    pub task: Task,
+    pub output: Output,
     pub progress: Progress,
 }
 
 impl Launch {
-    pub fn run(self) -> Result<ExitCode> {
+    /// Returns the job's code.
+    pub fn run(self) -> Result<i32> {
         let (records, heard) = channel();
-        let Launch { contact: Contact { addresses, secret }, history, errand, owns_pool, progress } = self;
-        let (stdout, stderr) = (Box::new(Outlet::Stdout), Box::new(Outlet::Stderr));
-        let session =
-            Session::new(Settings { addresses, secret, history, errand, owns_pool, stdout, stderr, records })?;
-        heed_signals(session.remote())?;
+        let Launch { contact: Contact { addresses, secret }, history, task, output, mut progress } = self;
+        let Output { stdout, stderr, folder, incomplete, .. } = output;
+        if let Some(folder) = &folder {
+            progress.continue_from(&folder.events(), append_to(&folder.events())?);
+        }
+        let (owns_pool, diary) = (folder.is_none(), folder.as_ref().map(JobFolder::diary));
+        let settings = Settings { addresses, secret, history, task, owns_pool, diary, stdout, stderr, records };
+        let session = Session::new(settings)?;
+        let signals = Signals::new(signals_to_heed(owns_pool))?;
+        let (remote, stop_heeding) = (session.remote(), signals.handle());
+        let heeding = std::thread::spawn(move || heed(signals, remote, owns_pool));
         let progress = std::thread::spawn(move || progress.follow(heard));
         let parting = session.run();
         progress.join().expect("a panic aborts");
+        stop_heeding.close();
+        let cancelled = heeding.join().expect("a panic aborts");
         match parting? {
-            Parting::Ended(ending) => Ok(exit_code(ending.code)),
-            Parting::Left(job) => {
+            Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok(1),
+            Parting::Ended(ending) => Ok(ending.code),
+            Parting::Left(job) if cancelled => {
                 let cancel = job.map_or("jobs".into(), |job| format!("cancel {job}"));
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
             }
-            Parting::Superseded(job) => {
-                say(format!("another launcher has taken over job {job}"));
-                Ok(ExitCode::SUCCESS)
+            Parting::Left(_) | Parting::Superseded(_) => {
+                say("another launcher takes over the job");
+                Ok(TAKEN_OVER)
             }
         }
     }
 }
+
+/// `EX_TEMPFAIL`: a script must not take the job to be done.
+const TAKEN_OVER: i32 = 75;
 
 /// A code that is not 0 must not become 0 by losing its upper bits.
 pub fn exit_code(code: i32) -> ExitCode {
     ExitCode::from(if code != 0 && code as u8 == 0 { 1 } else { code as u8 })
 }
 
-fn heed_signals(session: Remote) -> Result<()> {
-    let mut signals = Signals::new([SIGINT, SIGTERM])?;
-    std::thread::spawn(move || {
-        let Some(signal) = signals.forever().next() else { return };
-        session.end(Ending { code: 128 + signal, reason: Some("the job was cancelled".into()) });
+/// A local pool ends with its terminal, by default or not at all as `nohup` has it. Any other job goes on.
+fn signals_to_heed(owns_pool: bool) -> Vec<i32> {
+    if owns_pool { vec![SIGINT, SIGTERM] } else { vec![SIGINT, SIGTERM, SIGHUP, MAKE_WAY.as_raw()] }
+}
+
+/// True if the user has cancelled the job.
+fn heed(mut signals: Signals, session: Remote, owns_pool: bool) -> bool {
+    let mut stopping = None;
+    for signal in signals.forever().filter(|signal| *signal != SIGHUP) {
+        let cancelled = signal != MAKE_WAY.as_raw();
+        if stopping.replace(cancelled).is_some() {
+            std::process::exit(128 + signal);
+        }
+        let session = session.clone();
         std::thread::spawn(move || {
-            std::thread::sleep(CANCEL_TIME);
-            session.leave();
+            if cancelled {
+                session.end(cancellation(signal));
+                std::thread::sleep(CANCEL_TIME);
+            }
+            if !owns_pool {
+                session.leave();
+            }
             std::thread::sleep(CANCEL_TIME);
             std::process::exit(128 + signal);
         });
-        signals.forever().next();
-        std::process::exit(128 + signal);
-    });
-    Ok(())
+    }
+    stopping == Some(true)
 }
+
+/// How a job ends that the user has stopped.
+pub fn cancellation(signal: i32) -> Ending {
+    Ending { code: 128 + signal, reason: Some(CANCELLED.into()) }
+}
+
+pub const CANCELLED: &str = "the job was cancelled";

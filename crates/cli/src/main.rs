@@ -3,11 +3,14 @@
 mod commands;
 mod console;
 mod contact;
+mod detach;
+mod job_folder;
 mod launch;
 mod local_pool;
 mod overview;
 mod program;
 mod progress;
+mod spool;
 mod tally;
 mod units;
 

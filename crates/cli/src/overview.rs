@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::console::table;
 use crate::contact::Sight;
+use crate::launch::CANCELLED;
 
 const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
 
@@ -112,7 +113,9 @@ impl JobRow {
         let pause = if sight.in_touch { job.pause(&sight.pool.members) } else { Some(NO_MAJORITY.into()) };
         let (state, reason) = match &job.ending {
             Some(ending) if ending.code == 0 => ("finished", ending.reason.clone()),
+            Some(ending) if ending.reason.as_deref() == Some(CANCELLED) => ("cancelled", None),
             Some(ending) => ("failed", ending.reason.clone()),
+            None if job.is_suspended() => ("suspended", None),
             None if pause.is_some() => ("paused", pause),
             None => ("running", None),
         };

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::Write;
+use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,8 @@ use holdfast_protocol::pool::name_ranks;
 use indicatif::HumanBytes;
 
 use crate::console::{self, say};
-use crate::tally::Tally;
+use crate::detach::Foreground;
+use crate::tally::{Tally, read_events};
 use crate::units::{count, seconds};
 
 /// A job that is over sooner than this, in seconds, gets no commentary.
@@ -28,6 +30,8 @@ pub struct Progress {
     quiet: bool,
     tally: Tally,
     introduced: bool,
+    /// Waits for the job's number, under `--detach`.
+    pub foreground: Option<Foreground>,
     warnings: HashSet<String>,
     /// Since when ranks have been recovering, and how many restorations there had been before.
     recovery: Option<(f64, usize)>,
@@ -36,6 +40,15 @@ pub struct Progress {
 impl Progress {
     pub fn new(files: Vec<File>, quiet: bool) -> Progress {
         Progress { files, quiet, ..Progress::default() }
+    }
+
+    /// Counts in the events of the job's earlier launchers, and adds to them.
+    pub fn continue_from(&mut self, events: &Path, appending: File) {
+        read_events(events).into_iter().flatten().for_each(|record| self.tally.add(&record));
+        // Some may have caught up while nobody listened.
+        self.tally.recovering.clear();
+        self.tally.pause = None;
+        self.files.push(appending);
     }
 
     /// Follows a session to its end.
@@ -73,6 +86,7 @@ impl Progress {
 
     fn tell(&mut self, Record { time, event }: &Record) {
         match event {
+            Event::Accepted { job, .. } => _ = self.foreground.take().map(|foreground| foreground.release(*job)),
             Event::Lost { machine } => {
                 let ranks: Vec<_> = self.tally.ranks_on(machine).into_iter().map(Rank).collect();
                 let with = if ranks.is_empty() { "no ranks".into() } else { name_ranks(&ranks) };

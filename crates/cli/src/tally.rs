@@ -1,8 +1,17 @@
 //! A job's figures so far, from its events alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::Path;
 
 use holdfast_launcher::event::{Event, Record};
+
+/// The events in a file. A line that is none, as from a later version or a launcher that was killed, is skipped.
+pub fn read_events(path: &Path) -> io::Result<impl Iterator<Item = Record> + use<>> {
+    let lines = BufReader::new(File::open(path)?).lines().map_while(Result::ok);
+    Ok(lines.filter_map(|line| serde_json::from_str(&line).ok()))
+}
 
 #[derive(Default)]
 pub struct Tally {

@@ -15,4 +15,4 @@ pub mod client;
 mod service;
 pub mod wire;
 
-pub use service::{Action, FileService};
+pub use service::{Action, Doubt, FileService};

@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 mod chronicle;
+mod diary;
 pub mod event;
 mod exits;
 mod lines;
@@ -14,7 +15,8 @@ mod printer;
 mod session;
 mod tapes;
 
+pub use diary::{Legacy, TakeoverError};
 pub use lines::Chunk;
 pub use mailbox::Remote;
 pub use printer::Sink;
-pub use session::{Parting, Session, Settings};
+pub use session::{Parting, Session, Settings, Task};

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
@@ -10,12 +11,13 @@ use holdfast_files::{Action, FileService};
 use holdfast_net::Links;
 use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::Network;
-use holdfast_protocol::pool::{Decree, Ending};
+use holdfast_protocol::pool::{Decree, Ending, JobSpec};
 use holdfast_protocol::{Errand, JobId, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
 use holdfast_wire::{Incoming, Scout, Transport, random_id};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::chronicle::Chronicle;
+use crate::diary::{Diary, Legacy};
 use crate::event::{Event, Record};
 use crate::exits::Exits;
 use crate::mailbox::{Mail, Remote};
@@ -26,6 +28,14 @@ const WAKER: Token = Token(0);
 /// The shell's code for a process that wrote to a closed pipe.
 const BROKEN_PIPE: i32 = 128 + 13;
 
+/// What a session is there for.
+pub enum Task {
+    /// A new job. Its `submitter` must be a fresh id, and becomes the session's.
+    Submit(JobSpec),
+    /// A job that had another launcher.
+    Attach(JobId, Legacy),
+}
+
 /// What a session needs.
 pub struct Settings {
     /// Agents to ask when no news comes.
@@ -35,7 +45,9 @@ pub struct Settings {
     /// The ledger, as one of the agents knew it.
     pub history: Vec<Decree>,
     /// The job.
-    pub errand: Errand,
+    pub task: Task,
+    /// Where to keep what [`Legacy::read`] needs, if the job is to outlive this session.
+    pub diary: Option<PathBuf>,
     /// The pool ends with this session, so it need not be told that the job has.
     pub owns_pool: bool,
     /// Takes the job's stdout.
@@ -76,6 +88,8 @@ impl Network for Uplink {
 /// One launcher's time with one job.
 pub struct Session {
     me: MachineId,
+    /// The job to take over, which may end before the pool gives it to us.
+    wanted: Option<JobId>,
     began: Instant,
     poll: Poll,
     uplink: Uplink,
@@ -87,6 +101,7 @@ pub struct Session {
     stdout: Printer,
     stderr: Printer,
     files: FileService,
+    diary: Option<Diary>,
     exits: Exits,
     chronicle: Chronicle,
     /// Streams whose senders have yet to hear how far they are published.
@@ -99,7 +114,14 @@ pub struct Session {
 impl Session {
     /// Nothing is sent before [`Session::run`].
     pub fn new(settings: Settings) -> io::Result<Session> {
-        let (poll, me) = (Poll::new()?, MachineId(random_id()));
+        let poll = Poll::new()?;
+        let (me, wanted, errand, legacy) = match settings.task {
+            Task::Submit(spec) => (spec.submitter, None, Errand::Submit(spec), Legacy::default()),
+            Task::Attach(job, legacy) => {
+                let (sent, received) = (legacy.tapes.log_ranges(), legacy.tapes.all_published().collect());
+                (MachineId(random_id()), Some(job), Errand::Attach { job, sent, received }, legacy)
+            }
+        };
         let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
         let (sender, mail) = channel();
         let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
@@ -107,19 +129,24 @@ impl Session {
         let scout = Scout::new(settings.addresses, &settings.secret, move |_, answer| {
             answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(survey)));
         });
+        let mut files = FileService::new(move || for_files.wake());
+        let diary = settings.diary.map(|path| Diary::open(path, legacy.sound_length, &mut files));
+        legacy.restore_files(&mut files).map_err(io::Error::other)?;
         Ok(Session {
             me,
+            wanted,
             began: Instant::now(),
             poll,
             uplink: Uplink(Transport::new(links)),
             scout,
             mail,
-            launcher: Launcher::new(me, settings.errand, settings.history, 0),
-            tapes: MemoryTapes::default(),
+            launcher: Launcher::new(me, errand, settings.history, 0),
+            tapes: legacy.tapes,
             stdout: Printer::start(Lane::Stdout, settings.stdout, remote.clone()),
             stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
             remote,
-            files: FileService::new(move || for_files.wake()),
+            files,
+            diary,
             exits: Exits::default(),
             chronicle: Chronicle::new(settings.records),
             newly_published: BTreeMap::new(),
@@ -162,7 +189,8 @@ impl Session {
 
     fn parting(&self) -> Option<Parting> {
         let job = self.launcher.job();
-        let decreed = job.and_then(|(_, job)| job.ending.as_ref());
+        let id = job.map(|(id, _)| id).or(self.wanted);
+        let decreed = id.and_then(|id| self.launcher.pool().jobs[&id].ending.as_ref());
         if let Some(ending) = decreed.or(self.ending.as_ref().filter(|_| self.owns_pool)) {
             Some(Parting::Ended(ending.clone()))
         } else if let Some((id, _)) = job.filter(|(_, job)| job.launcher.1 != self.me) {
@@ -249,6 +277,7 @@ impl Session {
                 Lane::Files => {
                     self.files.feed(stream.from.0, &bytes);
                     self.publish(stream, bytes.len() as u64);
+                    self.diary.iter_mut().for_each(|diary| diary.note_served(stream, self.tapes.published(stream)));
                 }
                 // An exit is never called published, so its rank keeps it for any later launcher.
                 Lane::Exit => self.exits.feed(stream.from, &bytes),
@@ -258,6 +287,10 @@ impl Session {
     }
 
     fn serve_files(&mut self) {
+        // What the last launcher left unanswered has nowhere to go before the job is ours.
+        if self.launcher.job().is_none() {
+            return;
+        }
         while let Some(rank) = self.launcher.next_flushed() {
             self.files.flushed(rank.0);
         }
@@ -265,13 +298,19 @@ impl Session {
             match action {
                 Action::Reply { rank, bytes } => {
                     let stream = Stream { from: Rank::LAUNCHER, to: Rank(rank), lane: Lane::Files };
-                    self.tapes.append(stream, &bytes);
+                    let stretch = self.tapes.append(stream, bytes.into());
+                    if let Some(diary) = &mut self.diary {
+                        diary.note_reply(stretch);
+                    }
                     self.launcher.handle_wrote(stream, self.millis());
                 }
                 Action::Flush { rank } => self.launcher.flush(Rank(rank)),
                 Action::Notice(text) => self.chronicle.warn(text),
                 Action::Failed(reason) => self.end(Ending::failure(reason)),
             }
+        }
+        if let Some(Err(error)) = self.diary.as_mut().map(|diary| diary.commit(&self.files, &self.tapes)) {
+            self.chronicle.warn(format!("no other launcher will be able to attach: cannot keep the diary: {error}"));
         }
     }
 

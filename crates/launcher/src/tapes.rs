@@ -6,6 +6,15 @@ use std::ops::Range;
 use bytes::{Buf, Bytes, BytesMut};
 use holdfast_protocol::host::Tapes;
 use holdfast_protocol::{Offset, Stream};
+use serde::{Deserialize, Serialize};
+
+/// Part of a log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    stream: Stream,
+    start: Offset,
+    bytes: Bytes,
+}
 
 /// What has been written to a rank, from where its saved checkpoint stands.
 #[derive(Default)]
@@ -24,8 +33,30 @@ pub(crate) struct MemoryTapes {
 }
 
 impl MemoryTapes {
-    pub fn append(&mut self, stream: Stream, bytes: &[u8]) {
-        self.logs.entry(stream).or_default().bytes.extend_from_slice(bytes);
+    pub fn append(&mut self, stream: Stream, bytes: Bytes) -> Stretch {
+        let stretch = Stretch { stream, start: self.log_end(stream), bytes };
+        self.restore(&stretch);
+        stretch
+    }
+
+    /// Begins or continues a log.
+    pub fn restore(&mut self, Stretch { stream, start, bytes }: &Stretch) {
+        let log = self.logs.entry(*stream).or_insert_with(|| Log { start: *start, bytes: BytesMut::new() });
+        assert_eq!(*start, log.start + log.bytes.len() as u64, "{stream:?} has a gap or a duplicate");
+        log.bytes.extend_from_slice(bytes);
+    }
+
+    pub fn logs(&self) -> impl Iterator<Item = Stretch> {
+        let whole = |stream, log: &Log| Stretch { stream, start: log.start, bytes: log.bytes.clone().freeze() };
+        self.logs.iter().map(move |(stream, log)| whole(*stream, log))
+    }
+
+    pub fn log_ranges(&self) -> Vec<(Stream, Range<Offset>)> {
+        self.logs.iter().map(|(stream, log)| (*stream, log.start..log.start + log.bytes.len() as u64)).collect()
+    }
+
+    pub fn all_published(&self) -> impl Iterator<Item = (Stream, Offset)> {
+        self.published.iter().map(|(stream, offset)| (*stream, *offset))
     }
 
     pub fn published(&self, stream: Stream) -> Offset {

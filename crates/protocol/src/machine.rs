@@ -213,7 +213,8 @@ impl Machine {
             self.with_shares(now, host, |share, context, host| {
                 if std::mem::take(&mut share.stirred) {
                     let too_few = context.members.live.len() < context.job.spec.min_machines as usize;
-                    share.advance(context, host, no_majority || too_few || !context.job.stranded.is_empty());
+                    let held = context.job.is_suspended() || !context.job.stranded.is_empty();
+                    share.advance(context, host, no_majority || too_few || held);
                 }
                 share.carry(context, host);
             });

@@ -74,6 +74,9 @@ impl Node {
     pub fn set_serving(&mut self, serving: bool, now: Millis) {
         if self.serving {
             self.majority_at = now;
+        } else {
+            // What was proposed before may have had no seat to go to.
+            self.proposed.clear();
         }
         self.serving = serving;
     }

@@ -4,14 +4,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
+use holdfast_launcher::Task;
 use holdfast_platform::{Level, Processor};
-use holdfast_protocol::Errand;
+use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{JobSpec, MAX_RANKS, Pool, Protect};
 use holdfast_wire::Program;
 
-use crate::console::say;
+use crate::console::{Outlet, say};
 use crate::contact::{Contact, Sight, Token};
-use crate::launch::{Launch, Telling};
+use crate::detach::{self, Side};
+use crate::job_folder::JobFolder;
+use crate::launch::{Launch, Output, Telling, exit_code};
 use crate::local_pool::{LocalPool, Shape};
 use crate::program;
 use crate::units::{count, parse_duration, parse_size};
@@ -42,6 +45,9 @@ pub struct Run {
     pool: Vec<String>,
     #[command(flatten)]
     token: Token,
+    /// Print the job's number and return; `holdfast logs` and `holdfast attach` give its output
+    #[arg(short, long, requires = "pool")]
+    detach: bool,
     /// Spread the ranks evenly over a local pool of K agents
     #[arg(long, value_name = "K", conflicts_with = "pool", value_parser = value_parser!(u32).range(1..=1024))]
     machines: Option<u32>,
@@ -86,7 +92,7 @@ enum Protection {
 impl Run {
     pub fn run(self) -> Result<ExitCode> {
         let program = Program { log_budget: self.log_budget, ..program::describe(&self.command)? };
-        let progress = self.telling.progress()?;
+        let mut progress = self.telling.progress()?;
         if self.pool.is_empty() {
             let shapes = match self.machines {
                 Some(machines) => Shape::spread(self.ranks, machines),
@@ -96,17 +102,25 @@ impl Run {
             let machines = count(shapes.len(), "machine");
             ensure!(self.min_machines as usize <= shapes.len(), "--min-machines is above the local pool's {machines}");
             let mut pool = LocalPool::start(&shapes)?;
-            let errand = self.errand(program, &vec![Processor::here(); shapes.len()])?;
+            let task = Task::Submit(self.spec(program, &vec![Processor::here(); shapes.len()])?);
             let (contact, history) = pool.assemble()?;
-            return Launch { contact, history, errand, owns_pool: true, progress }.run();
+            let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
+            return Launch { contact, history, task, output, progress }.run().map(exit_code);
+        }
+        if self.detach {
+            match detach::split()? {
+                Side::Foreground(code) => return Ok(code),
+                Side::Background(foreground) => progress.foreground = Some(foreground),
+            }
         }
         let contact = Contact { addresses: self.pool.clone(), secret: self.token.read()? };
         let mut sight = contact.look()?;
         self.wait_for_newcomers(&mut sight)?;
         let members = sight.pool.members.live.values();
         let processors: Vec<_> = members.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
-        let errand = self.errand(program, &processors)?;
-        Launch { contact, history: sight.history, errand, owns_pool: false, progress }.run()
+        let spec = self.spec(program, &processors)?;
+        let output = Output::spooled(JobFolder::create(spec.submitter)?, !self.detach)?;
+        Launch { contact, history: sight.history, task: Task::Submit(spec), output, progress }.run().map(exit_code)
     }
 
     /// A job that starts while the pool is still coming together would be crowded, and then have to move.
@@ -123,13 +137,14 @@ impl Run {
         sight.wait(10 * SETTLING_TIME, settled).map(drop)
     }
 
-    fn errand(&self, mut program: Program, machines: &[Processor]) -> Result<Errand> {
+    fn spec(&self, mut program: Program, machines: &[Processor]) -> Result<JobSpec> {
         program.needs = Some(program::needs(&program, machines, self.cpu_features, self.any_processor)?);
         if machines.len() < MACHINES_TO_SAVE && self.protect != Protection::None {
             let machines = count(machines.len(), "machine");
             say(format!("with only {machines} nothing can be saved; a checkpoint needs two machines besides its own"));
         }
-        Ok(Errand::Submit(JobSpec {
+        Ok(JobSpec {
+            submitter: MachineId(holdfast_wire::random_id()),
             size: self.ranks,
             protect: match self.protect {
                 Protection::Log => Protect::Log,
@@ -140,7 +155,6 @@ impl Run {
             checkpoint_every: self.checkpoint_every.map(|interval| interval.as_millis() as u64),
             wait_for_copies: self.wait_for_copies.as_millis() as u64,
             program: holdfast_wire::encode(&program).into(),
-            ..JobSpec::default()
-        }))
+        })
     }
 }

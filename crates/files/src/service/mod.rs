@@ -2,6 +2,7 @@
 
 mod disk;
 mod errands;
+mod handover;
 mod open_files;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
@@ -10,6 +11,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::wire::{self, Reply, Request};
 use errands::Errands;
+pub use handover::Doubt;
 use open_files::OpenFiles;
 
 /// Beyond this many different notices, the rest are dropped.
@@ -39,6 +41,7 @@ pub struct FileService {
     notices: HashSet<String>,
     /// Counts calls of `feed`, to tell whether a flush was asked for after a request arrived.
     now: u64,
+    witness: Option<Box<dyn FnMut(Doubt)>>,
 }
 
 /// One rank's requests.
@@ -50,6 +53,8 @@ struct Stream {
     /// Its first request waits for a flush or an errand. The rank sends no message until that is done, so nothing
     /// later in this stream comes before any other rank's request.
     held: bool,
+    /// The request whose errand is under way, if any.
+    errand: Vec<u8>,
     /// All that the rank wrote before this moment has been fed.
     flushed_at: u64,
     flush_asked_at: Option<u64>,
@@ -71,6 +76,7 @@ impl FileService {
             actions: VecDeque::new(),
             notices: HashSet::new(),
             now: 0,
+            witness: None,
         }
     }
 
@@ -97,6 +103,7 @@ impl FileService {
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
         while let Some((rank, reply)) = self.errands.poll_finished() {
+            self.stream(rank).errand.clear();
             self.reply(rank, &reply);
             self.advance(rank);
         }
@@ -162,14 +169,15 @@ impl FileService {
     }
 
     fn carry_out(&mut self, rank: u32, request: &Request) {
+        self.announce(rank, request);
         match *request {
             Request::Report { text } => self.notice(rank, text),
             Request::Input => {
-                self.stream(rank).held = true;
+                self.hold_for_errand(rank, request);
                 self.errands.read_input(rank);
             }
             Request::Run { command, folder } => {
-                self.stream(rank).held = true;
+                self.hold_for_errand(rank, request);
                 self.errands.run(rank, command, folder);
             }
             _ => {
@@ -188,6 +196,11 @@ impl FileService {
                 }
             }
         }
+    }
+
+    fn hold_for_errand(&mut self, rank: u32, request: &Request) {
+        let stream = self.stream(rank);
+        (stream.held, stream.errand) = (true, wire::frame(request));
     }
 
     fn reply(&mut self, rank: u32, reply: &Reply) {

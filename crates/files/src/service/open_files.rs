@@ -1,13 +1,19 @@
 //! The files that ranks have open: who uses each, who owns it, and whose cache is out of date.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ffi::OsString;
 use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 
 use rustix::fs::{self, FileType, Mode, OFlags};
-use rustix::io::{Errno, Result};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use super::disk;
 use crate::wire::{Answer, FileId, Handle, Request, Target, View};
+
+type Result<T, E = Errno> = std::result::Result<T, E>;
 
 #[derive(Default)]
 pub(super) struct OpenFiles {
@@ -23,7 +29,7 @@ struct Opened {
     writable: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Usage {
     users: HashMap<u32, User>,
     /// The rank that may have writes on their way here although it has since sent messages.
@@ -33,7 +39,7 @@ struct Usage {
     locker: Option<u32>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct User {
     handles: u32,
     writable_handles: u32,
@@ -41,7 +47,58 @@ struct User {
     changes_seen: u64,
 }
 
+/// [`OpenFiles`] without the descriptors, for another process.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Closed {
+    handles: Vec<ClosedHandle>,
+    files: Vec<(FileId, Usage)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClosedHandle {
+    key: (u32, Handle),
+    id: FileId,
+    path: OsString,
+    flags: u32,
+}
+
+impl Closed {
+    pub fn reopen(self) -> Result<OpenFiles, String> {
+        let reopen = |ClosedHandle { key, id, path, flags }| {
+            let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
+            let file = fs::open(&path, flags | OFlags::CLOEXEC, Mode::empty()).ok().map(File::from);
+            let file = file.filter(|file| fs::fstat(file).is_ok_and(|stat| disk::status(stat).id == id));
+            let file = file.ok_or_else(|| format!("rank {} has {name} open, which is gone or replaced", key.0))?;
+            Ok((key, Opened { file, id, name, writable: flags.intersects(OFlags::WRONLY | OFlags::RDWR) }))
+        };
+        let handles = self.handles.into_iter().map(reopen).collect::<Result<_, String>>()?;
+        Ok(OpenFiles { handles, files: self.files.into_iter().collect(), notice: None })
+    }
+}
+
+impl Opened {
+    /// Where it is now, after any renaming.
+    fn path(&self) -> PathBuf {
+        std::fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd())).unwrap_or_else(|_| (&self.name).into())
+    }
+}
+
 impl OpenFiles {
+    pub fn closed(&self) -> Closed {
+        let close = |(key, opened): (&(u32, Handle), &Opened)| {
+            let flags = fs::fcntl_getfl(&opened.file).unwrap_or(OFlags::RDONLY) & (OFlags::ACCMODE | OFlags::PATH);
+            ClosedHandle { key: *key, id: opened.id, path: opened.path().into(), flags: flags.bits() }
+        };
+        let files = self.files.iter().map(|(id, usage)| (*id, usage.clone())).collect();
+        Closed { handles: self.handles.iter().map(close).collect(), files }
+    }
+
+    /// None unless it is a regular file.
+    pub fn path_and_size(&self, rank: u32, handle: Handle) -> Option<(PathBuf, u64)> {
+        let opened = self.handles.get(&(rank, handle))?;
+        Some((opened.path(), opened.file.metadata().ok().filter(|metadata| metadata.is_file())?.len()))
+    }
+
     /// The other ranks whose unsettled writes `request` could see or overwrite.
     pub fn owners_concerned(&self, rank: u32, request: &Request) -> BTreeSet<u32> {
         let id = match *request {

@@ -169,4 +169,8 @@ pub enum JobDecree {
         layout: View,
     },
     End(Ending),
+    /// The user suspends a job that runs, or resumes one that is suspended, having seen so many switches.
+    Switch {
+        switches: u32,
+    },
 }

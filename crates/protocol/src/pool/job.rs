@@ -109,6 +109,8 @@ pub struct Job {
     /// The size of the largest image in the last generation.
     pub image_bytes: u64,
     pub losses: u32,
+    /// How often the user has suspended or resumed it.
+    pub switches: u32,
     /// Ranks that cannot be restored unless a machine comes back.
     pub stranded: Vec<Rank>,
     /// Machines that cannot run the program, and why.
@@ -140,6 +142,7 @@ impl Job {
             generations: [0; 2],
             image_bytes: 0,
             losses: 0,
+            switches: 0,
             stranded: Vec::new(),
             unfit: BTreeMap::new(),
             ending: None,
@@ -164,11 +167,17 @@ impl Job {
         }
     }
 
+    pub fn is_suspended(&self) -> bool {
+        self.switches % 2 == 1
+    }
+
     /// Why the job must stand still, as far as the ledger knows.
     pub fn pause(&self, members: &Members) -> Option<String> {
         let (alive, minimum) = (members.live.len(), self.spec.min_machines);
         if self.ending.is_some() {
             None
+        } else if self.is_suspended() {
+            Some("the job is suspended until `holdfast resume`".into())
         } else if alive < minimum as usize {
             Some(format!("only {alive} machines are alive, and the job needs {minimum}"))
         } else if !self.stranded.is_empty() {
@@ -266,6 +275,10 @@ impl Job {
                     "every sound copy of {ranks} is lost, so the job cannot go on; start it again"
                 )));
                 true
+            }
+            JobDecree::Switch { switches } if switches == self.switches => {
+                self.switches += 1;
+                false
             }
             JobDecree::End(ref ending) => {
                 self.end(ending.clone());

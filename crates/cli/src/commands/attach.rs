@@ -1,0 +1,52 @@
+use anyhow::{Context, Result, ensure};
+use holdfast_launcher::{Legacy, Task};
+use holdfast_protocol::JobId;
+use holdfast_protocol::pool::Protect;
+
+use crate::console::say;
+use crate::contact::PoolOptions;
+use crate::job_folder::JobFolder;
+use crate::launch::{Launch, Output, Telling};
+
+/// Become a job's launcher: print the output that no launcher has printed, follow it, and exit with its code
+///
+/// This works after `run --detach`, after the terminal has closed, and after the launcher was killed. A launcher that
+/// still runs makes way. As with `run`, Ctrl-C cancels the job; to watch only, use `holdfast logs --follow`.
+#[derive(clap::Args)]
+pub struct Attach {
+    #[command(flatten)]
+    pool: PoolOptions,
+    #[command(flatten)]
+    telling: Telling,
+    /// Repeat a rename, removal or command that the last launcher may or may not have finished
+    #[arg(long)]
+    force: bool,
+    /// The job's number [default: the latest job]
+    job: Option<u32>,
+}
+
+impl Attach {
+    pub fn run(self) -> Result<i32> {
+        let contact = self.pool.contact()?;
+        let mut sight = contact.look()?;
+        let (id, job) = sight.job(self.job)?;
+        let cannot = |id: JobId| format!("cannot attach to job {id}");
+        ensure!(
+            job.ending.is_some() || job.spec.protect != Protect::None,
+            "{}: under --protect none ranks keep no output for a second launcher; try `holdfast logs --follow {id}`",
+            cannot(id)
+        );
+        let (progress, mut folder) = (self.telling.progress()?, JobFolder::find(id, &job.spec)?);
+        folder.take_over().with_context(|| cannot(id))?;
+        let diary = folder.diary();
+        let output = Output::spooled(folder, true)?;
+        sight.refresh()?;
+        if let Some(ending) = &sight.pool.jobs[&id].ending {
+            ending.reason.iter().for_each(say);
+            return Ok(ending.code);
+        }
+        let mut legacy = Legacy::read(&diary, self.force).with_context(|| cannot(id))?;
+        output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
+        Launch { contact, history: sight.history, task: Task::Attach(id, legacy), output, progress }.run()
+    }
+}

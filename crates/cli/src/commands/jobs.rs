@@ -1,0 +1,85 @@
+//! The verbs that list jobs and change their state.
+
+use anyhow::{Result, ensure};
+use holdfast_protocol::JobId;
+use holdfast_protocol::pool::{Decree, JobDecree};
+use signal_hook::consts::SIGTERM;
+
+use crate::console::{print, say};
+use crate::contact::{PoolOptions, Sight};
+use crate::launch::cancellation;
+use crate::overview::{Overview, jobs_table};
+
+/// List the pool's jobs
+#[derive(clap::Args)]
+pub struct Jobs {
+    #[command(flatten)]
+    pool: PoolOptions,
+    /// List the jobs that have ended too
+    #[arg(short, long)]
+    all: bool,
+    /// Print a JSON array
+    #[arg(long)]
+    json: bool,
+}
+
+impl Jobs {
+    pub fn run(self) -> Result<()> {
+        let mut jobs = Overview::of(&self.pool.contact()?.look()?).jobs;
+        jobs.retain(|job| self.all || job.exit_code.is_none());
+        match jobs_table(&jobs) {
+            _ if self.json => print(serde_json::to_string(&jobs)?),
+            Some(table) => print(table),
+            None if self.all => say("the pool has had no job"),
+            None => say("no job is running; --all lists those that have ended"),
+        }
+        Ok(())
+    }
+}
+
+/// Some of a pool's running jobs.
+#[derive(clap::Args)]
+pub struct Chosen {
+    #[command(flatten)]
+    pool: PoolOptions,
+    /// Their numbers, as in `holdfast jobs`
+    #[arg(required = true)]
+    jobs: Vec<u32>,
+}
+
+impl Chosen {
+    fn find(&self) -> Result<(Sight, Vec<JobId>)> {
+        let sight = self.pool.contact()?.look()?;
+        let running = |number: &u32| {
+            let (id, job) = sight.job(Some(*number))?;
+            ensure!(job.ending.is_none(), "job {id} has already ended; see `holdfast jobs --all`");
+            Ok(id)
+        };
+        let jobs = self.jobs.iter().map(running).collect::<Result<_>>()?;
+        Ok((sight, jobs))
+    }
+
+    pub fn cancel(self) -> Result<()> {
+        let (mut sight, jobs) = self.find()?;
+        for id in jobs {
+            sight.enact(Decree::Job(id, JobDecree::End(cancellation(SIGTERM))), |pool| {
+                pool.jobs[&id].ending.is_some()
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn set_suspended(self, suspended: bool) -> Result<()> {
+        let (mut sight, jobs) = self.find()?;
+        for id in jobs {
+            let job = &sight.pool.jobs[&id];
+            if job.is_suspended() != suspended {
+                let switches = job.switches;
+                sight.enact(Decree::Job(id, JobDecree::Switch { switches }), |pool| {
+                    pool.jobs[&id].switches > switches || pool.jobs[&id].ending.is_some()
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
