@@ -1,0 +1,133 @@
+//! A job outlives its launcher, and its output is neither lost nor doubled.
+
+use std::fs;
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::job::{Job, Outcome};
+use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::process::Signal;
+use holdfast_testbed::site::Site;
+use holdfast_testbed::{programs, wait};
+
+const RANKS: usize = 6;
+
+struct Logbook {
+    pool: Pool,
+    _lane: Lane,
+}
+
+impl Logbook {
+    fn new() -> Logbook {
+        let lane = Lane::take();
+        let hardware = Hardware { cores: lane.cores().into(), agent_options: "--slots 2".into(), disk_size: None };
+        let pool = Pool::found(Site::open(lane.cores()), &vec![hardware; 5]);
+        programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
+        Logbook { pool, _lane: lane }
+    }
+
+    fn run(&self, options: &str) -> Job {
+        self.pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 500ms {options} ./logbook"))
+    }
+
+    fn says(&self, verb: &str, arguments: &str) -> String {
+        self.pool.holdfast(verb, arguments).finish().succeeded().stdout
+    }
+
+    fn stop(&self) {
+        fs::write(self.pool.site.path("work/stop"), "").unwrap();
+    }
+
+    /// Insists that stdout and the files each have every step of every rank once, in order.
+    #[track_caller]
+    fn assert_complete(&self, stdout: &str) {
+        let steps = stdout.lines().count() / RANKS;
+        assert!(steps > 0 && stdout.lines().count() == steps * RANKS);
+        for rank in 0..RANKS {
+            let expected: Vec<_> = (0..steps).map(|step| format!("rank {rank} step {step}")).collect();
+            let printed: Vec<_> = stdout.lines().filter(|line| line.starts_with(&format!("rank {rank} "))).collect();
+            let file = fs::read_to_string(self.pool.site.path(format!("work/log.{rank}"))).unwrap();
+            for lines in [printed, file.lines().collect()] {
+                assert_eq!(lines.iter().zip(&expected).find(|(got, wanted)| got != wanted), None);
+                assert_eq!(lines.len(), steps);
+            }
+        }
+    }
+}
+
+fn kill(launcher: Job) -> Outcome {
+    launcher.process().signal(Signal::KILL);
+    launcher.finish()
+}
+
+#[test]
+fn attach_goes_on_where_each_killed_launcher_stopped() {
+    let logbook = Logbook::new();
+    let (mut launcher, mut stdout) = (logbook.run(""), String::new());
+    for _ in 0..12 {
+        launcher.until_printed(300);
+        stdout += &kill(launcher).stdout;
+        launcher = logbook.pool.holdfast("attach", "1");
+    }
+    logbook.stop();
+    stdout += &launcher.finish().succeeded().stdout;
+    logbook.assert_complete(&stdout);
+    assert!(logbook.says("logs", "1") == stdout);
+}
+
+#[test]
+fn a_machine_lost_while_there_is_no_launcher_costs_no_output() {
+    let mut logbook = Logbook::new();
+    let mut launcher = logbook.run("");
+    launcher.until_all_saved(RANKS);
+    let first = kill(launcher);
+    let victim = first.history.machine_of(0);
+    logbook.pool.destroy(&[&victim]);
+    logbook.pool.until_status("the machine was given up", |status| status.machines.len() == 4);
+    let mut launcher = logbook.pool.holdfast("attach", "");
+    launcher.until_printed(300);
+    logbook.stop();
+    logbook.assert_complete(&(first.stdout + &launcher.finish().succeeded().stdout));
+}
+
+#[test]
+fn a_detached_job_can_be_followed_and_taken_over() {
+    let logbook = Logbook::new();
+    assert_eq!(logbook.run("--detach").finish().succeeded().stdout, "1\n");
+    let mut follower = logbook.pool.holdfast("logs", "--follow --rank 3");
+    follower.until_printed(20);
+    let mut launcher = logbook.pool.holdfast("attach", "1");
+    launcher.until_printed(600);
+    logbook.stop();
+    logbook.assert_complete(&launcher.finish().succeeded().stdout);
+    let of_rank_3 = fs::read_to_string(logbook.pool.site.path("work/log.3")).unwrap();
+    assert!(follower.finish().succeeded().stdout == of_rank_3);
+    assert_eq!(logbook.says("attach", "1"), "", "all has been shown");
+}
+
+#[test]
+fn a_suspended_job_stands_still_until_it_is_resumed() {
+    let logbook = Logbook::new();
+    let mut launcher = logbook.run("");
+    launcher.until_printed(60);
+    logbook.says("suspend", "1");
+    launcher.until_events("it paused", |history| history.pause().is_some());
+    assert!(logbook.says("jobs", "--json").contains(r#""state":"suspended""#));
+    let ranks = launcher.history().placement().into_values().cloned().collect::<Vec<_>>();
+    let stopped = |machine, pid| logbook.pool.host(machine).process(pid).is_some_and(|process| process.stopped);
+    wait::until("every rank to stop", || ranks.iter().all(|rank| stopped(&rank.machine, rank.pid)));
+    logbook.stop();
+    logbook.says("resume", "1");
+    logbook.assert_complete(&launcher.finish().succeeded().stdout);
+}
+
+#[test]
+fn cancel_ends_the_job_and_its_launcher() {
+    let logbook = Logbook::new();
+    let mut launcher = logbook.run("");
+    launcher.until_printed(60);
+    logbook.says("cancel", "1");
+    let outcome = launcher.finish();
+    assert!(outcome.code == Some(143) && outcome.stderr.contains("cancelled"), "{}", outcome.stderr);
+    assert_eq!(logbook.says("jobs", "--json"), "[]\n");
+    assert!(logbook.says("jobs", "--all").contains("cancelled"));
+}

@@ -1,0 +1,3 @@
+//! The `holdfast` command's verbs, as a user meets them.
+
+mod launchers;
