@@ -63,6 +63,9 @@ is mapped with each function turned into its system call. Clock reads are then s
 is no build id. Any other mapped file is saved by value, since it may be gone or changed. An open input file is checked by
 size and its first 64 KiB.
 
+**The decoder** checks every index and address before the restorer acts on any. Its fuzz target
+(`crates/image-format/fuzz`) ran 23 million inputs in ten minutes on one core, and found nothing.
+
 ## Limits
 
 - Refused by name: sockets, devices, `epoll` and like objects, pipes to other processes, children (ended ones too, until

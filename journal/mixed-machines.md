@@ -33,8 +33,21 @@ processor. The other machines are passed over with that reason. Only `MATMUL` wa
 The loader is asked what it would load under the job's environment, and those files, the program and a script's
 interpreter are hashed whole. Names count and paths do not, because Holdfast may be installed elsewhere on each machine.
 
+## When a machine is checked
+
+Each agent checks as soon as it hears of a job, so that a spare has read the files before a recovery needs it. It says
+that it is unfit only when a rank is sent to it. Two things went wrong on the way, and each has a system test:
+
+- The check first ran only as a process was started. By then a moving rank had given up its old process, so it went back to
+  its checkpoint with nothing having failed. The check is now part of receiving the rank.
+- A machine that turned out unfit closed the rank's streams at once, while its epoch was still current. Frames in flight
+  passed the fence, found no stream, and two agents stopped on an assertion. The streams now stay until the decree.
+
+A restorer that gives up makes its machine unfit too, with its own line as the reason.
+
 ## Limits
 
 - What a program loads later (Python modules), or a script starts, is not in the fingerprint. The restorer checks every
-  mapped file, but a rank that starts from the beginning is not checked for them.
+  mapped file, but a rank that starts from the beginning is not checked for them, and one that is moved to such a machine
+  goes back to its checkpoint.
 - A program's own use of `cpuid`, of `-march=native`, or of approximate reciprocals under `-ffast-math`, is not detected.

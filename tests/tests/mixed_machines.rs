@@ -75,3 +75,18 @@ fn machines_that_cannot_restore_an_image_are_passed_over() {
     spares.iter().for_each(|spare| assert_passed_over(&outcome, spare, &ocean));
     assert_right(&outcome, &lane, &pool);
 }
+
+#[test]
+fn a_live_rank_is_never_moved_to_an_unfit_machine() {
+    let (lane, ocean) = (Lane::take(), programs::shipped("ocean"));
+    let (pool, spares) = (pool(&lane), ["m3", "m4", "m5"]);
+    spares.iter().for_each(|spare| substitute(&pool, spare, &ocean));
+    let mut job = pool.holdfast("run", &format!("-n {RANKS} {ocean} {ARGUMENTS}"));
+    job.until_printed(2);
+    pool.holdfast("drain", "m1").finish().succeeded();
+    let outcome = job.finish().succeeded();
+    spares.iter().for_each(|spare| assert_passed_over(&outcome, spare, &ocean));
+    assert_eq!(outcome.history.restorations().count(), 0, "a rank lost its work");
+    assert_eq!(outcome.history.ranks_on("m2").len(), RANKS);
+    assert_right(&outcome, &lane, &pool);
+}

@@ -8,6 +8,7 @@ mod host;
 mod inbox;
 mod installation;
 mod job;
+mod runnable;
 mod spawner;
 
 pub use installation::Installation;

@@ -1,6 +1,5 @@
 //! Starts ranks' processes, on a thread of its own: a fork on a busy core can take longer than a machine may be silent.
 
-use holdfast_platform::Processor;
 use holdfast_protocol::JobId;
 use holdfast_shm::descriptors;
 use holdfast_wire::Program;
@@ -10,21 +9,16 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
-use std::sync::{Arc, OnceLock};
 
 use crate::inbox::{News, Post};
 use crate::installation::Installation;
 use crate::job::JobNews;
+use crate::runnable::Runnable;
 
 /// Where the restorer finds the image.
 const IMAGE: i32 = descriptors::SNAPSHOT + 1;
-
-/// A job's program, and whether this machine can run it.
-pub(crate) struct Runnable {
-    pub program: Program,
-    pub unfit: OnceLock<Option<String>>,
-}
 
 /// One process to start.
 pub(crate) struct Spawn {
@@ -61,29 +55,13 @@ impl Spawner {
         spawner
     }
 
-    /// Checks the program's files ahead of need, so that a spare does not first read them while a job waits for it.
-    /// Only a pass is remembered: a newcomer's files may yet arrive.
-    pub fn check_early(&self, runnable: Arc<Runnable>) {
-        let installation = self.installation.clone();
-        std::thread::spawn(move || {
-            if check_fitness(&runnable.program, &installation).is_none() {
-                let _ = runnable.unfit.set(None);
-            }
-        });
+    pub fn runnable(&self, program: Program) -> Arc<Runnable> {
+        Runnable::new(program, self.installation.clone())
     }
 
     pub fn spawn(&self, spawn: Spawn) {
         self.queue.send(spawn).expect("the spawner outlives the event loop");
     }
-}
-
-fn check_fitness(program: &Program, installation: &Installation) -> Option<String> {
-    let needs = program.needs.as_ref()?;
-    let mut environment = program.environment.clone();
-    installation.add_library(&mut environment);
-    let checked =
-        needs.check_processor(Processor::here()).and_then(|()| needs.check_files(&program.path, &environment));
-    checked.err().map(|unfit| unfit.to_string())
 }
 
 fn program_command(spawn: &Spawn, installation: &Installation) -> Command {
@@ -100,10 +78,8 @@ fn program_command(spawn: &Spawn, installation: &Installation) -> Command {
 }
 
 fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Child, String> {
-    let Runnable { program, unfit } = &*spawn.runnable;
-    if let Some(reason) = unfit.get_or_init(|| check_fitness(program, installation)) {
-        return Err(reason.clone());
-    }
+    spawn.runnable.fitness()?;
+    let program = &spawn.runnable.program;
     let failed = |error: io::Error| format!("{} cannot be started: {error}", program.path.display());
     std::fs::create_dir_all(&spawn.scratch).map_err(failed)?;
     let mut command = program_command(&spawn, installation);

@@ -8,7 +8,7 @@ mod tapes;
 pub(crate) use process::{Dying, ProcessToken};
 pub(crate) use storage::parse_parcel;
 
-use holdfast_protocol::host::Report;
+use holdfast_protocol::host::{Report, TransferError};
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Rank, Stream};
@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::host::Services;
-use crate::spawner::Runnable;
+use crate::runnable::Runnable;
 use process::Process;
 use storage::Fetch;
 use tapes::{Inbox, Log};
@@ -34,7 +34,7 @@ const SPIN_MICROS: u32 = 2_000;
 /// What other threads have done for a job. Each carries the serial that it was asked with.
 pub(crate) enum JobNews {
     Spawned(u64, Result<Child, String>),
-    Unpacked(u64, io::Result<Vec<(Stream, Log)>>),
+    Unpacked(u64, Result<Vec<(Stream, Log)>, TransferError>),
 }
 
 pub(crate) struct Job {
@@ -67,13 +67,11 @@ pub(crate) struct Job {
 
 impl Job {
     pub fn new(id: JobId, spec: &JobSpec, services: Rc<Services>) -> Job {
-        let runnable = decode(&spec.program).map(|program| Arc::new(Runnable { program, unfit: Default::default() }));
-        runnable.iter().for_each(|runnable| services.spawner.check_early(runnable.clone()));
         Job {
             id,
             size: spec.size,
             protected: spec.protect != Protect::None,
-            runnable,
+            runnable: decode(&spec.program).map(|program| services.spawner.runnable(program)),
             services,
             arena: None,
             processes: BTreeMap::new(),

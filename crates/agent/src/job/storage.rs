@@ -111,19 +111,22 @@ impl Job {
             }
         };
         let (job, post, fetch) = (self.id, self.services.post.clone(), &self.fetches[&rank]);
-        let (serial, sent) = (fetch.serial, fetch.manifest.sent.clone());
+        let (serial, sent, runnable) = (fetch.serial, fetch.manifest.sent.clone(), self.runnable.clone());
         std::thread::spawn(move || {
-            post.send(News::Job(job, JobNews::Unpacked(serial, unpack(&arena, &sent, owed.map(File::from)))))
+            // A moving rank gives up its old process once this succeeds, so an unfit machine must say so now.
+            let fit = runnable.map_or(Ok(()), |runnable| runnable.fitness()).map_err(TransferError::Unfit);
+            let logs = fit.and_then(|()| unpack(&arena, &sent, owed.map(File::from)).or(Err(TransferError::Unsound)));
+            post.send(News::Job(job, JobNews::Unpacked(serial, logs)))
         });
     }
 
-    pub(super) fn handle_unpacked(&mut self, serial: u64, result: io::Result<Vec<(Stream, Log)>>) {
+    pub(super) fn handle_unpacked(&mut self, serial: u64, result: Result<Vec<(Stream, Log)>, TransferError>) {
         match (self.fetches.iter_mut().find(|(_, fetch)| fetch.serial == serial && fetch.logs.is_none()), result) {
             (Some((&rank, fetch)), Ok(logs)) => {
                 fetch.logs = Some(logs);
                 self.report_if_fetched(rank);
             }
-            (Some((&rank, _)), Err(_)) => self.fail_fetch(rank, TransferError::Unsound),
+            (Some((&rank, _)), Err(error)) => self.fail_fetch(rank, error),
             (None, logs) => self.graveyard.extend(logs.into_iter().flatten().map(|(_, log)| log.head)),
         }
     }

@@ -1,0 +1,38 @@
+//! A job's program, and whether this machine can run it.
+
+use holdfast_platform::Processor;
+use holdfast_wire::Program;
+use std::sync::{Arc, OnceLock};
+
+use crate::installation::Installation;
+
+pub(crate) struct Runnable {
+    pub program: Program,
+    installation: Arc<Installation>,
+    verdict: OnceLock<Result<(), String>>,
+}
+
+impl Runnable {
+    /// Starts checking at once, so that a spare does not first read the files while a job waits for it. Only a pass is
+    /// remembered from that: a newcomer's files may yet arrive.
+    pub fn new(program: Program, installation: Arc<Installation>) -> Arc<Runnable> {
+        let runnable = Arc::new(Runnable { program, installation, verdict: OnceLock::new() });
+        let early = runnable.clone();
+        std::thread::spawn(move || early.check().map(|()| early.verdict.set(Ok(()))));
+        runnable
+    }
+
+    /// Fails, with the reason, if this machine must be passed over. It may read files, so it is not for the event loop.
+    pub fn fitness(&self) -> Result<(), String> {
+        self.verdict.get_or_init(|| self.check()).clone()
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let Some(needs) = &self.program.needs else { return Ok(()) };
+        let mut environment = self.program.environment.clone();
+        self.installation.add_library(&mut environment);
+        let checked =
+            needs.check_processor(Processor::here()).and_then(|()| needs.check_files(&self.program.path, &environment));
+        checked.map_err(|unfit| unfit.to_string())
+    }
+}
