@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use crate::context::Context;
 use crate::frame::{Call, JobFrame, Order, Tally};
 use crate::ids::*;
-use crate::pool::{JobDecree, Place};
+use crate::pool::{JobDecree, Place, Protect};
 use crate::schedule;
 
 const FAN_OUT: usize = 8;
@@ -74,7 +74,7 @@ impl RollCall {
         self.call = Call { number: first_stamp(context.job.layout), interval: self.call.interval, ..Call::default() };
         (self.open, self.hurried) = (None, false);
         let chair = Chair { next: self.call, closed: 0, due: Some(context.now), commit: None };
-        self.chair = (position == Some(0)).then_some(chair);
+        self.chair = (position == Some(0) && context.job.spec.protect != Protect::None).then_some(chair);
         if self.began_at.is_none() && !roster.is_empty() {
             (self.began_at, self.ordered_at) = (Some(context.now), context.now);
         }
