@@ -1,32 +1,83 @@
 //! This agent's dealings with the ledger: its seat, if the pool gives it one, and finding the pool when it has none.
 
 use holdfast_coordinators::{Backend, Event, Ledger, Seat};
-use holdfast_net::Scribe;
 use holdfast_protocol::pool::{Decree, MachineSpec};
-use holdfast_protocol::{Machine, MachineId, Millis, Standing, View};
-use holdfast_wire::{Response, Scout, Survey, decode, encode};
+use holdfast_protocol::{Era, Kinship, Machine, MachineId, Millis, Standing, View};
+use holdfast_wire::{Response, Scout, Survey, decode, encode, random_id};
+use std::fs;
 use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
 
-use crate::data_dir::{DataDir, MEMORY, Memory};
+use crate::data_dir::DataDir;
+use crate::history::History;
 use crate::inbox::{News, Post};
 use crate::installation::Installation;
 use crate::{Config, Store};
 
-/// A machine with an old seat on its disk restarts it after finding no living pool for this long.
+/// A machine restarts the seat on its disk after finding no living pool for this long. By then a living pool that it
+/// cannot reach has struck that seat off.
 const COLD_START_AFTER: Millis = 3_000;
-const REMEMBER_EVERY: Millis = 2_000;
-const ADDRESSES_REMEMBERED: usize = 32;
+/// How often a seat asks another machine whether the coordinators have been replaced.
+const PATROL_EVERY: Millis = 2_000;
+/// The machines that replaced coordinators gave up last are those that went on without them.
+const PATROL_LOST: usize = 8;
+
+/// What it takes to open the ledger of any era.
+struct Opener {
+    store: Store,
+    seats: PathBuf,
+    etcd: PathBuf,
+    listen: SocketAddr,
+    host: String,
+    secret: Vec<u8>,
+    post: Post,
+}
+
+impl Opener {
+    fn dir(&self, era: Era) -> PathBuf {
+        self.seats.join(era.to_string())
+    }
+
+    /// Each era has its own folder, keys and prefix, so the coordinators of two can never meet.
+    fn open(&self, era: Era) -> Ledger {
+        let backend = match self.store.clone() {
+            Store::Seats => Backend::Seats {
+                etcd: self.etcd.clone(),
+                dir: self.dir(era),
+                listen: self.listen,
+                advertise_host: self.host.clone(),
+                secret: [&self.secret, era.to_string().as_bytes()].concat(),
+            },
+            Store::Site(endpoints) => Backend::Site { endpoints, prefix: format!("holdfast/{era}") },
+            Store::Embedded(socket) => Backend::Embedded { socket },
+        };
+        let post = self.post.clone();
+        Ledger::start(backend, Box::new(move |event| post.send(News::Ledger(era, event))))
+    }
+
+    fn remove_seats_but(&self, era: Era) {
+        let folders = fs::read_dir(&self.seats).into_iter().flatten().flatten().map(|entry| entry.path());
+        folders.filter(|folder| *folder != self.dir(era)).for_each(|folder| _ = fs::remove_dir_all(folder));
+    }
+}
 
 pub(crate) struct Coordination {
     pub ledger: Ledger,
+    era: Era,
+    opener: Opener,
     serving: bool,
-    store: Store,
+    history: History,
     scout: Scout,
     roster: (MachineId, Vec<MachineId>),
     has_old_seat: bool,
+    /// The view in which the ledger was resumed; it may since serve without being in the roster.
+    resumed: Option<View>,
     /// When some agent last said that it was in touch with a majority.
     pool_seen_at: Millis,
-    remembered: (View, Millis),
+    next_patrol: Millis,
+    /// After starting over, this machine follows nothing older than the era that made it do so.
+    floor: Era,
     complaint: String,
 }
 
@@ -35,53 +86,63 @@ fn seat(spec: &MachineSpec) -> Seat {
     Seat { id: spec.id.0, host: host.into(), port: port.parse().unwrap_or(0) }
 }
 
+fn seated_since(machine: &Machine, view: View) -> bool {
+    machine.history()[view as usize..].iter().any(|decree| matches!(decree, Decree::Seated(_)))
+}
+
 impl Coordination {
+    /// Also tells `machine` what the disk has of the ledger.
     pub fn start(
         config: &Config,
-        spec: &MachineSpec,
+        machine: &mut Machine,
         listen: SocketAddr,
         data: &DataDir,
         installation: &Installation,
         post: &Post,
     ) -> Coordination {
-        let dir = data.path.join("seat");
-        let has_old_seat = Ledger::has_seat_data(&dir);
-        let backend = match config.store.clone() {
-            Store::Seats => {
-                let (etcd, advertise_host, secret) =
-                    (installation.etcd.clone(), seat(spec).host, config.secret.clone());
-                Backend::Seats { etcd, dir, listen, advertise_host, secret }
-            }
-            Store::Site(endpoints) => Backend::Site { endpoints, prefix: "holdfast/".into() },
-            Store::Embedded(socket) => Backend::Embedded { socket },
-        };
-        let (for_ledger, for_scout) = (post.clone(), post.clone());
-        let memory = data.memory();
-        let mut addresses = config.join.clone();
-        addresses.extend(memory.addresses.into_iter().filter(|address| !config.join.contains(address)));
-        addresses.retain(|address| *address != spec.address);
-        Coordination {
-            ledger: Ledger::start(backend, Box::new(move |event| for_ledger.send(News::Ledger(event)))),
-            serving: false,
+        let (history, decrees) = History::open(&data.path);
+        machine.handle_decrees(0, decrees);
+        let (era, spec) = (machine.lineage().era(), machine.spec());
+        let opener = Opener {
             store: config.store.clone(),
-            scout: Scout::new(addresses, &config.secret, move |address, answer| {
-                for_scout.send(News::Surveyed(address.into(), answer))
-            }),
+            seats: data.path.join("seats"),
+            etcd: installation.etcd.clone(),
+            listen,
+            host: seat(spec).host,
+            secret: config.secret.clone(),
+            post: post.clone(),
+        };
+        let others = config.join.iter().filter(|address| **address != spec.address).cloned().collect();
+        let post = post.clone();
+        let on_answer = move |address: &str, answer| post.send(News::Surveyed(address.into(), answer));
+        Coordination {
+            ledger: opener.open(era),
+            era,
+            has_old_seat: Ledger::has_seat_data(&opener.dir(era)),
+            opener,
+            serving: false,
+            history,
+            scout: Scout::new(others, &config.secret, on_answer),
             roster: Default::default(),
-            has_old_seat,
+            resumed: None,
             pool_seen_at: 0,
-            remembered: (memory.view, 0),
+            next_patrol: 0,
+            floor: Era::default(),
             complaint: String::new(),
         }
     }
 
-    pub fn handle_event(&mut self, machine: &mut Machine, event: Event, now: Millis) {
+    pub fn handle_event(&mut self, machine: &mut Machine, era: Era, event: Event, now: Millis) {
+        if era != self.era || era != machine.lineage().era() {
+            return;
+        }
         match event {
             Event::Entry { index, bytes } => {
                 let decree: Decree = decode(&bytes).expect("the ledger was written by another version of Holdfast");
                 machine.handle_decrees(index, vec![decree]);
             }
             Event::Serving(serving) => {
+                tracing::info!(serving, "this machine's seat has changed");
                 self.serving = serving;
                 machine.handle_serving(serving, now);
             }
@@ -89,24 +150,44 @@ impl Coordination {
         }
     }
 
+    /// If the answer supersedes what `machine` knows, the caller must have it start over.
     pub fn handle_survey(
         &mut self,
         machine: &mut Machine,
         address: &str,
         answer: Result<Survey, holdfast_wire::Error>,
         now: Millis,
-    ) {
-        match answer {
-            Ok(survey) => {
-                self.pool_seen_at = if survey.in_touch { now } else { self.pool_seen_at };
-                machine.handle_decrees(survey.from, survey.decrees);
-            }
-            Err(error) => tracing::debug!(address, %error, "no answer"),
+    ) -> Option<Kinship> {
+        let survey = answer.inspect_err(|error| tracing::debug!(address, %error, "no answer")).ok()?;
+        let (era, name) = (survey.lineage.era(), survey.name);
+        if era.pool == self.floor.pool && era < self.floor {
+            return None;
         }
+        let kinship = machine.handle_survey(&survey.lineage, survey.from, survey.decrees);
+        match kinship {
+            Kinship::Agrees if survey.in_touch => self.pool_seen_at = now,
+            Kinship::Agrees | Kinship::Outdated => {}
+            Kinship::Supersedes => {
+                self.complain(format!(
+                    "{name} is in generation {} of the pool, which replaced the coordinators that this machine \
+                     followed; it drops its ranks and copies, and joins as a newcomer",
+                    era.number
+                ));
+                self.floor = era;
+                self.scout.add(address);
+                self.scout.ask(address.into(), 0);
+            }
+            Kinship::Stranger => self.complain(
+                "some agents that this machine knows of are in another pool, founded by a second `holdfast init`; \
+                 to move a machine from one to the other, stop its agent and empty its --data-dir"
+                    .into(),
+            ),
+        }
+        Some(kinship)
     }
 
     pub fn is_voting(&self) -> bool {
-        self.serving && matches!(self.store, Store::Seats)
+        self.serving && matches!(self.opener.store, Store::Seats)
     }
 
     fn complain(&mut self, complaint: String) {
@@ -116,46 +197,113 @@ impl Coordination {
         }
     }
 
-    pub fn found(&mut self, machine: &Machine) -> Response {
-        if machine.pool().view > 0 || self.has_old_seat || self.remembered.0 > 0 {
+    pub fn found(&mut self, machine: &mut Machine, now: Millis) -> Response {
+        if machine.lineage().length() > 0 || self.floor != Era::default() {
             return Response::Refused(format!("{} already belongs to a pool", machine.spec().name));
         }
-        if matches!(self.store, Store::Seats) {
-            self.ledger.found(seat(machine.spec()));
+        self.begin_era(machine, now)
+    }
+
+    pub fn rebuild(&mut self, machine: &mut Machine, now: Millis) -> Response {
+        let name = &machine.spec().name;
+        if machine.lineage().length() == 0 {
+            return Response::Refused(format!("{name} is in no pool"));
         }
+        if self.serving || !machine.is_adrift(now) {
+            return Response::Refused(format!("{name} is in touch with a majority of the coordinators"));
+        }
+        // The founder must know its own id, and the log must be whole.
+        if machine.lineage().length() > machine.pool().view || machine.standing() == Standing::Left {
+            return Response::Refused(format!("the pool has just changed for {name}; try again"));
+        }
+        self.begin_era(machine, now)
+    }
+
+    fn begin_era(&mut self, machine: &mut Machine, now: Millis) -> Response {
+        if matches!(self.opener.store, Store::Embedded(_)) {
+            return Response::Refused("a local pool's ledger is its launcher's".into());
+        }
+        let era = machine.lineage().era().next(random_id());
+        let founding = Decree::Found { era, founder: Arc::new(machine.spec().clone()) };
+        let entries = machine.history().iter().chain([&founding]).map(encode).collect();
+        machine.handle_decrees(machine.pool().view, vec![founding]);
+        self.follow_era(machine, now);
+        self.ledger.found_from(seat(machine.spec()), entries);
         Response::Done
     }
 
-    /// Follows the pool's state, after the protocol has run.
-    pub fn tend(&mut self, machine: &Machine, scribe: &Scribe, now: Millis) {
-        let (pool, me) = (machine.pool(), machine.spec());
-        let is_member = machine.standing() == Standing::Member;
-        self.ledger.follow_from(pool.view);
-        // A store that is not run by the pool is also how an agent finds the pool.
-        let connects = matches!((&self.store, is_member), (Store::Embedded(_), _) | (Store::Site(_), false));
-        let seats = if connects { std::slice::from_ref(&me.id) } else { &pool.members.seats[..] };
-        if (self.roster.0, &self.roster.1[..]) != (me.id, seats) && !seats.is_empty() {
-            self.roster = (me.id, seats.to_vec());
-            self.ledger
-                .set_roster(me.id.0, seats.iter().map(|id| seat(pool.members.spec(*id).unwrap_or(me))).collect());
+    fn follow_era(&mut self, machine: &mut Machine, now: Millis) {
+        let era = machine.lineage().era();
+        if std::mem::replace(&mut self.era, era) == era {
+            return;
         }
-        if is_member && std::mem::take(&mut self.has_old_seat) {
+        tracing::info!(generation = era.number, "following new coordinators");
+        self.ledger = self.opener.open(era);
+        self.opener.remove_seats_but(era);
+        self.history.restart();
+        (self.serving, self.has_old_seat, self.resumed, self.roster) = Default::default();
+        self.pool_seen_at = now;
+        machine.handle_serving(false, now);
+    }
+
+    /// Follows the pool's state, after the protocol has run.
+    pub fn tend(&mut self, machine: &mut Machine, now: Millis) {
+        self.follow_era(machine, now);
+        self.ledger.follow_from(machine.pool().view);
+        self.follow_roster(machine);
+        if !matches!(self.opener.store, Store::Embedded(_)) {
+            self.history.store(machine.history(), now);
+        }
+        if self.serving {
+            self.pool_seen_at = now;
+            self.patrol(machine, now);
+        } else if machine.is_adrift(now) {
+            self.scout.search(machine.pool(), machine.pool().view);
+            // A site's store needs no disk of ours, so any machine can stand in for the seats.
+            let can_serve = self.has_old_seat || matches!(self.opener.store, Store::Site(_)) && self.era.number > 0;
+            if can_serve && self.resumed.is_none() && now >= self.pool_seen_at + COLD_START_AFTER {
+                tracing::info!("no coordinator answers; resuming the ledger here");
+                self.resumed = Some(machine.pool().view);
+                self.ledger.resume(machine.pool().view);
+            }
+        } else {
+            self.pool_seen_at = now;
+        }
+        // A stand-in stays until a machine has been seated since it began, which shows that the roster is alive.
+        let relieved =
+            !machine.is_adrift(now) && (!self.serving || self.resumed.is_some_and(|view| seated_since(machine, view)));
+        if relieved && (self.has_old_seat || self.resumed.is_some()) {
+            (self.has_old_seat, self.resumed) = (false, None);
             self.ledger.forget_old_seat();
         }
-        if machine.is_adrift(now) && !self.serving {
-            self.scout.search(pool, pool.view);
-            if self.has_old_seat && now >= self.pool_seen_at + COLD_START_AFTER {
-                self.pool_seen_at = now;
-                self.ledger.resume(pool.view.max(self.remembered.0));
-            }
+    }
+
+    fn follow_roster(&mut self, machine: &Machine) {
+        let (members, me) = (&machine.pool().members, machine.spec());
+        // The embedded store is also how an agent finds a local pool.
+        let connects = matches!(self.opener.store, Store::Embedded(_));
+        let seats = if connects { std::slice::from_ref(&me.id) } else { &members.seats[..] };
+        if (self.roster.0, &self.roster.1[..]) != (me.id, seats) && !seats.is_empty() {
+            self.roster = (me.id, seats.to_vec());
+            self.ledger.set_roster(me.id.0, seats.iter().map(|id| seat(members.spec(*id).unwrap_or(me))).collect());
         }
-        if pool.view > self.remembered.0 && now >= self.remembered.1 + REMEMBER_EVERY {
-            self.remembered = (pool.view, now);
-            let machines = pool.members.seats.iter().chain(pool.members.live.keys()).take(ADDRESSES_REMEMBERED);
-            let mut addresses: Vec<_> = machines.map(|id| pool.members.live[id].spec.address.clone()).collect();
-            addresses.sort();
-            addresses.dedup();
-            scribe.write_atomically(MEMORY, encode(&Memory { view: pool.view, addresses }));
+    }
+
+    /// Coordinators that were replaced while they slept still have their majority, and nobody tells them. So seats ask.
+    fn patrol(&mut self, machine: &Machine, now: Millis) {
+        if now < self.next_patrol || self.era.number == 0 {
+            return;
+        }
+        self.next_patrol = now + PATROL_EVERY;
+        let pool = machine.pool();
+        let lost = machine.history().iter().rev().filter_map(|decree| match decree {
+            Decree::Lost(id) => pool.members.spec(*id),
+            _ => None,
+        });
+        let lost: Vec<_> = lost.take(PATROL_LOST).collect();
+        match lost.get(random_id() as usize % (2 * lost.len()).max(1)) {
+            Some(spec) => self.scout.ask(spec.address.clone(), pool.view),
+            None => self.scout.search(pool, pool.view),
         }
     }
 }

@@ -2,32 +2,24 @@
 //!
 //! ```text
 //! disk        which machine's disk this is
-//! memory      where the pool was last seen, and how long its ledger was
+//! history     the ledger, as far as this machine knows it
 //! parcels/    other machines' images and owed logs
 //! records/N   job N's manifests and journals
 //! scratch/    spilled logs and ranks' private folders; of no use after a restart
-//! seat/       etcd's
+//! seats/ERA/  etcd's
 //! ```
 
 use holdfast_protocol::host::Record;
-use holdfast_protocol::{DiskId, JobId, View};
+use holdfast_protocol::{DiskId, JobId};
 use holdfast_wire::{decode, encode, random_id};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use crate::Error;
-
-pub(crate) const MEMORY: &str = "memory";
-
-/// What a restarted agent remembers of its pool.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Memory {
-    pub view: View,
-    pub addresses: Vec<String>,
-}
 
 pub(crate) struct DataDir {
     pub path: PathBuf,
@@ -45,10 +37,6 @@ impl DataDir {
         let _ = fs::remove_dir_all(path.join("scratch"));
         DirBuilder::new().mode(0o700).create(path.join("scratch")).map_err(failed)?;
         Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, _lock: lock })
-    }
-
-    pub fn memory(&self) -> Memory {
-        fs::read(self.path.join(MEMORY)).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default()
     }
 
     pub fn records(&self) -> Vec<(JobId, Vec<Record>)> {
@@ -81,19 +69,19 @@ pub(crate) fn records_file(job: JobId) -> PathBuf {
 }
 
 /// One write to a file of records: its length, its checksum and itself.
-pub(crate) fn pack_records(records: &[Record]) -> Vec<u8> {
+pub(crate) fn pack_records<T: Serialize>(records: &[T]) -> Vec<u8> {
     let body = encode(&records);
     [&(body.len() as u64).to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
 }
 
 /// The records up to the first write that is torn or damaged.
-fn unpack_records(mut bytes: &[u8]) -> Vec<Record> {
+pub(crate) fn unpack_records<T: DeserializeOwned>(mut bytes: &[u8]) -> Vec<T> {
     let mut next = || {
         let (length, rest) = bytes.split_first_chunk()?;
         let (checksum, rest) = rest.split_first_chunk()?;
         let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
         bytes = rest;
-        (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then(|| decode::<Vec<Record>>(body))?
+        (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then(|| decode::<Vec<T>>(body))?
     };
     std::iter::from_fn(&mut next).flatten().collect()
 }
@@ -108,10 +96,10 @@ mod tests {
         let record = |rank| Record { rank: Rank(rank), journal: None, checkpoints: None, settled: 7, relied_on: 5 };
         let (first, second) = (pack_records(&[record(0), record(1)]), pack_records(&[record(2)]));
         let whole = [&first[..], &second, &second].concat();
-        assert_eq!(unpack_records(&whole).len(), 4);
-        assert_eq!(unpack_records(&whole[..whole.len() - 1]).len(), 3);
+        assert_eq!(unpack_records::<Record>(&whole).len(), 4);
+        assert_eq!(unpack_records::<Record>(&whole[..whole.len() - 1]).len(), 3);
         let mut damaged = whole;
         damaged[first.len() + second.len() - 1] ^= 1;
-        assert_eq!(unpack_records(&damaged), [record(0), record(1)]);
+        assert_eq!(unpack_records::<Record>(&damaged), [record(0), record(1)]);
     }
 }

@@ -3,7 +3,7 @@
 use holdfast_net::{Depot, Links, Scribe};
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::MachineSpec;
-use holdfast_protocol::{JobId, Machine, MachineId, Millis, Standing};
+use holdfast_protocol::{JobId, Kinship, Machine, MachineId, Millis, Standing};
 use holdfast_wire::{Incoming, Request, Response, Survey, Transport, encode, random_id};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -125,7 +125,7 @@ impl Agent {
 
         let host = RealHost {
             transport: Transport::new(Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?),
-            coordination: Coordination::start(&config, &spec, bound, &data, &installation, &post),
+            coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &post),
             jobs: BTreeMap::new(),
             services: Rc::new(Services {
                 address: spec.address.clone(),
@@ -226,11 +226,13 @@ impl Agent {
         match request {
             Request::Survey { from } => Response::Survey(Survey {
                 name: self.machine.spec().name.clone(),
+                lineage: self.machine.lineage().clone(),
                 from,
                 decrees: self.machine.history().iter().skip(from as usize).cloned().collect(),
                 in_touch: !self.machine.is_adrift(now),
             }),
-            Request::Found => self.host.coordination.found(&self.machine),
+            Request::Found => self.host.coordination.found(&mut self.machine, now),
+            Request::Rebuild => self.host.coordination.rebuild(&mut self.machine, now),
             Request::Propose(decree) => {
                 self.machine.propose(decree);
                 Response::Done
@@ -240,9 +242,15 @@ impl Agent {
 
     fn handle_news(&mut self, news: News, now: Millis) {
         match news {
-            News::Ledger(event) => self.host.coordination.handle_event(&mut self.machine, event, now),
+            News::Ledger(era, event) => self.host.coordination.handle_event(&mut self.machine, era, event, now),
             News::Surveyed(address, answer) => {
-                self.host.coordination.handle_survey(&mut self.machine, &address, answer, now)
+                if self.host.coordination.handle_survey(&mut self.machine, &address, answer, now)
+                    == Some(Kinship::Supersedes)
+                {
+                    let id = MachineId(random_id());
+                    self.machine.start_over(id, now, &mut self.host);
+                    self.host.transport.set_identity(id);
+                }
             }
             News::Pulled(pulled) => self.host.handle_pulled(pulled),
             News::Synced(synced) => self.host.handle_synced(synced),
@@ -260,7 +268,7 @@ impl Agent {
             self.machine.rejoin(id);
             self.host.transport.set_identity(id);
         }
-        self.host.coordination.tend(&self.machine, &self.host.services.scribe, now);
+        self.host.coordination.tend(&mut self.machine, now);
         if now < self.tidied_at + TIDY_EVERY / 2 {
             return false;
         }

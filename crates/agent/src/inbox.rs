@@ -1,7 +1,7 @@
 //! How other threads report to the event loop.
 
 use holdfast_net::{Pulled, Synced};
-use holdfast_protocol::JobId;
+use holdfast_protocol::{Era, JobId};
 use holdfast_wire::Survey;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use crate::job::JobNews;
 
 pub(crate) enum News {
-    Ledger(holdfast_coordinators::Event),
+    Ledger(Era, holdfast_coordinators::Event),
     Surveyed(String, Result<Survey, holdfast_wire::Error>),
     Pulled(Pulled),
     Synced(Synced),

@@ -4,6 +4,7 @@
 mod coordination;
 mod data_dir;
 mod event_loop;
+mod history;
 mod host;
 mod inbox;
 mod installation;

@@ -5,8 +5,8 @@ use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{Decree, Job, Pool};
+use holdfast_protocol::{JobId, Kinship, Lineage, View};
 use holdfast_wire::{Request, Survey, request, survey};
 
 pub const TIMEOUT: Duration = Duration::from_secs(4);
@@ -61,6 +61,7 @@ pub struct Sight {
     /// The agent that was last asked.
     pub address: String,
     pub history: Vec<Decree>,
+    pub lineage: Lineage,
     pub pool: Pool,
     /// Whether that agent has news of a majority of the coordinators. If not, all this may be stale.
     pub in_touch: bool,
@@ -69,10 +70,18 @@ pub struct Sight {
 impl Contact {
     /// Asks all addresses at once. The answers come as they arrive.
     pub fn survey_all(&self) -> impl Iterator<Item = (String, Result<Survey, holdfast_wire::Error>)> + use<> {
+        self.survey_all_from(0)
+    }
+
+    /// The same, without the decrees before index `from`.
+    pub fn survey_all_from(
+        &self,
+        from: View,
+    ) -> impl Iterator<Item = (String, Result<Survey, holdfast_wire::Error>)> + use<> {
         let (sender, answers) = channel();
         for address in self.addresses.clone() {
             let (sender, secret) = (sender.clone(), self.secret.clone());
-            std::thread::spawn(move || sender.send((address.clone(), survey(&address, &secret, 0, TIMEOUT))).ok());
+            std::thread::spawn(move || sender.send((address.clone(), survey(&address, &secret, from, TIMEOUT))).ok());
         }
         answers.into_iter()
     }
@@ -83,7 +92,7 @@ impl Contact {
         for (address, answer) in self.survey_all() {
             match answer {
                 Ok(survey) if survey.in_touch && !survey.decrees.is_empty() => return Ok((address, survey)),
-                Ok(survey) if best.as_ref().is_some_and(|(_, best)| best.decrees.len() >= survey.decrees.len()) => {}
+                Ok(survey) if best.as_ref().is_some_and(|(_, best)| standing(best) >= standing(&survey)) => {}
                 Ok(survey) => best = Some((address, survey)),
                 Err(error) => failures.push((address, error.to_string())),
             }
@@ -107,19 +116,34 @@ impl Contact {
     }
 
     pub fn sight(&self, address: String, survey: Survey) -> Sight {
-        let mut sight =
-            Sight { contact: self.clone(), address, history: Vec::new(), pool: Pool::default(), in_touch: false };
+        let mut sight = Sight {
+            contact: self.clone(),
+            address,
+            history: Vec::new(),
+            lineage: Lineage::default(),
+            pool: Pool::default(),
+            in_touch: false,
+        };
         sight.learn(survey);
         sight
     }
 }
 
+/// Orders agents by how much they know.
+pub fn standing(survey: &Survey) -> (u32, View) {
+    (survey.lineage.era().number, survey.lineage.length())
+}
+
 impl Sight {
     fn learn(&mut self, survey: Survey) {
-        self.in_touch = survey.in_touch;
+        match self.lineage.kinship(&survey.lineage) {
+            Kinship::Agrees => self.in_touch = survey.in_touch,
+            Kinship::Outdated | Kinship::Supersedes | Kinship::Stranger => return self.in_touch = false,
+        }
         let Some(known) = self.pool.view.checked_sub(survey.from) else { return };
         for decree in survey.decrees.into_iter().skip(known as usize) {
             self.pool.apply(&decree);
+            self.lineage.push(&decree);
             self.history.push(decree);
         }
     }
@@ -136,7 +160,8 @@ impl Sight {
     /// Catches up, through another of the pool's machines if the last one fails.
     pub fn refresh(&mut self) -> Result<()> {
         match survey(&self.address, &self.contact.secret, self.pool.view, TIMEOUT) {
-            Ok(survey) if survey.in_touch => self.learn(survey),
+            // An agent that has news is worth asking again, even while it waits for a majority itself.
+            Ok(survey) if survey.in_touch || !survey.decrees.is_empty() => self.learn(survey),
             _ => {
                 let members = &self.pool.members;
                 let mut wider = self.contact.clone();

@@ -12,7 +12,7 @@ use holdfast_net::Links;
 use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::Network;
 use holdfast_protocol::pool::{Decree, Ending, JobSpec};
-use holdfast_protocol::{Errand, JobId, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
+use holdfast_protocol::{Errand, JobId, Kinship, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
 use holdfast_wire::{Incoming, Scout, Transport, random_id};
 use mio::{Events, Poll, Token, Waker};
 
@@ -63,7 +63,7 @@ pub struct Settings {
 pub enum Parting {
     /// The job has ended, and its output is published.
     Ended(Ending),
-    /// It was asked to [`Remote::leave`], perhaps before the pool had the job.
+    /// It was asked to [`Remote::leave`], or a rebuilding left it behind; perhaps before the pool had the job.
     Left(Option<JobId>),
     /// Another launcher has taken the job over.
     Superseded(JobId),
@@ -109,6 +109,8 @@ pub struct Session {
     owns_pool: bool,
     ending: Option<Ending>,
     leaving: bool,
+    /// It has followed coordinators that have since been replaced.
+    outdated: bool,
 }
 
 impl Session {
@@ -153,6 +155,7 @@ impl Session {
             owns_pool: settings.owns_pool,
             ending: None,
             leaving: false,
+            outdated: false,
         })
     }
 
@@ -196,7 +199,7 @@ impl Session {
         } else if let Some((id, _)) = job.filter(|(_, job)| job.launcher.1 != self.me) {
             Some(Parting::Superseded(id))
         } else {
-            self.leaving.then(|| Parting::Left(job.map(|(id, _)| id)))
+            (self.leaving || self.outdated).then(|| Parting::Left(job.map(|(id, _)| id)))
         }
     }
 
@@ -250,7 +253,13 @@ impl Session {
                 Mail::CannotPrint(error) => self.end(Ending::failure(format!(
                     "cannot write the job's output: {error}; put that right and run the job again"
                 ))),
-                Mail::Survey(survey) => self.launcher.handle_decrees(survey.from, survey.decrees),
+                Mail::Survey(survey) => {
+                    let kinship = self.launcher.handle_survey(&survey.lineage, survey.from, survey.decrees);
+                    if kinship == Kinship::Supersedes && !std::mem::replace(&mut self.outdated, true) {
+                        self.chronicle
+                            .warn("the coordinators were rebuilt without the last news that this launcher had".into());
+                    }
+                }
                 Mail::End(ending) => self.end(ending),
                 Mail::Leave => self.leaving = true,
             }

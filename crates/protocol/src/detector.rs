@@ -53,19 +53,27 @@ struct Case {
 
 pub(crate) struct Detector {
     /// How long a machine may be silent: half before it is accused, and half after.
-    patience: Millis,
+    pub patience: Millis,
     watches: BTreeMap<MachineId, Watch>,
     cases: BTreeMap<MachineId, Case>,
+    /// Seats that were pinged because they gave no verdict, and since when they have not answered.
+    mute_judges: BTreeMap<MachineId, Millis>,
     ticked_at: Millis,
 }
 
 impl Detector {
     pub fn new(patience: Millis, now: Millis) -> Detector {
-        Detector { patience, watches: BTreeMap::new(), cases: BTreeMap::new(), ticked_at: now }
+        Detector {
+            patience,
+            watches: BTreeMap::new(),
+            cases: BTreeMap::new(),
+            mute_judges: BTreeMap::new(),
+            ticked_at: now,
+        }
     }
 
     pub fn forget_all(&mut self) {
-        (self.watches, self.cases) = Default::default();
+        (self.watches, self.cases, self.mute_judges) = Default::default();
     }
 
     /// Watches the overlay, and the machines that jobs need, from now on.
@@ -79,6 +87,7 @@ impl Detector {
     }
 
     pub fn heard(&mut self, peer: MachineId) {
+        self.mute_judges.remove(&peer);
         self.watches.entry(peer).and_modify(|watch| watch.unanswered_since = None);
         self.cases.entry(peer).and_modify(|case| case.probed_at = None);
     }
@@ -129,14 +138,23 @@ impl Detector {
             }
             if silence >= self.patience / 2 && now >= watch.accused_at + ACCUSE_AGAIN {
                 watch.accused_at = now;
-                accusations.push((peer, watch.needed));
+                accusations.push((peer, watch.needed, silence));
             }
         }
-        for (accused, needed) in accusations {
+        for (accused, needed, silence) in accusations {
             // The accuser is no judge if there is another: it may be the one that is cut off.
             let seats = node.pool.members.seats.iter().filter(|seat| **seat != accused && **seat != node.me);
             let judges: Vec<_> = seats.copied().collect();
-            if judges.iter().all(|judge| !node.pool.members.live[judge].seated) {
+            if node.serving && silence >= 2 * self.patience {
+                // With a site's own store, a majority is no proof that any other seat is alive.
+                self.mute_judges.retain(|judge, _| node.pool.members.seats.contains(judge));
+                for judge in &judges {
+                    self.mute_judges.entry(*judge).or_insert(now);
+                    node.ping(*judge, now);
+                }
+            }
+            let is_mute = |judge| self.mute_judges.get(judge).is_some_and(|since| now >= since + 2 * self.patience);
+            if judges.iter().all(|judge| !node.pool.members.live[judge].seated || is_mute(judge)) {
                 self.handle_accusation(node, node.me, accused, needed, now);
             }
             node.outbox.frames.extend(judges.into_iter().map(|judge| (judge, Frame::Accuse { accused, needed })));

@@ -6,12 +6,14 @@ use serde::{Deserialize, Serialize};
 use crate::event::Event;
 use crate::ids::*;
 use crate::journal::{Journal, Piece};
+use crate::lineage::{Era, Lineage};
 use crate::manifest::{Manifest, Parcel};
 use crate::pool::Decree;
 
 /// A frame, and how much of the ledger its sender had applied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Packet {
+    pub era: Era,
     pub view: View,
     pub frame: Frame,
 }
@@ -29,6 +31,7 @@ pub enum Frame {
     /// Asks for the decrees after the packet's view.
     Behind,
     Decrees {
+        lineage: Lineage,
         from: View,
         decrees: Vec<Decree>,
     },

@@ -9,6 +9,7 @@ use crate::event::{Event, RankEvent};
 use crate::frame::{JobFrame, Packet};
 use crate::host::{Network, Tapes};
 use crate::ids::*;
+use crate::lineage::{Kinship, Lineage};
 use crate::node::Node;
 use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, Pool};
 use crate::soundings::Soundings;
@@ -87,6 +88,11 @@ impl Launcher {
     pub fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         self.next_tick = 0;
+    }
+
+    /// Decrees from an agent, which are taken only if they continue this launcher's.
+    pub fn handle_survey(&mut self, lineage: &Lineage, from: View, decrees: Vec<Decree>) -> Kinship {
+        self.node.learn_from(lineage, from, decrees)
     }
 
     pub fn handle_decrees(&mut self, from: View, decrees: Vec<Decree>) {

@@ -17,6 +17,7 @@ mod gate;
 mod ids;
 mod keep;
 mod launcher;
+mod lineage;
 mod machine;
 mod node;
 mod roll_call;
@@ -28,4 +29,5 @@ mod tenant;
 
 pub use ids::*;
 pub use launcher::{Errand, Launcher};
+pub use lineage::{Era, Kinship, Lineage};
 pub use machine::{Machine, Standing};

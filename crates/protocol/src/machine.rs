@@ -10,6 +10,7 @@ use crate::frame::{Frame, JobFrame, Packet};
 use crate::host::{Host, JobHost, Record, Report};
 use crate::ids::*;
 use crate::keep::Keep;
+use crate::lineage::{Kinship, Lineage};
 use crate::manifest::Parcel;
 use crate::node::Node;
 use crate::pool::{Change, Decree, JobDecree, MachineSpec, Pool};
@@ -119,7 +120,24 @@ impl Machine {
         self.node.outbox.proposals.push(decree);
     }
 
-    /// Decrees from the ledger or from another agent, the first of which has index `from`.
+    pub fn lineage(&self) -> &Lineage {
+        &self.node.lineage
+    }
+
+    /// Forgets the pool and every job, copies included, and joins as a newcomer. For a machine that has followed
+    /// coordinators who had been replaced.
+    pub fn start_over(&mut self, id: MachineId, now: Millis, host: &mut dyn Host) {
+        self.shares.keys().for_each(|job| host.end_job(*job));
+        let spec = MachineSpec { id, process: id, ..MachineSpec::clone(&self.spec) };
+        *self = Machine { draining: self.draining, ..Machine::new(spec, self.detector.patience, now) };
+    }
+
+    /// Decrees from another agent, which are taken only if they continue this machine's.
+    pub fn handle_survey(&mut self, lineage: &Lineage, from: View, decrees: Vec<Decree>) -> Kinship {
+        self.node.learn_from(lineage, from, decrees)
+    }
+
+    /// Decrees from the ledger, the first of which has index `from`.
     pub fn handle_decrees(&mut self, from: View, decrees: Vec<Decree>) {
         self.node.learn(from, decrees);
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use crate::frame::{Frame, JobFrame, Packet};
 use crate::host::Network;
 use crate::ids::*;
+use crate::lineage::{Era, Kinship, Lineage};
 use crate::pool::{Change, Decree, Pool};
 
 /// How long a proposal is left to take effect before it is made again.
@@ -30,6 +31,8 @@ pub(crate) struct Node {
     pub me: MachineId,
     pub pool: Pool,
     pub history: Vec<Decree>,
+    /// Of all decrees that have arrived, applied or not.
+    pub lineage: Lineage,
     pub outbox: Outbox,
     /// Whether this node has a seat that is in touch with a majority.
     pub serving: bool,
@@ -37,7 +40,7 @@ pub(crate) struct Node {
     /// Decrees that have arrived, to be applied one by one.
     unapplied: VecDeque<Decree>,
     /// Job frames by sender, each waiting for this node to reach its view.
-    waiting: BTreeMap<MachineId, VecDeque<(View, JobId, JobFrame)>>,
+    waiting: BTreeMap<MachineId, VecDeque<(View, Era, JobId, JobFrame)>>,
     /// The view in which decrees were last asked for, and when.
     asked: Option<(View, Millis)>,
     proposed: Vec<(Decree, Millis)>,
@@ -50,6 +53,7 @@ impl Node {
             me,
             pool: Pool::default(),
             history: Vec::new(),
+            lineage: Lineage::default(),
             outbox: Outbox::default(),
             serving: false,
             majority_at: now,
@@ -95,10 +99,20 @@ impl Node {
 
     /// Takes in decrees that start at index `from`.
     pub fn learn(&mut self, from: View, decrees: Vec<Decree>) {
-        let known = self.pool.view + self.unapplied.len() as u64;
-        if from <= known {
-            self.unapplied.extend(decrees.into_iter().skip((known - from) as usize));
+        let Some(known) = self.lineage.length().checked_sub(from) else { return };
+        for decree in decrees.into_iter().skip(known as usize) {
+            self.lineage.push(&decree);
+            self.unapplied.push_back(decree);
         }
+    }
+
+    /// Takes in another node's decrees, if they continue this one's.
+    pub fn learn_from(&mut self, lineage: &Lineage, from: View, decrees: Vec<Decree>) -> Kinship {
+        let kinship = self.lineage.kinship(lineage);
+        if kinship == Kinship::Agrees {
+            self.learn(from, decrees);
+        }
+        kinship
     }
 
     /// Applies one decree, if there is one.
@@ -111,26 +125,33 @@ impl Node {
 
     /// Deals with a packet, but for an accusation, which is returned.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) -> Option<(MachineId, bool)> {
-        let Packet { view, frame } = packet;
+        let Packet { era, view, frame } = packet;
+        // The fence around replaced coordinators and all who follow them.
+        if !self.lineage.admits(era, view) {
+            return None;
+        }
         let mut accusation = None;
         match frame {
             Frame::Ping { majority_age } | Frame::Pong { majority_age } => {
-                self.majority_at = self.majority_at.max(now.saturating_sub(majority_age.saturating_add(HOP_AGE)));
+                if era == self.lineage.era() {
+                    self.majority_at = self.majority_at.max(now.saturating_sub(majority_age.saturating_add(HOP_AGE)));
+                }
                 if matches!(frame, Frame::Ping { .. }) {
                     self.outbox.frames.push((from, Frame::Pong { majority_age: self.majority_age(now) }));
                 }
             }
             Frame::Behind => {
                 let decrees = self.history.iter().skip(view as usize).take(DECREES_A_FRAME).cloned().collect();
-                self.outbox.frames.push((from, Frame::Decrees { from: view, decrees }));
+                self.outbox.frames.push((from, Frame::Decrees { lineage: self.lineage.clone(), from: view, decrees }));
             }
-            Frame::Decrees { from, decrees } => self.learn(from, decrees),
+            Frame::Decrees { lineage, from, decrees } => _ = self.learn_from(&lineage, from, decrees),
+            Frame::Propose(Decree::Found { .. }) => {}
             Frame::Propose(decree) if self.serving => self.outbox.proposals.push(decree),
             Frame::Propose(_) => {}
             Frame::Accuse { accused, needed } => accusation = Some((accused, needed)),
-            Frame::Job(job, frame) => self.waiting.entry(from).or_default().push_back((view, job, frame)),
+            Frame::Job(job, frame) => self.waiting.entry(from).or_default().push_back((view, era, job, frame)),
         }
-        let known = self.pool.view + self.unapplied.len() as u64;
+        let known = self.lineage.length();
         if view > known && self.asked.is_none_or(|(asked_in, at)| asked_in != known || now >= at + 100) {
             self.asked = Some((known, now));
             self.outbox.frames.push((from, Frame::Behind));
@@ -141,12 +162,16 @@ impl Node {
     /// The next job frame that this node knows enough to judge.
     pub fn next_job_frame(&mut self) -> Option<(MachineId, JobId, JobFrame)> {
         let view = self.pool.view;
-        let (&from, queue) = self.waiting.iter_mut().find(|(_, queue)| queue[0].0 <= view)?;
-        let (_, job, frame) = queue.pop_front().expect("no queue is left empty");
-        if queue.is_empty() {
-            self.waiting.remove(&from);
+        loop {
+            let (&from, queue) = self.waiting.iter_mut().find(|(_, queue)| queue[0].0 <= view)?;
+            let (sent_in, era, job, frame) = queue.pop_front().expect("no queue is left empty");
+            if queue.is_empty() {
+                self.waiting.remove(&from);
+            }
+            if self.lineage.admits(era, sent_in) {
+                return Some((from, job, frame));
+            }
         }
-        Some((from, job, frame))
     }
 
     /// Sends what is in the outbox. True if some of it was for this node itself.
@@ -158,13 +183,17 @@ impl Node {
         for (to, frame) in self.outbox.frames.drain(..) {
             match frame {
                 Frame::Job(job, frame) if to == self.me => {
-                    self.waiting.entry(to).or_default().push_back((0, job, frame));
+                    self.waiting.entry(to).or_default().push_back((0, Era::default(), job, frame));
                     looped = true;
                 }
                 _ if to == self.me || self.pool.members.has_departed(to) => {}
                 frame => {
                     let address = self.pool.members.spec(to).map(|spec| spec.address.as_str());
-                    network.send(to, address, Packet { view: self.pool.view, frame });
+                    network.send(
+                        to,
+                        address,
+                        Packet { era: self.lineage.era_at(self.pool.view), view: self.pool.view, frame },
+                    );
                 }
             }
         }

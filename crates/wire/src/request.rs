@@ -1,8 +1,8 @@
 //! Questions to whichever agent is at an address.
 
 use holdfast_net::{AskError, ask};
-use holdfast_protocol::View;
 use holdfast_protocol::pool::Decree;
+use holdfast_protocol::{Lineage, View};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ pub enum Request {
     Survey { from: View },
     /// Begin a new pool here, unless this agent knows of one.
     Found,
+    /// Begin new coordinators here with all that this agent knows, unless it is in touch with a majority of the old.
+    Rebuild,
     /// Put this to the coordinators, once. Survey to see whether it took effect.
     Propose(Decree),
 }
@@ -23,6 +25,7 @@ pub enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Survey {
     pub name: String,
+    pub lineage: Lineage,
     /// The index of the first of `decrees`.
     pub from: View,
     pub decrees: Vec<Decree>,

@@ -36,6 +36,13 @@ impl Scout {
         Scout { given, secret: secret.into(), on_answer: Arc::new(on_answer), out, turn: 0, next }
     }
 
+    /// Adds to the addresses that it was given.
+    pub fn add(&mut self, address: &str) {
+        if !self.given.iter().any(|given| given == address) {
+            self.given.push(address.into());
+        }
+    }
+
     /// Asks the next address for the decrees from `from` on, unless one was asked a moment ago.
     pub fn search(&mut self, pool: &Pool, from: View) {
         if Instant::now() < self.next || self.out.load(Relaxed) >= AT_ONCE {
@@ -51,8 +58,12 @@ impl Scout {
             (given, 0) => &self.given[(self.turn - 1) % given],
             (given, _) => &self.given[self.turn / 2 % given],
         };
-        let (address, secret, on_answer, out) =
-            (address.clone(), self.secret.clone(), self.on_answer.clone(), self.out.clone());
+        self.ask(address.clone(), from);
+    }
+
+    /// Asks one address now.
+    pub fn ask(&mut self, address: String, from: View) {
+        let (secret, on_answer, out) = (self.secret.clone(), self.on_answer.clone(), self.out.clone());
         self.next = Instant::now() + PAUSE;
         out.fetch_add(1, Relaxed);
         std::thread::spawn(move || {

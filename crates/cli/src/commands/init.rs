@@ -69,6 +69,6 @@ fn founders(contact: &Contact) -> Result<Vec<String>> {
     Ok(answered)
 }
 
-fn is_seated(Pool { members, .. }: &Pool) -> bool {
+pub(super) fn is_seated(Pool { members, .. }: &Pool) -> bool {
     !members.seats.is_empty() && members.seats.iter().all(|seat| members.live[seat].seated)
 }

@@ -6,6 +6,7 @@ mod drain;
 mod init;
 mod jobs;
 mod logs;
+mod rebuild;
 mod run;
 mod status;
 
@@ -31,6 +32,7 @@ pub enum Command {
     Agent(agent::Agent),
     Init(init::Init),
     Drain(drain::Drain),
+    Rebuild(rebuild::Rebuild),
 }
 
 impl Command {
@@ -47,6 +49,7 @@ impl Command {
             Command::Agent(command) => command.run()?,
             Command::Init(command) => command.run()?,
             Command::Drain(command) => command.run()?,
+            Command::Rebuild(command) => command.run()?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 use crate::ids::*;
+use crate::lineage::Era;
 
 /// What an agent says of its machine.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -99,6 +100,11 @@ impl Ending {
 /// One change to the pool.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Decree {
+    /// New coordinators begin with this, on the founder alone. It is never proposed.
+    Found {
+        era: Era,
+        founder: Arc<MachineSpec>,
+    },
     Join(Arc<MachineSpec>),
     /// The machine's seat has a vote.
     Seated(MachineId),

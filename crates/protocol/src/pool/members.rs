@@ -87,6 +87,20 @@ impl Members {
         true
     }
 
+    /// Starts the seats afresh.
+    pub(super) fn seat_only(&mut self, founder: MachineId) {
+        self.live.values_mut().for_each(|member| member.seated = false);
+        self.seats = vec![founder];
+    }
+
+    /// A restarted machine keeps its seat. After a power cut it is the one that runs that coordinator, while the
+    /// machines that would otherwise be chosen may be dead without anyone knowing yet.
+    pub(super) fn bequeath_seat(&mut self, from: MachineId, to: MachineId) {
+        if !self.seats.contains(&to) {
+            self.seats.iter_mut().filter(|seat| **seat == from).for_each(|seat| *seat = to);
+        }
+    }
+
     /// Keeps the seats that are still there, and fills the rest across zones.
     pub(super) fn fill_seats(&mut self) {
         self.seats.retain(|seat| self.live.contains_key(seat));

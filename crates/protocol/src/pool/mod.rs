@@ -16,6 +16,7 @@ pub use job::{Holder, Job, Origin, Place, Post, name_ranks};
 pub use members::{Member, Members};
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::ids::*;
 
@@ -66,12 +67,13 @@ impl Pool {
         self.view += 1;
         let mut changes = Vec::new();
         match decree {
-            Decree::Join(spec) if self.members.spec(spec.id).is_none() => {
-                for displaced in self.members.displaced_by(spec) {
-                    self.remove(displaced, true, &mut changes);
+            Decree::Found { founder, .. } => {
+                if self.members.spec(founder.id).is_none() {
+                    self.admit(founder, &mut changes);
                 }
-                self.members.add(spec.clone());
+                self.members.seat_only(founder.id);
             }
+            Decree::Join(spec) if self.members.spec(spec.id).is_none() => self.admit(spec, &mut changes),
             Decree::Seated(machine) => self.update(*machine, |member| member.seated = true),
             Decree::Drain(machine) => self.update(*machine, |member| member.draining = true),
             Decree::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = *full),
@@ -93,6 +95,14 @@ impl Pool {
             self.settle(id, &mut changes);
         }
         changes
+    }
+
+    fn admit(&mut self, spec: &Arc<MachineSpec>, changes: &mut Vec<Change>) {
+        for displaced in self.members.displaced_by(spec) {
+            self.members.bequeath_seat(displaced, spec.id);
+            self.remove(displaced, true, changes);
+        }
+        self.members.add(spec.clone());
     }
 
     fn update(&mut self, machine: MachineId, change: impl FnOnce(&mut Member)) {

@@ -1,0 +1,53 @@
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use holdfast_wire::{Request, request, survey};
+
+use super::init::is_seated;
+use crate::console::say;
+use crate::contact::{PoolOptions, TIMEOUT, standing};
+use crate::units::count;
+
+const REBUILDING_TIME: Duration = Duration::from_secs(120);
+
+/// Start new coordinators when most of the old ones are gone for good
+///
+/// The ledger goes on from the most that any agent knows, under a new generation of the pool. Old coordinators that
+/// turn up later are fenced off and join as newcomers. Paused jobs resume.
+#[derive(clap::Args)]
+pub struct Rebuild {
+    #[command(flatten)]
+    pool: PoolOptions,
+}
+
+impl Rebuild {
+    pub fn run(self) -> Result<()> {
+        let mut everyone = self.pool.contact()?;
+        let known = everyone.look()?;
+        everyone.addresses.extend(known.pool.members.live.values().map(|member| member.spec.address.clone()));
+        everyone.addresses.sort();
+        everyone.addresses.dedup();
+        let answers =
+            everyone.survey_all_from(known.pool.view).filter_map(|(address, answer)| Some((address, answer.ok()?)));
+        let answers: Vec<_> = answers.filter(|(_, it)| it.lineage.era().pool == known.lineage.era().pool).collect();
+        for (_, survey) in &answers {
+            let name = &survey.name;
+            ensure!(
+                !survey.in_touch,
+                "{name} is in touch with a majority of the coordinators, so they need no rebuilding"
+            );
+        }
+        // Ties go by address, so that two of these commands at once pick the same founder.
+        let best = answers.iter().max_by_key(|(address, survey)| (standing(survey), address));
+        let (founder, _) = best.context("the agents have stopped answering; look at their logs")?;
+        request(founder, &everyone.secret, &Request::Rebuild, TIMEOUT)
+            .with_context(|| format!("the agent at {founder} rebuilt nothing"))?;
+
+        let mut sight = everyone.sight(founder.clone(), survey(founder, &everyone.secret, 0, TIMEOUT)?);
+        let seated = sight.wait(REBUILDING_TIME, is_seated)?;
+        ensure!(seated, "not all new coordinators have started; look at the log of the agent at {founder}");
+        let (number, seats) = (sight.lineage.era().number, count(sight.pool.members.seats.len(), "coordinator"));
+        say(format!("the pool is in generation {number}, with {seats}"));
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! Which ledger a node follows.
+//!
+//! One set of coordinators writes one ledger. When an operator rebuilds them, the ledger goes on from what the agents
+//! knew, while the old coordinators may turn up with a different continuation. Each set therefore has an *era*, and
+//! two nodes with the same view in the same era have the same decrees.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use crate::ids::View;
+use crate::pool::Decree;
+
+/// One set of coordinators, which operators know as the pool's generation. Of two in one pool, the greater stands.
+/// A pool on the embedded store has only the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era {
+    /// Drawn when the pool is founded.
+    pub pool: u32,
+    /// 1 at the founding, and one more at each rebuilding.
+    pub number: u32,
+    /// Decides between two rebuildings that did not know of each other.
+    pub lot: u32,
+}
+
+impl Era {
+    /// The era that follows this one, or the first of a new pool.
+    pub fn next(self, random: u64) -> Era {
+        let pool = if self.number == 0 { (random >> 32) as u32 } else { self.pool };
+        Era { pool, number: self.number + 1, lot: random as u32 }
+    }
+}
+
+impl fmt::Display for Era {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:08x}-{}-{:08x}", self.pool, self.number, self.lot)
+    }
+}
+
+/// What another node's decrees are to this one's.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kinship {
+    /// They agree, and any further ones continue ours.
+    Agrees,
+    /// It has not heard of our era.
+    Outdated,
+    /// Its era replaced ours before our last decree, so we know things that do not count.
+    Supersedes,
+    /// It is in another pool.
+    Stranger,
+}
+
+/// How many decrees a node knows, and where among them each era begins.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage {
+    length: View,
+    foundings: Vec<(View, Era)>,
+}
+
+impl Lineage {
+    /// Counts one more decree.
+    pub fn push(&mut self, decree: &Decree) {
+        if let Decree::Found { era, .. } = decree {
+            self.foundings.push((self.length, *era));
+        }
+        self.length += 1;
+    }
+
+    pub fn length(&self) -> View {
+        self.length
+    }
+
+    /// The latest era.
+    pub fn era(&self) -> Era {
+        self.era_at(self.length)
+    }
+
+    /// The era of a node on this line that knows `view` decrees.
+    pub fn era_at(&self, view: View) -> Era {
+        self.foundings.iter().rfind(|(index, _)| *index < view).map(|(_, era)| *era).unwrap_or_default()
+    }
+
+    /// Whether a node with that view may be on this line. It is certain once this node knows as much.
+    pub fn admits(&self, era: Era, view: View) -> bool {
+        match view <= self.length {
+            true => era == self.era_at(view),
+            false => self.length == 0 || era.pool == self.era().pool && era >= self.era(),
+        }
+    }
+
+    pub fn kinship(&self, other: &Lineage) -> Kinship {
+        let (ours, theirs) = (self.era(), other.era());
+        match () {
+            () if other.era_at(self.length) == ours => Kinship::Agrees,
+            () if other.length > 0 && theirs.pool != ours.pool => Kinship::Stranger,
+            () if theirs > ours => Kinship::Supersedes,
+            () => Kinship::Outdated,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MachineId;
+
+    fn grown(mut lineage: Lineage, decrees: usize) -> Lineage {
+        (0..decrees).for_each(|_| lineage.push(&Decree::Lost(MachineId(1))));
+        lineage
+    }
+
+    fn founded(mut lineage: Lineage, random: u64) -> Lineage {
+        lineage.push(&Decree::Found { era: lineage.era().next(random), founder: Default::default() });
+        grown(lineage, 3)
+    }
+
+    #[test]
+    fn a_rebuilding_continues_what_it_knew_and_supersedes_what_it_did_not() {
+        let old = founded(Lineage::default(), 7 << 32);
+        let (rebuilt, fork) = (founded(old.clone(), 1), grown(old.clone(), 1));
+        assert_eq!(Lineage::default().kinship(&rebuilt), Kinship::Agrees);
+        assert_eq!(old.kinship(&rebuilt), Kinship::Agrees);
+        assert_eq!(fork.kinship(&rebuilt), Kinship::Supersedes);
+        assert!(rebuilt.admits(old.era(), old.length()) && old.admits(rebuilt.era(), rebuilt.length()));
+        for fork in [fork, grown(old, 100)] {
+            assert_eq!(rebuilt.kinship(&fork), Kinship::Outdated);
+            assert!(!rebuilt.admits(fork.era(), fork.length()));
+        }
+    }
+
+    #[test]
+    fn of_two_rebuildings_exactly_one_stands() {
+        let old = founded(Lineage::default(), 7 << 32);
+        let (one, other) = (founded(grown(old.clone(), 9), 1), founded(old, 2));
+        assert_eq!((one.kinship(&other), other.kinship(&one)), (Kinship::Supersedes, Kinship::Outdated));
+    }
+
+    #[test]
+    fn two_pools_never_mix() {
+        let (one, other) = (founded(Lineage::default(), 7 << 32), grown(founded(Lineage::default(), 8 << 32), 5));
+        assert_eq!((one.kinship(&other), other.kinship(&one)), (Kinship::Stranger, Kinship::Stranger));
+        assert!(!one.admits(other.era(), other.length()) && !other.admits(one.era(), one.length()));
+    }
+}
