@@ -1,6 +1,6 @@
 //! Clocks: recorded on the thread that uses MPI, and on every thread continuous across a change of machine.
 
-use holdfast_rank::outcome;
+use holdfast_rank::{clock_reading, outcome};
 use libc::{c_int, clock_t, clockid_t, rusage, time_t, timespec, timeval};
 use rustix::io::{Errno, Result};
 use rustix::time::ClockId;
@@ -139,7 +139,7 @@ pub(crate) fn advance_to(clock: clockid_t, reading: i64) {
 
 pub(crate) fn read(clock: clockid_t) -> Result<i64> {
     let mut replayed = true;
-    let reading = i64::from_le_bytes(outcome(Kind::Clock as u8, || {
+    let reading = i64::from_le_bytes(clock_reading(Kind::Clock as u8, clock, || {
         replayed = false;
         unrecorded(clock).unwrap_or_else(|error| -i64::from(error.raw_os_error())).to_le_bytes()
     }));

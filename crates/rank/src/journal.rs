@@ -88,6 +88,11 @@ impl Runtime {
         }
     }
 
+    /// Whether the journal says that the next choice was made, and left no record.
+    pub fn was_usual(&self) -> bool {
+        self.journal.index < self.next_record().map_or(self.link.ticket.polled, |header| header.index)
+    }
+
     pub fn record_choice(&mut self, port: Port) {
         let [a, b, c, d] = port.peer.to_le_bytes();
         self.record(CHOICE, &[a, b, c, d, port.lane as u8]);

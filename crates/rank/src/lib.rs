@@ -7,6 +7,7 @@ mod heap;
 mod hooks;
 mod journal;
 mod link;
+mod readings;
 mod runtime;
 mod snapshot;
 mod streams;
@@ -106,9 +107,17 @@ pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
     bytes
 }
 
+/// As [`outcome`], for one of the caller's clocks. In a tight loop it may repeat its last reading for up to 20 µs.
+pub fn clock_reading(kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
+    match try_enter() {
+        Some(mut runtime) => runtime.read_clock(kind, clock, live),
+        None => live(),
+    }
+}
+
 /// Seconds on a job-wide clock that never runs backwards, even across restores. Recorded.
 pub fn wall_time() -> f64 {
-    let seconds = f64::from_le_bytes(outcome(WALL_TIME, || link::CLOCK.now().to_le_bytes()));
+    let seconds = f64::from_le_bytes(clock_reading(WALL_TIME, 0, || link::CLOCK.now().to_le_bytes()));
     link::CLOCK.saw(seconds);
     seconds
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use crate::hooks;
 use crate::journal::Journal;
 use crate::link::Link;
+use crate::readings::Readings;
 use crate::streams::Ports;
 
 /// This process's place in its job.
@@ -22,6 +23,7 @@ pub(crate) struct Runtime {
     pub link: Link,
     pub ports: Ports,
     pub journal: Journal,
+    pub readings: Readings,
     pub snapshot_wanted: bool,
     pub snapshots_barred: bool,
     pub halted: bool,
@@ -75,6 +77,7 @@ pub fn attach() -> World {
             link,
             ports: Ports::default(),
             journal: Journal::default(),
+            readings: Readings::default(),
             snapshot_wanted: false,
             snapshots_barred: false,
             halted: false,

@@ -7,9 +7,10 @@ use std::process::Command;
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::programs::{self, shipped};
+use holdfast_testbed::promises;
 use holdfast_testbed::site::Site;
 
-use crate::stage::{build, in_repository, output};
+use crate::stage::{Stage, build, in_repository, output};
 
 #[test]
 fn collectives_are_right_on_both_sides_of_every_change_of_algorithm() {
@@ -39,6 +40,15 @@ fn an_unsupported_call_ends_the_job_with_its_name() {
     let outcome = site.holdfast("run", &format!("-n 2 {program} some-file")).finish();
     assert_ne!(outcome.code, Some(0));
     assert!(outcome.stderr.contains("MPI_File_open: Holdfast does not support MPI-IO"), "{}", outcome.stderr);
+}
+
+#[test]
+fn ranks_that_spin_on_clocks_swamp_no_agent_and_replay_every_turn() {
+    let mut stage = Stage::new();
+    let program = build(&stage.pool.site, "mpicc.mpich", "tests/programs/spin.c", "");
+    let outcome = stage.losing_machines(4, &format!("{program} 150"));
+    assert_eq!(outcome.stdout, "0 disputes\n".repeat(150));
+    assert_eq!(promises::false_alarms(&outcome.history, &stage.pool.harm), [""; 0]);
 }
 
 fn symbols(library: &Path, which: &str) -> BTreeSet<String> {
