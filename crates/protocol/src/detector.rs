@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::frame::Frame;
 use crate::ids::*;
+use crate::marks::mark;
 use crate::node::Node;
 use crate::pool::{Decree, Members, Place, Pool};
 
@@ -173,7 +174,7 @@ impl Detector {
         let silent = |case: &Case| case.probed_at.is_some_and(|at| now >= at + self.patience / 2);
         let mut verdicts: Vec<_> = self.cases.iter().filter(|(_, case)| silent(case)).map(|(id, _)| *id).collect();
         if verdicts.is_empty() {
-            verdicts.extend(self.worst_quarreller(&node.pool));
+            verdicts.extend(self.worst_quarreller(&node.pool).inspect(|_| mark("one end of a cut link has to go")));
         }
         node.outbox.proposals.extend(verdicts.into_iter().map(Decree::Lost));
     }

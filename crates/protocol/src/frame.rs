@@ -21,11 +21,13 @@ pub struct Packet {
 /// Only `Job` frames need the receiver to have caught up with the sender's view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Frame {
-    /// Both tell how long ago the sender last knew of a coordinator with a majority.
     Ping {
-        majority_age: Millis,
+        sent_at: Millis,
     },
+    /// Tells how long ago the sender last knew of a coordinator with a majority. That is counted from the ping, since a
+    /// cut or a pause may hold up either frame for any time.
     Pong {
+        pinged_at: Millis,
         majority_age: Millis,
     },
     /// Asks for the decrees after the packet's view.
@@ -68,6 +70,8 @@ pub enum JobFrame {
     },
     Outcomes {
         batch: Batch,
+        /// Later outcomes will be stamped no earlier than this.
+        stamp: Stamp,
         recipients: Vec<MachineId>,
         pieces: Vec<(Rank, Epoch, Piece)>,
     },

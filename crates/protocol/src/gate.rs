@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::frame::JobFrame;
 use crate::ids::*;
 use crate::journal::Piece;
+use crate::marks::mark;
 
 #[derive(Default)]
 pub(crate) struct Gate {
@@ -42,12 +43,20 @@ impl Gate {
     }
 
     /// Sends the next batch. Every holder gets one, if only empty, so that all can say whether the last one arrived.
-    pub fn send(&mut self, context: &mut Context, pieces: BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>) {
+    pub fn send(
+        &mut self,
+        context: &mut Context,
+        stamp: Stamp,
+        pieces: BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>,
+    ) {
         (self.sent, self.unsent) = (self.sent + 1, false);
         self.recipients = pieces.keys().copied().collect();
         self.awaited = pieces.keys().copied().collect();
         for (holder, pieces) in pieces {
-            context.send(holder, JobFrame::Outcomes { batch: self.sent, recipients: self.recipients.clone(), pieces });
+            context.send(
+                holder,
+                JobFrame::Outcomes { batch: self.sent, stamp, recipients: self.recipients.clone(), pieces },
+            );
         }
     }
 
@@ -63,15 +72,25 @@ impl Gate {
         if self.awaited.is_empty() {
             return;
         }
-        self.awaited.retain(|holder| context.members.is_live(*holder));
+        self.forget_departed(context);
         for &holder in holders {
             if !self.recipients.contains(&holder) {
                 self.recipients.push(holder);
                 self.awaited.insert(holder);
+                mark("a new holder is added to the batch in flight");
                 let recipients = self.recipients.clone();
-                context.send(holder, JobFrame::Outcomes { batch: self.sent, recipients, pieces: Vec::new() });
+                context.send(holder, JobFrame::Outcomes { batch: self.sent, stamp: 0, recipients, pieces: Vec::new() });
             }
         }
+    }
+
+    /// A recipient may depart after it has ceased to be a holder, which changes no layout.
+    pub fn forget_departed(&mut self, context: &Context) {
+        self.awaited.retain(|holder| context.members.is_live(*holder));
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.awaited.iter().copied()
     }
 
     pub fn hold(&mut self, stream: Stream, end: Offset) {

@@ -54,7 +54,8 @@ pub struct Start<'a> {
 pub trait Processes {
     /// Fails, with the reason, if this machine cannot run the program.
     fn start(&mut self, start: Start<'_>) -> Result<(), String>;
-    /// Ends the process. Its logs and inboxes are closed next, and nothing more is reported of it.
+    /// Ends the process, and drops any log of it that was never reported. Its other logs and its inboxes are closed next,
+    /// and nothing more is reported of it.
     fn stop(&mut self, rank: Rank);
     /// Asks for [`Report::Snapshotted`], after which the rank stands still. This overwrites its last snapshot.
     fn snapshot(&mut self, rank: Rank);

@@ -8,6 +8,7 @@ use crate::host::{Checkpoints, Record, Storage, TransferError};
 use crate::ids::*;
 use crate::journal::{Journal, Mark, Piece};
 use crate::manifest::{Manifest, Parcel};
+use crate::marks::mark;
 use crate::pool::{Claim, JobDecree, Testimony};
 
 /// The file of records is written afresh after this many appends, or at a new checkpoint.
@@ -49,6 +50,9 @@ impl Estate {
         if manifest.journal >= self.journal.start() {
             self.journal.trim(manifest.journal, manifest.stamp);
             self.checkpoints.usable = manifest;
+        } else {
+            mark("a holder keeps a checkpoint that is further on");
+            self.checkpoints.usable.generation = manifest.generation;
         }
     }
 
@@ -118,7 +122,7 @@ impl Keep {
             if host != estate.host {
                 (estate.host, estate.offered, estate.seal) = (host, None, None);
             }
-            post.holders.iter().any(|holder| context.members.heir_to_disk(holder.machine) == Some(context.me))
+            post.is_on_disk_of(context.me, context.members)
         });
         self.reshaped |= self.estates.len() != before;
     }
@@ -135,6 +139,7 @@ impl Keep {
         context: &mut Context,
         from: MachineId,
         testimony: Testimony,
+        stamp: Stamp,
         pieces: Vec<(Rank, Epoch, Piece)>,
     ) {
         let mut before = Vec::new();
@@ -143,7 +148,8 @@ impl Keep {
                 continue;
             };
             if matches!(piece, Piece::Whole(_)) {
-                (estate.following, estate.written) = (true, None);
+                // A new holder has missed the roll calls so far, but none of the outcomes.
+                (estate.following, estate.written, estate.settled) = (true, None, stamp);
             } else {
                 before.push((rank, estate.journal.tip()));
             }
@@ -156,6 +162,7 @@ impl Keep {
     pub fn conclude_inquest(&mut self, lost: MachineId, last: Batch) {
         let Some((_, before)) = self.last_batches.remove(&lost).filter(|(said, _)| said.batch > last) else { return };
         for (rank, tip) in before {
+            mark("an inquest voids outcomes that a holder has");
             self.estates.entry(rank).and_modify(|estate| estate.journal.cut_to(tip));
             self.reshaped = true;
         }
@@ -235,6 +242,7 @@ impl Keep {
         self.answered = ticket;
         if !done {
             (self.failed_at, self.reshaped) = (Some(context.now), true);
+            mark("records do not fit on the disk");
             context.propose_disk_full();
         } else if ticket == self.replacing {
             self.failed_at = None;
@@ -336,19 +344,27 @@ impl Keep {
             context.propose(JobDecree::Testify { lost, witness, testimony });
         }
         if let Some(revival) = context.job.awaits_inventory(witness, context.members) {
-            let claim = |(&rank, estate): (&Rank, &Estate)| {
-                let Manifest { epoch, id, stamp, .. } = estate.checkpoints.usable;
+            // A holder that lost power before its first write has the program's start, like everybody.
+            let blank = Estate::default();
+            let claim = |(rank, _): (Rank, _)| {
+                let estate = self.estates.get(&rank).unwrap_or(&blank);
+                let Manifest { epoch, id, generation, .. } = estate.checkpoints.usable;
                 let whole = estate.checkpoints.usable.parcels().all(|parcel| self.stored.contains(&parcel));
                 let (settled, relied_on) = (estate.settled, estate.relied_on);
                 (whole && estate.is_sound()).then_some(Claim {
                     rank,
                     checkpoint: (epoch, id),
-                    stamp,
+                    generation,
                     settled,
                     relied_on,
                 })
             };
-            let claims = self.estates.iter().filter_map(claim).collect();
+            let claims = context
+                .job
+                .ranks()
+                .filter(|(_, post)| post.is_on_disk_of(witness, context.members))
+                .filter_map(claim)
+                .collect();
             context.propose(JobDecree::Inventory { revival, witness, claims });
         }
     }

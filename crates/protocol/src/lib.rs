@@ -9,6 +9,7 @@ pub mod frame;
 pub mod host;
 pub mod journal;
 pub mod manifest;
+pub mod marks;
 pub mod pool;
 
 mod context;

@@ -12,6 +12,7 @@ use crate::ids::*;
 use crate::keep::Keep;
 use crate::lineage::{Kinship, Lineage};
 use crate::manifest::Parcel;
+use crate::marks::mark;
 use crate::node::Node;
 use crate::pool::{Change, Decree, JobDecree, MachineSpec, Pool};
 use crate::share::Share;
@@ -161,6 +162,7 @@ impl Machine {
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
         self.detector.heard(from);
         if self.node.pool.members.has_departed(from) {
+            mark("a packet from a lost machine is fenced");
             return;
         }
         if let Some((accused, needed)) = self.node.handle_packet(from, packet, now) {
@@ -201,6 +203,7 @@ impl Machine {
 
     /// Does all that can be done now. Returns when to call again at the latest.
     pub fn poll(&mut self, now: Millis, host: &mut dyn Host) -> Millis {
+        self.node.keep_time(now);
         while let Some(changes) = self.node.apply_next() {
             self.follow(&changes, now, host);
         }
@@ -272,7 +275,7 @@ impl Machine {
         }
         self.shares.retain(|id, share| {
             let job = pool.jobs.get(id);
-            job.into_iter().for_each(|job| share.keep.commit(job.generations[0]));
+            job.into_iter().for_each(|job| share.keep.commit(job.generation));
             let over = job.map_or(is_member, |job| job.ending.is_some());
             if over {
                 host.end_job(*id);
@@ -323,13 +326,13 @@ impl Machine {
             outbox.frames.push((pool.jobs[&id].launcher.1, Frame::Job(id, JobFrame::Event(event))));
         }
         let has_seat = pool.members.seats.contains(&me);
-        let is_idle = || pool.running().all(|(_, job)| !job.roster.contains(&me));
+
         self.draining |= member.draining;
         self.disk_full_since = member.disk_full.then(|| self.disk_full_since.unwrap_or(now));
         let wishes = [
             (*serving && has_seat && !member.seated, Decree::Seated(me)),
             (self.draining && !member.draining, Decree::Drain(me)),
-            (member.draining && !has_seat && is_idle(), Decree::Left(me)),
+            (member.draining && pool.is_idle(me), Decree::Left(me)),
             (self.disk_full_since.is_some_and(|since| now >= since + DISK_RETRY), Decree::DiskFull(me, false)),
         ];
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));

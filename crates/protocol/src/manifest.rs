@@ -30,6 +30,8 @@ pub struct Manifest {
     pub id: CheckpointId,
     /// No outcome that it depends on has a later stamp.
     pub stamp: Stamp,
+    /// It is the rank's checkpoint of this generation, or a later one. This tells a disk that has missed a commit.
+    pub generation: Generation,
     pub image: Option<Parcel>,
     pub exited: bool,
     /// Holds the bytes of `sent`, unless there are none.

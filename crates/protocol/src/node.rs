@@ -6,6 +6,7 @@ use crate::frame::{Frame, JobFrame, Packet};
 use crate::host::Network;
 use crate::ids::*;
 use crate::lineage::{Era, Kinship, Lineage};
+use crate::marks::mark;
 use crate::pool::{Change, Decree, Pool};
 
 /// How long a proposal is left to take effect before it is made again.
@@ -14,8 +15,12 @@ const PROPOSE_AGAIN: Millis = 400;
 const ADRIFT_AFTER: Millis = 3_000;
 /// With none for this long, jobs pause.
 const PAUSE_AFTER: Millis = 8_000;
-/// News of a majority ages by this much at each hop, or two nodes could keep it fresh between them.
+/// News of a majority ages by this much at each hop, or two nodes whose clocks differ could keep it fresh.
 const HOP_AGE: Millis = 100;
+/// An agent that has not run for this long may have missed the loss of its seat's majority,
+const OVERSLEPT: Millis = 2_000;
+/// which the seat takes at most this long to notice.
+const SEAT_NOTICES: Millis = 3_000;
 const DECREES_A_FRAME: usize = 4096;
 
 /// Frames and proposals on their way out.
@@ -37,6 +42,8 @@ pub(crate) struct Node {
     /// Whether this node has a seat that is in touch with a majority.
     pub serving: bool,
     majority_at: Millis,
+    polled_at: Millis,
+    doubts_seat_until: Millis,
     /// Decrees that have arrived, to be applied one by one.
     unapplied: VecDeque<Decree>,
     /// Job frames by sender, each waiting for this node to reach its view.
@@ -57,6 +64,8 @@ impl Node {
             outbox: Outbox::default(),
             serving: false,
             majority_at: now,
+            polled_at: now,
+            doubts_seat_until: 0,
             unapplied: VecDeque::new(),
             waiting: BTreeMap::new(),
             asked: None,
@@ -72,17 +81,26 @@ impl Node {
     }
 
     pub fn majority_age(&self, now: Millis) -> Millis {
-        if self.serving { 0 } else { now.saturating_sub(self.majority_at) }
+        let trusted = self.serving && now <= self.polled_at + OVERSLEPT && now >= self.doubts_seat_until;
+        if trusted { 0 } else { now.saturating_sub(self.majority_at) }
+    }
+
+    /// Notes that this node is running. One that has stood still cannot go by what its seat last said.
+    pub fn keep_time(&mut self, now: Millis) {
+        if now > std::mem::replace(&mut self.polled_at, now) + OVERSLEPT {
+            self.doubts_seat_until = now + SEAT_NOTICES;
+            mark("an agent has overslept");
+        }
+        self.majority_at = now - self.majority_age(now);
     }
 
     pub fn set_serving(&mut self, serving: bool, now: Millis) {
-        if self.serving {
-            self.majority_at = now;
-        } else {
+        if !self.serving {
             // What was proposed before may have had no seat to go to.
             self.proposed.clear();
         }
-        self.serving = serving;
+        self.keep_time(now);
+        (self.serving, self.doubts_seat_until) = (serving, 0);
     }
 
     pub fn is_adrift(&self, now: Millis) -> bool {
@@ -94,7 +112,7 @@ impl Node {
     }
 
     pub fn ping(&mut self, peer: MachineId, now: Millis) {
-        self.outbox.frames.push((peer, Frame::Ping { majority_age: self.majority_age(now) }));
+        self.outbox.frames.push((peer, Frame::Ping { sent_at: now }));
     }
 
     /// Takes in decrees that start at index `from`.
@@ -132,13 +150,15 @@ impl Node {
         }
         let mut accusation = None;
         match frame {
-            Frame::Ping { majority_age } | Frame::Pong { majority_age } => {
-                if era == self.lineage.era() {
-                    self.majority_at = self.majority_at.max(now.saturating_sub(majority_age.saturating_add(HOP_AGE)));
-                }
-                if matches!(frame, Frame::Ping { .. }) {
-                    self.outbox.frames.push((from, Frame::Pong { majority_age: self.majority_age(now) }));
-                }
+            Frame::Ping { sent_at } => {
+                self.outbox
+                    .frames
+                    .push((from, Frame::Pong { pinged_at: sent_at, majority_age: self.majority_age(now) }));
+            }
+            Frame::Pong { .. } if era != self.lineage.era() => {}
+Frame::Pong { pinged_at, majority_age } => {
+                let known_at = pinged_at.min(now).saturating_sub(majority_age.saturating_add(HOP_AGE));
+                self.majority_at = self.majority_at.max(known_at);
             }
             Frame::Behind => {
                 let decrees = self.history.iter().skip(view as usize).take(DECREES_A_FRAME).cloned().collect();

@@ -30,7 +30,7 @@ struct Chair {
     next: Call,
     /// The last call to be completed before the one that is out; all outcomes stamped below it were held by then.
     closed: Stamp,
-    /// When the next call is due; none while one is out.
+    /// When the next call is due; none while one is out, or while none may be made.
     due: Option<Millis>,
     commit: Option<JobDecree>,
 }
@@ -51,11 +51,6 @@ pub(crate) struct RollCall {
     ordered_at: Millis,
 }
 
-/// Every call of a layout has a higher number than all of those before.
-pub(crate) fn first_stamp(layout: View) -> Stamp {
-    layout << 32
-}
-
 impl RollCall {
     pub fn neighbours(&self) -> impl Iterator<Item = MachineId> + '_ {
         self.children.iter().copied().chain(self.parent)
@@ -73,7 +68,8 @@ impl RollCall {
         self.children = children.copied().collect();
         self.call = Call { number: first_stamp(context.job.layout), interval: self.call.interval, ..Call::default() };
         (self.open, self.hurried) = (None, false);
-        let chair = Chair { next: self.call, closed: 0, due: Some(context.now), commit: None };
+        let due = (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
+        let chair = Chair { next: self.call, closed: 0, due, commit: None };
         self.chair = (position == Some(0) && context.job.spec.protect != Protect::None).then_some(chair);
         if self.began_at.is_none() && !roster.is_empty() {
             (self.began_at, self.ordered_at) = (Some(context.now), context.now);
@@ -92,7 +88,7 @@ impl RollCall {
         if call.number <= self.call.number {
             return;
         }
-        call.order = call.order.filter(|order| order.generation > context.job.generations[0]);
+        call.order = call.order.filter(|order| order.generation > context.job.generation);
         if call.order.is_some_and(|order| self.call.order.is_none_or(|old| old.generation != order.generation)) {
             self.ordered_at = context.now;
         }

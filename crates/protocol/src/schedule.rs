@@ -19,7 +19,7 @@ pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally) -> Millis 
     if let Some(every) = job.spec.checkpoint_every {
         return every;
     }
-    if job.generations[0] == 0 && tally.cost == 0 {
+    if job.generation == 0 && tally.cost == 0 {
         return FIRST;
     }
     let gap = (running_for + PRIOR_GAP) as f64 / f64::from(job.losses + 1);

@@ -11,7 +11,7 @@ use crate::journal::Journal;
 use crate::keep::Keep;
 use crate::manifest::Manifest;
 use crate::pool::{JobDecree, Origin, Place, Protect, Testimony};
-use crate::roll_call::{RollCall, first_stamp};
+use crate::roll_call::RollCall;
 use crate::soundings::files_of;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
@@ -55,7 +55,7 @@ impl Share {
     /// The machines that the job cannot go on without a link to.
     pub fn needs(&self, context: &Context, needed: &mut BTreeSet<MachineId>) {
         let sources = self.restores.keys().flat_map(|rank| context.post(*rank).sources(context.members));
-        needed.extend(self.tenants.values().flat_map(Tenant::needs).chain(sources));
+        needed.extend(self.tenants.values().flat_map(Tenant::needs).chain(sources).chain(self.gate.awaited()));
         needed.extend(self.streams.peers().chain(self.roll_call.neighbours()).chain(self.keep.hosts()));
     }
 
@@ -90,7 +90,7 @@ impl Share {
     /// Brings this machine in line with the pool's state, after each decree.
     pub fn follow(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         self.stirred = true;
-        let generation = context.job.generations[0];
+        let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.roll_call.committed();
             self.with_tenants(context, host, |tenants, context, around| {
@@ -103,7 +103,7 @@ impl Share {
             self.cost = if self.cost == 0 { cost } else { cost.min(self.cost + self.cost / 4 + 1) };
         }
         if std::mem::replace(&mut self.layout, context.job.layout) == context.job.layout {
-            return;
+            return self.gate.forget_departed(context);
         }
         self.streams.stamp = self.streams.stamp.max(first_stamp(self.layout));
         self.roll_call.follow_layout(context);
@@ -227,11 +227,12 @@ impl Share {
                     }),
                 }
             }
-            JobFrame::Outcomes { batch, recipients, pieces } => {
+            JobFrame::Outcomes { batch, stamp, recipients, pieces } => {
                 self.keep.handle_outcomes(
                     context,
                     from,
                     Testimony { batch, recipients, received_as: context.me },
+                    stamp,
                     pieces,
                 );
             }
@@ -373,7 +374,7 @@ impl Share {
         if self.gate.can_send() {
             let (batch, mut pieces) = (self.gate.barrier(), BTreeMap::new());
             self.tenants.values_mut().for_each(|tenant| tenant.fill_batch(batch, &mut pieces));
-            self.gate.send(context, pieces);
+            self.gate.send(context, self.streams.stamp, pieces);
         }
         while let Some((stream, end)) = self.gate.release(self.streams.exposed, self.roll_call.durable) {
             self.streams.clear(context, host, stream, end);
@@ -415,7 +416,9 @@ impl Share {
         let member = &context.members.live[&context.me];
         // A full disk is being replaced as a holder, which may itself need roll calls.
         let written = self.keep.is_durable(ticket) || member.disk_full;
-        if !written || !self.gate.has_passed(barrier) || !self.roll_call.has_heard_children() {
+        // A rank whose holders were lost before it was restored is about to be stranded.
+        let orphaned = self.restores.keys().any(|rank| context.post(*rank).sources(context.members).next().is_none());
+        if !written || orphaned || !self.gate.has_passed(barrier) || !self.roll_call.has_heard_children() {
             return;
         }
         let gauges = host.gauges();

@@ -65,8 +65,8 @@ pub struct Testimony {
 pub struct Claim {
     pub rank: Rank,
     pub checkpoint: (Epoch, CheckpointId),
-    /// When the checkpoint was made.
-    pub stamp: Stamp,
+    /// The checkpoint is of this generation, or later.
+    pub generation: Generation,
     /// The journal has every outcome stamped below this.
     pub settled: Stamp,
     /// Outcomes stamped below this are known to have been relied on.

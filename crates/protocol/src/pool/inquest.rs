@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use super::{Change, Holder, Job, Members, Origin, Place, Post, Testimony};
 use crate::ids::*;
+use crate::marks::mark;
 
 #[derive(Clone, Debug)]
 pub(super) struct Inquest {
@@ -62,6 +63,7 @@ impl Inquest {
             let said = &self.heard[&machine];
             if holder.ready && said.batch >= cut && (said.batch == 0 || said.received_as == holder.machine) {
                 holders.push(Holder { machine, ready: true, wanted: true });
+                mark("a holder that was given up is reinstated");
             }
         }
         (!holders.is_empty()).then_some(holders)

@@ -1,6 +1,7 @@
 //! A job as the whole pool sees it: where each rank is, under which epoch, and who holds its copies.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::inquest::Inquest;
@@ -78,6 +79,11 @@ impl Post {
         self.live_holders(members).filter(|holder| holder.ready).map(|holder| holder.machine)
     }
 
+    /// Whether `machine` is one of the holders, or has the disk of one.
+    pub fn is_on_disk_of(&self, machine: MachineId, members: &Members) -> bool {
+        self.holders.iter().any(|holder| members.heir_to_disk(holder.machine) == Some(machine))
+    }
+
     /// Fences the present process for good.
     pub(super) fn renew(&mut self, place: Place, origin: Origin) {
         self.epoch.0 += 1;
@@ -104,8 +110,8 @@ pub struct Job {
     pub layout: View,
     /// The machines that host or hold ranks, in the order of the roll call's tree.
     pub roster: Vec<MachineId>,
-    /// The last two generations to be committed, the later first.
-    pub generations: [Generation; 2],
+    /// The last generation to be committed.
+    pub generation: Generation,
     /// The size of the largest image in the last generation.
     pub image_bytes: u64,
     pub losses: u32,
@@ -118,6 +124,8 @@ pub struct Job {
     pub ending: Option<Ending>,
     pub(super) inquests: BTreeMap<MachineId, Inquest>,
     pub(super) revival: Option<Revival>,
+    /// The stamps whose outcomes revivals have discarded.
+    pub(super) void: Vec<Range<Stamp>>,
 }
 
 impl Job {
@@ -139,7 +147,7 @@ impl Job {
             spec,
             layout: 0,
             roster: Vec::new(),
-            generations: [0; 2],
+            generation: 0,
             image_bytes: 0,
             losses: 0,
             switches: 0,
@@ -148,6 +156,7 @@ impl Job {
             ending: None,
             inquests: BTreeMap::new(),
             revival: None,
+            void: Vec::new(),
         }
     }
 
@@ -169,6 +178,16 @@ impl Job {
 
     pub fn is_suspended(&self) -> bool {
         self.switches % 2 == 1
+    }
+
+    /// Whether some rank's last outcomes are not agreed on, or are with nobody who answers roll calls. Nothing may be
+    /// called durable then, or a revival would take for whole a journal that is not.
+    pub(crate) fn has_outcomes_in_doubt(&self, members: &Members) -> bool {
+        self.posts.iter().any(|post| match post.place {
+            Place::Lost(_) | Place::Stranded => true,
+            Place::Waiting => post.origin != Origin::Launch && post.sources(members).next().is_none(),
+            Place::On(_) => false,
+        })
     }
 
     /// Why the job must stand still, as far as the ledger knows.
@@ -253,8 +272,8 @@ impl Job {
                 post.map(|post| post.renew(Place::Waiting, origin(post))).is_some() || new
             }
             JobDecree::Commit { generation, layout, image_bytes } => {
-                if layout == self.layout && generation > self.generations[0] {
-                    self.generations = [generation, self.generations[0]];
+                if layout == self.layout && generation > self.generation {
+                    self.generation = generation;
                     self.image_bytes = image_bytes;
                 }
                 false

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::MachineSpec;
 use crate::ids::*;
+use crate::marks::mark;
 
 const SEATS: usize = 5;
 
@@ -110,6 +111,12 @@ impl Members {
             let free = self.live.values().filter(|member| !member.draining && !self.seats.contains(&member.spec.id));
             let Some(chosen) = free.min_by_key(|member| (in_zone(&member.spec.zone), member.order())) else { break };
             self.seats.push(chosen.spec.id);
+        }
+        // Without a seat nobody could join. Those who gave theirs up to drain may well still have their votes.
+        if self.seats.is_empty() {
+            mark("only draining machines are left to take the seats");
+            self.seats
+                .extend(self.live.values().filter(|member| member.seated).map(|member| member.spec.id).take(SEATS));
         }
         // A draining seat keeps its vote until another has one.
         if self.seats.iter().any(|seat| self.live[seat].seated && !self.live[seat].draining) {

@@ -62,6 +62,11 @@ impl Pool {
         self.jobs.iter().find(|(_, job)| job.spec.submitter == launcher).map(|(id, _)| *id)
     }
 
+    /// Whether the machine has no seat, and no part in any job.
+    pub fn is_idle(&self, machine: MachineId) -> bool {
+        !self.members.seats.contains(&machine) && self.running().all(|(_, job)| !job.roster.contains(&machine))
+    }
+
     /// Applies the next decree.
     pub fn apply(&mut self, decree: &Decree) -> Vec<Change> {
         self.view += 1;
@@ -78,7 +83,8 @@ impl Pool {
             Decree::Drain(machine) => self.update(*machine, |member| member.draining = true),
             Decree::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = *full),
             Decree::Lost(machine) if self.members.is_live(*machine) => self.remove(*machine, true, &mut changes),
-            Decree::Left(machine) => self.remove(*machine, false, &mut changes),
+            // A rank may have arrived since the machine found itself empty.
+            Decree::Left(machine) if self.is_idle(*machine) => self.remove(*machine, false, &mut changes),
             Decree::Submit(spec) if self.submitted_by(spec.submitter).is_none() && spec.size <= MAX_RANKS => {
                 self.jobs.insert(JobId(self.jobs.len() as u32 + 1), Job::new(spec.clone()));
             }
@@ -125,9 +131,9 @@ impl Pool {
         let mut loads = placement::Loads::new();
         self.running().filter(|(other, _)| *other != id).for_each(|(_, job)| placement::count_homes(job, &mut loads));
         let (job, members) = (self.jobs.get_mut(&id).expect("running"), &self.members);
-        if let Some(reason) =
-            job.unfit.values().next().filter(|_| members.live.keys().all(|m| job.unfit.contains_key(m)))
-        {
+        // A job that has run before waits for a machine like the ones that it lost.
+        let hopeless = || job.losses == 0 && members.live.keys().all(|machine| job.unfit.contains_key(machine));
+        if let Some(reason) = job.unfit.values().next().filter(|_| !members.live.is_empty() && hopeless()) {
             job.end(Ending::failure(format!("no machine can run the program: {reason}")));
             return;
         }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{Change, Claim, Holder, Job, Members, Origin, Place, Post};
 use crate::ids::*;
+use crate::marks::mark;
 
 #[derive(Clone, Debug)]
 pub(super) struct Revival {
@@ -67,12 +68,11 @@ impl Job {
         // An old disk shows itself by a checkpoint from before a committed generation, or by a journal that stops
         // short of what others know was relied on.
         let relied_on = offers.iter().flatten().map(|(_, claim)| claim.relied_on).max().unwrap_or(0);
-        let committed = self.generations[0] > 0;
+
         for claims in &mut offers {
             let newest = claims.iter().map(|(_, claim)| claim.checkpoint).max();
             claims.retain(|(_, claim)| {
-                let current = claim.stamp >= self.generations[1] && (claim.checkpoint.1.0 > 0 || !committed);
-                Some(claim.checkpoint) == newest && current && claim.settled >= relied_on
+                Some(claim.checkpoint) == newest && claim.generation >= self.generation && claim.settled >= relied_on
             });
         }
         self.stranded =
@@ -80,7 +80,11 @@ impl Job {
         if !self.stranded.is_empty() {
             return false;
         }
-        let below = offers.iter().flatten().map(|(_, claim)| claim.settled).min().unwrap_or(0);
+        let settled = offers.iter().flatten().map(|(_, claim)| claim.settled).min().unwrap_or(0);
+        // A disk may have lost power again before it had recorded an earlier revival's cut.
+        let void = self.void.iter().find(|void| void.contains(&settled));
+        let below = void.inspect(|_| mark("a revival follows another at once")).map_or(settled, |void| void.start);
+        self.void.push(below..first_stamp(revival.began));
         for (post, claims) in self.posts.iter_mut().zip(offers) {
             post.holders = claims.iter().map(|&(machine, _)| Holder { machine, ready: true, wanted: true }).collect();
             post.holders.dedup();

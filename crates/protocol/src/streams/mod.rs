@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::frame::{Digest, JobFrame, StreamFrame};
 use crate::host::Tapes;
 use crate::ids::*;
+use crate::marks::mark;
 use crate::pool::Protect;
 use inbound::{Inbound, REPORT_EVERY};
 use outbound::Outbound;
@@ -103,6 +104,7 @@ impl Streams {
             (out.start, out.restored_at) = (range.start, range.end);
             // A receiver that spoke first was taken to need the stream from its start.
             if let Some(flow) = out.flow.take() {
+                mark("a receiver resumes before its sender is restored");
                 let resumed = out.resume(*stream, flow.next, flow.credit, flow.check.into_digests());
                 self.failure = self.failure.take().or(resumed.err());
             }
@@ -131,6 +133,7 @@ impl Streams {
                 (inbound.shared, inbound.delivered) = (false, tapes.log_end(stream));
                 let from = if replay { out.start.max(out.replayable).max(out.restored_at) } else { inbound.delivered };
                 inbound.digests = Digests::of_log(tapes, stream, from..inbound.delivered);
+                mark("a shared log becomes an inbox");
             }
             tapes.close_log(stream);
         }
@@ -190,6 +193,7 @@ impl Streams {
         let forward = matches!(frame, StreamFrame::Ask | StreamFrame::Data { .. });
         let (sender, receiver) = if forward { (from, context.me) } else { (context.me, from) };
         if !context.is_current(stream.from, epochs.0, sender) || !context.is_current(stream.to, epochs.1, receiver) {
+            mark("a stream frame is fenced");
             return;
         }
         match frame {
@@ -226,6 +230,7 @@ impl Streams {
                 self.written.push(stream);
             }
             StreamFrame::Credit(credit) => {
+                mark("credit is extended");
                 let stamp = self.stamp;
                 let out = self.outbound(context, stream);
                 out.flow.iter_mut().for_each(|flow| flow.credit = credit);
@@ -254,6 +259,7 @@ impl Streams {
             if let Err(difference) = flow.check.advance(tapes, stream, end) {
                 self.failure.get_or_insert(difference);
             } else if end < flow.next {
+                mark("duplicates are suppressed");
                 out.trim(tapes, stream);
             } else if out.end.is_local(context) {
                 out.shared = true;

@@ -45,9 +45,9 @@ impl Outbound {
     pub fn resume(&mut self, stream: Stream, from: Offset, credit: Offset, digests: Vec<Digest>) -> Result<(), String> {
         if from < self.start {
             return Err(format!(
-                "rank {} was restored from a copy older than its last saved checkpoint, perhaps on an old disk: rank \
-                 {} no longer has the messages that it needs. The job must be started again",
-                stream.to, stream.from
+                "rank {} was restored from a copy older than its last saved checkpoint, perhaps on an old disk, and \
+                 the messages that it needs are gone. The job must be started again",
+                stream.to
             ));
         }
         let check = ReplayCheck::new(stream, digests, self.restored_at, self.start);

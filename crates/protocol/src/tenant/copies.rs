@@ -8,6 +8,7 @@ use crate::gate::Gate;
 use crate::ids::*;
 use crate::journal::{Journal, Mark, Piece};
 use crate::manifest::{Manifest, Parcel};
+use crate::marks::mark;
 
 const RETRY: Millis = 500;
 
@@ -121,6 +122,7 @@ impl Copies {
             copy.seal = done.then_some((number, true));
             if !done {
                 (copy.failures, copy.retry_at) = (copy.failures + 1, now + RETRY);
+                mark("a seal fails");
             }
         }
     }

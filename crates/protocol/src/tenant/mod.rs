@@ -239,6 +239,7 @@ impl Tenant {
     /// Publishes what a draft owes, and describes the two.
     fn manifest(
         &mut self,
+        context: &Context,
         around: &mut Surroundings,
         draft: &Draft,
         id: CheckpointId,
@@ -251,6 +252,7 @@ impl Tenant {
             epoch: self.epoch,
             id,
             stamp: draft.stamp,
+            generation: draft.pledged.unwrap_or(0).max(context.job.generation),
             image: draft.image,
             exited: draft.image.is_none(),
             owed,

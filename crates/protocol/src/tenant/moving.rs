@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::frame::{Handover, HostFrame, JobFrame};
 use crate::ids::*;
 use crate::manifest::Manifest;
+use crate::marks::mark;
 use crate::pool::JobDecree;
 
 const RETRY: Millis = 2_000;
@@ -38,7 +39,7 @@ impl Tenant {
             }
             return;
         };
-        let manifest = self.manifest(around, &draft, self.base.id, None);
+        let manifest = self.manifest(context, around, &draft, self.base.id, None);
         let number = self.next_parcel().serial;
         let handover =
             Handover { number, manifest: manifest.clone(), base: self.base.clone(), journal: self.journal.clone() };
@@ -66,11 +67,13 @@ impl Tenant {
         if !done {
             self.call_off_move(around);
             self.move_after = now + RETRY;
+            mark("a handover fails");
         }
     }
 
     pub(super) fn call_off_move(&mut self, around: &mut Surroundings) {
         let Some(Move { draft: Some(draft), sent, .. }) = self.moving.take() else { return };
+        mark("a snapshot for a move is dropped");
         let owed = sent.and_then(|(_, manifest)| manifest.owed);
         draft.image.into_iter().chain(owed).for_each(|parcel| around.host.withdraw(parcel));
         around.streams.unpin(around.host, self.rank);

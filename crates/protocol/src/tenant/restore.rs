@@ -8,6 +8,7 @@ use crate::host::{Storage, TransferError};
 use crate::ids::*;
 use crate::journal::Journal;
 use crate::manifest::Manifest;
+use crate::marks::mark;
 use crate::pool::JobDecree;
 
 /// A holder is given up after this many unsound answers. One may only mean that it had just replaced its checkpoint.
@@ -39,6 +40,7 @@ impl Restore {
     }
 
     fn failed(&mut self, holder: MachineId, unsound: bool, now: Millis) {
+        mark("a restore turns to another holder");
         let (all, unsound_ones) = self.failures.entry(holder).or_default();
         (*all, *unsound_ones) = (*all + 1, *unsound_ones + u32::from(unsound));
         self.step = Step::Choosing { after: if *all > 1 { now + 200 } else { now } };

@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::event::RankEvent;
 use crate::ids::*;
 use crate::manifest::Manifest;
+use crate::marks::mark;
 use crate::pool::Protect;
 
 /// Copying the last checkpoint to a new holder is given up for a fresh one after this many failures.
@@ -80,21 +81,28 @@ impl Tenant {
             Some(_) => draft.sealed && waited >= (2 * interval).max(10_000),
         };
         let unpacked = draft.packed.is_none();
-        if (exposed || impatient) && !self.is_sealing_alone() {
-            self.pack(around, None);
+        // A checkpoint that is on its way alone stands in for a generation only if its manifest says so.
+        let mislabelled = draft.packed.as_ref().is_some_and(|packed| Some(packed.manifest.generation) < draft.pledged);
+        if mislabelled || (exposed || impatient) && !self.is_sealing_alone() {
+            mark(match () {
+                _ if mislabelled => "a checkpoint that goes alone joins a generation",
+                _ if exposed => "a rank has lost all of its holders",
+                _ => "a rank stops waiting for its generation",
+            });
+            self.pack(context, around, None);
         } else if let Some(order) =
             order.filter(|order| order.pack && unpacked && self.pledge == Some((order.generation, false)))
         {
-            self.pack(around, Some(order.generation));
+            self.pack(context, around, Some(order.generation));
         }
         self.seal_draft(context, around);
     }
 
-    fn pack(&mut self, around: &mut Surroundings, generation: Option<Generation>) {
+    fn pack(&mut self, context: &Context, around: &mut Surroundings, generation: Option<Generation>) {
         self.unpack(around);
         let id = CheckpointId(self.base.id.0 + 1);
         let mut draft = self.draft.take().expect("only a draft is packed");
-        draft.packed = Some(Packed { manifest: self.manifest(around, &draft, id, generation), generation });
+        draft.packed = Some(Packed { manifest: self.manifest(context, around, &draft, id, generation), generation });
         self.draft = Some(draft);
         self.copies.forget_seals();
     }
