@@ -1,0 +1,61 @@
+//! Promise 4: once a rank is replaced, nothing from its old process is accepted.
+//!
+//! A node must refuse it as soon as it knows all that the replacement's machine knew when it started it.
+
+use bytes::Bytes;
+use holdfast_protocol::frame::{JobFrame, Reply};
+use holdfast_protocol::{Epoch, JobId, Rank, Stream, View};
+use rustc_hash::FxHashMap;
+
+use super::{Sight, Verdict};
+use crate::world::SiteId;
+
+#[derive(Default)]
+pub(super) struct Fence {
+    starts: FxHashMap<(JobId, Rank), Vec<(Epoch, View)>>,
+    /// By address, which the bytes keep for as long as they are here.
+    arrived: FxHashMap<(SiteId, *const u8), (JobId, Stream, Epoch, Bytes)>,
+}
+
+impl Fence {
+    pub fn see(&mut self, sight: &Sight) -> Verdict {
+        match *sight {
+            Sight::Started { job, rank, epoch, views: (_, view), .. } => {
+                let starts = self.starts.entry((job, rank)).or_default();
+                if starts.iter().any(|(earlier, _)| *earlier == epoch) {
+                    return Err(format!("job {job} rank {rank} has two processes under epoch {epoch}"));
+                }
+                starts.push((epoch, view));
+            }
+            Sight::Arrived { job, site, stream, epoch, bytes } => {
+                self.arrived.insert((site, bytes.as_ptr()), (job, stream, epoch, bytes.clone()));
+            }
+            Sight::Delivered { site, view, bytes } => {
+                let (job, stream, epoch, _) = self.arrived.remove(&(site, bytes)).ok_or("bytes came from nowhere")?;
+                return self.accepts(site, view, (job, stream.from, epoch), "messages or output");
+            }
+            Sight::Said { job, site, view, frame: &JobFrame::ToHost { rank, epoch, ref frame } } => {
+                if matches!(frame, Reply::Sealed { done: true, .. }) {
+                    return self.accepts(site, view, (job, rank, epoch), "a checkpoint");
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn accepts(&self, site: SiteId, view: View, (job, rank, epoch): (JobId, Rank, Epoch), what: &str) -> Verdict {
+        match self
+            .starts
+            .get(&(job, rank))
+            .into_iter()
+            .flatten()
+            .find(|(later, known)| *later > epoch && *known <= view)
+        {
+            Some((later, _)) => {
+                Err(format!("site {site} takes {what} from epoch {epoch} of rank {rank}, replaced by {later}"))
+            }
+            None => Ok(()),
+        }
+    }
+}

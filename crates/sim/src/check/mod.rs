@@ -1,0 +1,182 @@
+//! One checker for each promise. They go by what the world sees happen, and call none of the protocol's logic.
+
+mod bounds;
+mod fence;
+mod liveness;
+mod messages;
+mod output;
+mod pause;
+mod returned;
+mod saved;
+
+use bytes::Bytes;
+use holdfast_protocol::event::Event;
+use holdfast_protocol::frame::JobFrame;
+use holdfast_protocol::manifest::{Manifest, Parcel};
+use holdfast_protocol::pool::{Decree, Ending};
+use holdfast_protocol::{Epoch, JobId, MachineId, Millis, Rank, Stream, View};
+use rustc_hash::FxHashMap;
+
+use crate::program::Toy;
+use crate::scenario::JobPlan;
+use crate::world::SiteId;
+
+/// What a run must keep to. The first six are the design's promises, in its order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    Output,
+    Messages,
+    Saved,
+    Fence,
+    Pause,
+    Returned,
+    /// Once faults stop the job ends, and fails only for a reason.
+    Liveness,
+    Bounds,
+    /// An assertion failed, in the protocol or in the terms on which it is driven.
+    Invariant,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub what: String,
+}
+
+/// Something that the world has seen. A `view` is how many decrees a node had applied.
+pub(crate) enum Sight<'a> {
+    /// The machine's view lay between `views`.
+    Started {
+        job: JobId,
+        rank: Rank,
+        epoch: Epoch,
+        machine: MachineId,
+        views: (View, View),
+        progress: u64,
+    },
+    Ran {
+        job: JobId,
+        rank: Rank,
+        epoch: Epoch,
+        progress: u64,
+        awake_for: Millis,
+    },
+    Killed {
+        job: JobId,
+        rank: Rank,
+        epoch: Epoch,
+    },
+    Finished {
+        job: JobId,
+        rank: Rank,
+        epoch: Epoch,
+        toy: &'a Toy,
+    },
+    Captured {
+        job: JobId,
+        parcel: Parcel,
+        progress: u64,
+    },
+    /// A manifest and its parcels are on a disk.
+    Durable {
+        job: JobId,
+        rank: Rank,
+        site: SiteId,
+        manifest: &'a Manifest,
+    },
+    /// The parcels of one job on one disk.
+    Stock {
+        site: SiteId,
+        parcels: &'a [Parcel],
+    },
+    Said {
+        job: JobId,
+        site: SiteId,
+        view: View,
+        frame: &'a JobFrame,
+    },
+    /// Bytes from a process of this epoch have reached a node.
+    Arrived {
+        job: JobId,
+        site: SiteId,
+        stream: Stream,
+        epoch: Epoch,
+        bytes: &'a Bytes,
+    },
+    /// The bytes at this address were put in an inbox.
+    Delivered {
+        site: SiteId,
+        view: View,
+        bytes: *const u8,
+    },
+    Published {
+        job: JobId,
+        stream: Stream,
+        bytes: &'a [u8],
+    },
+    Told {
+        job: JobId,
+        event: &'a Event,
+    },
+    /// The job's launcher is gone.
+    Detached(JobId),
+    Decreed {
+        view: View,
+        decree: &'a Decree,
+    },
+    Died(MachineId),
+    /// The site's disk is now an old or an empty one.
+    Reverted(SiteId),
+    /// Of some rank, only copies on old or damaged disks were left.
+    RevivedFromHarmedDisks(JobId),
+    Conditions {
+        majority: bool,
+        machines: usize,
+    },
+    Ended {
+        job: JobId,
+        plan: &'a JobPlan,
+        ending: &'a Ending,
+        copies_remain: bool,
+        harmed_disks: usize,
+    },
+    Survey {
+        overdue: bool,
+    },
+}
+
+type Verdict = Result<(), String>;
+
+/// The memory of each rank's latest process to finish.
+type Finishers = FxHashMap<(JobId, Rank), (Epoch, Toy)>;
+
+#[derive(Default)]
+pub(crate) struct Checkers {
+    finishers: Finishers,
+    output: output::Output,
+    saved: saved::Saved,
+    fence: fence::Fence,
+    pause: pause::Pause,
+    returned: returned::Returned,
+    liveness: liveness::Liveness,
+}
+
+impl Checkers {
+    pub fn see(&mut self, now: Millis, sight: &Sight) -> Result<(), (Promise, String)> {
+        if let Sight::Finished { job, rank, epoch, toy } = *sight
+            && self.finishers.get(&(job, rank)).is_none_or(|(latest, _)| *latest < epoch)
+        {
+            self.finishers.insert((job, rank), (epoch, toy.clone()));
+        }
+        let breaks = |promise| move |what| (promise, what);
+        messages::see(sight, &self.finishers).map_err(breaks(Promise::Messages))?;
+        self.output.see(sight, &self.finishers).map_err(breaks(Promise::Output))?;
+        self.saved.see(sight).map_err(breaks(Promise::Saved))?;
+        self.fence.see(sight).map_err(breaks(Promise::Fence))?;
+        self.pause.see(now, sight).map_err(breaks(Promise::Pause))?;
+        self.returned.see(sight, &self.saved).map_err(breaks(Promise::Returned))?;
+        self.liveness.see(sight).map_err(breaks(Promise::Liveness))?;
+        bounds::see(sight).map_err(breaks(Promise::Bounds))
+    }
+}

@@ -1,0 +1,86 @@
+//! Promise 1: a completed job's output is that of a run without failures.
+//!
+//! That run is made here, on plain queues, with the outcomes that the ranks' last processes remember.
+
+use holdfast_protocol::{JobId, Lane, Offset, Rank, Stream};
+use std::collections::BTreeMap;
+
+use super::{Finishers, Sight, Verdict};
+use crate::program::{Program, Runtime, Toy, Yield, file_reply};
+
+type Streams = BTreeMap<Stream, Vec<u8>>;
+
+#[derive(Default)]
+pub(super) struct Output {
+    published: BTreeMap<JobId, Streams>,
+}
+
+impl Output {
+    pub fn see(&mut self, sight: &Sight, finishers: &Finishers) -> Verdict {
+        match *sight {
+            Sight::Published { job, stream, bytes } if stream.lane != Lane::Exit => {
+                self.published.entry(job).or_default().entry(stream).or_default().extend(bytes);
+            }
+            Sight::Ended { job, plan, ending, .. } if ending.code == 0 => {
+                let mut expected = undisturbed(plan.program, |rank| &finishers[&(job, rank)].1.outcomes)?;
+                expected.retain(|stream, _| stream.to == Rank::LAUNCHER);
+                let published = self.published.remove(&job).unwrap_or_default();
+                let mut streams = expected.keys().chain(published.keys());
+                if let Some(stream) = streams.find(|stream| expected.get(stream) != published.get(stream)) {
+                    return Err(format!("job {job} published other bytes on {stream:?} than an undisturbed run"));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn undisturbed<'a>(program: Program, outcomes: impl Fn(Rank) -> &'a Vec<u64>) -> Result<Streams, String> {
+    let mut ranks: Vec<_> =
+        (0..program.size).map(Rank).map(|rank| (Toy::new(program, rank), &outcomes(rank)[..])).collect();
+    let mut streams = Streams::new();
+    while !ranks.is_empty() {
+        let mut moved = false;
+        ranks.retain_mut(|(toy, script)| {
+            let (before, pause) = (toy.progress, toy.run(&mut Plain { streams: &mut streams, script }));
+            moved |= pause != Yield::Blocked || toy.progress > before;
+            pause != Yield::Finished
+        });
+        if !moved {
+            return Err("no undisturbed run has the outcomes that the ranks saw".into());
+        }
+    }
+    Ok(streams)
+}
+
+struct Plain<'a, 'b> {
+    streams: &'a mut Streams,
+    script: &'a mut &'b [u64],
+}
+
+impl Runtime for Plain<'_, '_> {
+    fn clock(&mut self) -> u64 {
+        self.script.split_off_first().copied().unwrap_or_default()
+    }
+
+    fn choose(&mut self, _: &[(Stream, Offset)], _: bool) -> Option<u64> {
+        self.script.split_off_first().copied()
+    }
+
+    fn wait_for(&mut self, sources: &[(Stream, Offset)]) -> Option<Rank> {
+        Some(sources[0].0.from)
+    }
+
+    fn read(&mut self, stream: Stream, at: Offset) -> &[u8] {
+        self.streams.get(&stream).map_or(&[], |bytes| &bytes[at as usize..])
+    }
+
+    fn write(&mut self, stream: Stream, _: Offset, bytes: &[u8]) {
+        self.streams.entry(stream).or_default().extend(bytes);
+        if stream.lane == Lane::Files {
+            let back = Stream { from: Rank::LAUNCHER, to: stream.from, lane: Lane::Files };
+            self.streams.entry(back).or_default().extend(file_reply(bytes));
+        }
+    }
+}

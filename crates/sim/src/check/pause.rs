@@ -1,0 +1,84 @@
+//! Promise 5: below its minimum of machines, or without a majority of coordinators, a job pauses and says so.
+
+use holdfast_protocol::event::Event;
+use holdfast_protocol::pool::Decree;
+use holdfast_protocol::{JobId, MachineId, Millis};
+use std::collections::BTreeMap;
+
+use super::{Sight, Verdict};
+
+const WITHIN: Millis = 15_000;
+/// When a machine has stood still, its ranks may run before its agent does.
+const WAKING: Millis = 5;
+
+struct Watched {
+    submitter: MachineId,
+    min_machines: usize,
+    /// Since when it has had to pause.
+    since: Option<Millis>,
+    /// Whether its launcher last said that it is paused; none if there is nobody to say so.
+    says_so: Option<bool>,
+    launched_at: Millis,
+    ended: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Pause {
+    jobs: BTreeMap<JobId, Watched>,
+    majority: bool,
+    machines: usize,
+}
+
+impl Pause {
+    pub fn see(&mut self, now: Millis, sight: &Sight) -> Verdict {
+        let is_due = |job: &Watched| job.since.is_some_and(|since| now > since + WITHIN);
+        match *sight {
+            Sight::Conditions { majority, machines } => {
+                // Only a majority can find out how many machines are left.
+                if majority && !self.majority {
+                    self.jobs.values_mut().for_each(|job| job.since = None);
+                }
+                (self.majority, self.machines) = (majority, machines);
+            }
+            Sight::Decreed { decree: Decree::Submit(spec), .. }
+                if self.jobs.values().all(|job| job.submitter != spec.submitter) =>
+            {
+                let (submitter, min_machines) = (spec.submitter, spec.min_machines as usize);
+                let job =
+                    Watched { submitter, min_machines, since: None, says_so: None, launched_at: now, ended: false };
+                self.jobs.insert(JobId(self.jobs.len() as u32 + 1), job);
+            }
+            Sight::Told { job, event } => {
+                let Watched { says_so, ended, launched_at, .. } = self.jobs.get_mut(&job).expect("submitted");
+                if *ended {
+                    return Ok(());
+                }
+                if says_so.is_none() {
+                    *launched_at = now;
+                }
+                *says_so =
+                    Some(matches!(event, Event::Paused(_)) || *says_so == Some(true) && *event != Event::Resumed);
+                return Ok(());
+            }
+            Sight::Detached(job) | Sight::Ended { job, .. } => {
+                let job = self.jobs.get_mut(&job).expect("submitted");
+                job.says_so = None;
+                job.ended |= matches!(sight, Sight::Ended { .. });
+            }
+            Sight::Ran { job, rank, awake_for, .. } if is_due(&self.jobs[&job]) && awake_for > WAKING => {
+                return Err(format!("job {job} should have paused {WITHIN} ms ago, but rank {rank} runs"));
+            }
+            Sight::Survey { .. } => {
+                let is_silent = |job: &Watched| job.says_so == Some(false) && now > job.launched_at + WITHIN;
+                let silent = self.jobs.iter().find(|(_, job)| is_due(job) && is_silent(job));
+                return silent
+                    .map_or(Ok(()), |(job, _)| Err(format!("the launcher does not say that job {job} is paused")));
+            }
+            _ => return Ok(()),
+        }
+        for job in self.jobs.values_mut() {
+            job.since = (!self.majority || self.machines < job.min_machines).then(|| job.since.unwrap_or(now));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! Promise 6: a machine that returns with an old or empty disk catches up before it answers.
+
+use holdfast_protocol::frame::{JobFrame, Reply};
+use rustc_hash::FxHashSet;
+
+use super::saved::Saved;
+use super::{Sight, Verdict};
+use crate::world::SiteId;
+
+#[derive(Default)]
+pub(super) struct Returned {
+    reverted: FxHashSet<SiteId>,
+}
+
+impl Returned {
+    pub fn see(&mut self, sight: &Sight, saved: &Saved) -> Verdict {
+        match *sight {
+            Sight::Reverted(site) => _ = self.reverted.insert(site),
+            Sight::Said {
+                job,
+                site,
+                frame: &JobFrame::ToHost { rank, epoch, frame: Reply::Estate(Some(ref estate)) },
+                ..
+            } if self.reverted.contains(&site) => {
+                let (offered, floor) = (saved.progress_of(job, rank, &estate.0), saved.floor(job, rank, epoch));
+                if offered < floor {
+                    return Err(format!("site {site} offers rank {rank} at {offered}, but it was saved at {floor}"));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

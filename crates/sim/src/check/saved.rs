@@ -1,0 +1,131 @@
+//! Promise 3: *saved* means durable on two other machines; no rank goes back past that, and no survivor goes back at all.
+
+use holdfast_protocol::event::{Event, RankEvent};
+use holdfast_protocol::frame::JobFrame;
+use holdfast_protocol::manifest::{Manifest, Parcel};
+use holdfast_protocol::pool::{Decree, JobDecree, Protect};
+use holdfast_protocol::{CheckpointId, Epoch, JobId, MachineId, Rank, View};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Sight, Verdict};
+use crate::world::SiteId;
+
+/// A rank's newest process.
+struct Newest {
+    epoch: Epoch,
+    machine: MachineId,
+    view: View,
+    progress: u64,
+    killed: bool,
+}
+
+#[derive(Default)]
+struct Story {
+    newest: Option<Newest>,
+    /// How far the furthest saved checkpoint had come.
+    saved: u64,
+    images: Vec<(Parcel, u64)>,
+    /// The disks that have had each checkpoint, and how far it had come.
+    durable: Vec<((Epoch, CheckpointId), SiteId, u64)>,
+}
+
+#[derive(Default)]
+pub(super) struct Saved {
+    ranks: FxHashMap<(JobId, Rank), Story>,
+    /// Machines that have died or been declared lost.
+    gone: FxHashSet<MachineId>,
+    /// When all ranks of a job were last declared lost together.
+    revived: FxHashMap<JobId, View>,
+    /// The jobs in which any loss takes every rank back, and all that were submitted.
+    global: FxHashSet<JobId>,
+    submitters: Vec<MachineId>,
+}
+
+impl Saved {
+    pub fn progress_of(&self, job: JobId, rank: Rank, manifest: &Manifest) -> u64 {
+        let image = |image| self.ranks[&(job, rank)].images.iter().rfind(|(parcel, _)| *parcel == image);
+        if manifest.exited { u64::MAX } else { manifest.image.and_then(image).map_or(0, |(_, progress)| *progress) }
+    }
+
+    /// How far a rank's saved checkpoint has come, if `epoch` is yet to start.
+    pub fn floor(&self, job: JobId, rank: Rank, epoch: Epoch) -> u64 {
+        let story = self.ranks.get(&(job, rank));
+        story
+            .filter(|story| story.newest.as_ref().is_none_or(|newest| newest.epoch < epoch))
+            .map_or(0, |story| story.saved)
+    }
+
+    fn newest(&mut self, job: JobId, rank: Rank, epoch: Epoch) -> Option<&mut Newest> {
+        self.ranks.get_mut(&(job, rank))?.newest.as_mut().filter(|newest| newest.epoch == epoch)
+    }
+
+    pub fn see(&mut self, sight: &Sight) -> Verdict {
+        match *sight {
+            Sight::Started { job, rank, epoch, machine, views: (view, _), progress } => {
+                return self.started(job, rank, Newest { epoch, machine, view, progress, killed: false });
+            }
+            Sight::Ran { job, rank, epoch, progress, .. } => {
+                _ = self.newest(job, rank, epoch).map(|it| it.progress = progress)
+            }
+            Sight::Killed { job, rank, epoch } => _ = self.newest(job, rank, epoch).map(|it| it.killed = true),
+            Sight::Captured { job, parcel, progress } => {
+                self.ranks.entry((job, parcel.rank)).or_default().images.push((parcel, progress));
+            }
+            Sight::Durable { job, rank, site, manifest } if manifest.id.0 > 0 => {
+                let copy = ((manifest.epoch, manifest.id), site, self.progress_of(job, rank, manifest));
+                let durable = &mut self.ranks.entry((job, rank)).or_default().durable;
+                if !durable.iter().rev().any(|known| *known == copy) {
+                    durable.push(copy);
+                }
+            }
+            Sight::Said { job, site, frame: JobFrame::Event(event), .. } => {
+                let Event::Rank { rank, epoch, what: RankEvent::Saved { checkpoint, .. }, .. } = *event else {
+                    return Ok(());
+                };
+                return self.called_saved(job, rank, (epoch, checkpoint), site);
+            }
+            Sight::Died(machine) | Sight::Decreed { decree: &Decree::Lost(machine), .. } => {
+                _ = self.gone.insert(machine)
+            }
+            Sight::Decreed { view, decree: Decree::Job(job, JobDecree::Revive { .. }) } => {
+                _ = self.revived.insert(*job, view)
+            }
+            Sight::Decreed { decree: Decree::Submit(spec), .. } if !self.submitters.contains(&spec.submitter) => {
+                self.submitters.push(spec.submitter);
+                self.global.extend((spec.protect == Protect::Global).then_some(JobId(self.submitters.len() as u32)));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn called_saved(&mut self, job: JobId, rank: Rank, checkpoint: (Epoch, CheckpointId), host: SiteId) -> Verdict {
+        let story = self.ranks.entry((job, rank)).or_default();
+        let copies = || story.durable.iter().rev().filter(|(of, site, _)| *of == checkpoint && *site != host);
+        let progress = copies().next().map_or(0, |(.., progress)| *progress);
+        let count = copies().filter(|(.., other)| *other == progress).take(2).count();
+        if count < 2 {
+            return Err(format!("job {job} rank {rank}: {checkpoint:?} is called saved with {count} copies elsewhere"));
+        }
+        story.saved = story.saved.max(progress);
+        Ok(())
+    }
+
+    fn started(&mut self, job: JobId, rank: Rank, new: Newest) -> Verdict {
+        let (floor, progress) = (self.floor(job, rank, new.epoch), new.progress);
+        if progress < floor {
+            return Err(format!("job {job} rank {rank} restarts at {progress}, but was saved at {floor}"));
+        }
+        let newest = &mut self.ranks.entry((job, rank)).or_default().newest;
+        if let Some(old) = newest.as_ref().filter(|old| old.epoch.0 + 1 == new.epoch.0 && progress < old.progress) {
+            let all_lost = self.global.contains(&job) || self.revived.get(&job).is_some_and(|view| *view > old.view);
+            if !old.killed && !self.gone.contains(&old.machine) && !all_lost {
+                return Err(format!("job {job} rank {rank} survived at {}, but goes back to {progress}", old.progress));
+            }
+        }
+        if newest.as_ref().is_none_or(|old| old.epoch < new.epoch) {
+            *newest = Some(new);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! What survives a machine's loss of power.
+
+use holdfast_protocol::host::Record;
+use holdfast_protocol::manifest::Parcel;
+use holdfast_protocol::{DiskId, JobId};
+use std::collections::BTreeMap;
+
+use crate::host::Blob;
+
+/// One job's files.
+#[derive(Clone, Default)]
+pub(crate) struct Folder {
+    pub records: Vec<Record>,
+    /// None if the parcel is damaged.
+    pub parcels: BTreeMap<Parcel, Option<Blob>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Disk {
+    pub id: DiskId,
+    pub folders: BTreeMap<JobId, Folder>,
+    /// It has a coordinator's data, and that is current.
+    pub has_seat: bool,
+}
+
+impl Disk {
+    /// Damages about half of the parcels, and perhaps the records from some line on.
+    pub fn corrupt(&mut self, rng: &mut fastrand::Rng) {
+        for folder in self.folders.values_mut() {
+            folder.parcels.values_mut().filter(|_| rng.bool()).for_each(|blob| *blob = None);
+            if rng.u32(..3) == 0 {
+                folder.records.truncate(rng.usize(..=folder.records.len()));
+            }
+        }
+    }
+}

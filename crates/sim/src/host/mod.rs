@@ -1,0 +1,61 @@
+//! The traits that the protocol is driven through. A request takes effect in memory at once, and leaves the world a
+//! [`Chore`] for all that takes time. A request that breaks the traits' terms stops the run.
+
+pub(crate) mod process;
+pub(crate) mod tapes;
+mod wing;
+
+pub(crate) use wing::{Blob, Chore, Wing};
+
+use holdfast_protocol::frame::Packet;
+use holdfast_protocol::host::{Host, JobHost, Network};
+use holdfast_protocol::pool::{Decree, JobSpec};
+use holdfast_protocol::{JobId, MachineId};
+use std::collections::BTreeMap;
+
+use crate::program::Program;
+
+/// What a node has asked of the world outside its jobs.
+pub(crate) enum Request {
+    Send { to: MachineId, can_dial: bool, packet: Packet },
+    Forget(MachineId),
+    Append(Decree),
+    EndJob(JobId),
+}
+
+/// The memory of one agent or launcher.
+#[derive(Default)]
+pub(crate) struct Body {
+    pub requests: Vec<Request>,
+    pub wings: BTreeMap<JobId, Wing>,
+    /// A job's `program` is an index into these.
+    pub programs: Vec<Program>,
+    pub log_budget: u64,
+    pub unfit: bool,
+}
+
+impl Network for Body {
+    fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
+        self.requests.push(Request::Send { to, can_dial: address.is_some(), packet });
+    }
+
+    fn forget(&mut self, node: MachineId) {
+        self.requests.push(Request::Forget(node));
+    }
+
+    fn append(&mut self, decree: Decree) {
+        self.requests.push(Request::Append(decree));
+    }
+}
+
+impl Host for Body {
+    fn job(&mut self, id: JobId, spec: &JobSpec) -> &mut dyn JobHost {
+        let new = || Wing::new(self.programs[spec.program[0] as usize], spec.protect, self.log_budget, self.unfit);
+        self.wings.entry(id).or_insert_with(new)
+    }
+
+    fn end_job(&mut self, id: JobId) {
+        self.wings.remove(&id);
+        self.requests.push(Request::EndJob(id));
+    }
+}

@@ -1,0 +1,175 @@
+//! A rank's process: the toy program on a runtime that records and replays as the real one does.
+
+use holdfast_protocol::host::Report;
+use holdfast_protocol::{Epoch, Lane, Offset, Rank, Stream};
+use std::collections::VecDeque;
+
+use super::tapes::Memory;
+use crate::program::{EMPTY, Runtime, Toy, Yield};
+
+/// An outcome in a journal: its index, its kind and its value.
+const RECORD: usize = 17;
+const CHOICE: u8 = 0;
+const CLOCK: u8 = 1;
+
+/// All that a snapshot captures.
+#[derive(Clone)]
+pub(crate) struct Image {
+    pub toy: Toy,
+    /// The index of the next choice or outcome.
+    pub index: u64,
+    pub journal: Offset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum State {
+    Starting,
+    Computing,
+    Blocked,
+    /// It stands still after a snapshot.
+    Halted,
+    Exited,
+    Killed,
+}
+
+/// The outcomes on their way into and out of a process.
+#[derive(Default)]
+pub(crate) struct Recorder {
+    replay: VecDeque<(u64, u8, u64)>,
+    /// Choices before this one that have no record came out as usual.
+    usual_below: u64,
+    /// None in an unprotected job.
+    pub uncollected: Option<Vec<u8>>,
+    pub polled: u64,
+}
+
+impl Recorder {
+    pub fn new(replay: &[u8], polled: u64, protected: bool) -> Recorder {
+        let (records, rest) = replay.as_chunks::<RECORD>();
+        assert!(rest.is_empty(), "a journal is cut inside a record");
+        let word = |bytes: &[u8]| u64::from_le_bytes(bytes.try_into().expect("eight bytes"));
+        let replay = records.iter().map(|record| (word(&record[..8]), record[8], word(&record[9..]))).collect();
+        Recorder { replay, usual_below: polled, uncollected: protected.then(Vec::new), polled: 0 }
+    }
+}
+
+pub(crate) struct Process {
+    pub epoch: Epoch,
+    pub state: State,
+    pub image: Image,
+    pub recorder: Recorder,
+    pub snapshot_wanted: bool,
+    /// The protocol has been told that it has exited.
+    pub reaped: bool,
+}
+
+impl Process {
+    /// Lets the program run. `entropy` decides the outcomes that are not replayed.
+    pub fn run(&mut self, memory: &mut Memory, entropy: &mut fastrand::Rng) -> Yield {
+        let Image { toy, index, journal } = &mut self.image;
+        let pause = toy.run(&mut Live { memory, entropy, recorder: &mut self.recorder, index, journal });
+        toy.received.iter().for_each(|(stream, traffic)| memory.has_read(*stream, traffic.offset));
+        pause
+    }
+}
+
+enum Past {
+    Chose(u64),
+    Usual,
+    Unknown,
+}
+
+struct Live<'a> {
+    memory: &'a mut Memory,
+    entropy: &'a mut fastrand::Rng,
+    recorder: &'a mut Recorder,
+    index: &'a mut u64,
+    journal: &'a mut Offset,
+}
+
+impl Live<'_> {
+    fn past(&mut self, kind: u8) -> Past {
+        match self.recorder.replay.front() {
+            Some(&(index, ..)) if index > *self.index && kind == CHOICE => Past::Usual,
+            Some(&(index, recorded, value)) => {
+                assert_eq!((index, recorded), (*self.index, kind), "a replay has diverged from its journal");
+                self.recorder.replay.pop_front();
+                self.passed();
+                Past::Chose(value)
+            }
+            None if *self.index < self.recorder.usual_below => Past::Usual,
+            None => Past::Unknown,
+        }
+    }
+
+    fn record(&mut self, kind: u8, value: u64) -> u64 {
+        if let Some(journal) = &mut self.recorder.uncollected {
+            journal.extend(self.index.to_le_bytes().into_iter().chain([kind]).chain(value.to_le_bytes()));
+        }
+        self.passed();
+        value
+    }
+
+    fn passed(&mut self) {
+        *self.index += 1;
+        *self.journal += RECORD as u64;
+    }
+
+    fn ready(&mut self, sources: &[(Stream, Offset)]) -> Option<u64> {
+        let ready: Vec<_> =
+            sources.iter().filter(|(stream, at)| !self.memory.unread(*stream, *at).is_empty()).collect();
+        self.entropy.choice(ready).map(|(stream, _)| stream.from.0.into())
+    }
+}
+
+impl Runtime for Live<'_> {
+    fn clock(&mut self) -> u64 {
+        match self.past(CLOCK) {
+            Past::Chose(time) => time,
+            Past::Usual => panic!("a clock reading below the polled watermark has no record"),
+            Past::Unknown => {
+                let time = self.entropy.u64(..1 << 40);
+                self.record(CLOCK, time)
+            }
+        }
+    }
+
+    fn choose(&mut self, sources: &[(Stream, Offset)], block: bool) -> Option<u64> {
+        match self.past(CHOICE) {
+            Past::Chose(rank) => return Some(rank),
+            Past::Usual => assert!(!block, "a wildcard receive has no record"),
+            Past::Unknown => match self.ready(sources) {
+                Some(rank) => return Some(self.record(CHOICE, rank)),
+                None if block => return None,
+                None => {}
+            },
+        }
+        *self.index += 1;
+        self.recorder.polled = *self.index;
+        Some(EMPTY)
+    }
+
+    fn wait_for(&mut self, sources: &[(Stream, Offset)]) -> Option<Rank> {
+        match self.past(CHOICE) {
+            Past::Chose(rank) => return Some(Rank(rank as u32)),
+            Past::Unknown if self.ready(&sources[..1]).is_none() => {
+                let other = self.ready(sources).filter(|_| self.entropy.u32(..8) == 0);
+                return other.map(|rank| Rank(self.record(CHOICE, rank) as u32));
+            }
+            Past::Usual | Past::Unknown => {}
+        }
+        *self.index += 1;
+        Some(sources[0].0.from)
+    }
+
+    fn read(&mut self, stream: Stream, at: Offset) -> &[u8] {
+        self.memory.unread(stream, at)
+    }
+
+    fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]) {
+        self.memory.write(stream, at, bytes);
+        if stream.lane == Lane::Files {
+            self.memory.reports.push(Report::AwaitsReply(stream.from));
+        }
+    }
+}

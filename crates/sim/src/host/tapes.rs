@@ -1,0 +1,166 @@
+//! Logs and inboxes. Any use of a byte that is not there stops the run.
+
+use bytes::Bytes;
+use holdfast_protocol::host::{Report, Tapes};
+use holdfast_protocol::{Offset, Rank, Stream};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+#[derive(Clone, Default)]
+pub(crate) struct Tape {
+    pub start: Offset,
+    pub bytes: Vec<u8>,
+}
+
+impl Tape {
+    pub fn end(&self) -> Offset {
+        self.start + self.bytes.len() as u64
+    }
+
+    pub fn slice(&self, stream: Stream, range: Range<Offset>) -> &[u8] {
+        let held = self.start..self.end();
+        assert!(held.start <= range.start && range.end <= held.end, "{stream:?} holds {held:?}, but not {range:?}");
+        &self.bytes[(range.start - self.start) as usize..(range.end - self.start) as usize]
+    }
+
+    fn trim(&mut self, before: Offset) {
+        self.bytes.drain(..(before - self.start) as usize);
+        self.start = before;
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Log {
+    pub tape: Tape,
+    watched: bool,
+    /// The protocol knows of it.
+    pub reported: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    pub tape: Tape,
+    shared: bool,
+    read: Offset,
+    report_at: Option<Offset>,
+}
+
+/// One job's streams on one node.
+#[derive(Default)]
+pub(crate) struct Memory {
+    pub logs: BTreeMap<Stream, Log>,
+    pub inboxes: BTreeMap<Stream, Inbox>,
+    /// Not yet handed to the protocol.
+    pub reports: Vec<Report>,
+    /// Ranks that have something new to read.
+    pub woken: Vec<Rank>,
+    /// The addresses of the bytes that were delivered, which tell the frames that they came in.
+    pub delivered: Vec<*const u8>,
+}
+
+impl Memory {
+    pub fn open_log(&mut self, stream: Stream, tape: Tape) {
+        assert!(
+            self.logs.insert(stream, Log { tape, watched: false, reported: true }).is_none(),
+            "{stream:?} had a log"
+        );
+    }
+
+    pub fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]) {
+        let log = self.logs.entry(stream).or_insert(Log { tape: Tape::default(), watched: true, reported: false });
+        assert_eq!(log.tape.end(), at, "the log of {stream:?} does not end where its writer is");
+        log.tape.bytes.extend_from_slice(bytes);
+        if std::mem::take(&mut log.watched) {
+            self.reports.push(Report::Wrote(stream));
+        }
+        if self.inboxes.get(&stream).is_some_and(|inbox| inbox.shared) {
+            self.woken.push(stream.to);
+        }
+    }
+
+    /// All that can be read from `at` on.
+    pub fn unread(&self, stream: Stream, at: Offset) -> &[u8] {
+        let Some(inbox) = self.inboxes.get(&stream) else { return &[] };
+        let tape = if inbox.shared { &self.logs[&stream].tape } else { &inbox.tape };
+        tape.slice(stream, at..tape.end().max(at))
+    }
+
+    pub fn has_read(&mut self, stream: Stream, to: Offset) {
+        let Some(inbox) = self.inboxes.get_mut(&stream).filter(|inbox| inbox.read < to) else { return };
+        inbox.read = to;
+        if !inbox.shared {
+            inbox.tape.trim(to);
+        }
+        if inbox.report_at.take_if(|at| *at <= to).is_some() {
+            self.reports.push(Report::Consumed(stream));
+        }
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.logs.values().map(|log| log.tape.bytes.len() as u64).sum()
+    }
+
+    fn log(&mut self, stream: Stream) -> &mut Log {
+        self.logs.get_mut(&stream).unwrap_or_else(|| panic!("{stream:?} has no log"))
+    }
+
+    fn inbox(&mut self, stream: Stream) -> &mut Inbox {
+        self.inboxes.get_mut(&stream).unwrap_or_else(|| panic!("{stream:?} has no inbox"))
+    }
+}
+
+impl Tapes for Memory {
+    fn log_end(&mut self, stream: Stream) -> Offset {
+        self.log(stream).tape.end()
+    }
+
+    fn watch_log(&mut self, stream: Stream) {
+        self.log(stream).watched = true;
+    }
+
+    fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {
+        Bytes::copy_from_slice(self.log(stream).tape.slice(stream, range))
+    }
+
+    fn trim_log(&mut self, stream: Stream, before: Offset) {
+        self.log(stream).tape.trim(before);
+    }
+
+    fn close_log(&mut self, stream: Stream) {
+        let log = self.logs.remove(&stream).unwrap_or_else(|| panic!("{stream:?} has no log"));
+        if let Some(inbox) = self.inboxes.get_mut(&stream).filter(|inbox| inbox.shared) {
+            (inbox.tape, inbox.shared) = (log.tape, false);
+        }
+    }
+
+    fn open_inbox(&mut self, stream: Stream, at: Offset) {
+        let inbox = Inbox { tape: Tape { start: at, bytes: Vec::new() }, read: at, ..Inbox::default() };
+        assert!(self.inboxes.insert(stream, inbox).is_none(), "{stream:?} had an inbox");
+    }
+
+    fn deliver(&mut self, stream: Stream, bytes: &[u8]) {
+        let inbox = self.inbox(stream);
+        assert!(!inbox.shared, "{stream:?} is read in place");
+        inbox.tape.bytes.extend_from_slice(bytes);
+        self.woken.push(stream.to);
+        self.delivered.push(bytes.as_ptr());
+    }
+
+    fn share(&mut self, stream: Stream) {
+        let end = self.log_end(stream);
+        let inbox = self.inbox(stream);
+        assert!(!inbox.shared && end >= inbox.tape.end(), "the log of {stream:?} cannot stand in for its inbox");
+        inbox.shared = true;
+        self.woken.push(stream.to);
+    }
+
+    fn consumed(&mut self, stream: Stream, report_after: u64) -> Offset {
+        let inbox = self.inbox(stream);
+        inbox.report_at = Some(inbox.read + report_after);
+        inbox.read
+    }
+
+    fn close_inbox(&mut self, stream: Stream) {
+        assert!(self.inboxes.remove(&stream).is_some(), "{stream:?} has no inbox");
+    }
+}

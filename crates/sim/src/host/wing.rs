@@ -1,0 +1,299 @@
+//! One job's part of one machine's memory.
+
+use bytes::Bytes;
+use holdfast_protocol::host::{Gauges, Processes, Record, Report, Start, Storage, Tapes};
+use holdfast_protocol::manifest::{Manifest, Parcel, Snapshot};
+use holdfast_protocol::pool::{MachineSpec, Protect};
+use holdfast_protocol::{Epoch, MachineId, Offset, Rank, Stream};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::rc::Rc;
+
+use super::process::{Image, Process, Recorder, State};
+use super::tapes::{Memory, Tape};
+use crate::program::{Program, Toy, Traffic};
+
+/// A parcel's contents.
+#[derive(Clone)]
+pub(crate) enum Blob {
+    Image(Rc<Image>),
+    Owed(Rc<[u8]>),
+}
+
+/// What the world is to see to. A token tells a transfer from one that was called off before.
+pub(crate) enum Chore {
+    Started { rank: Rank, epoch: Epoch, progress: u64 },
+    Published { parcel: Parcel, progress: u64 },
+    Store { parcel: Parcel, from: MachineId, token: u64 },
+    Remove(Parcel),
+    Fetch { rank: Rank, parcels: Vec<Parcel>, from: MachineId, token: u64 },
+    Sync,
+}
+
+pub(crate) struct Wing {
+    program: Program,
+    protected: bool,
+    log_budget: u64,
+    pub unfit: bool,
+    pub memory: Memory,
+    pub processes: BTreeMap<Rank, Process>,
+    pub frozen: bool,
+    pub chores: Vec<Chore>,
+    snapshots: BTreeMap<Rank, Rc<Image>>,
+    pub published: BTreeMap<Parcel, Blob>,
+    pinned: BTreeMap<Parcel, Vec<(Stream, Range<Offset>)>>,
+    pub storing: BTreeMap<Parcel, u64>,
+    pub fetching: BTreeMap<Rank, u64>,
+    pub fetched: BTreeMap<Rank, BTreeMap<Parcel, Blob>>,
+    /// Writes that are not on disk yet, as `persist` was given them.
+    pub writes: VecDeque<(Vec<Record>, bool, u64)>,
+    tokens: u64,
+    work: u64,
+}
+
+impl Wing {
+    pub fn new(program: Program, protect: Protect, log_budget: u64, unfit: bool) -> Wing {
+        Wing {
+            program,
+            protected: protect != Protect::None,
+            log_budget,
+            unfit,
+            memory: Memory::default(),
+            processes: BTreeMap::new(),
+            frozen: false,
+            chores: Vec::new(),
+            snapshots: BTreeMap::new(),
+            published: BTreeMap::new(),
+            pinned: BTreeMap::new(),
+            storing: BTreeMap::new(),
+            fetching: BTreeMap::new(),
+            fetched: BTreeMap::new(),
+            writes: VecDeque::new(),
+            tokens: 0,
+            work: 0,
+        }
+    }
+
+    fn process(&mut self, rank: Rank) -> &mut Process {
+        self.processes.get_mut(&rank).unwrap_or_else(|| panic!("rank {rank} has no process here"))
+    }
+
+    /// Takes the snapshot that was asked for.
+    pub fn capture(&mut self, rank: Rank) {
+        let process = self.process(rank);
+        process.snapshot_wanted = false;
+        let offsets =
+            |ends: &BTreeMap<Stream, Traffic>| ends.iter().map(|(stream, end)| (*stream, end.offset)).collect();
+        let Image { toy, journal, index } = &process.image;
+        let snapshot = Snapshot {
+            image_bytes: (!process.reaped).then_some(1 << 20),
+            sent: offsets(&toy.sent),
+            received: offsets(&toy.received),
+            journal: *journal,
+        };
+        if !process.reaped {
+            (process.state, process.recorder.polled) = (State::Halted, *index);
+            let image = Rc::new(process.image.clone());
+            self.snapshots.insert(rank, image);
+        }
+        self.work += 5;
+        self.memory.reports.push(Report::Snapshotted(rank, snapshot));
+    }
+
+    /// What is left of a rank that had exited.
+    fn remains(&self, rank: Rank, manifest: &Manifest) -> Image {
+        let mut toy = Toy::new(self.program, rank);
+        let at = |offset| Traffic { offset, ..Traffic::default() };
+        toy.sent = manifest.sent.iter().map(|(stream, range)| (*stream, at(range.end))).collect();
+        toy.received = manifest.received.iter().map(|(stream, offset)| (*stream, at(*offset))).collect();
+        toy.progress = u64::MAX;
+        Image { toy, index: 0, journal: manifest.journal }
+    }
+
+    fn withhold_reports(&mut self, about: impl Fn(&Report) -> bool) {
+        self.memory.reports.retain(|report| !about(report));
+    }
+}
+
+impl Processes for Wing {
+    fn start(&mut self, Start { rank, epoch, manifest, replay, polled }: Start<'_>) -> Result<(), String> {
+        let fetched = self.fetched.remove(&rank).unwrap_or_default();
+        // Some find out at once, and some only when the process starts.
+        if self.unfit && rank.0.is_multiple_of(2) {
+            return Err("its processor is too old".into());
+        }
+        let blob = |parcel: Parcel| fetched.get(&parcel).unwrap_or_else(|| panic!("{parcel:?} was not fetched"));
+        let image = match manifest.image.map(blob) {
+            Some(Blob::Image(image)) => Image::clone(image),
+            _ if manifest.exited => self.remains(rank, manifest),
+            _ => Image { toy: Toy::new(self.program, rank), index: 0, journal: 0 },
+        };
+        let mut owed = if let Some(Blob::Owed(bytes)) = manifest.owed.map(blob) { &bytes[..] } else { &[] };
+        for (stream, range) in &manifest.sent {
+            let bytes = owed.split_off(..(range.end - range.start) as usize).expect("the owed log is whole");
+            self.memory.open_log(*stream, Tape { start: range.start, bytes: bytes.to_vec() });
+        }
+        self.chores.push(Chore::Started { rank, epoch, progress: image.toy.progress });
+        let process = Process {
+            epoch,
+            state: if manifest.exited { State::Exited } else { State::Starting },
+            image,
+            recorder: Recorder::new(replay, polled, self.protected),
+            snapshot_wanted: false,
+            reaped: manifest.exited,
+        };
+        assert!(self.processes.insert(rank, process).is_none(), "rank {rank} runs here already");
+        Ok(())
+    }
+
+    fn stop(&mut self, rank: Rank) {
+        assert!(self.processes.remove(&rank).is_some(), "rank {rank} has no process here");
+        self.snapshots.remove(&rank);
+        self.memory.logs.retain(|stream, log| stream.from != rank || log.reported);
+        self.withhold_reports(|report| match *report {
+            Report::Wrote(Stream { from: of, .. }) | Report::Consumed(Stream { to: of, .. }) => of == rank,
+            Report::Running { rank: of, .. } | Report::Exited { rank: of, .. } => of == rank,
+            Report::Snapshotted(of, _) | Report::CannotSnapshot(of, _) | Report::Crashed(of, _) => of == rank,
+            Report::AwaitsReply(of) | Report::CannotRun(of, _) => of == rank,
+            Report::Stored(..) | Report::Fetched(..) | Report::Persisted { .. } => false,
+        });
+    }
+
+    fn snapshot(&mut self, rank: Rank) {
+        let in_use = |(parcel, blob): (&Parcel, &Blob)| parcel.rank == rank && matches!(blob, Blob::Image(_));
+        assert!(!self.published.iter().any(in_use), "the snapshot of rank {rank} is overwritten while it is published");
+        let process = self.process(rank);
+        assert!(
+            !process.snapshot_wanted && process.state != State::Halted,
+            "rank {rank} is asked for a snapshot twice"
+        );
+        process.snapshot_wanted = true;
+        if process.reaped { self.capture(rank) } else { self.memory.woken.push(rank) }
+    }
+
+    fn carry_on(&mut self, rank: Rank) {
+        if let Some(process) = self.processes.get_mut(&rank).filter(|process| process.state == State::Halted) {
+            process.state = State::Blocked;
+            self.memory.woken.push(rank);
+        }
+    }
+
+    fn freeze(&mut self, frozen: bool) {
+        self.frozen = frozen;
+        self.memory.woken.extend(self.processes.keys());
+    }
+
+    fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64)) {
+        for (rank, Process { recorder, .. }) in &mut self.processes {
+            if let Some(bytes) = &mut recorder.uncollected {
+                take(*rank, bytes, recorder.polled);
+                bytes.clear();
+            }
+        }
+    }
+
+    fn gauges(&mut self) -> Gauges {
+        Gauges { log_bytes: self.memory.log_bytes(), log_budget: self.log_budget, checkpoint_work: self.work }
+    }
+}
+
+impl Storage for Wing {
+    fn publish_image(&mut self, parcel: Parcel) {
+        let image = self.snapshots[&parcel.rank].clone();
+        self.chores.push(Chore::Published { parcel, progress: image.toy.progress });
+        self.published.insert(parcel, Blob::Image(image));
+    }
+
+    fn publish_owed(&mut self, parcel: Parcel, ranges: &[(Stream, Range<Offset>)]) {
+        let owed: Vec<_> = ranges.iter().filter(|(_, range)| !range.is_empty()).cloned().collect();
+        let pieces: Vec<_> =
+            owed.iter().map(|(stream, range)| self.memory.logs[stream].tape.slice(*stream, range.clone())).collect();
+        self.published.insert(parcel, Blob::Owed(pieces.concat().into()));
+        self.pinned.insert(parcel, owed);
+    }
+
+    fn withdraw(&mut self, parcel: Parcel) {
+        assert!(self.published.remove(&parcel).is_some(), "{parcel:?} is not published");
+        self.pinned.remove(&parcel);
+    }
+
+    fn store(&mut self, parcel: Parcel, from: &MachineSpec) {
+        self.tokens += 1;
+        assert!(self.storing.insert(parcel, self.tokens).is_none(), "{parcel:?} is being stored already");
+        self.chores.push(Chore::Store { parcel, from: from.id, token: self.tokens });
+    }
+
+    fn remove(&mut self, parcel: Parcel) {
+        self.storing.remove(&parcel);
+        self.withhold_reports(|report| matches!(report, Report::Stored(of, _) if *of == parcel));
+        self.chores.push(Chore::Remove(parcel));
+    }
+
+    fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec) {
+        self.discard(rank);
+        self.tokens += 1;
+        self.fetching.insert(rank, self.tokens);
+        self.chores.push(Chore::Fetch {
+            rank,
+            parcels: manifest.parcels().collect(),
+            from: from.id,
+            token: self.tokens,
+        });
+    }
+
+    fn discard(&mut self, rank: Rank) {
+        self.fetching.remove(&rank);
+        self.fetched.remove(&rank);
+        self.withhold_reports(|report| matches!(report, Report::Fetched(of, _) if *of == rank));
+    }
+
+    fn persist(&mut self, records: Vec<Record>, replace: bool, ticket: u64) {
+        self.writes.push_back((records, replace, ticket));
+        self.chores.push(Chore::Sync);
+    }
+}
+
+impl Tapes for Wing {
+    fn log_end(&mut self, stream: Stream) -> Offset {
+        self.memory.log_end(stream)
+    }
+
+    fn watch_log(&mut self, stream: Stream) {
+        self.memory.watch_log(stream);
+    }
+
+    fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {
+        self.memory.read_log(stream, range)
+    }
+
+    fn trim_log(&mut self, stream: Stream, before: Offset) {
+        let pinned = self.pinned.values().flatten().any(|(of, range)| *of == stream && range.start < before);
+        assert!(!pinned, "{stream:?} is trimmed under a published parcel");
+        self.memory.trim_log(stream, before);
+    }
+
+    fn close_log(&mut self, stream: Stream) {
+        assert!(self.pinned.values().flatten().all(|(of, _)| *of != stream), "{stream:?} is closed while published");
+        self.memory.close_log(stream);
+    }
+
+    fn open_inbox(&mut self, stream: Stream, at: Offset) {
+        self.memory.open_inbox(stream, at);
+    }
+
+    fn deliver(&mut self, stream: Stream, bytes: &[u8]) {
+        self.memory.deliver(stream, bytes);
+    }
+
+    fn share(&mut self, stream: Stream) {
+        self.memory.share(stream);
+    }
+
+    fn consumed(&mut self, stream: Stream, report_after: u64) -> Offset {
+        self.memory.consumed(stream, report_after)
+    }
+
+    fn close_inbox(&mut self, stream: Stream) {
+        self.memory.close_inbox(stream);
+    }
+}

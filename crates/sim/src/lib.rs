@@ -1,0 +1,21 @@
+//! A deterministic simulator that drives the real protocol through a fake clock, network, ledger, disks and ranks.
+//!
+//! A seed gives a [`Scenario`]: machines, jobs and faults. [`run`] plays it, and the checkers in `check` watch. The same
+//! seed and commit give the same run.
+
+mod campaign;
+mod check;
+mod disk;
+mod host;
+mod planted;
+mod program;
+mod random;
+mod scenario;
+mod world;
+
+pub use campaign::{Campaign, run, run_seeds};
+pub use check::{Promise, Violation};
+pub use planted::Bug;
+pub use program::Program;
+pub use scenario::*;
+pub use world::{Outcome, Usage};

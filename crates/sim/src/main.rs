@@ -1,0 +1,79 @@
+//! Runs the simulator from the command line.
+
+use clap::{Parser, Subcommand};
+use holdfast_sim::{Bug, Outcome, Scenario, run, run_seeds};
+use std::process::ExitCode;
+use std::time::Instant;
+
+/// Simulates Holdfast's protocol under faults, and checks its promises.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Breaks a rule of the protocol on purpose.
+    #[arg(long, global = true)]
+    bug: Option<Bug>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs many seeds, and lists those that fail and the marks that were reached.
+    Seeds {
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value_t = 8)]
+        threads: usize,
+    },
+    /// Runs one seed, and prints all that happens.
+    Trace { seed: u64 },
+    /// Runs one large pool, of 8 ranks a machine, through a series of losses.
+    Attrition {
+        machines: usize,
+        losses: u64,
+        /// Milliseconds between losses.
+        #[arg(long, default_value_t = 5_000)]
+        gap: u64,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, bug } = Arguments::parse();
+    let began = Instant::now();
+    let passed = match command {
+        Command::Seeds { count, first, threads } => {
+            let campaign = run_seeds(first..first + count, threads, |seed| Scenario { bug, ..Scenario::random(seed) });
+            campaign.marks.iter().for_each(|(mark, seeds)| println!("{seeds:>9} {mark}"));
+            for (seed, violation) in &campaign.failures {
+                println!("seed {seed} breaks {:?}: {}", violation.promise, violation.what);
+            }
+            let (failed, hours, events) = (campaign.failures.len(), campaign.simulated as f64 / 3.6e6, campaign.events);
+            println!(
+                "{failed} of {count} seeds failed; {hours:.1} hours and {events} events in {:.0?}",
+                began.elapsed()
+            );
+            failed == 0
+        }
+        Command::Trace { seed } => {
+            let scenario = Scenario { bug, ..Scenario::random(seed) };
+            let outcome = run(&scenario, true);
+            println!("{scenario:?}\n{}", outcome.trace.join("\n"));
+            conclude(&outcome, began)
+        }
+        Command::Attrition { machines, losses, gap, seed } => {
+            let outcome = run(&Scenario { bug, ..Scenario::attrition(seed, machines, losses, gap) }, false);
+            outcome.marks.iter().for_each(|(mark, times)| println!("{times:>9} {mark}"));
+            conclude(&outcome, began)
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn conclude(outcome: &Outcome, began: Instant) -> bool {
+    let (seconds, events) = (outcome.duration / 1_000, outcome.events);
+    println!("{seconds} s and {events} events in {:.0?}; jobs ended with {:?}", began.elapsed(), outcome.endings);
+    outcome.violation.iter().for_each(|violation| println!("breaks {:?}: {}", violation.promise, violation.what));
+    outcome.violation.is_none()
+}

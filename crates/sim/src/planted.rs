@@ -1,0 +1,76 @@
+//! Bugs to test the checkers with. Each is planted by tampering with frames, so the protocol's code has no trace of it.
+
+use holdfast_protocol::frame::{Frame, HostFrame, JobFrame, Packet, StreamFrame};
+use holdfast_protocol::pool::Pool;
+use holdfast_protocol::{MachineId, Rank};
+
+use crate::host::Body;
+
+/// A rule of the protocol that is broken on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Bug {
+    /// Receivers let senders trim what has merely arrived.
+    TrimOnDelivery,
+    /// Messages from a replaced process are taken as its replacement's.
+    NoFence,
+    /// What a replaying rank sends again is delivered again.
+    NoDuplicateSuppression,
+    /// A checkpoint is saved without the log that it still owes.
+    NoOwedLog,
+    /// Messages leave before the outcomes that they depend on are at the holders.
+    NoOutcomeGate,
+}
+
+/// What is sent in place of `packet`, and what its sender hears back at once.
+pub(crate) fn on_send(bug: Option<Bug>, mut packet: Packet) -> (Option<Packet>, Option<Packet>) {
+    let (Some(bug), Frame::Job(job, frame)) = (bug, &mut packet.frame) else { return (Some(packet), None) };
+    let mut echo = None;
+    match (bug, frame) {
+        (Bug::NoOwedLog, JobFrame::FromHost { frame: HostFrame::Seal { manifest, .. }, .. }) => {
+            manifest.owed = None;
+            manifest.sent.iter_mut().for_each(|(_, range)| range.start = range.end);
+        }
+        (Bug::NoOutcomeGate, JobFrame::Outcomes { batch, .. }) => {
+            echo = Some(Packet {
+                era: packet.era,
+                view: packet.view,
+                frame: Frame::Job(*job, JobFrame::OutcomesHeld(*batch)),
+            });
+        }
+        (Bug::NoOutcomeGate, JobFrame::OutcomesHeld(_)) => return (None, None),
+        (
+            Bug::NoDuplicateSuppression,
+            JobFrame::Stream { stream, frame: StreamFrame::Resume { from, digests, .. }, .. },
+        ) if stream.to != Rank::LAUNCHER => {
+            *from = digests.drain(..).next().map_or(*from, |first| first.start);
+        }
+        _ => {}
+    }
+    (Some(packet), echo)
+}
+
+/// Tampers with a packet as it reaches an agent. Returns what the agent sends back for it.
+pub(crate) fn on_receive(
+    bug: Option<Bug>,
+    pool: &Pool,
+    body: &Body,
+    from: &mut MachineId,
+    packet: &mut Packet,
+) -> Option<Packet> {
+    let (bug, Frame::Job(job, JobFrame::Stream { stream, epochs, frame })) = (bug?, &mut packet.frame) else {
+        return None;
+    };
+    let StreamFrame::Data { start, bytes, .. } = frame else { return None };
+    let inbox_end = body.wings.get(job)?.memory.inboxes.get(stream)?.tape.end();
+    match bug {
+        Bug::TrimOnDelivery => {
+            let frame = StreamFrame::Saved(*start + bytes.len() as u64);
+            let frame = Frame::Job(*job, JobFrame::Stream { stream: *stream, epochs: *epochs, frame });
+            return Some(Packet { era: packet.era, view: packet.view, frame });
+        }
+        Bug::NoFence if *start == inbox_end => (epochs.0, *from) = pool.jobs.get(job)?.locate(stream.from)?,
+        Bug::NoDuplicateSuppression => *start = inbox_end.max(*start),
+        _ => {}
+    }
+    None
+}

@@ -1,0 +1,292 @@
+//! A toy MPI program whose every message and line of output depends on all that it has seen.
+//!
+//! In each round a rank computes, may read the clock, sends to its neighbours, receives from them by name, by wildcard
+//! or by polling, and may print or ask the launcher for a file.
+
+use holdfast_protocol::envelope::Envelope;
+use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
+use std::collections::BTreeMap;
+
+/// What all ranks of a job run. Rates are the percentage of rounds in which a rank does that.
+#[derive(Clone, Copy, Debug)]
+pub struct Program {
+    pub seed: u64,
+    pub size: u32,
+    pub rounds: u32,
+    /// The longest that a round computes.
+    pub pace: Millis,
+    pub clock_rate: u64,
+    pub wildcard_rate: u64,
+    pub print_rate: u64,
+    pub file_rate: u64,
+    /// Messages go only up the ring, so that ranks drift many rounds apart.
+    pub pipeline: bool,
+    /// The most bytes in a message beyond its value.
+    pub padding: u64,
+}
+
+pub(crate) fn mix(state: u64, value: u64) -> u64 {
+    let product = (state ^ value).wrapping_add(0x9e37_79b9_7f4a_7c15).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    product ^ product >> 29
+}
+
+/// What the launcher answers to a request on the files lane.
+pub(crate) fn file_reply(request: &[u8]) -> [u8; 8] {
+    mix(1, word(request)).to_le_bytes()
+}
+
+fn word(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(bytes[..8].try_into().expect("eight bytes"))
+}
+
+/// The outcome of a poll that found nothing.
+pub(crate) const EMPTY: u64 = u64::MAX;
+
+/// What a rank runs on. None means that it must wait.
+pub(crate) trait Runtime {
+    fn clock(&mut self) -> u64;
+    /// The rank of a source that has a message, or [`EMPTY`] if not to `block`. Sources come with how far they are read.
+    fn choose(&mut self, sources: &[(Stream, Offset)], block: bool) -> Option<u64>;
+    /// Waits for the first source, but may serve another meanwhile. The program cannot tell which.
+    fn wait_for(&mut self, sources: &[(Stream, Offset)]) -> Option<Rank>;
+    fn read(&mut self, stream: Stream, at: Offset) -> &[u8];
+    fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]);
+}
+
+/// Why a rank has stopped running.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Yield {
+    Computing(Millis),
+    Blocked,
+    Finished,
+}
+
+/// What has passed one end of a stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Traffic {
+    pub offset: Offset,
+    pub messages: u64,
+    /// Covers the messages' numbers and values, in order.
+    pub digest: u64,
+}
+
+#[derive(Clone, Debug)]
+enum Stage {
+    Compute,
+    Clock,
+    /// The neighbours to send to yet, and the payload that the first of them still lacks.
+    Send(Vec<Rank>, Option<u64>),
+    Choose,
+    /// The start of the message, and how much of it has been read.
+    Receive(Rank, Vec<u8>, u64),
+    Print,
+    AwaitFile(Vec<u8>),
+}
+
+/// One rank's memory.
+#[derive(Clone, Debug)]
+pub(crate) struct Toy {
+    program: Program,
+    rank: Rank,
+    round: u32,
+    stage: Stage,
+    state: u64,
+    expected: Vec<Rank>,
+    /// Counts the steps that every run takes, whatever its outcomes.
+    pub progress: u64,
+    pub sent: BTreeMap<Stream, Traffic>,
+    pub received: BTreeMap<Stream, Traffic>,
+    /// Every nondeterministic result that the program has seen.
+    pub outcomes: Vec<u64>,
+}
+
+const HEAD: usize = Envelope::SIZE + 8;
+
+impl Toy {
+    pub fn new(program: Program, rank: Rank) -> Toy {
+        Toy {
+            program,
+            rank,
+            round: 0,
+            stage: Stage::Compute,
+            state: mix(program.seed, rank.0.into()),
+            expected: Vec::new(),
+            progress: 0,
+            sent: BTreeMap::new(),
+            received: BTreeMap::new(),
+            outcomes: Vec::new(),
+        }
+    }
+
+    /// A snapshot is taken only between the messages that a rank sends.
+    pub fn is_at_safe_point(&self) -> bool {
+        !matches!(self.stage, Stage::Send(_, Some(_)))
+    }
+
+    /// A number that depends only on the place in the program.
+    fn dice(&self, purpose: u64) -> u64 {
+        mix(mix(mix(self.program.seed, purpose), self.round.into()), self.rank.0.into())
+    }
+
+    fn neighbours(&self, upwards: bool) -> Vec<Rank> {
+        let Program { size, pipeline, seed, .. } = self.program;
+        let far = 1 + (mix(seed, self.round.into()) % 3) as u32;
+        let mut strides = if pipeline { vec![1] } else { vec![1, size - 1, far % size] };
+        strides.sort();
+        strides.dedup();
+        let peer = |stride: u32| (self.rank.0 + if upwards { stride } else { size - stride }) % size;
+        let is_peer = |peer: &u32| *peer != self.rank.0 && (!pipeline || (*peer > self.rank.0) == upwards);
+        strides.into_iter().map(peer).filter(is_peer).map(Rank).collect()
+    }
+
+    fn see(&mut self, outcome: u64) {
+        self.outcomes.push(outcome);
+        self.state = mix(self.state, outcome);
+    }
+
+    pub fn write(&mut self, runtime: &mut impl Runtime, to: Rank, lane: Lane, bytes: &[u8]) {
+        let stream = Stream { from: self.rank, to, lane };
+        let traffic = self.sent.entry(stream).or_default();
+        runtime.write(stream, traffic.offset, bytes);
+        traffic.offset += bytes.len() as u64;
+    }
+
+    fn source(&self, from: Rank, lane: Lane) -> (Stream, Offset) {
+        let stream = Stream { from, to: self.rank, lane };
+        (stream, self.received.get(&stream).map_or(0, |traffic| traffic.offset))
+    }
+
+    /// Reads up to `wanted` bytes, and keeps the first [`HEAD`] of a message in `head`.
+    fn read(&mut self, runtime: &mut impl Runtime, from: Rank, lane: Lane, wanted: u64, head: &mut Vec<u8>) -> u64 {
+        let (stream, at) = self.source(from, lane);
+        let bytes = runtime.read(stream, at);
+        let count = wanted.min(bytes.len() as u64);
+        head.extend(&bytes[..(count as usize).min(HEAD - head.len())]);
+        if count > 0 {
+            self.received.entry(stream).or_default().offset += count;
+        }
+        count
+    }
+
+    /// Runs until there is a reason to stop.
+    pub fn run(&mut self, runtime: &mut impl Runtime) -> Yield {
+        loop {
+            let stage = std::mem::replace(&mut self.stage, Stage::Compute);
+            let pause;
+            (self.stage, pause) = self.step(stage, runtime);
+            if let Some(pause) = pause {
+                return pause;
+            }
+        }
+    }
+
+    fn step(&mut self, stage: Stage, runtime: &mut impl Runtime) -> (Stage, Option<Yield>) {
+        match stage {
+            Stage::Compute if self.round == self.program.rounds => {
+                let line = format!("rank {} ends with {:016x}\n", self.rank, self.state);
+                self.write(runtime, Rank::LAUNCHER, Lane::Stdout, line.as_bytes());
+                (Stage::Compute, Some(Yield::Finished))
+            }
+            Stage::Compute => {
+                (self.round, self.progress) = (self.round + 1, self.progress + 1);
+                (Stage::Clock, Some(Yield::Computing(self.dice(1) % (self.program.pace + 1))))
+            }
+            Stage::Clock => {
+                if self.dice(2) % 100 < self.program.clock_rate {
+                    self.see(runtime.clock());
+                }
+                self.expected = self.neighbours(false);
+                (Stage::Send(self.neighbours(true), None), None)
+            }
+            Stage::Send(peers, _) if peers.is_empty() => (Stage::Choose, None),
+            Stage::Send(peers, unsent) => self.send(runtime, peers, unsent),
+            Stage::Choose if self.expected.is_empty() => (Stage::Print, None),
+            Stage::Choose => self.choose(runtime),
+            Stage::Receive(from, head, read) => self.receive(runtime, from, head, read),
+            Stage::Print => {
+                if self.dice(3) % 100 < self.program.print_rate {
+                    let line = format!("round {} {:016x}\n", self.round, self.state);
+                    self.write(runtime, Rank::LAUNCHER, Lane::Stdout, line.as_bytes());
+                }
+                if self.dice(4) % 100 >= self.program.file_rate {
+                    return (Stage::Compute, None);
+                }
+                self.write(runtime, Rank::LAUNCHER, Lane::Files, &self.state.to_le_bytes());
+                (Stage::AwaitFile(Vec::new()), None)
+            }
+            Stage::AwaitFile(mut reply) => {
+                self.read(runtime, Rank::LAUNCHER, Lane::Files, 8 - reply.len() as u64, &mut reply);
+                if reply.len() < 8 {
+                    return (Stage::AwaitFile(reply), Some(Yield::Blocked));
+                }
+                self.state = mix(self.state, word(&reply));
+                (Stage::Compute, None)
+            }
+        }
+    }
+
+    /// Writes an envelope, or the payload after it. Now and then the rank is caught between the two.
+    fn send(
+        &mut self,
+        runtime: &mut impl Runtime,
+        mut peers: Vec<Rank>,
+        unsent: Option<u64>,
+    ) -> (Stage, Option<Yield>) {
+        let to = peers[0];
+        let traffic = self.sent.entry(Stream { from: self.rank, to, lane: Lane::Data }).or_default();
+        if let Some(length) = unsent {
+            let value = mix(self.state, to.0.into());
+            traffic.digest = mix(mix(traffic.digest, traffic.messages), value);
+            let mut payload = vec![0; length as usize];
+            payload[..8].copy_from_slice(&value.to_le_bytes());
+            self.write(runtime, to, Lane::Data, &payload);
+            self.progress += 1;
+            peers.remove(0);
+            return (Stage::Send(peers, None), None);
+        }
+        traffic.messages += 1;
+        let (sequence, length) = (traffic.messages, 8 + self.dice(5) % (self.program.padding + 1));
+        let envelope = Envelope { source: self.rank.0 as i32, tag: self.round as i32, length, ..Envelope::default() };
+        self.write(runtime, to, Lane::Data, &envelope.encode(sequence));
+        (Stage::Send(peers, Some(length)), self.dice(6).is_multiple_of(16).then_some(Yield::Computing(2)))
+    }
+
+    fn choose(&mut self, runtime: &mut impl Runtime) -> (Stage, Option<Yield>) {
+        let sources: Vec<_> = self.expected.iter().map(|from| self.source(*from, Lane::Data)).collect();
+        let from = if self.dice(7) % 100 < self.program.wildcard_rate {
+            let tired = self.outcomes.ends_with(&[EMPTY; 3]);
+            let chosen = runtime.choose(&sources, tired || self.dice(8).is_multiple_of(2));
+            chosen.into_iter().for_each(|outcome| self.see(outcome));
+            if chosen == Some(EMPTY) {
+                return (Stage::Choose, Some(Yield::Computing(1 + self.program.pace / 8)));
+            }
+            chosen.map(|rank| Rank(rank as u32))
+        } else {
+            runtime.wait_for(&sources)
+        };
+        from.map_or((Stage::Choose, Some(Yield::Blocked)), |from| (Stage::Receive(from, Vec::new(), 0), None))
+    }
+
+    fn receive(
+        &mut self,
+        runtime: &mut impl Runtime,
+        from: Rank,
+        mut head: Vec<u8>,
+        read: u64,
+    ) -> (Stage, Option<Yield>) {
+        let decoded = head.first_chunk().map(Envelope::decode);
+        let length = Envelope::SIZE as u64 + decoded.map_or(0, |(_, envelope)| envelope.length);
+        if read < length {
+            let count = self.read(runtime, from, Lane::Data, length - read, &mut head);
+            return (Stage::Receive(from, head, read + count), (count == 0).then_some(Yield::Blocked));
+        }
+        let (sequence, value) = (word(&head), word(&head[Envelope::SIZE..]));
+        let traffic = self.received.entry(Stream { from, to: self.rank, lane: Lane::Data }).or_default();
+        (traffic.messages, traffic.digest) = (traffic.messages + 1, mix(mix(traffic.digest, sequence), value));
+        // A sum, since receives by name may be served in any order.
+        self.state = self.state.wrapping_add(value);
+        self.expected.retain(|other| *other != from);
+        self.progress += 1;
+        (Stage::Choose, None)
+    }
+}

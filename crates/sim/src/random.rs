@@ -1,0 +1,142 @@
+//! Drawing a scenario from a seed. Each seed uses only some kinds of fault, so that rare mixtures get their turn.
+
+use fastrand::Rng;
+use holdfast_protocol::Millis;
+use holdfast_protocol::pool::Protect;
+
+use crate::program::Program;
+use crate::scenario::*;
+
+const KINDS: u32 = 18;
+
+/// The moments that faults are aimed at.
+const CUES: [&str; 14] = [
+    "a rank starts",
+    "a snapshot is taken",
+    "a seal is sent",
+    "a seal is answered",
+    "a rank is handed over",
+    "a holder is queried",
+    "outcomes are sent",
+    "a rank exits",
+    "decree Lost",
+    "decree Testify",
+    "decree Commit",
+    "decree Secured",
+    "decree Moved",
+    "decree Inventory",
+];
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}
+
+impl Scenario {
+    /// The scenario of a seed.
+    pub fn random(seed: u64) -> Scenario {
+        let rng = &mut Rng::with_seed(seed ^ 0x5ce0_a210);
+        let machines = pick(rng, &[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 6, 7, 11]);
+        let span = rng.u64(1_500..6_000);
+        let jobs: Vec<_> = (0..pick(rng, &[1, 1, 1, 1, 1, 2])).map(|_| job(rng, machines, span)).collect();
+        let kinds: Vec<_> = (0..rng.usize(1..6)).map(|_| rng.u32(..KINDS)).collect();
+        let mut faults = Vec::new();
+        for _ in 0..pick(rng, &[1, 1, 2, 2, 3, 3, 4, 5, 8]) {
+            let count = pick(rng, &[1, 1, 2, 3, 5, 9, 17]);
+            let when = match rng.bool() {
+                true => When::At(jobs[0].at + rng.u64(..span * 3 / 2)),
+                false => When::After { mark: pick(rng, &CUES), count, delay: pick(rng, &[0, 0, 1, 3, 20, 200]) },
+            };
+            let kind = pick(rng, &kinds);
+            faults.push((when, fault(rng, kind)));
+        }
+        let delays = Delays {
+            link: pick(rng, &[1, 2, 5, 30]),
+            ledger: pick(rng, &[3, 10, 100]),
+            disk: pick(rng, &[1, 10, 150]),
+            transfer: pick(rng, &[5, 50, 600]),
+        };
+        Scenario {
+            slots: pick(rng, &[1, 2, 2, 4]),
+            cores: pick(rng, &[1, 1, 4]),
+            zones: pick(rng, &[0, 0, 2, 3]),
+            unfit: (machines > 3 && rng.u32(..12) == 0).then(|| rng.usize(..machines)),
+            patience: pick(rng, &[600, 1_000, 1_000, 2_000]),
+            log_budget: pick(rng, &[1 << 30, 1 << 30, 2_000]),
+            delays,
+            flakiness: pick(rng, &[0, 0, 3, 15]),
+            jobs,
+            faults,
+            calm_at: 25_000,
+            ..Scenario::plain(seed, machines, 1)
+        }
+    }
+}
+
+fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
+    let rounds = rng.u32(4..24);
+    // Messages this large use up a stream's credit.
+    let huge = rng.u32(..300) == 0;
+    let program = Program {
+        seed: rng.u64(..),
+        size: if huge { 2 } else { rng.u32(1..=(2 * machines as u32).clamp(3, 10)) },
+        rounds,
+        pace: span * 3 / 2 / u64::from(rounds),
+        clock_rate: pick(rng, &[0, 10, 60]),
+        wildcard_rate: pick(rng, &[0, 20, 80]),
+        print_rate: pick(rng, &[0, 10, 50]),
+        file_rate: pick(rng, &[0, 0, 5]),
+        pipeline: rng.u32(..6) == 0,
+        padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
+    };
+    JobPlan {
+        at: pick(rng, &[0, 700, 700, 1_500]),
+        program,
+        protect: match rng.u32(..20) {
+            0 => Protect::None,
+            1 | 2 => Protect::Global,
+            _ => Protect::Log,
+        },
+        min_machines: if rng.u32(..4) == 0 { rng.u32(1..=machines as u32) } else { machines.min(3) as u32 / 2 + 1 },
+        checkpoint_every: pick(rng, &[Some(300), Some(700), Some(700), Some(1_500), None]),
+    }
+}
+
+fn target(rng: &mut Rng) -> Target {
+    match rng.u32(..6) {
+        0 | 1 => Target::Any(rng.usize(..64)),
+        2 => Target::HostOf(rng.u32(..2)),
+        3 => Target::HolderOf(rng.u32(..2), rng.usize(..2)),
+        _ => Target::Marked,
+    }
+}
+
+fn fault(rng: &mut Rng, kind: u32) -> Fault {
+    let longest = pick(rng, &[500, 1_500, 1_500, 4_000, 4_000, 9_000]);
+    let (one, lasting) = (target(rng), if rng.u32(..25) == 0 { 20_000 } else { rng.u64(50..longest) });
+    match kind {
+        0 => Fault::KillRank(rng.u32(..10)),
+        1 | 2 => Fault::Destroy(one),
+        3 => Fault::Restart(one, pick(rng, &[DiskFate::Same, DiskFate::Same, DiskFate::Old, DiskFate::Empty]), lasting),
+        4 => Fault::PowerCut(lasting),
+        5 => Fault::PauseSeats(if rng.bool() { lasting } else { 20_000 }),
+        6 | 7 => Fault::Pause(one, lasting),
+        8 => {
+            let (outwards, inwards) = pick(rng, &[(true, true), (true, true), (true, false), (false, true)]);
+            let targets = (0..pick(rng, &[1, 1, 2, 3])).map(|_| target(rng)).collect();
+            Fault::Isolate { targets, outwards, inwards, lasting }
+        }
+        9 if rng.u32(..3) == 0 => Fault::Flap(one, rng.u64(100..1_200), lasting),
+        9 => Fault::CutLink { ends: (one, target(rng)), both_ways: rng.bool(), lasting: 2 * lasting },
+        10 if rng.bool() => Fault::Slow(one, rng.u64(20..700), lasting),
+        10 => Fault::ClockJump(one, pick(rng, &[300, 5_000, 200_000])),
+        11 => Fault::FillDisk(one, lasting),
+        12 => Fault::Corrupt(one),
+        13 => Fault::Join,
+        14 => Fault::Drain(one),
+        15 => Fault::ReplaceLauncher(rng.usize(..2), lasting),
+        _ => {
+            let kinds = [pick(rng, &[1, 3, 3, 4, 6, 6, 14]), rng.u32(..16)];
+            Fault::Burst((0..rng.usize(2..5)).map(|at| fault(rng, kinds[at % 3 / 2])).collect())
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! What a run consists of: machines, jobs and faults.
+
+use holdfast_protocol::Millis;
+use holdfast_protocol::pool::Protect;
+
+use crate::planted::Bug;
+use crate::program::Program;
+
+/// Everything that decides a run.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Decides delays, and whatever else is left to chance.
+    pub seed: u64,
+    pub machines: usize,
+    pub slots: u32,
+    pub cores: u32,
+    pub zones: usize,
+    /// A machine that cannot run the programs.
+    pub unfit: Option<usize>,
+    pub patience: Millis,
+    pub log_budget: u64,
+    pub delays: Delays,
+    /// How often, in a hundred, an append is dropped, is doubled or is late, and a snapshot or a transfer fails.
+    pub flakiness: u32,
+    pub jobs: Vec<JobPlan>,
+    pub faults: Vec<(When, Fault)>,
+    /// No fault begins after this. From then on an operator sees to it that the pool has machines and a ledger.
+    pub calm_at: Millis,
+    /// By when every job must be over.
+    pub deadline: Millis,
+    pub bug: Option<Bug>,
+}
+
+/// The longest that things usually take.
+#[derive(Clone, Copy, Debug)]
+pub struct Delays {
+    pub link: Millis,
+    pub ledger: Millis,
+    pub disk: Millis,
+    pub transfer: Millis,
+}
+
+/// One job, and when its launcher starts.
+#[derive(Clone, Debug)]
+pub struct JobPlan {
+    pub at: Millis,
+    pub program: Program,
+    pub protect: Protect,
+    pub min_machines: u32,
+    pub checkpoint_every: Option<Millis>,
+}
+
+/// When a fault strikes.
+#[derive(Clone, Copy, Debug)]
+pub enum When {
+    At(Millis),
+    /// Some time after a mark has been reached so many times. This aims faults at the moments when they hurt.
+    After {
+        mark: &'static str,
+        count: u64,
+        delay: Millis,
+    },
+}
+
+/// Which machine a fault strikes. Ranks are those of the first job that runs.
+#[derive(Clone, Copy, Debug)]
+pub enum Target {
+    /// One of the running machines, counted round and round.
+    Any(usize),
+    HostOf(u32),
+    HolderOf(u32, usize),
+    /// The machine that reached the fault's mark.
+    Marked,
+}
+
+/// What a machine comes back with.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DiskFate {
+    Same,
+    /// As it was some seconds before.
+    Old,
+    Empty,
+}
+
+/// Something that goes wrong, or at least changes. Durations are the last field.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    KillRank(u32),
+    /// The machine vanishes silently with its disk.
+    Destroy(Target),
+    /// The machine loses power, and comes back.
+    Restart(Target, DiskFate, Millis),
+    PowerCut(Millis),
+    /// Most seats stand still.
+    PauseSeats(Millis),
+    Pause(Target, Millis),
+    /// Cuts these machines off from all others, in the directions given.
+    Isolate {
+        targets: Vec<Target>,
+        outwards: bool,
+        inwards: bool,
+        lasting: Millis,
+    },
+    /// Cuts only what the first machine sends to the second, or both ways.
+    CutLink {
+        ends: (Target, Target),
+        both_ways: bool,
+        lasting: Millis,
+    },
+    /// The machine is cut off and reachable by turns, each this long.
+    Flap(Target, Millis, Millis),
+    /// The machine's links take this much longer for a while.
+    Slow(Target, Millis, Millis),
+    ClockJump(Target, Millis),
+    FillDisk(Target, Millis),
+    /// Damages some of the parcels on a disk, and the end of its records.
+    Corrupt(Target),
+    Join,
+    Drain(Target),
+    /// A job's launcher dies, and another attaches.
+    ReplaceLauncher(usize, Millis),
+    /// Several at once. Targets are found before any of them strikes.
+    Burst(Vec<Fault>),
+}
+
+impl Scenario {
+    /// One job of `ranks` ranks that lasts about ten seconds, and no faults.
+    pub fn plain(seed: u64, machines: usize, ranks: u32) -> Scenario {
+        let program = Program {
+            seed,
+            size: ranks,
+            rounds: 60,
+            pace: 200,
+            clock_rate: 30,
+            wildcard_rate: 40,
+            print_rate: 20,
+            file_rate: 0,
+            pipeline: false,
+            padding: 24,
+        };
+        let job = JobPlan { at: 1_500, program, protect: Protect::Log, min_machines: 1, checkpoint_every: Some(1_000) };
+        Scenario {
+            seed,
+            machines,
+            slots: ranks.div_ceil(machines as u32),
+            cores: 1,
+            zones: 0,
+            unfit: None,
+            patience: 1_000,
+            log_budget: 1 << 30,
+            delays: Delays { link: 2, ledger: 10, disk: 10, transfer: 50 },
+            flakiness: 0,
+            jobs: vec![job],
+            faults: Vec::new(),
+            calm_at: 20_000,
+            deadline: 400_000,
+            bug: None,
+        }
+    }
+
+    /// Adds a fault.
+    pub fn with(mut self, when: When, fault: Fault) -> Scenario {
+        self.faults.push((when, fault));
+        self
+    }
+
+    /// A large pool of 8 ranks a machine that loses a machine, and gains one, every `gap`.
+    pub fn attrition(seed: u64, machines: usize, losses: u64, gap: Millis) -> Scenario {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut scenario = Scenario { zones: 3, ..Scenario::plain(seed, machines, machines as u32 * 8) };
+        let start = 5_000;
+        scenario.calm_at = start + (losses + 2) * gap;
+        scenario.deadline = 4 * scenario.calm_at + 100_000;
+        let job = &mut scenario.jobs[0];
+        (job.at, job.min_machines, job.checkpoint_every) = (start, machines as u32 / 2, Some(gap));
+        // A round takes more than half of the pace, since it waits for the slowest neighbour.
+        (job.program.pace, job.program.rounds) = (2_000, ((losses + 2) * gap / 1_000) as u32);
+        for loss in 1..=losses {
+            let at = start + loss * gap + rng.u64(..gap);
+            scenario.faults.push((When::At(at), Fault::Destroy(Target::Any(rng.usize(..machines)))));
+            scenario.faults.push((When::At(at + rng.u64(..gap)), Fault::Join));
+        }
+        scenario
+    }
+}

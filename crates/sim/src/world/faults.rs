@@ -1,0 +1,189 @@
+//! Making things go wrong, and the operator who tidies up afterwards.
+
+use holdfast_protocol::journal::Piece;
+use holdfast_protocol::{DiskId, Millis, Rank};
+
+use super::{Cut, Event, SiteId, Usage, World};
+use crate::check::Sight;
+use crate::disk::Disk;
+use crate::scenario::{DiskFate, Fault, Target};
+
+/// How many surveys old an old disk may be.
+const BACKUPS: usize = 4;
+
+impl World<'_> {
+    fn aim(&self, target: Target, marked: SiteId) -> Option<SiteId> {
+        let post = |rank: u32| {
+            let (_, job) = self.ledger.pool.running().next()?;
+            Some((job, Rank(rank % job.spec.size)))
+        };
+        let site = match target {
+            Target::Any(turn) => {
+                let running = self.running_machines();
+                running.get(turn % running.len().max(1)).copied()
+            }
+            Target::HostOf(rank) => {
+                post(rank).and_then(|(job, rank)| job.locate(rank)).map(|(_, id)| self.directory[&id])
+            }
+            Target::HolderOf(rank, turn) => post(rank)
+                .and_then(|(job, rank)| job.post(rank)?.wanted_holders().nth(turn))
+                .map(|id| self.directory[&id]),
+            Target::Marked => Some(marked),
+        };
+        site.filter(|site| self.machines().contains(site) && self.sites[*site].node.is_some())
+    }
+
+    pub(super) fn strike(&mut self, fault: Fault, marked: SiteId) {
+        self.trace(marked, || format!("FAULT {fault:?}"));
+        let faults = if let Fault::Burst(faults) = fault { faults } else { vec![fault] };
+        let aimed: Vec<Vec<_>> = faults
+            .iter()
+            .map(|fault| targets(fault).iter().filter_map(|target| self.aim(*target, marked)).collect())
+            .collect();
+        for (fault, sites) in faults.into_iter().zip(aimed) {
+            if sites.len() == targets(&fault).len() && sites.iter().all(|site| self.sites[*site].node.is_some()) {
+                sites.iter().for_each(|site| self.trace(*site, || "IS STRUCK".into()));
+                self.inflict(fault, sites);
+            }
+        }
+    }
+
+    fn inflict(&mut self, fault: Fault, sites: Vec<SiteId>) {
+        let site = sites.first().copied().unwrap_or_default();
+        match fault {
+            Fault::KillRank(rank) => {
+                let running: Vec<_> = self.ledger.pool.running().map(|(id, job)| (id, job.spec.size)).collect();
+                self.rng.choice(running).into_iter().for_each(|(job, size)| self.kill(job, Rank(rank % size)));
+            }
+            Fault::Destroy(_) => {
+                self.halt(site);
+                (self.sites[site].disk, self.sites[site].harmed) = (Disk::default(), true);
+            }
+            Fault::Restart(_, fate, lasting) => self.restart(site, fate, lasting),
+            Fault::PowerCut(lasting) => {
+                for site in self.running_machines() {
+                    let lasting = lasting + self.up_to(lasting.min(2_000));
+                    self.restart(site, DiskFate::Same, lasting);
+                }
+            }
+            Fault::PauseSeats(lasting) => {
+                let voters = self.ledger.voters.clone();
+                voters.iter().skip((voters.len() - 1) / 2).for_each(|voter| self.pause(*voter, lasting));
+            }
+            Fault::Pause(_, lasting) => self.pause(site, lasting),
+            Fault::Isolate { outwards, inwards, lasting, .. } => {
+                self.cut(Cut { sites, others: Vec::new(), outwards, inwards, lasting });
+            }
+            Fault::CutLink { both_ways, lasting, .. } if sites[0] != sites[1] => {
+                self.cut(Cut {
+                    sites: vec![site],
+                    others: vec![sites[1]],
+                    outwards: true,
+                    inwards: both_ways,
+                    lasting,
+                });
+            }
+            Fault::CutLink { .. } => {}
+            Fault::Flap(_, period, lasting) => {
+                let cut = Cut { sites, others: Vec::new(), outwards: true, inwards: true, lasting: period };
+                (0..lasting).step_by(2 * period as usize).for_each(|at| self.schedule(at, Event::Cut(cut.clone())));
+            }
+            Fault::Slow(_, extra, lasting) => self.sites[site].slow = (extra, self.now + lasting),
+            Fault::ClockJump(_, by) => self.sites[site].clock_offset = self.sites[site].clock_offset.wrapping_add(by),
+            Fault::FillDisk(_, lasting) => self.sites[site].full_until = self.now + lasting,
+            Fault::Corrupt(_) => {
+                self.sites[site].disk.corrupt(&mut self.rng);
+                self.sites[site].harmed = true;
+            }
+            Fault::Join => {
+                let site = self.add_site();
+                self.boot(site);
+            }
+            Fault::Drain(_) if !self.is_paused(site) => self.tell_agent(site, |machine, _| machine.drain()),
+            Fault::Drain(_) => {}
+            Fault::ReplaceLauncher(job, after) => self.replace_launcher(job % self.scenario.jobs.len(), after),
+            Fault::Burst(_) => unreachable!("bursts do not nest"),
+        }
+    }
+
+    fn pause(&mut self, site: SiteId, lasting: Millis) {
+        if self.is_awake(site) {
+            self.sites[site].paused_until = self.now + lasting;
+            self.schedule(lasting, Event::Reconnect);
+            self.call_election();
+        }
+    }
+
+    fn restart(&mut self, site: SiteId, fate: DiskFate, after: Millis) {
+        self.halt(site);
+        let place = &mut self.sites[site];
+        match fate {
+            DiskFate::Same => {}
+            DiskFate::Old => {
+                let folders = self.rng.choice(&place.backups).map(|old| old.folders.clone()).unwrap_or_default();
+                place.disk = Disk { id: place.disk.id, folders, has_seat: false };
+            }
+            DiskFate::Empty => place.disk = Disk { id: DiskId(self.rng.u64(..)), ..Disk::default() },
+        }
+        if fate != DiskFate::Same {
+            place.harmed = true;
+            self.see(Sight::Reverted(site));
+        }
+        self.schedule(after, Event::Boot(site));
+    }
+
+    /// Once a second: measures what is held, keeps old disks, and after the faults does an operator's work.
+    pub(super) fn survey(&mut self) {
+        self.schedule(1_000, Event::Survey);
+        let is_old = |fault: &Fault| matches!(fault, Fault::Restart(_, DiskFate::Old, _) | Fault::Burst(_));
+        let keeps_backups = self.scenario.faults.iter().any(|(_, fault)| is_old(fault));
+        let mut usage = Usage::default();
+        for site in self.machines() {
+            let place = &mut self.sites[site];
+            let Some(node) = &place.node else { continue };
+            usage.log_bytes += node.body.wings.values().map(|wing| wing.memory.log_bytes()).sum::<u64>();
+            let folders = place.disk.folders.values();
+            let pieces =
+                folders.clone().flat_map(|folder| &folder.records).filter_map(|record| record.journal.as_ref());
+            usage.journal_bytes +=
+                pieces.map(|(Piece::Whole(it) | Piece::More(it))| it.end() - it.start()).sum::<u64>();
+            let parcels: Vec<_> = folders.map(|folder| folder.parcels.keys().copied().collect::<Vec<_>>()).collect();
+            if keeps_backups {
+                place.backups.insert(0, place.disk.clone());
+                place.backups.truncate(BACKUPS);
+            }
+            for parcels in parcels {
+                usage.parcels += parcels.len() as u64;
+                self.see(Sight::Stock { site, parcels: &parcels });
+            }
+        }
+        self.outcome.usage.push(usage);
+        self.see(Sight::Survey { overdue: self.now > self.scenario.deadline });
+        if self.now >= self.scenario.calm_at {
+            self.add_machine_if_need_be();
+            self.rebuild_ledger_if_need_be();
+        }
+    }
+
+    fn add_machine_if_need_be(&mut self) {
+        let members = &self.ledger.pool.members;
+        let staying =
+            self.machines().filter(|site| !self.has_left(*site)).filter_map(|site| self.sites[site].node.as_ref());
+        let is_going = |id| members.has_departed(id) || members.live.get(&id).is_some_and(|member| member.draining);
+        let usable = staying.filter(|node| !node.body.unfit && !is_going(node.id)).count();
+        if self.scenario.jobs.iter().any(|job| job.min_machines as usize > usable) {
+            self.inflict(Fault::Join, Vec::new());
+        }
+    }
+}
+
+fn targets(fault: &Fault) -> Vec<Target> {
+    match fault {
+        Fault::Destroy(target) | Fault::Corrupt(target) | Fault::Drain(target) => vec![*target],
+        Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
+        Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
+        Fault::Isolate { targets, .. } => targets.clone(),
+        Fault::CutLink { ends, .. } => vec![ends.0, ends.1],
+        _ => Vec::new(),
+    }
+}

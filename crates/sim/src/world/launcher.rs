@@ -1,0 +1,159 @@
+//! A launcher's driver: it publishes output, answers requests for files, and ends the job when all of it is in.
+
+use bytes::Bytes;
+use holdfast_protocol::pool::{Ending, JobSpec};
+use holdfast_protocol::{Errand, JobId, Lane, Launcher, Millis, Offset, Rank, Stream};
+use std::collections::BTreeMap;
+
+use super::{Event, Local, Node, Role, SiteId, World};
+use crate::check::Sight;
+use crate::host::Body;
+use crate::host::tapes::{Memory, Tape};
+use crate::program::file_reply;
+
+const WAIT_FOR_COPIES: Millis = 60_000;
+
+pub(super) struct Console {
+    pub launcher: Launcher,
+    job: Option<JobId>,
+    memory: Memory,
+    published: BTreeMap<Stream, Vec<u8>>,
+    /// The ranks that have exited, and whose output is all in.
+    complete: u32,
+}
+
+/// What a launcher keeps on disk for the next.
+pub(super) struct Legacy {
+    job: JobId,
+    logs: Vec<(Stream, Tape)>,
+    published: BTreeMap<Stream, Vec<u8>>,
+}
+
+impl Console {
+    pub fn poll(&mut self, now: Millis, body: &mut Body) -> Millis {
+        let next = self.launcher.poll(now, body, &mut self.memory);
+        self.job = self.job.or(self.launcher.job().map(|(id, _)| id));
+        next
+    }
+
+    fn is_complete(&self, rank: Rank) -> bool {
+        let published =
+            |lane| self.published.get(&Stream { from: rank, to: Rank::LAUNCHER, lane }).map_or(&[][..], |all| all);
+        let length = |lane| (published(lane).len() as u64).to_le_bytes();
+        published(Lane::Exit) == [length(Lane::Stdout), length(Lane::Files)].concat()
+    }
+}
+
+impl World<'_> {
+    fn console(&mut self, site: SiteId) -> &mut Console {
+        let Role::Launcher(console) = &mut self.node(site).role else { unreachable!("the first sites are launchers") };
+        console
+    }
+
+    /// Starts a job's launcher, or one that attaches to it.
+    pub(super) fn launch(&mut self, site: SiteId) {
+        let (id, plan) = (self.new_id(site), &self.scenario.jobs[site]);
+        let spec = JobSpec {
+            submitter: id,
+            size: plan.program.size,
+            protect: plan.protect,
+            min_machines: plan.min_machines,
+            checkpoint_every: plan.checkpoint_every,
+            wait_for_copies: WAIT_FOR_COPIES,
+            program: Bytes::from(vec![site as u8]),
+        };
+        let (mut errand, mut job) = (Errand::Submit(spec), None);
+        let (mut memory, mut published) = (Memory::default(), BTreeMap::new());
+        if let Some(legacy) = self.legacies.remove(&site) {
+            let sent = legacy.logs.iter().map(|(stream, tape)| (*stream, tape.start..tape.end())).collect();
+            let received = legacy.published.iter().map(|(stream, all)| (*stream, all.len() as Offset)).collect();
+            legacy.logs.into_iter().for_each(|(stream, tape)| memory.open_log(stream, tape));
+            (errand, job) = (Errand::Attach { job: legacy.job, sent, received }, Some(legacy.job));
+            published = legacy.published;
+        }
+        let launcher = Launcher::new(id, errand, Vec::new(), self.clock(site));
+        let role = Role::Launcher(Box::new(Console { launcher, job, memory, published, complete: 0 }));
+        self.sites[site].node = Some(Node { id, role, body: Body::default(), poll_at: None, scout_at: 0 });
+        self.trace(site, || format!("LAUNCHES as {id}"));
+        self.schedule_at(site, 0, Local::Publish);
+    }
+
+    pub(super) fn replace_launcher(&mut self, site: SiteId, after: Millis) {
+        if self.sites[site].node.is_none() {
+            return;
+        }
+        let console = self.console(site);
+        let Some(job) = console.job else { return };
+        let logs = console.memory.logs.iter().map(|(stream, log)| (*stream, log.tape.clone())).collect();
+        console.published.retain(|stream, _| stream.lane != Lane::Exit);
+        let legacy = Legacy { job, logs, published: std::mem::take(&mut console.published) };
+        self.legacies.insert(site, legacy);
+        self.see(Sight::Detached(job));
+        self.halt(site);
+        self.schedule(after, Event::Launch(site));
+    }
+
+    pub(super) fn tend_launcher(&mut self, site: SiteId) {
+        let console = self.console(site);
+        let (view, delivered) = (console.launcher.pool().view, std::mem::take(&mut console.memory.delivered));
+        let Some(job) = console.job else {
+            // Until the pool has its job it may know no agent, so it keeps asking.
+            return self.scout(site);
+        };
+        let ending = console.launcher.pool().jobs.get(&job).and_then(|job| job.ending.clone());
+        if !delivered.is_empty() {
+            let delay = self.up_to(self.scenario.delays.disk);
+            self.schedule_at(site, delay, Local::Publish);
+        }
+        delivered.into_iter().for_each(|bytes| self.see(Sight::Delivered { site, view, bytes }));
+        while let Some(event) = self.console(site).launcher.next_event() {
+            self.trace(site, || format!("TELLS {event:?}"));
+            self.see(Sight::Told { job, event: &event });
+        }
+        if let Some(ending) = ending {
+            self.trace(site, || format!("ENDS {ending:?}"));
+            self.mark(site, if ending.code == 0 { "a job completes" } else { "a job fails" });
+            self.outcome.endings.push(ending);
+            self.halt(site);
+        }
+    }
+
+    pub(super) fn publish(&mut self, site: SiteId) {
+        let (now, size) = (self.clock(site), self.scenario.jobs[site].program.size);
+        let console = self.console(site);
+        console.memory.woken.clear();
+        let mut news = Vec::new();
+        for stream in console.memory.inboxes.keys().copied().collect::<Vec<_>>() {
+            let published = console.published.entry(stream).or_default();
+            let at = published.len() as Offset;
+            let bytes = console.memory.unread(stream, at).to_vec();
+            if bytes.is_empty() {
+                continue;
+            }
+            published.extend(&bytes);
+            let end = published.len() as Offset;
+            console.memory.has_read(stream, end);
+            if stream.lane == Lane::Files {
+                let back = Stream { from: Rank::LAUNCHER, to: stream.from, lane: Lane::Files };
+                console.memory.write(back, at, &bytes.chunks(8).flat_map(file_reply).collect::<Vec<_>>());
+                console.launcher.handle_wrote(back, now);
+            }
+            // A rank keeps its exit for any later launcher.
+            if stream.lane != Lane::Exit {
+                console.launcher.handle_published(&[(stream, end)], now, &mut console.memory);
+            }
+            news.push((stream, bytes));
+        }
+        console.memory.reports.clear();
+        while console.complete < size && console.is_complete(Rank(console.complete)) {
+            console.complete += 1;
+        }
+        if console.complete == size {
+            console.launcher.end(Ending { code: 0, reason: None });
+        }
+        if let Some(job) = console.job {
+            news.iter().for_each(|(stream, bytes)| self.see(Sight::Published { job, stream: *stream, bytes }));
+        }
+        self.poll(site);
+    }
+}

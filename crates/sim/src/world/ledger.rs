@@ -1,0 +1,254 @@
+//! The coordinators: a log that grows only while a majority of its voters can talk to a leader.
+//!
+//! A vote belongs to a disk, and an old or empty one has none. That etcd's seats behave so is tested where they are run.
+
+use holdfast_protocol::pool::{Change, Decree, Job, JobDecree, Place, Pool};
+use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
+use rustc_hash::FxHashMap;
+
+use super::{Event, Local, Role, SiteId, World};
+use crate::check::Sight;
+
+/// An operator rebuilds the coordinators when they have had no majority for this long after the last fault.
+const REBUILD_AFTER: Millis = 45_000;
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    decrees: Vec<Decree>,
+    era: Era,
+    pub pool: Pool,
+    pub voters: Vec<SiteId>,
+    /// The leader, and the voters that it can talk to, if they are a majority.
+    in_touch: Vec<SiteId>,
+    /// The sites that believe themselves to be serving, and in which life.
+    serving: Vec<(SiteId, u32)>,
+    election_called: bool,
+    majority_at: Millis,
+    /// When machines were declared lost; and when they died, if that was earlier.
+    given_up: FxHashMap<MachineId, Millis>,
+    pub silenced: FxHashMap<MachineId, Millis>,
+    /// Where each rank last ran.
+    pub hosts: FxHashMap<(JobId, Rank), MachineId>,
+}
+
+impl World<'_> {
+    pub(super) fn found_ledger(&mut self, site: SiteId) {
+        self.ledger.voters = vec![site];
+        self.sites[site].disk.has_seat = true;
+        self.call_election();
+        let Role::Agent(machine) = &self.node(site).role else { unreachable!("launchers found nothing") };
+        let founder = machine.spec().clone().into();
+        self.ledger.era = self.ledger.era.next(self.rng.u64(..));
+        self.enter(site, Decree::Found { era: self.ledger.era, founder });
+    }
+
+    fn majority(&self, voters: &[SiteId]) -> Vec<SiteId> {
+        let up = || voters.iter().copied().filter(|voter| self.sites[*voter].disk.has_seat);
+        let followers = |leader| up().filter(|voter| self.can_converse(leader, *voter)).collect::<Vec<_>>();
+        up().map(followers).find(|group| 2 * group.len() > voters.len()).unwrap_or_default()
+    }
+
+    /// Who can talk to whom has changed. Commits follow at once, and the seats find out a little later.
+    pub(super) fn call_election(&mut self) {
+        if !self.ledger.in_touch.is_empty() {
+            self.ledger.majority_at = self.now;
+        }
+        self.ledger.in_touch = self.majority(&self.ledger.voters);
+        let machines = self.machines().filter(|site| self.is_awake(*site)).count();
+        self.see(Sight::Conditions { majority: !self.ledger.in_touch.is_empty(), machines });
+        if !std::mem::replace(&mut self.ledger.election_called, true) {
+            let delay = if self.is_flaky() { 2_500 } else { self.up_to(200) };
+            self.schedule(delay, Event::Elect);
+        }
+    }
+
+    pub(super) fn elect(&mut self) {
+        self.ledger.election_called = false;
+        if !self.ledger.in_touch.is_empty() && self.change_one_voter() {
+            self.call_election();
+        }
+        let serving: Vec<_> = self.ledger.in_touch.iter().map(|site| (*site, self.sites[*site].life)).collect();
+        let before = std::mem::replace(&mut self.ledger.serving, serving.clone());
+        for &(site, life) in before.iter().filter(|seat| !serving.contains(seat)) {
+            self.schedule(0, Event::At(site, life, Local::Serving(false)));
+        }
+        for &(site, _) in &serving {
+            if !before.contains(&(site, self.sites[site].life)) {
+                self.schedule_at(site, 0, Local::Serving(true));
+            }
+            self.schedule_at(site, 0, Local::ReadLedger);
+        }
+    }
+
+    /// Brings the voters one step nearer to the pool's seats, if a majority remains. True if it did.
+    fn change_one_voter(&mut self) -> bool {
+        let seats: Vec<_> = self.ledger.pool.members.seats.iter().map(|seat| self.directory[seat]).collect();
+        let voters = self.ledger.voters.clone();
+        for leaver in voters.iter().filter(|voter| !seats.contains(voter) || !self.sites[**voter].disk.has_seat) {
+            let rest: Vec<_> = voters.iter().copied().filter(|voter| voter != leaver).collect();
+            if !self.majority(&rest).is_empty() {
+                self.ledger.voters = rest;
+                return true;
+            }
+        }
+        let can_learn = |seat: &&SiteId| self.ledger.in_touch.iter().all(|voter| self.can_converse(**seat, *voter));
+        let Some(&newcomer) = seats.iter().filter(|seat| !voters.contains(seat)).find(can_learn) else { return false };
+        self.ledger.voters.push(newcomer);
+        self.sites[newcomer].disk.has_seat = true;
+        true
+    }
+
+    pub(super) fn append(&mut self, site: SiteId, decree: Decree) {
+        let copies = usize::from(!self.is_flaky()) + usize::from(self.is_flaky());
+        for _ in 0..copies {
+            let delay = self.up_to(self.scenario.delays.ledger) + if self.is_flaky() { self.up_to(3_000) } else { 1 };
+            self.schedule(delay, Event::Commit(site, decree.clone()));
+        }
+    }
+
+    /// A proposal may outlive the seat that made it, if it had reached the others.
+    pub(super) fn commit(&mut self, site: SiteId, decree: Decree) {
+        let reached = self.ledger.in_touch.contains(&site) || self.rng.bool();
+        if reached && !self.ledger.in_touch.is_empty() {
+            self.enter(site, decree);
+        }
+    }
+
+    fn enter(&mut self, site: SiteId, decree: Decree) {
+        let view = self.ledger.decrees.len() as u64 + 1;
+        self.trace(site, || format!("DECREE {view}: {decree:?}"));
+        self.see(Sight::Decreed { view, decree: &decree });
+        let describe = |(id, job): (JobId, &Job)| {
+            let adrift = job.ranks().filter(|(_, post)| post.place == Place::Stranded).map(|(rank, _)| rank);
+            let have_copies = |rank| self.has_current_copy(id, rank);
+            (id, job.stranded.iter().copied().all(have_copies), adrift.into_iter().all(have_copies))
+        };
+        let running: Vec<_> = self.ledger.pool.running().map(describe).collect();
+        let seats = self.ledger.pool.members.seats.clone();
+        let changes = self.ledger.pool.apply(&decree);
+        for change in changes {
+            self.trace(site, || format!("  so {change:?}"));
+            if let Change::Revived { job, .. } = change
+                && running.iter().any(|(id, _, sound)| *id == job && !sound)
+            {
+                self.see(Sight::RevivedFromHarmedDisks(job));
+            }
+            if let Change::Departed { machine, .. } = change {
+                self.ledger.given_up.insert(machine, self.now);
+                self.ledger.silenced.entry(machine).or_insert(self.now);
+            }
+        }
+        for (job, copies_remain, _) in running {
+            let state = &self.ledger.pool.jobs[&job];
+            if let Some(ending) = state.ending.clone() {
+                let plan = &self.scenario.jobs[state.spec.program[0] as usize];
+                let harmed_disks = self.sites.iter().filter(|site| site.harmed).count();
+                self.see(Sight::Ended { job, plan, ending: &ending, copies_remain, harmed_disks });
+            } else if self.tracing && state.layout == view {
+                let posts = state.ranks().map(|(rank, post)| {
+                    let flags = |set: bool, letter| if set { letter } else { "" };
+                    let holders = post.holders.iter().map(|holder| {
+                        format!("{}{}{}", holder.machine, flags(holder.ready, "r"), flags(holder.wanted, "w"))
+                    });
+                    let (holders, home) = (holders.collect::<Vec<_>>().join(" "), post.home);
+                    format!(
+                        "  job {job} rank {rank} epoch {} {:?} home {home:?} holders {holders}",
+                        post.epoch, post.place
+                    )
+                });
+                posts.collect::<Vec<_>>().into_iter().for_each(|post| self.trace(site, || post));
+            }
+        }
+        self.mark(site, name_decree(&decree));
+        self.ledger.decrees.push(decree);
+        for voter in self.ledger.in_touch.clone() {
+            let delay = self.up_to(self.scenario.delays.ledger);
+            self.schedule_at(voter, delay, Local::ReadLedger);
+        }
+        if seats != self.ledger.pool.members.seats {
+            self.call_election();
+        }
+    }
+
+    /// Whether a rank has a holder in the pool whose disk has come to no harm, and which was not
+    /// given up while the rank or its other holder went on without it.
+    fn has_current_copy(&self, job: JobId, rank: Rank) -> bool {
+        let Pool { jobs, members, .. } = &self.ledger.pool;
+        let is_sound = |site: SiteId| {
+            !self.sites[site].harmed && self.sites[site].node.as_ref().is_some_and(|node| members.is_live(node.id))
+        };
+        let Ledger { given_up, silenced, .. } = &self.ledger;
+
+        let ready = || {
+            jobs[&job].posts[rank.0 as usize].holders.iter().filter(|holder| holder.ready).map(|holder| holder.machine)
+        };
+        let others = ready().chain(self.ledger.hosts.get(&(job, rank)).copied());
+        let last_word = others.map(|other| silenced.get(&other).copied().unwrap_or(self.now)).max().unwrap_or(0);
+        ready()
+            .any(|holder| is_sound(self.directory[&holder]) && given_up.get(&holder).is_none_or(|at| *at >= last_word))
+    }
+
+    pub(super) fn read_ledger(&mut self, site: SiteId) {
+        let known = self.node(site).role.view();
+        if self.ledger.in_touch.contains(&site) && known < self.ledger.decrees.len() as u64 {
+            self.hand_in_decrees(site, known, self.ledger.decrees[known as usize..].to_vec());
+        }
+    }
+
+    pub(super) fn hand_in_decrees(&mut self, site: SiteId, from: u64, decrees: Vec<Decree>) {
+        match &mut self.node(site).role {
+            Role::Agent(machine) => machine.handle_decrees(from, decrees),
+            Role::Launcher(console) => console.launcher.handle_decrees(from, decrees),
+        }
+        self.poll_soon(site);
+    }
+
+    /// The operator's part, where most voters are gone for good.
+    pub(super) fn rebuild_ledger_if_need_be(&mut self) {
+        let since = self.ledger.majority_at.max(self.scenario.calm_at);
+        let stays = |site: &SiteId| {
+            self.sites[*site].node.as_ref().is_some_and(|node| !self.ledger.pool.members.has_departed(node.id))
+        };
+        let Some(site) = self.machines().find(stays) else { return };
+        if self.ledger.in_touch.iter().any(stays) || self.now < since + REBUILD_AFTER {
+            return;
+        }
+        self.mark(site, "the coordinators are rebuilt");
+        self.found_ledger(site);
+    }
+
+    /// What an agent that `site` can reach knows beyond `known` decrees.
+    pub(super) fn ask_around(&mut self, site: SiteId, known: u64) -> Option<Vec<Decree>> {
+        let other = self.rng.usize(self.machines());
+        let node = self.sites[other].node.as_ref().filter(|_| self.can_converse(site, other))?;
+        Some(self.ledger.decrees.get(known as usize..node.role.view() as usize)?.to_vec())
+    }
+}
+
+fn name_decree(decree: &Decree) -> &'static str {
+    match decree {
+        Decree::Found { .. } => "decree Found",
+        Decree::Join(_) => "decree Join",
+        Decree::Seated(_) => "decree Seated",
+        Decree::Drain(_) => "decree Drain",
+        Decree::DiskFull(..) => "decree DiskFull",
+        Decree::Lost(_) => "decree Lost",
+        Decree::Left(_) => "decree Left",
+        Decree::Submit(_) => "decree Submit",
+        Decree::Job(_, decree) => match decree {
+            JobDecree::Attach { .. } => "decree Attach",
+            JobDecree::Testify { .. } => "decree Testify",
+            JobDecree::Crashed { .. } => "decree Crashed",
+            JobDecree::Moved { .. } => "decree Moved",
+            JobDecree::Secured(_) => "decree Secured",
+            JobDecree::Unrestorable { .. } => "decree Unrestorable",
+            JobDecree::Unfit { .. } => "decree Unfit",
+            JobDecree::Commit { .. } => "decree Commit",
+            JobDecree::Revive { .. } => "decree Revive",
+            JobDecree::Inventory { .. } => "decree Inventory",
+            JobDecree::GiveUp { .. } => "decree GiveUp",
+            JobDecree::End(_) => "decree End",
+            JobDecree::Switch { .. } => "decree Switch",
+        },
+    }
+}

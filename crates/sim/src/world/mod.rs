@@ -1,0 +1,335 @@
+//! The simulated world: a queue of events in time order, and the machines that they happen to.
+
+mod agent;
+mod faults;
+mod launcher;
+mod ledger;
+mod links;
+mod ranks;
+mod storage;
+mod trace;
+
+use fastrand::Rng;
+use holdfast_protocol::manifest::Parcel;
+use holdfast_protocol::pool::{Decree, Ending};
+use holdfast_protocol::{DiskId, Epoch, JobId, Machine, MachineId, Millis, Rank};
+use rustc_hash::FxHashMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use crate::check::{Checkers, Promise, Sight, Violation};
+use crate::disk::Disk;
+use crate::host::{Blob, Body};
+use crate::scenario::{Fault, Scenario, When};
+use launcher::Console;
+use ledger::Ledger;
+use links::{Cut, Links};
+
+/// An index into [`World::sites`].
+pub(crate) type SiteId = usize;
+
+/// How a run went.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    pub violation: Option<Violation>,
+    /// How often each mark was reached.
+    pub marks: BTreeMap<&'static str, u64>,
+    pub endings: Vec<Ending>,
+    /// What the pool held, about once a second.
+    pub usage: Vec<Usage>,
+    pub duration: Millis,
+    pub events: u64,
+    /// Empty unless it was asked for.
+    pub trace: Vec<String>,
+}
+
+/// What all machines together hold for jobs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub log_bytes: u64,
+    pub journal_bytes: u64,
+    pub parcels: u64,
+}
+
+enum Role {
+    Agent(Box<Machine>),
+    Launcher(Box<Console>),
+}
+
+/// One life of an agent or a launcher.
+struct Node {
+    id: MachineId,
+    role: Role,
+    body: Body,
+    poll_at: Option<Millis>,
+    scout_at: Millis,
+}
+
+/// A computer, which may be off.
+#[derive(Default)]
+struct Site {
+    node: Option<Node>,
+    /// Counts its nodes, so that one's events never reach the next.
+    life: u32,
+    disk: Disk,
+    /// Its disk as it was before, for a fault that needs an old one.
+    backups: Vec<Disk>,
+    /// The disk has lost or garbled something that was durable.
+    harmed: bool,
+    full_until: Millis,
+    paused_until: Millis,
+    /// The extra delay on its links, and until when.
+    slow: (Millis, Millis),
+    clock_offset: Millis,
+    /// How far its clock goes in a hundred true milliseconds.
+    clock_rate: u64,
+}
+
+/// What happens to one node.
+enum Local {
+    Poll,
+    Reports,
+    /// A rank may run. Only a timer ends its computing.
+    Step {
+        job: JobId,
+        rank: Rank,
+        epoch: Epoch,
+        timer: bool,
+    },
+    Transferred(storage::Transfer),
+    Written {
+        job: JobId,
+        parcel: Parcel,
+        blob: Blob,
+        token: u64,
+    },
+    Synced(JobId),
+    /// Its seat or its scout has news.
+    ReadLedger,
+    Scouted(u64, Vec<Decree>),
+    Serving(bool),
+    Refused(MachineId),
+    Publish,
+}
+
+enum Event {
+    At(SiteId, u32, Local),
+    Deliver(MachineId, MachineId),
+    Commit(SiteId, Decree),
+    Elect,
+    /// A fault, and the site that reached its mark.
+    Strike(Fault, SiteId),
+    Boot(SiteId),
+    Launch(usize),
+    Cut(Cut),
+    /// A cut or a pause may be over.
+    Reconnect,
+    Survey,
+}
+
+pub(crate) struct World<'a> {
+    scenario: &'a Scenario,
+    rng: Rng,
+    now: Millis,
+    /// Times, numbers that keep ties in order, and places in `events`.
+    agenda: BinaryHeap<Reverse<(Millis, u64, u32)>>,
+    events: Vec<Option<Event>>,
+    vacant: Vec<u32>,
+    scheduled: u64,
+    /// The launchers come first, one for each job.
+    sites: Vec<Site>,
+    directory: FxHashMap<MachineId, SiteId>,
+    links: Links,
+    ledger: Ledger,
+    /// What each launcher leaves for one that attaches.
+    legacies: BTreeMap<SiteId, launcher::Legacy>,
+    checkers: Checkers,
+    tracing: bool,
+    outcome: &'a mut Outcome,
+}
+
+impl<'a> World<'a> {
+    pub fn new(scenario: &'a Scenario, tracing: bool, outcome: &'a mut Outcome) -> World<'a> {
+        let mut world = World {
+            scenario,
+            rng: Rng::with_seed(scenario.seed),
+            now: 0,
+            agenda: BinaryHeap::new(),
+            events: Vec::new(),
+            vacant: Vec::new(),
+            scheduled: 0,
+            sites: Vec::new(),
+            directory: FxHashMap::default(),
+            links: Links::default(),
+            ledger: Ledger::default(),
+            legacies: BTreeMap::new(),
+            checkers: Checkers::default(),
+            tracing,
+            outcome,
+        };
+        for job in &scenario.jobs {
+            let site = world.add_site();
+            world.schedule(job.at, Event::Launch(site));
+        }
+        let founder = world.add_site();
+        for _ in 1..scenario.machines {
+            let (site, delay) = (world.add_site(), world.up_to(100));
+            world.schedule(delay, Event::Boot(site));
+        }
+        world.boot(founder);
+        world.found_ledger(founder);
+        for (when, fault) in &scenario.faults {
+            if let When::At(at) = when {
+                let site = world.rng.usize(world.machines());
+                world.schedule(*at, Event::Strike(fault.clone(), site));
+            }
+        }
+        world.schedule(1_000, Event::Survey);
+        world
+    }
+
+    /// Runs until every launcher has seen its job end, or a promise is broken.
+    pub fn run(&mut self) {
+        while self.outcome.violation.is_none() && self.outcome.endings.len() < self.scenario.jobs.len() {
+            let Reverse((at, _, place)) = self.agenda.pop().expect("there is always another survey");
+            let event = self.events[place as usize].take().expect("scheduled");
+            self.vacant.push(place);
+            (self.now, self.outcome.duration) = (at, at);
+            self.outcome.events += 1;
+            self.handle(event);
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::At(site, life, _) if self.sites[site].life != life => {}
+            Event::At(site, ..) if self.is_paused(site) => {
+                // In its old order, and before whatever is scheduled once the site is awake.
+                self.schedule(self.sites[site].paused_until - self.now, event);
+            }
+            Event::At(site, _, local) => self.handle_local(site, local),
+            Event::Deliver(from, to) => self.deliver(from, to),
+            Event::Commit(site, decree) => self.commit(site, decree),
+            Event::Elect => self.elect(),
+            Event::Strike(fault, marked) => self.strike(fault, marked),
+            Event::Boot(site) => self.boot(site),
+            Event::Launch(site) => self.launch(site),
+            Event::Cut(cut) => self.cut(cut),
+            Event::Reconnect => self.reconnect(),
+            Event::Survey => self.survey(),
+        }
+    }
+
+    fn handle_local(&mut self, site: SiteId, local: Local) {
+        match local {
+            Local::Poll if self.node(site).poll_at.is_some_and(|at| at <= self.now) => {
+                self.node(site).poll_at = None;
+                self.poll(site);
+            }
+            Local::Poll => {}
+            Local::Reports => self.hand_in_reports(site),
+            Local::Step { job, rank, epoch, timer } => self.step(site, job, rank, epoch, timer),
+            Local::Transferred(transfer) => self.transferred(site, transfer),
+            Local::Written { job, parcel, blob, token } => self.written(site, job, parcel, blob, token),
+            Local::Synced(job) => self.synced(site, job),
+            Local::ReadLedger => self.read_ledger(site),
+            Local::Scouted(from, decrees) => self.hand_in_decrees(site, from, decrees),
+            Local::Serving(serving) => self.tell_agent(site, |machine, now| machine.handle_serving(serving, now)),
+            Local::Refused(peer) => self.tell_agent(site, |machine, now| machine.handle_refused(peer, now)),
+            Local::Publish => self.publish(site),
+        }
+    }
+
+    fn schedule(&mut self, delay: Millis, event: Event) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() as u32 - 1
+        });
+        self.events[place as usize] = Some(event);
+        self.scheduled += 1;
+        self.agenda.push(Reverse((self.now + delay, self.scheduled, place)));
+    }
+
+    fn schedule_at(&mut self, site: SiteId, delay: Millis, local: Local) {
+        self.schedule(delay, Event::At(site, self.sites[site].life, local));
+    }
+
+    fn up_to(&mut self, most: Millis) -> Millis {
+        self.rng.u64(..=most)
+    }
+
+    fn is_flaky(&mut self) -> bool {
+        self.rng.u32(..100) < self.scenario.flakiness
+    }
+
+    fn add_site(&mut self) -> SiteId {
+        let disk = Disk { id: DiskId(self.rng.u64(..)), ..Disk::default() };
+        self.sites.push(Site { disk, clock_rate: self.rng.u64(95..=105), ..Site::default() });
+        self.sites.len() - 1
+    }
+
+    /// The sites that are not launchers'.
+    fn machines(&self) -> std::ops::Range<SiteId> {
+        self.scenario.jobs.len()..self.sites.len()
+    }
+
+    fn running_machines(&self) -> Vec<SiteId> {
+        self.machines().filter(|site| self.sites[*site].node.is_some()).collect()
+    }
+
+    /// A fresh id, whose last digits are the site's number for the sake of traces.
+    fn new_id(&mut self, site: SiteId) -> MachineId {
+        let id = MachineId(self.rng.u64(1 << 40..u64::MAX - 1_000_000) / 1_000_000 * 1_000_000 + site as u64);
+        self.directory.insert(id, site);
+        id
+    }
+
+    fn node(&mut self, site: SiteId) -> &mut Node {
+        self.sites[site].node.as_mut().expect("only running sites have events")
+    }
+
+    fn is_paused(&self, site: SiteId) -> bool {
+        self.sites[site].paused_until > self.now
+    }
+
+    fn is_awake(&self, site: SiteId) -> bool {
+        self.sites[site].node.is_some() && !self.is_paused(site)
+    }
+
+    fn is_alive(&self, id: MachineId) -> bool {
+        self.sites[self.directory[&id]].node.as_ref().is_some_and(|node| node.id == id)
+    }
+
+    /// What the site's own clock says.
+    fn clock(&self, site: SiteId) -> Millis {
+        let site = &self.sites[site];
+        site.clock_offset.wrapping_add(self.now * site.clock_rate / 100)
+    }
+
+    /// Counts a mark, and sets off the faults that wait for it.
+    fn mark(&mut self, site: SiteId, name: &'static str) {
+        let reached = self.outcome.marks.entry(name).or_default();
+        *reached += 1;
+        let reached = *reached;
+        for (when, fault) in
+            self.scenario.faults.iter().filter(|_| self.now < self.scenario.calm_at).collect::<Vec<_>>()
+        {
+            match *when {
+                When::After { mark, count, delay } if count == reached && mark == name => {
+                    self.schedule(delay, Event::Strike(fault.clone(), site));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn see(&mut self, sight: Sight) {
+        if let Err((promise, what)) = self.checkers.see(self.now, &sight) {
+            self.violate(promise, what);
+        }
+    }
+
+    fn violate(&mut self, promise: Promise, what: String) {
+        self.outcome.violation.get_or_insert(Violation { promise, what });
+    }
+}

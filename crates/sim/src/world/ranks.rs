@@ -1,0 +1,164 @@
+//! Running ranks, and seeing to what the protocol has asked of each job's part of a machine.
+
+use holdfast_protocol::host::{Exit, Report};
+use holdfast_protocol::pool::Crash;
+use holdfast_protocol::{Epoch, JobId, Lane, Rank, Stream, View};
+
+use super::{Local, SiteId, World};
+use crate::check::Sight;
+use crate::host::process::State;
+use crate::host::{Chore, Wing};
+use crate::program::{Traffic, Yield};
+
+impl World<'_> {
+    pub(super) fn wing(&mut self, site: SiteId, job: JobId) -> Option<&mut Wing> {
+        self.sites[site].node.as_mut()?.body.wings.get_mut(&job)
+    }
+
+    pub(super) fn report(&mut self, site: SiteId, job: JobId, report: Report) {
+        self.wing(site, job).expect("reports are about running jobs").memory.reports.push(report);
+        self.schedule_reports(site);
+    }
+
+    fn schedule_reports(&mut self, site: SiteId) {
+        let delay = self.up_to(self.scenario.delays.link.min(3));
+        self.schedule_at(site, delay, Local::Reports);
+    }
+
+    /// Follows up on all that has been asked of the site's jobs, or has happened in them.
+    pub(super) fn tend_wings(&mut self, site: SiteId, view_before: View) {
+        let mut after = JobId(0);
+        loop {
+            let node = self.node(site);
+            let (machine, view) = (node.id, node.role.view());
+            let Some((&job, wing)) = node.body.wings.range_mut(JobId(after.0 + 1)..).next() else { return };
+            after = job;
+            let has_reports = !wing.memory.reports.is_empty();
+            let (chores, delivered) = (std::mem::take(&mut wing.chores), std::mem::take(&mut wing.memory.delivered));
+            let mut woken = std::mem::take(&mut wing.memory.woken);
+            woken.dedup();
+            let waiting = |rank| Some((rank, wing.processes.get(&rank).filter(|it| it.state == State::Blocked)?.epoch));
+            for (rank, epoch) in woken.into_iter().filter_map(waiting).collect::<Vec<_>>() {
+                let delay = self.up_to(1);
+                self.schedule_at(site, delay, Local::Step { job, rank, epoch, timer: false });
+            }
+            delivered.into_iter().for_each(|bytes| self.see(Sight::Delivered { site, view: view_before, bytes }));
+            for chore in chores {
+                match chore {
+                    Chore::Started { rank, epoch, progress } => {
+                        self.trace(site, || {
+                            format!("STARTS job {job} rank {rank} epoch {epoch} at progress {progress}")
+                        });
+                        self.see(Sight::Started { job, rank, epoch, machine, views: (view_before, view), progress });
+                        self.ledger.hosts.insert((job, rank), machine);
+                        self.mark(site, "a rank starts");
+                        let delay = self.up_to(self.scenario.delays.transfer.min(150));
+                        self.schedule_at(site, delay, Local::Step { job, rank, epoch, timer: true });
+                    }
+                    Chore::Published { parcel, progress } => self.see(Sight::Captured { job, parcel, progress }),
+                    chore => self.begin_storage(site, job, chore),
+                }
+            }
+            if has_reports {
+                self.schedule_reports(site);
+            }
+        }
+    }
+
+    pub(super) fn step(&mut self, site: SiteId, job: JobId, rank: Rank, epoch: Epoch, timer: bool) {
+        let (flaky, mut entropy) = (self.is_flaky(), self.rng.fork());
+        let Some(wing) = self.wing(site, job) else { return };
+        let Some(process) = wing.processes.get_mut(&rank).filter(|process| process.epoch == epoch) else { return };
+        match process.state {
+            State::Starting if timer && wing.unfit => {
+                process.state = State::Killed;
+                self.see(Sight::Killed { job, rank, epoch });
+                return self.report(site, job, Report::CannotRun(rank, "its processor is too old".into()));
+            }
+            State::Starting if timer && wing.frozen => {
+                return self.schedule_at(site, 200, Local::Step { job, rank, epoch, timer });
+            }
+            State::Starting if timer => wing.memory.reports.push(Report::Running { rank, pid: epoch.0 + 1 }),
+            State::Computing if timer => {}
+            State::Blocked => {}
+            _ => return,
+        }
+        process.state = State::Blocked;
+        if wing.frozen {
+            return;
+        }
+        if process.snapshot_wanted && process.image.toy.is_at_safe_point() && entropy.bool() {
+            self.take_snapshot(site, job, rank, flaky);
+        } else {
+            self.run_rank(site, job, rank, flaky, &mut entropy);
+        }
+        let view = self.node(site).role.view();
+        self.tend_wings(site, view);
+    }
+
+    fn take_snapshot(&mut self, site: SiteId, job: JobId, rank: Rank, fails: bool) {
+        let wing = self.wing(site, job).expect("it runs");
+        if fails {
+            wing.processes.get_mut(&rank).expect("it runs").snapshot_wanted = false;
+            wing.memory.reports.push(Report::CannotSnapshot(rank, "it has a socket open".into()));
+            wing.memory.woken.push(rank);
+        } else {
+            wing.capture(rank);
+            self.mark(site, "a snapshot is taken");
+        }
+    }
+
+    fn run_rank(&mut self, site: SiteId, job: JobId, rank: Rank, flaky: bool, entropy: &mut fastrand::Rng) {
+        let awake_for = self.now - self.sites[site].paused_until;
+        let wing = self.sites[site].node.as_mut().and_then(|node| node.body.wings.get_mut(&job)).expect("it runs");
+        let process = wing.processes.get_mut(&rank).expect("it runs");
+        let (epoch, pause) = (process.epoch, process.run(&mut wing.memory, entropy));
+        let (toy, snapshot_wanted) = (&mut process.image.toy, process.snapshot_wanted);
+        let mut verdict =
+            self.checkers.see(self.now, &Sight::Ran { job, rank, epoch, progress: toy.progress, awake_for });
+        match pause {
+            Yield::Computing(time) => {
+                process.state = State::Computing;
+                self.schedule_at(site, time, Local::Step { job, rank, epoch, timer: true });
+            }
+            Yield::Blocked if snapshot_wanted => self.take_snapshot(site, job, rank, flaky),
+            Yield::Blocked => {}
+            Yield::Finished => {
+                process.state = State::Exited;
+                let printed = toy.sent.iter().filter(|(stream, _)| stream.to == Rank::LAUNCHER);
+                let exit = Exit {
+                    code: 0,
+                    abort: None,
+                    ends: printed.map(|(stream, end)| (stream.lane, end.offset)).collect(),
+                };
+                let (stream, bytes) = (Stream { from: rank, to: Rank::LAUNCHER, lane: Lane::Exit }, encode_exit(&exit));
+                wing.memory.write(stream, 0, &bytes);
+                wing.memory.reports.push(Report::Exited { rank, aborted: false });
+                verdict = verdict.and(self.checkers.see(self.now, &Sight::Finished { job, rank, epoch, toy }));
+                toy.sent.insert(stream, Traffic { offset: bytes.len() as u64, ..Traffic::default() });
+                self.mark(site, "a rank exits");
+            }
+        }
+        verdict.err().into_iter().for_each(|(promise, what)| self.violate(promise, what));
+    }
+
+    /// Kills the newest process of a rank.
+    pub(super) fn kill(&mut self, job: JobId, rank: Rank) {
+        let Some((_, host)) = self.ledger.pool.jobs[&job].locate(rank) else { return };
+        let site = self.directory[&host];
+        let Some(process) = self.wing(site, job).and_then(|wing| wing.processes.get_mut(&rank)) else { return };
+        if matches!(process.state, State::Exited | State::Killed) {
+            return;
+        }
+        process.state = State::Killed;
+        let (epoch, progress) = (process.epoch, process.image.toy.sent.values().map(|end| end.offset).sum());
+        self.see(Sight::Killed { job, rank, epoch });
+        self.report(site, job, Report::Crashed(rank, Crash { signal: 9, progress, description: "killed".into() }));
+    }
+}
+
+/// The lengths of a rank's stdout and of its requests for files.
+fn encode_exit(exit: &Exit) -> Vec<u8> {
+    let end = |lane| exit.ends.iter().find(|(of, _)| *of == lane).map_or(0, |(_, end)| *end);
+    [end(Lane::Stdout).to_le_bytes(), end(Lane::Files).to_le_bytes()].concat()
+}
