@@ -156,7 +156,7 @@ impl Node {
                     .push((from, Frame::Pong { pinged_at: sent_at, majority_age: self.majority_age(now) }));
             }
             Frame::Pong { .. } if era != self.lineage.era() => {}
-Frame::Pong { pinged_at, majority_age } => {
+            Frame::Pong { pinged_at, majority_age } => {
                 let known_at = pinged_at.min(now).saturating_sub(majority_age.saturating_add(HOP_AGE));
                 self.majority_at = self.majority_at.max(known_at);
             }
