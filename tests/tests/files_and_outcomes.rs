@@ -16,6 +16,7 @@ const MACHINES: usize = 7;
 const OFTEN: &str = "--checkpoint-every 1s";
 /// A lost rank then starts again from the top, and replays what came before `MPI_Init` too.
 const NEVER: &str = "--checkpoint-every 3600s";
+const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../build/python/bin/python");
 const STDIN: &str = "seq 5 5000";
 
 /// A pool with one rank to a machine, and a program that runs until it is told to stop.
@@ -27,10 +28,21 @@ struct Trial {
 
 impl Trial {
     fn of(source: &str) -> Trial {
+        Trial::running(|site| build(source, site))
+    }
+
+    /// Python, given `arguments`, in which `PROGRAMS` stands for the folder of test programs.
+    fn of_python(arguments: &str) -> Trial {
+        assert!(Path::new(PYTHON).exists(), "run `make build/python/ready`");
+        let command = format!("env PYTHONPATH=PROGRAMS OPENBLAS_NUM_THREADS=1 {PYTHON} -B {arguments}");
+        Trial::running(|_| command.replace("PROGRAMS", concat!(env!("CARGO_MANIFEST_DIR"), "/programs")).into())
+    }
+
+    fn running(program: impl FnOnce(&Site) -> PathBuf) -> Trial {
         let lane = Lane::take();
         let hardware = Hardware { cores: lane.cores().to_vec(), agent_options: "--slots 1".into(), disk_size: None };
         let pool = Pool::found(Site::open(lane.cores()), &vec![hardware; MACHINES]);
-        let program = build(source, &pool.site);
+        let program = program(&pool.site);
         put_input(&pool.site.path("work"));
         Trial { pool, program, _lane: lane }
     }
@@ -194,6 +206,31 @@ fn outcomes_from_before_mpi_init_replay_under_a_wrapper_script() {
 }
 
 #[test]
+fn python_replays_its_seeds_and_files_while_its_threads_compete() {
+    let mut trial = Trial::of_python("PROGRAMS/outcomes.py").without_shared_files();
+    let outcome = trial.lose_every_rank();
+    trial.assert_logs_agree(&outcome);
+}
+
+#[test]
+fn python_that_is_not_seen_to_use_mpi_until_it_does_starts_again_with_the_same_seeds() {
+    let mut trial = Trial::of_python("-m outcomes").without_shared_files();
+    let outcome = trial.lose_ranks_before_any_checkpoint();
+    trial.assert_logs_agree(&outcome);
+}
+
+#[test]
+fn seeds_drawn_before_joining_differ_from_job_to_job() {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    let program = "import random; draw = random.random(); __import__('mpi4py.MPI'); print(draw)";
+    fs::write(site.path("draw.py"), program).unwrap();
+    let run = || site.holdfast("run", &format!("-n 2 {PYTHON} ../draw.py")).finish().succeeded().stdout;
+    let draws = run() + &run();
+    assert_eq!(std::collections::BTreeSet::from_iter(draws.lines()).len(), 4, "{draws}");
+}
+
+#[test]
 fn a_log_can_be_followed_while_the_job_runs() {
     let trial = Trial::of("files.c").without_shared_files();
     let mut job = trial.start(NEVER);
@@ -213,4 +250,13 @@ fn what_cannot_be_replayed_is_named() {
     for name in ["socket", "/dev/ptmx", "child process (true)", "/mapped", "/fifo", "/settings", "by-script"] {
         assert!(outcome.stderr.contains(name), "{name} is not named in:\n{}", outcome.stderr);
     }
+}
+
+#[test]
+fn a_file_that_python_writes_before_it_joins_is_named() {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    fs::write(site.path("early.py"), "open('too-soon', 'w').close(); __import__('mpi4py.MPI')").unwrap();
+    let outcome = site.holdfast("run", &format!("-n 1 {PYTHON} ../early.py")).finish().succeeded();
+    assert!(outcome.stderr.contains("wrote too-soon before it joined"), "{}", outcome.stderr);
 }

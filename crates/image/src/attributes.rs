@@ -104,7 +104,8 @@ impl Attributes {
             // Like the standard streams, it was the starter's choice, and this machine may not have it.
             inheritance::renew_folder();
         } else {
-            rustix::process::chdir(path(&self.folder)).to("enter the process's working directory")?;
+            // A rank's folder is the launcher's, and this machine may not have it; its file calls do not need it.
+            rustix::process::chdir(path(&self.folder)).ok();
         }
         rustix::process::umask(self.umask);
         for (resource, wanted) in LIMITS.into_iter().zip(self.limits) {

@@ -5,14 +5,17 @@ use libc::{c_int, clock_t, clockid_t, rusage, time_t, timespec, timeval};
 use rustix::io::{Errno, Result};
 use rustix::time::ClockId;
 use std::ffi::c_void;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 
 use crate::kernel::{self, Plain, hidden, interpose, returned};
-use crate::{Kind, from_program};
+use crate::{Kind, from_program, python};
 
 pub(crate) const SECOND: i64 = 1_000_000_000;
 /// The unit of `times`, which is the same on every Linux.
 const TICK: i64 = SECOND / 100;
+
+/// Odd from just before a snapshot until just after. Other threads run then, perhaps on another machine already.
+static SNAPSHOT_PHASE: AtomicU64 = AtomicU64::new(0);
 
 /// A clock whose zero belongs to a machine or a process, made to go on from where it last was. In nanoseconds.
 struct Steady {
@@ -26,19 +29,24 @@ impl Steady {
     }
 
     fn now(&self, real: impl FnOnce() -> i64) -> i64 {
+        let phase = SNAPSHOT_PHASE.load(SeqCst);
         // Read first, so that another thread's later reading is not taken for a step back.
-        let latest = self.latest.load(Relaxed);
+        let (latest, offset) = (self.latest.load(SeqCst), self.offset.load(SeqCst));
         let real = real();
-        let now = real + self.offset.load(Relaxed);
-        if now < latest {
-            self.offset.store(latest - real, Relaxed);
+        if phase % 2 == 1 || phase != SNAPSHOT_PHASE.load(SeqCst) {
+            // The offset may be for one machine and the reading from another.
+            return self.latest.load(SeqCst);
         }
-        self.latest.fetch_max(now, Relaxed).max(now)
+        let now = real + offset;
+        if now < latest {
+            self.offset.compare_exchange(offset, latest - real, SeqCst, SeqCst).ok();
+        }
+        self.latest.fetch_max(now, SeqCst).max(now)
     }
 
     /// Goes on from `reading`, which was made elsewhere.
     fn resume(&self, reading: i64, real: i64) {
-        self.offset.store(self.latest.fetch_max(reading, Relaxed).max(reading) - real, Relaxed);
+        self.offset.store(self.latest.fetch_max(reading, SeqCst).max(reading) - real, SeqCst);
     }
 }
 
@@ -100,10 +108,14 @@ pub(crate) fn before_snapshot() {
     for source in SOURCES {
         source.with_steady(|steady| steady.now(|| source.real()));
     }
+    SNAPSHOT_PHASE.fetch_add(1, SeqCst);
 }
 
-pub(crate) fn after_restore() {
-    SOURCES.into_iter().for_each(|source| source.resume(0));
+pub(crate) fn after_snapshot(restored: bool) {
+    if restored {
+        SOURCES.into_iter().for_each(|source| source.resume(0));
+    }
+    SNAPSHOT_PHASE.fetch_add(1, SeqCst);
 }
 
 fn real_time(clock: clockid_t) -> Result<i64> {
@@ -127,14 +139,14 @@ fn real_usage(who: c_int) -> rusage {
 pub(crate) fn unrecorded(clock: clockid_t) -> Result<i64> {
     let source = Source::Clock(clock);
     match clock {
-        libc::CLOCK_REALTIME => real_time(clock).map(|now| LATEST_TIME_OF_DAY.load(Relaxed).max(now)),
+        libc::CLOCK_REALTIME => real_time(clock).map(|now| LATEST_TIME_OF_DAY.load(SeqCst).max(now)),
         _ => source.with_steady(|steady| steady.now(|| source.real())).map_or_else(|| real_time(clock), Ok),
     }
 }
 
 /// Makes sure that `clock` never again reads less than `reading`.
 pub(crate) fn advance_to(clock: clockid_t, reading: i64) {
-    Source::Clock(clock).with_steady(|steady| steady.latest.fetch_max(reading, Relaxed));
+    Source::Clock(clock).with_steady(|steady| steady.latest.fetch_max(reading, SeqCst));
 }
 
 pub(crate) fn read(clock: clockid_t) -> Result<i64> {
@@ -147,7 +159,7 @@ pub(crate) fn read(clock: clockid_t) -> Result<i64> {
         return Err(Errno::from_raw_os_error(-reading as i32));
     }
     if clock == libc::CLOCK_REALTIME {
-        LATEST_TIME_OF_DAY.fetch_max(reading, Relaxed);
+        LATEST_TIME_OF_DAY.fetch_max(reading, SeqCst);
     } else if replayed {
         Source::Clock(clock).resume(reading);
     }
@@ -207,14 +219,24 @@ fn to_timeval(nanoseconds: i64) -> timeval {
     timeval { tv_sec: nanoseconds / SECOND, tv_usec: nanoseconds % SECOND / 1000 }
 }
 
-interpose! {
-    fn clock_gettime(clock: clockid_t, into: *mut timespec) -> c_int = |real| {
-        if !from_program() {
-            return real(clock, into);
-        }
-        returned(read(clock).map(|now| into.write(to_timespec(now))).map(|()| 0)) as c_int
-    };
+#[unsafe(naked)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_gettime(clock: clockid_t, into: *mut timespec) -> c_int {
+    // The return address becomes a third argument.
+    std::arch::naked_asm!("mov rdx, [rsp]", "jmp {}", sym clock_gettime_for)
+}
 
+unsafe extern "C" fn clock_gettime_for(clock: clockid_t, into: *mut timespec, caller: usize) -> c_int {
+    let now = match () {
+        _ if !from_program() => real_time(clock),
+        _ if python::is_waiting_for_lock(caller) => unrecorded(clock),
+        _ => read(clock),
+    };
+    // SAFETY: the caller gives room for the time.
+    returned(now.map(|now| unsafe { into.write(to_timespec(now)) }).map(|()| 0)) as c_int
+}
+
+interpose! {
     fn gettimeofday(into: *mut timeval, zone: *mut c_void) -> c_int = |real| {
         if !from_program() || into.is_null() {
             return real(into, zone);

@@ -10,6 +10,8 @@ mod clocks;
 mod files;
 mod identity;
 mod kernel;
+mod loaded;
+mod python;
 mod random;
 mod redirect;
 mod startup;

@@ -12,8 +12,8 @@ pub struct Hooks {
     pub after_attach: fn(World),
     /// Runs inside the runtime, and must not call it.
     pub before_snapshot: fn(),
-    /// Runs inside the runtime, and must not call it.
-    pub after_restore: fn(),
+    /// Likewise. It runs in the process that goes on and in any that is restored, and is told which.
+    pub after_snapshot: fn(restored: bool),
     /// Runs before the first message that is sent after [`arm_before_send`].
     pub before_send: fn(),
 }

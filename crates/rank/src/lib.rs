@@ -142,6 +142,11 @@ pub fn scratch_dir() -> PathBuf {
     link::read_ticket().map_or_else(std::env::temp_dir, |ticket| ticket.scratch)
 }
 
+/// When the job was launched, in Unix seconds. It is known before attaching, and tells one job from another.
+pub fn launched() -> Option<f64> {
+    link::read_ticket().map(|ticket| ticket.launched)
+}
+
 /// `MPI_Finalize` has completed, so that exiting is now a normal end.
 pub fn finalize() {
     if under_agent() {

@@ -58,7 +58,9 @@ impl Runtime {
         hooks::run(|hooks| (hooks.before_snapshot)());
         let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors::ALL };
         let began = seconds(ClockId::ThreadCPUTime);
-        match capture(inherited(descriptors::SNAPSHOT), &exclusions) {
+        let captured = capture(inherited(descriptors::SNAPSHOT), &exclusions);
+        hooks::run(|hooks| (hooks.after_snapshot)(matches!(captured, Ok(Capture::Restored))));
+        match captured {
             Ok(Capture::Taken { length }) => self.stand_still(length, seconds(ClockId::ThreadCPUTime) - began),
             Ok(Capture::Restored) => self.rejoin(),
             Err(error) => self.link.note(&Note::CannotSnapshot(error.to_string())),
@@ -96,6 +98,5 @@ impl Runtime {
         if self.finalized {
             self.link.note(&Note::Finalized);
         }
-        hooks::run(|hooks| (hooks.after_restore)());
     }
 }

@@ -121,7 +121,7 @@ pub(crate) fn start(rank: u32) {
         client: Client::new(Launcher),
         descriptors: Descriptors::default(),
         places: Places::new(&launched_in, &variable("HOLDFAST_LOCAL_PATHS")),
-        name_seed: random::mix((variable("HOLDFAST_JOB"), &launched_in, rank)),
+        name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
         folder: if at_start { launched_in } else { here },
         reported: BTreeSet::new(),
     };

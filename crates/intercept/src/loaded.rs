@@ -1,0 +1,49 @@
+//! The program and its libraries, as the loader has mapped them.
+
+use libc::{Elf64_Phdr, dl_phdr_info};
+use std::ffi::{CStr, c_int, c_void};
+use std::ops::Range;
+
+/// Calls `test` with each object's base and headers until it holds, and says whether it did.
+fn any_object(mut test: &mut dyn FnMut(u64, &[Elf64_Phdr]) -> bool) -> bool {
+    unsafe extern "C" fn visit(object: *mut dl_phdr_info, _: usize, test: *mut c_void) -> c_int {
+        // SAFETY: the loader describes an object that is mapped, and passes on the pointer given below.
+        unsafe {
+            let headers = std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
+            (*test.cast::<&mut dyn FnMut(u64, &[Elf64_Phdr]) -> bool>())((*object).dlpi_addr, headers).into()
+        }
+    }
+    // SAFETY: `test` outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut test).cast()) != 0 }
+}
+
+/// The mapped segment that holds `address`.
+pub(crate) fn segment_around(address: usize) -> Option<Range<usize>> {
+    let mut found = None;
+    any_object(&mut |base, headers| {
+        let range =
+            |header: &Elf64_Phdr| (base + header.p_vaddr) as usize..(base + header.p_vaddr + header.p_memsz) as usize;
+        let segments = headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
+        found = segments.map(range).find(|segment| segment.contains(&address));
+        found.is_some()
+    });
+    found
+}
+
+/// Whether any object asks for one of these libraries by name.
+pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
+    const DT_NEEDED: u64 = 1;
+    const DT_STRTAB: u64 = 5;
+    any_object(&mut |base, headers| {
+        let Some(dynamic) = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC) else { return false };
+        let first = (base + dynamic.p_vaddr) as *const [u64; 2];
+        // SAFETY: the dynamic section is mapped, and ends with a zero tag.
+        let entries = || (0..).map(|index| unsafe { first.add(index).read() }).take_while(|&[tag, _]| tag != 0);
+        let Some([_, strings]) = entries().find(|&[tag, _]| tag == DT_STRTAB) else { return false };
+        // The loader has added the base already, unless the section is read-only.
+        let strings = if strings < base { strings + base } else { strings };
+        // SAFETY: a needed library's name is an offset into the strings.
+        let name = |offset| unsafe { CStr::from_ptr((strings + offset) as _) };
+        entries().any(|[tag, offset]| tag == DT_NEEDED && libraries.contains(&name(offset)))
+    })
+}
