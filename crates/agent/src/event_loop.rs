@@ -26,6 +26,7 @@ use crate::inbox::{News, Post};
 use crate::installation::Installation;
 use crate::job::{ProcessToken, parse_parcel};
 use crate::spawner::Spawner;
+use crate::vitals::vitals;
 use crate::{Config, Error};
 
 /// Other threads and ranks only need to end the wait, so they share a token.
@@ -233,6 +234,7 @@ impl Agent {
             }),
             Request::Found => self.host.coordination.found(&mut self.machine, now),
             Request::Rebuild => self.host.coordination.rebuild(&mut self.machine, now),
+            Request::Vitals => Response::Vitals(vitals(&self.machine, &mut self.host, now)),
             Request::Propose(decree) => {
                 self.machine.propose(decree);
                 Response::Done

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use holdfast_launcher::event::Record;
 use holdfast_launcher::{Parting, Remote, Session, Settings, Sink, Task};
 use holdfast_protocol::pool::{Decree, Ending};
 use holdfast_protocol::{Lane, Offset, Rank, Stream};
@@ -90,7 +91,20 @@ pub struct Launch {
 impl Launch {
     /// Returns the job's code.
     pub fn run(self) -> Result<i32> {
-        let (records, heard) = channel();
+        self.run_with(channel())
+    }
+
+    /// Runs the job on another thread. Meanwhile `companion` hears its events, and may add some.
+    pub fn run_beside(mut self, companion: impl FnOnce(Receiver<Record>, Sender<Record>) -> Result<()>) -> Result<i32> {
+        let ((listener, heard), (records, to_tell)) = (channel(), channel());
+        self.progress.listener = Some(listener);
+        let additions = records.clone();
+        let job = std::thread::spawn(move || self.run_with((records, to_tell)));
+        companion(heard, additions)?;
+        job.join().expect("a panic aborts")
+    }
+
+    fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>)) -> Result<i32> {
         let Launch { contact: Contact { addresses, secret }, history, task, output, mut progress } = self;
         let Output { stdout, stderr, folder, incomplete, .. } = output;
         if let Some(folder) = &folder {
@@ -103,11 +117,11 @@ impl Launch {
         let (remote, stop_heeding) = (session.remote(), signals.handle());
         let heeding = std::thread::spawn(move || heed(signals, remote, owns_pool));
         let progress = std::thread::spawn(move || progress.follow(heard));
-        let parting = session.run();
+        let parting = session.run()?;
         progress.join().expect("a panic aborts");
         stop_heeding.close();
         let cancelled = heeding.join().expect("a panic aborts");
-        match parting? {
+        match parting {
             Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok(1),
             Parting::Ended(ending) => Ok(ending.code),
             Parting::Left(job) if cancelled => {

@@ -1,6 +1,6 @@
 //! A pool of agents on this computer, which lasts as long as this process and no longer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{PipeWriter, pipe};
 use std::os::unix::process::CommandExt;
@@ -44,7 +44,7 @@ pub struct LocalPool {
     folder: PathBuf,
     secret: Vec<u8>,
     /// Each leads a process group, out of the reach of Ctrl-C.
-    agents: BTreeMap<String, Child>,
+    agents: BTreeMap<String, (Child, Shape)>,
     /// Deletes the folder once this process and all agents have closed `lifeline`, which even SIGKILL does.
     janitor: Child,
     lifeline: Option<PipeWriter>,
@@ -94,9 +94,13 @@ impl LocalPool {
     pub fn add(&mut self, shape: Shape) -> Result<String> {
         self.started += 1;
         let name = format!("m{}", self.started);
+        self.boot(&name, shape).map(|()| name)
+    }
+
+    fn boot(&mut self, name: &str, shape: Shape) -> Result<()> {
         let mut agent = Command::new(std::env::current_exe()?);
-        agent.args(["agent", "--name", &name, "--listen", "127.0.0.1:0", "--plain-bulk"]);
-        agent.arg("--data-dir").arg(self.folder.join(&name)).args(["--slots", &shape.slots.to_string()]);
+        agent.args(["agent", "--name", name, "--listen", "127.0.0.1:0", "--plain-bulk"]);
+        agent.arg("--data-dir").arg(self.folder.join(name)).args(["--slots", &shape.slots.to_string()]);
         agent.arg("--token-file").arg(self.folder.join("token")).arg("--embedded-store").arg(self.socket());
         if shape.parts > 1 {
             let cores = holdfast_platform::Processor::here().cores / shape.parts;
@@ -104,13 +108,52 @@ impl LocalPool {
             let memory = system.totalram * u64::from(system.mem_unit) / u64::from(shape.parts);
             agent.args(["--cores", &cores.max(1).to_string(), "--memory", &memory.to_string()]);
         }
-        let (log, lifeline) = (File::create(self.log(&name))?, self.lifeline.as_ref().expect("open until dropped"));
+        let (log, lifeline) = (
+            File::options().append(true).create(true).open(self.log(name))?,
+            self.lifeline.as_ref().expect("open until dropped"),
+        );
         agent.stdin(lifeline.try_clone()?).stdout(log.try_clone()?).stderr(log).process_group(0);
         let die_with_us = || Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?);
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { agent.pre_exec(die_with_us) };
-        self.agents.insert(name.clone(), agent.spawn().context("cannot start an agent")?);
-        Ok(name)
+        self.agents.insert(name.into(), (agent.spawn().context("cannot start an agent")?, shape));
+        Ok(())
+    }
+
+    /// The process groups of a machine: its agent's, and then its ranks'.
+    fn groups(&self, name: &str) -> Vec<Pid> {
+        let agent = self.agents.get(name).map(|(agent, _)| Pid::from_child(agent));
+        agent.into_iter().flat_map(|agent| [agent].into_iter().chain(groups_of_children(agent))).collect()
+    }
+
+    /// Kills a rank's process, if the machine still has it.
+    pub fn kill_rank(&self, name: &str, pid: u32) {
+        let rank = self.groups(name).into_iter().find(|group| group.as_raw_pid() == pid as i32);
+        rank.inspect(|rank| _ = process::kill_process_group(*rank, Signal::KILL));
+    }
+
+    pub fn set_frozen(&self, name: &str, frozen: bool) {
+        let signal = if frozen { Signal::STOP } else { Signal::CONT };
+        self.groups(name).into_iter().for_each(|group| _ = process::kill_process_group(group, signal));
+    }
+
+    /// Has a machine drain.
+    pub fn give_notice(&self, name: &str) {
+        self.groups(name).first().inspect(|agent| _ = process::kill_process(**agent, Signal::TERM));
+    }
+
+    fn power_off(&mut self, name: &str) -> Option<Shape> {
+        end_groups(&self.groups(name));
+        self.agents.remove(name).map(|(_, shape)| shape)
+    }
+
+    pub fn reboot(&mut self, name: &str) -> Result<()> {
+        self.power_off(name).map_or(Ok(()), |shape| self.boot(name, shape))
+    }
+
+    /// Ends a machine's processes and deletes its disk.
+    pub fn destroy(&mut self, name: &str) -> Option<Shape> {
+        self.power_off(name).inspect(|_| _ = fs::remove_dir_all(self.folder.join(name)))
     }
 
     /// Waits until every machine has joined. Returns how to reach them, and the ledger so far.
@@ -123,7 +166,8 @@ impl LocalPool {
                 history.push(decree);
                 continue;
             }
-            let ended = self.agents.iter_mut().find_map(|(name, agent)| Some((name.clone(), agent.try_wait().ok()??)));
+            let ended =
+                self.agents.iter_mut().find_map(|(name, (agent, _))| Some((name.clone(), agent.try_wait().ok()??)));
             if let Some((name, status)) = ended {
                 let log = fs::read_to_string(self.log(&name)).unwrap_or_default();
                 let last_words = log.lines().last().unwrap_or_default().trim_start_matches("holdfast: ");
@@ -149,28 +193,28 @@ impl LocalPool {
     }
 }
 
-/// The process groups of our children, but for our own, in which the commands of the ranks' `system` calls run.
-fn groups_of_children() -> BTreeSet<i32> {
-    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+/// The children of `parent` that lead process groups, as ranks do with whatever their scripts have started.
+fn groups_of_children(parent: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{}/task", parent.as_raw_pid())).into_iter().flatten().flatten();
     let lists: String = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()).collect();
     let children = lists.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?));
-    let groups = children.filter_map(|child| process::getpgid(Some(child)).ok());
-    groups.filter(|group| *group != process::getpgrp()).map(Pid::as_raw_pid).collect()
+    children.filter(|child| process::getpgid(Some(*child)) == Ok(*child)).collect()
 }
 
-fn end_groups(groups: impl Iterator<Item = Pid> + Clone) {
-    groups.clone().for_each(|group| _ = process::kill_process_group(group, Signal::KILL));
+/// An agent must come before its ranks, which are ours to wait for only once it has died.
+fn end_groups(groups: &[Pid]) {
+    groups.iter().for_each(|group| _ = process::kill_process_group(*group, Signal::KILL));
     for group in groups {
-        while process::waitpgid(group, WaitOptions::empty()).is_ok() {}
+        while process::waitpgid(*group, WaitOptions::empty()).is_ok() {}
     }
 }
 
 impl Drop for LocalPool {
     fn drop(&mut self) {
-        end_groups(self.agents.values().map(Pid::from_child));
-        // Each rank leads a group, with whatever its script has started.
-        let janitor = Pid::from_child(&self.janitor);
-        end_groups(groups_of_children().iter().filter_map(|&group| Pid::from_raw(group)).filter(|it| *it != janitor));
+        end_groups(&self.agents.values().map(|(agent, _)| Pid::from_child(agent)).collect::<Vec<_>>());
+        let mut ranks = groups_of_children(process::getpid());
+        ranks.retain(|group| *group != Pid::from_child(&self.janitor));
+        end_groups(&ranks);
         (self.store, self.lifeline) = (None, None);
         self.janitor.wait().ok();
     }

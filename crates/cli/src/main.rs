@@ -5,19 +5,27 @@ mod console;
 mod contact;
 mod detach;
 mod job_folder;
+mod job_options;
 mod launch;
 mod local_pool;
+mod metrics;
+mod mischief;
+mod notices;
+mod outputs;
 mod overview;
 mod program;
 mod progress;
+mod report;
 mod spool;
 mod tally;
+mod trial;
 mod units;
+mod vitals;
 
 use std::process::ExitCode;
 
-use clap::Parser;
 use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser};
 
 /// An MPI that outlives its machines: they vanish, stall and join, and the job still ends with the same bytes.
 #[derive(Parser)]
@@ -44,7 +52,7 @@ fn main() -> ExitCode {
             return ExitCode::from(2);
         }
     };
-    arguments.command.run().unwrap_or_else(|error| {
+    arguments.command.run(Arguments::command).unwrap_or_else(|error| {
         console::say(format_args!("{error:#}"));
         ExitCode::FAILURE
     })

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use holdfast_launcher::event::{Event, Record, unix_time};
@@ -32,6 +32,8 @@ pub struct Progress {
     introduced: bool,
     /// Waits for the job's number, under `--detach`.
     pub foreground: Option<Foreground>,
+    /// Hears each event too.
+    pub listener: Option<Sender<Record>>,
     warnings: HashSet<String>,
     /// Since when ranks have been recovering, and how many restorations there had been before.
     recovery: Option<(f64, usize)>,
@@ -56,6 +58,7 @@ impl Progress {
         let mut drawn = Instant::now();
         loop {
             match records.recv_timeout(REDRAW) {
+                Ok(record @ Record { event: Event::Finished { .. }, .. }) => return self.take(&record),
                 Ok(record) => self.take(&record),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return console::hide_live(),
@@ -73,6 +76,7 @@ impl Progress {
             let written = file.write_all(line.as_bytes());
             written.inspect_err(|error| say(format!("no more events are recorded: {error}"))).is_ok()
         });
+        self.listener.iter().for_each(|listener| _ = listener.send(record.clone()));
         let restorations = self.tally.restorations;
         self.tally.add(record);
         self.tell(record);
@@ -95,6 +99,8 @@ impl Progress {
             Event::Restored { rank, machine, .. } if self.recovery.is_none() => {
                 self.remark(format!("rank {rank} has failed, and runs again on {machine}"));
             }
+            Event::Injected { fault, rank: Some(rank), .. } => self.remark(format!("injected: {fault} rank {rank}")),
+            Event::Injected { fault, machine, .. } => self.remark(format!("injected: {fault} {machine}")),
             Event::Joined { machine } => self.remark(format!("machine {machine} has joined")),
             Event::Left { machine } => self.remark(format!("machine {machine} has left")),
             Event::Paused { reason } => say(format!("paused: {reason}")),
@@ -108,10 +114,8 @@ impl Progress {
                 }
             }
             Event::Finished { reason, .. } => {
-                let introduced = std::mem::replace(&mut self.introduced, false);
-                self.tally.ranks = 0;
                 console::hide_live();
-                if introduced {
+                if self.introduced {
                     say(self.summary(*time));
                 }
                 reason.iter().for_each(say);

@@ -24,7 +24,10 @@ pub struct Tally {
     pub pause: Option<String>,
     /// Ranks that are lost or replaying. All others soon wait for them.
     pub recovering: BTreeSet<u32>,
-    places: BTreeMap<u32, String>,
+    /// The ranks that have been restored, with the checkpoint of the last time.
+    pub restored: BTreeMap<u32, u32>,
+    /// Each rank's machine and process id.
+    places: BTreeMap<u32, (String, u32)>,
     saves: BTreeMap<u32, Save>,
     stalled: f64,
     stalled_since: Option<f64>,
@@ -50,12 +53,13 @@ impl Tally {
                 self.recovering.extend(self.ranks_on(machine));
             }
             // A rank may be lost before it has started, and may move only once it has caught up.
-            Event::Started { rank, machine, .. } | Event::Moved { rank, machine, .. } => {
-                self.places.insert(*rank, machine.clone());
+            Event::Started { rank, machine, pid, .. } | Event::Moved { rank, machine, pid, .. } => {
+                self.places.insert(*rank, (machine.clone(), *pid));
                 self.recovering.remove(rank);
             }
-            Event::Restored { rank, machine, .. } => {
-                self.places.insert(*rank, machine.clone());
+            Event::Restored { rank, machine, pid, checkpoint, .. } => {
+                self.places.insert(*rank, (machine.clone(), *pid));
+                self.restored.insert(*rank, *checkpoint);
                 self.recovering.insert(*rank);
                 self.restorations += 1;
             }
@@ -65,7 +69,7 @@ impl Tally {
             }
             Event::Paused { reason } => self.pause = Some(reason.clone()),
             Event::Resumed => self.pause = None,
-            Event::Replaced { .. } | Event::Fenced { .. } | Event::Warning { .. } | Event::Finished { .. } => {}
+            _ => {}
         }
         if self.pause.is_some() || !self.recovering.is_empty() {
             self.stalled_since.get_or_insert(*time);
@@ -75,7 +79,16 @@ impl Tally {
     }
 
     pub fn ranks_on(&self, machine: &str) -> Vec<u32> {
-        self.places.iter().filter(|(_, place)| *place == machine).map(|(rank, _)| *rank).collect()
+        self.places.iter().filter(|(_, (place, _))| place == machine).map(|(rank, _)| *rank).collect()
+    }
+
+    /// The machine and the id of a rank's latest process.
+    pub fn process(&self, rank: u32) -> Option<(String, u32)> {
+        self.places.get(&rank).cloned()
+    }
+
+    pub fn all_started(&self) -> bool {
+        self.ranks > 0 && self.places.len() == self.ranks as usize
     }
 
     /// Seconds of pauses and recoveries. The time that it took to notice a loss is not known here.

@@ -83,6 +83,13 @@ pub enum Event {
     Warning {
         message: String,
     },
+    /// `holdfast chaos` or `check` has done this to a machine, or to one rank on it.
+    Injected {
+        fault: String,
+        machine: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        rank: Option<u32>,
+    },
     Finished {
         exit_code: i32,
         #[serde(skip_serializing_if = "Option::is_none")]

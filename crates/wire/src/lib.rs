@@ -6,7 +6,7 @@ mod scout;
 mod transport;
 
 pub use program::Program;
-pub use request::{Error, Request, Response, Survey, request, survey};
+pub use request::{Error, Request, Response, Survey, Vitals, request, survey};
 pub use scout::Scout;
 pub use transport::{Incoming, Transport};
 

@@ -19,6 +19,8 @@ pub enum Request {
     Rebuild,
     /// Put this to the coordinators, once. Survey to see whether it took effect.
     Propose(Decree),
+    /// How the machine is doing.
+    Vitals,
 }
 
 /// One agent's knowledge.
@@ -33,12 +35,36 @@ pub struct Survey {
     pub in_touch: bool,
 }
 
+/// One machine's figures, and the pool's as it knows them. The help texts of the metrics say what each means.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    pub version: String,
+    pub view: View,
+    pub is_member: bool,
+    pub in_touch: bool,
+    pub is_coordinator: bool,
+    pub is_draining: bool,
+    pub ranks: u32,
+    pub copies: u32,
+    pub ranks_short_of_copies: u32,
+    pub log_bytes: u64,
+    pub log_budget: u64,
+    pub disk_free: u64,
+    /// The load average of the last minute.
+    pub load: f32,
+    pub pool_machines: u32,
+    pub pool_jobs: u32,
+    pub pool_jobs_paused: u32,
+    pub pool_losses: u32,
+}
+
 /// The answer to a [`Request`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Response {
     Survey(Survey),
     Done,
     Refused(String),
+    Vitals(Vitals),
 }
 
 /// Why a request had no useful answer.

@@ -3,10 +3,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use holdfast_agent::{Config, Store};
+use rustix::process::{Signal, getpid, kill_process};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use crate::contact::Token;
+use crate::metrics;
+use crate::notices::{self, Cloud};
 use crate::units::{parse_duration, parse_size};
 
 /// Make this machine part of a pool
@@ -62,6 +65,15 @@ pub struct Agent {
     /// How much memory the ranks have [default: the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
+    /// Serve Prometheus metrics at /metrics on this address, to anybody who asks
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics: Option<String>,
+    /// Drain when this cloud gives notice that it will take the machine
+    #[arg(long, value_enum, value_name = "CLOUD")]
+    notices: Option<Cloud>,
+    /// Where the cloud's metadata service is
+    #[arg(long, value_name = "URL", default_value = "http://169.254.169.254", requires = "notices")]
+    metadata_url: String,
     /// Write the log on stderr as one JSON object a line
     #[arg(long)]
     log_json: bool,
@@ -76,6 +88,13 @@ impl Agent {
         let log = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
         let log = if self.log_json { log.json().flatten_event(true).boxed() } else { log.boxed() };
         tracing_subscriber::registry().with(log.with_filter(ours)).init();
+        let secret = self.token.read()?;
+        if let Some(address) = &self.metrics {
+            metrics::serve(address, self.listen.clone(), secret.clone())?;
+        }
+        if let Some(cloud) = self.notices {
+            notices::watch(cloud, self.metadata_url, || _ = kill_process(getpid(), Signal::TERM));
+        }
         let store = match self.embedded_store {
             Some(socket) => Store::Embedded(socket),
             None if self.etcd.is_empty() => Store::Seats,
@@ -90,7 +109,7 @@ impl Agent {
             data_dir: self.data_dir,
             slots: self.slots,
             zone: self.zone,
-            secret: self.token.read()?,
+            secret,
             store,
             log_budget: self.log_budget,
             patience: self.patience,

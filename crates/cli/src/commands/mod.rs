@@ -2,18 +2,24 @@
 
 mod agent;
 mod attach;
+mod chaos;
+mod check;
+mod doctor;
 mod drain;
 mod init;
 mod jobs;
 mod logs;
 mod rebuild;
+mod report;
 mod run;
 mod status;
+mod top;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
 
+use crate::console::print;
 use crate::launch::exit_code;
 
 #[derive(clap::Subcommand)]
@@ -29,14 +35,24 @@ pub enum Command {
     /// Let suspended jobs go on
     Resume(jobs::Chosen),
     Status(status::Status),
+    Top(top::Top),
+    Report(report::Report),
+    Check(check::Check),
+    Chaos(chaos::Chaos),
+    Doctor(doctor::Doctor),
     Agent(agent::Agent),
     Init(init::Init),
     Drain(drain::Drain),
     Rebuild(rebuild::Rebuild),
+    /// Print a script that completes this command in a shell
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 impl Command {
-    pub fn run(self) -> Result<ExitCode> {
+    /// `grammar` describes the whole command line.
+    pub fn run(self, grammar: fn() -> clap::Command) -> Result<ExitCode> {
         match self {
             Command::Run(command) => return command.run(),
             Command::Attach(command) => return command.run().map(exit_code),
@@ -46,6 +62,16 @@ impl Command {
             Command::Suspend(jobs) => jobs.set_suspended(true)?,
             Command::Resume(jobs) => jobs.set_suspended(false)?,
             Command::Status(command) => command.run()?,
+            Command::Top(command) => command.run()?,
+            Command::Report(command) => command.run()?,
+            Command::Check(command) => return command.run(),
+            Command::Chaos(command) => return command.run().map(exit_code),
+            Command::Doctor(command) => return command.run(),
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut grammar(), "holdfast", &mut script);
+                print(String::from_utf8(script)?.trim_end());
+            }
             Command::Agent(command) => command.run()?,
             Command::Init(command) => command.run()?,
             Command::Drain(command) => command.run()?,

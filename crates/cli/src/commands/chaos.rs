@@ -1,0 +1,66 @@
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use crate::console::{Outlet, say};
+use crate::job_options::JobOptions;
+use crate::launch::{Output, Telling};
+use crate::mischief::{Fault, Mischief};
+use crate::units::parse_duration;
+
+/// Two more than a checkpoint needs, so that one can be saved while a machine is away.
+const MACHINES: u32 = 5;
+
+/// Run a program on a local pool, and inject faults at random
+///
+/// Each fault is noted in the events as `injected`. The next comes only after the job has recovered from the last,
+/// unless --overlap is given. `holdfast check` also compares the output with an undisturbed run's.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  holdfast chaos -n 16 --faults destroy,freeze --every 5s --events run.events ./model"
+)]
+pub struct Chaos {
+    /// The faults to draw from
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "kill,destroy,reboot,freeze,drain")]
+    faults: Vec<Fault>,
+    /// The mean time between faults
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "5s")]
+    every: Duration,
+    /// Inject faults during recoveries too. Three in quick succession may take every copy of a rank
+    #[arg(long)]
+    overlap: bool,
+    /// The same seed draws the same faults, victims and gaps [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    #[command(flatten)]
+    telling: Telling,
+    #[command(flatten)]
+    job: JobOptions,
+}
+
+impl Chaos {
+    pub fn run(mut self) -> Result<i32> {
+        let machines = *self.job.machines.get_or_insert(MACHINES);
+        ensure!(machines >= 3, "no rank outlives its machine in a pool of {machines}; give --machines 3 or more");
+        let (program, progress) = (self.job.program()?, self.telling.progress()?);
+        let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
+        let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
+        let (mut pool, launch) = self.job.launch_locally(program, output, progress)?;
+        say(format!("faults are drawn with --seed {seed}"));
+        launch.run_beside(|heard, records| self.harass(Mischief::new(&mut pool, heard, records, seed)))
+    }
+
+    fn harass(&self, mut mischief: Mischief) -> Result<()> {
+        mischief.wait_for_calm();
+        loop {
+            let gap = self.every.mul_f64(0.5 + mischief.random.f64());
+            mischief.wait(gap, |_| false);
+            if mischief.is_over || !self.overlap && !mischief.wait_for_calm() {
+                return Ok(());
+            }
+            let fault = self.faults[mischief.random.usize(..self.faults.len())];
+            let rank = mischief.random.u32(..self.job.ranks);
+            mischief.inject(fault, rank)?;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The options that describe a job, for every verb that runs one.
+
+use std::ffi::OsString;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use holdfast_launcher::Task;
+use holdfast_platform::{Level, Processor};
+use holdfast_protocol::MachineId;
+use holdfast_protocol::pool::{JobSpec, MAX_RANKS, Protect};
+use holdfast_wire::Program;
+
+use crate::console::say;
+use crate::launch::{Launch, Output};
+use crate::local_pool::{LocalPool, Shape};
+use crate::program;
+use crate::progress::Progress;
+use crate::units::{count, parse_duration, parse_size};
+
+/// A rank's machine and its two holders.
+pub const MACHINES_TO_SAVE: usize = 3;
+
+#[derive(clap::Args, Clone)]
+pub struct JobOptions {
+    /// How many ranks
+    #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS.into()))]
+    pub ranks: u32,
+    /// Spread the ranks evenly over a local pool of K agents
+    #[arg(long, value_name = "K", value_parser = value_parser!(u32).range(1..=1024))]
+    pub machines: Option<u32>,
+    /// Pause while fewer machines are alive
+    #[arg(long, value_name = "K", default_value_t = 1)]
+    min_machines: u32,
+    /// The time between checkpoints [default: picked from their cost and the rate of losses]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    pub checkpoint_every: Option<Duration>,
+    /// How the job is kept alive
+    #[arg(long, value_enum, default_value_t = Protection::Log)]
+    protect: Protection,
+    /// Memory for the job's message logs on each machine, such as 2G [default: each agent's own]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    log_budget: Option<u64>,
+    /// How long to wait for a machine to return when it has the last copy of a rank
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "45s")]
+    wait_for_copies: Duration,
+    /// The most that libraries may use of a processor: sse2, sse4, avx, avx2 or avx512. Newcomers need as much
+    #[arg(long, value_name = "LEVEL", default_value = "avx2")]
+    cpu_features: Level,
+    /// Vouch that the program gives the same bits on Intel and AMD, although it has MKL, FFTW or the like
+    #[arg(long)]
+    any_processor: bool,
+    /// The program and its arguments
+    #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
+    command: Vec<OsString>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Protection {
+    /// Only lost ranks go back, and replay from the senders' logs
+    Log,
+    /// No logs or checkpoints: any loss ends the job
+    None,
+    /// Any loss takes every rank back to a common checkpoint
+    Global,
+}
+
+impl JobOptions {
+    pub fn program(&self) -> Result<Program> {
+        Ok(Program { log_budget: self.log_budget, ..program::describe(&self.command)? })
+    }
+
+    /// The job, for a pool of these machines.
+    pub fn spec(&self, mut program: Program, machines: &[Processor]) -> Result<JobSpec> {
+        program.needs = Some(program::needs(&program, machines, self.cpu_features, self.any_processor)?);
+        if machines.len() < MACHINES_TO_SAVE && self.protect != Protection::None {
+            let machines = count(machines.len(), "machine");
+            say(format!("with only {machines} nothing can be saved; a checkpoint needs two machines besides its own"));
+        }
+        Ok(JobSpec {
+            submitter: MachineId(holdfast_wire::random_id()),
+            size: self.ranks,
+            protect: match self.protect {
+                Protection::Log => Protect::Log,
+                Protection::None => Protect::None,
+                Protection::Global => Protect::Global,
+            },
+            min_machines: self.min_machines,
+            checkpoint_every: self.checkpoint_every.map(|interval| interval.as_millis() as u64),
+            wait_for_copies: self.wait_for_copies.as_millis() as u64,
+            program: holdfast_wire::encode(&program).into(),
+        })
+    }
+
+    /// Starts a local pool, and readies the job for it.
+    pub fn launch_locally(&self, program: Program, output: Output, progress: Progress) -> Result<(LocalPool, Launch)> {
+        let shapes = match self.machines {
+            Some(machines) => Shape::spread(self.ranks, machines),
+            None if self.protect == Protection::None => Shape::together(self.ranks, 0),
+            None => Shape::together(self.ranks, MACHINES_TO_SAVE - 1),
+        };
+        let machines = count(shapes.len(), "machine");
+        ensure!(self.min_machines as usize <= shapes.len(), "--min-machines is above the local pool's {machines}");
+        let mut pool = LocalPool::start(&shapes)?;
+        let task = Task::Submit(self.spec(program, &vec![Processor::here(); shapes.len()])?);
+        let (contact, history) = pool.assemble()?;
+        Ok((pool, Launch { contact, history, task, output, progress }))
+    }
+}

@@ -1,0 +1,26 @@
+//! Asks agents how their machines are doing.
+
+use anyhow::{Result, bail};
+use holdfast_wire::{Request, Response, Vitals, request};
+
+use crate::contact::TIMEOUT;
+
+const AT_ONCE: usize = 64;
+
+pub fn of(address: &str, secret: &[u8]) -> Result<Vitals> {
+    match request(address, secret, &Request::Vitals, TIMEOUT)? {
+        Response::Vitals(vitals) => Ok(vitals),
+        _ => bail!("it gave an answer that this version does not understand; install the same Holdfast everywhere"),
+    }
+}
+
+/// In the order of `addresses`.
+pub fn of_all(addresses: &[&str], secret: &[u8]) -> Vec<Result<Vitals>> {
+    let of_some = |some: &[&str]| {
+        std::thread::scope(|scope| {
+            let asking: Vec<_> = some.iter().map(|address| scope.spawn(|| of(address, secret))).collect();
+            asking.into_iter().map(|thread| thread.join().expect("a panic aborts")).collect::<Vec<_>>()
+        })
+    };
+    addresses.chunks(AT_ONCE).flat_map(of_some).collect()
+}
