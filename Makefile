@@ -4,8 +4,7 @@ MPICC = mpicc.mpich
 # Fused multiply-adds would make the bits depend on the processor.
 CFLAGS = -std=c11 -O2 -g -ffp-contract=off -fno-math-errno -Wall -Wextra -Werror
 
-# Each landed crate that ships in dist/.
-SHIPPED = $(shell sed -sn '0,/^name = /s/^name = "\(.*\)"/-p \1/p' $(wildcard $(foreach crate,cli restore libmpi rank,crates/$(crate)/Cargo.toml)))
+SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi
 
 .PHONY: dist test lint demo packages clean
 

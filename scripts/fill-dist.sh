@@ -8,7 +8,6 @@ mkdir -p dist/bin dist/include dist/lib
 # Replaces by rename, because a running program must keep the file that it has mapped.
 put() {
   local from=$1 to=dist/$2
-  [[ -e $from ]] || { echo "not built yet: $from" >&2; return; }
   [[ -e $to && ! $from -nt $to && ! $from -ot $to ]] && return
   cp --dereference --preserve=mode,timestamps "$from" "$to.$$"
   mv -f "$to.$$" "$to"

@@ -1,0 +1,88 @@
+//! A bad copy is never restored, and a job that has lost every copy says so.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use holdfast_testbed::wait;
+
+use crate::trial::{MACHINES, OFTEN, RANKS, Trial};
+
+/// Damages all that one of a rank's holders keeps for others, then destroys the rank's machine.
+fn survive_damage(holder: usize, damage: impl Fn(&File, u64) -> std::io::Result<()>) {
+    // The next checkpoint, which would replace the damaged one, is far off.
+    let mut trial = Trial::started(MACHINES, "--checkpoint-every 6s").once_saved();
+    let owner = trial.machine_of(50);
+    let holder = trial.job.history().last_saved()[&50].1[holder].clone();
+    let mut damaged = 0;
+    for (path, size) in trial.pool.files(&holder) {
+        let etcd_keeps_it = path.iter().any(|part| part == "member") || path.ends_with("etcd.log");
+        if size > 100_000
+            && !etcd_keeps_it
+            && let Ok(file) = File::options().write(true).open(path)
+        {
+            damage(&file, file.metadata().unwrap().len()).unwrap();
+            damaged += 1;
+        }
+    }
+    assert!(damaged > 0, "{holder} keeps no copies");
+    trial.destroy_and_recover(&[&owner]);
+    trial.assert_survivors_kept_their_processes();
+    trial.finish();
+}
+
+#[test]
+fn a_corrupt_copy_is_passed_over() {
+    survive_damage(0, |file, length| (1..8).try_for_each(|part| file.write_all_at(b"barnacle", length * part / 8)));
+}
+
+#[test]
+fn a_truncated_copy_is_passed_over() {
+    survive_damage(1, |file, length| file.set_len(length / 2));
+}
+
+#[test]
+fn a_holder_with_a_full_disk_is_relieved() {
+    let mut trial = Trial::started_on(MACHINES, OFTEN, |hardware| hardware.disk_size = Some(512 << 20)).once_saved();
+    let seats = trial.pool.status().expect("the pool answers").coordinators();
+    let saved = trial.job.history().last_saved();
+    let (rank, full) = saved
+        .iter()
+        .find_map(|(rank, (_, holders))| Some((*rank, holders.iter().find(|holder| !seats.contains(holder))?.clone())))
+        .expect("some holder has no seat");
+
+    // Whatever the agent frees is taken at once.
+    let mut ballast = File::create(trial.pool.disk(&full).join("ballast")).unwrap();
+    let filled_at = wait::unix_time();
+    trial.job.until_events("every rank saved elsewhere", |history| {
+        std::io::copy(&mut std::io::repeat(0), &mut ballast).expect_err("the disk is finite");
+        let recent = history.since(filled_at);
+        let saved = recent.last_saved();
+        saved.len() == RANKS && saved.values().all(|(_, holders)| !holders.contains(&full))
+    });
+    let owner = trial.machine_of(rank);
+    trial.destroy_and_recover(&[&owner]);
+    fs::remove_file(trial.pool.disk(&full).join("ballast")).unwrap();
+    trial.finish();
+}
+
+#[test]
+fn losing_an_owner_and_both_holders_stops_the_job_and_names_the_ranks() {
+    let mut trial = Trial::saved();
+    let seats = trial.pool.status().expect("the pool answers").coordinators();
+    let history = trial.job.history().clone();
+    let (rank, victims) = history
+        .last_saved()
+        .into_iter()
+        .map(|(rank, (_, holders))| (rank, [history.machine_of(rank), holders[0].clone(), holders[1].clone()]))
+        .find(|(_, victims)| victims.iter().any(|victim| !seats.contains(victim)))
+        .expect("some rank can be lost without the majority");
+    trial.pool.destroy(&victims.each_ref().map(String::as_str));
+
+    let outcome = trial.job.finish();
+    assert!(outcome.code.is_some_and(|code| code != 0));
+    let verdict = outcome.stderr.lines().last().unwrap();
+    let mut numbers = verdict.split(|letter: char| !letter.is_ascii_digit());
+    assert!(verdict.contains("rank") && numbers.any(|number| number == rank.to_string()), "{verdict}");
+    assert!(trial.expected.starts_with(&outcome.stdout));
+    assert!(outcome.history.restorations().all(|restored| restored.rank != rank));
+}

@@ -1,0 +1,10 @@
+//! The whole system, as `make dist` leaves it: real agents, etcd and ranks, with faults from outside.
+
+mod copies;
+mod elasticity;
+mod errors;
+mod losses;
+mod networks;
+mod pausing;
+mod replay;
+mod trial;

@@ -1,0 +1,97 @@
+//! Networks that fail in part, and strangers on them.
+
+use std::time::Duration;
+
+use holdfast_testbed::pool::{PORT, address_of};
+
+use crate::trial::{MACHINES, RANKS, Trial};
+
+/// The job must get past a fault that stays, for it cannot know that it will ever heal.
+fn goes_on_despite(fault: impl FnOnce(&mut Trial, &str, &str)) {
+    let mut trial = Trial::saved();
+    let neighbours = [trial.machine_of(48), trial.machine_of(56)];
+    fault(&mut trial, &neighbours[0], &neighbours[1]);
+    trial.job.until_printed(10);
+    trial.job.until_all_saved(RANKS);
+    trial.pool.heal();
+    trial.finish();
+}
+
+#[test]
+fn two_neighbours_cannot_reach_each_other_though_all_else_can() {
+    goes_on_despite(|trial, one, other| trial.pool.cut(&[one], &[other]));
+}
+
+#[test]
+fn one_neighbour_cannot_hear_the_other() {
+    goes_on_despite(|trial, one, other| trial.pool.lose_packets(one, other, 100));
+}
+
+#[test]
+fn a_machine_hears_all_and_none_hears_it() {
+    goes_on_despite(|trial, mute, _| {
+        for machine in trial.pool.machines().iter().filter(|machine| *machine != mute) {
+            trial.pool.lose_packets(mute, machine, 100);
+        }
+        // Those who cannot hear it are healthy, and must not pay for it.
+        trial.pool.harm.machines.retain(|machine| machine == mute);
+    });
+}
+
+#[test]
+fn a_pair_is_split_from_the_majority() {
+    goes_on_despite(|trial, one, other| {
+        let machines = trial.pool.machines();
+        let rest: Vec<_> = machines.iter().map(String::as_str).filter(|rest| ![one, other].contains(rest)).collect();
+        trial.pool.cut(&[one, other], &rest);
+        trial.pool.harm.machines.retain(|machine| machine == one || machine == other);
+    });
+}
+
+#[test]
+fn a_link_loses_one_packet_in_fifty() {
+    goes_on_despite(|trial, one, other| {
+        trial.pool.lose_packets(one, other, 2);
+        trial.pool.lose_packets(other, one, 2);
+    });
+}
+
+#[test]
+fn a_machine_flaps_for_shorter_and_longer_than_it_takes_to_be_given_up() {
+    let mut trial = Trial::saved();
+    let victim = trial.machine_of(0);
+    for milliseconds in [200, 500, 800, 1100, 1500, 3000, 700] {
+        trial.pool.isolate(&victim);
+        trial.endure(Duration::from_millis(milliseconds));
+        trial.pool.heal();
+        trial.endure(Duration::from_millis(400));
+    }
+    trial.job.until_printed(1);
+    trial.finish();
+}
+
+#[test]
+fn garbage_to_every_port_changes_nothing() {
+    let mut trial = Trial::saved();
+    let mut random = fastrand::Rng::with_seed(1);
+    let noise: Vec<u8> = std::iter::repeat_with(|| random.u8(..)).take(50_000).collect();
+    let kinds: [&[u8]; 5] = [&noise, &[0xff; 64], &[0; 64], b"\x04\0\0\0", b"GET /v2/keys HTTP/1.1\r\nHost: x\r\n\r\n"];
+    for (index, garbage) in kinds.iter().enumerate() {
+        std::fs::write(trial.pool.site.path(format!("work/garbage{index}")), garbage).unwrap();
+    }
+    let addresses: Vec<_> = trial.pool.machines().iter().map(|machine| address_of(machine).to_string()).collect();
+    let script = format!(
+        "trap '' PIPE; for address in {}; do for port in {{{PORT}..{}}}; do for file in garbage*; do
+             for kind in udp tcp; do cat $file >/dev/$kind/$address/$port && echo $kind; done
+         done; done; done; true",
+        addresses.join(" "),
+        PORT + 9
+    );
+    let site = &trial.pool.site;
+    let sent = site.start("garbage", site.command(&site.desk, "bash").args(["-c", &script])).finish().succeeded();
+    assert!(sent.stdout.matches("tcp").count() >= MACHINES, "the garbage reached nobody");
+
+    trial.job.until_printed(2);
+    assert_eq!(trial.pool.status().expect("the pool answers").machines.len(), MACHINES);
+    assert_eq!(trial.finish().incarnations().count(), RANKS);
+}

@@ -1,0 +1,63 @@
+//! Short of machines or of a majority, the job stands still, says why, and goes on by itself.
+
+use std::time::Duration;
+
+use holdfast_testbed::process::Signal;
+use holdfast_testbed::wait;
+
+use crate::trial::{MACHINES, OFTEN, Trial};
+
+/// Waits for the pause, insists that it holds, and returns its reason.
+#[track_caller]
+fn pause(trial: &mut Trial) -> String {
+    let reason = wait::within(Duration::from_secs(15), "a pause", || trial.job.history().pause().map(str::to_owned));
+    // Output that was on its way may still arrive.
+    trial.endure(Duration::from_secs(3));
+    let printed = trial.job.stdout();
+    trial.endure(Duration::from_secs(3));
+    assert!(trial.job.stdout() == printed && !trial.job.ended(), "the job went on while paused");
+    assert!(trial.job.stderr().contains(&reason), "the launcher did not say `{reason}`");
+    reason
+}
+
+fn resume_and_finish(mut trial: Trial) {
+    trial.job.until_events("it resumed", |history| history.pause().is_none());
+    trial.finish();
+}
+
+#[test]
+fn below_its_minimum_of_machines_a_job_waits_for_a_newcomer() {
+    let mut trial = Trial::started(MACHINES, &format!("{OFTEN} --min-machines {MACHINES}")).once_saved();
+    let victim = trial.machine_of(40);
+    trial.pool.destroy(&[&victim]);
+    assert!(pause(&mut trial).contains("machines"));
+    let status = trial.pool.status().expect("the pool answers");
+    assert!(status.jobs[0].state == "paused" && status.jobs[0].reason.is_some(), "{status:?}");
+    trial.add_machine();
+    resume_and_finish(trial);
+}
+
+#[test]
+fn with_most_coordinators_cut_off_nothing_is_remapped() {
+    let mut trial = Trial::saved();
+    let seats = trial.pool.status().expect("the pool answers").coordinators();
+    seats[..3].iter().for_each(|seat| trial.pool.isolate(seat));
+    assert!(pause(&mut trial).contains("majority"));
+    assert_eq!(trial.job.history().restorations().count(), 0);
+    trial.pool.heal();
+    resume_and_finish(trial);
+}
+
+/// Every rank could go on here, so only the rule stops them.
+#[test]
+fn ranks_stand_still_while_most_of_etcd_hangs() {
+    let mut trial = Trial::saved();
+    let seats = trial.pool.status().expect("the pool answers").coordinators();
+    let processes = seats[..3].iter().flat_map(|seat| trial.pool.host(seat).processes());
+    let hung: Vec<_> = processes.filter(|process| process.name == "etcd").collect();
+    assert_eq!(hung.len(), 3);
+    hung.iter().for_each(|etcd| etcd.signal(Signal::STOP));
+    assert!(pause(&mut trial).contains("majority"));
+    hung.iter().for_each(|etcd| etcd.signal(Signal::CONT));
+    resume_and_finish(trial);
+}

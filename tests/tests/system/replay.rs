@@ -1,0 +1,45 @@
+//! What the solver's exact sums and fixed pattern would hide: the order of reductions, and choices made at run time.
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::programs;
+
+use crate::trial::{MACHINES, OFTEN, hardware, judge, pool};
+
+#[test]
+fn order_sensitive_sums_keep_their_bits_across_machine_counts_remaps_and_protection() {
+    const RANKS: usize = 23;
+    let lane = Lane::take();
+    let mut pool = pool(&lane, MACHINES, hardware(&lane, 3));
+    let sums = format!("{} 3000", programs::compile("tests/programs/sums.c", &pool.site.path("work")));
+    let local = |options: &str| pool.site.holdfast("run", &format!("-n {RANKS} {options} {sums}")).finish().succeeded();
+
+    let expected = local("--machines 1 --protect none").stdout;
+    assert_eq!(expected.lines().count(), 300);
+    assert!(local("--machines 3").stdout == expected, "three machines gave other bits");
+
+    let mut job = pool.holdfast("run", &format!("-n {RANKS} {OFTEN} {sums}"));
+    job.until_all_saved(RANKS);
+    let victim = job.history().machine_of(10);
+    pool.destroy(&[&victim]);
+    job.until_recovered_from(&[&victim]);
+    judge(job.finish(), &expected, &pool);
+}
+
+#[test]
+fn a_restored_rank_repeats_the_wildcards_probes_and_clocks_that_survivors_saw() {
+    const RANKS: usize = 16;
+    const GAMES: usize = 1000;
+    let lane = Lane::take();
+    let mut pool = pool(&lane, MACHINES, hardware(&lane, 2));
+    let tickets = programs::compile("tests/programs/tickets.c", &pool.site.path("work"));
+    let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 1s {tickets} {GAMES}"));
+    job.until_all_saved(RANKS);
+    for _ in 0..2 {
+        job.until_printed(20);
+        let dealer = job.history().machine_of(RANKS as u32 - 1);
+        pool.destroy(&[&dealer]);
+        job.until_recovered_from(&[&dealer]);
+    }
+    let expected: String = (1..=GAMES).map(|game| format!("game {game}: 0 disputes\n")).collect();
+    judge(job.finish(), &expected, &pool);
+}
