@@ -4,6 +4,7 @@ use holdfast_rank::{clock_reading, outcome};
 use libc::{c_int, clock_t, clockid_t, rusage, time_t, timespec, timeval};
 use rustix::io::{Errno, Result};
 use rustix::time::ClockId;
+use std::cell::Cell;
 use std::ffi::c_void;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 
@@ -166,7 +167,18 @@ pub(crate) fn read(clock: clockid_t) -> Result<i64> {
     Ok(reading)
 }
 
+/// Fortran's `cpu_time` is `getrusage`, and programs spin on it. The whole structure is recorded only now and then.
 fn usage(who: c_int) -> rusage {
+    const RESOLUTION: i64 = 200_000;
+    thread_local!(static LATEST: Cell<Option<(c_int, i64, rusage)>> = const { Cell::new(None) });
+    let used = read(libc::CLOCK_PROCESS_CPUTIME_ID).expect("Linux has this clock");
+    let recent = LATEST.get().filter(|&(of, at, _)| of == who && used < at + RESOLUTION);
+    let latest = recent.unwrap_or_else(|| (who, used, recorded_usage(who)));
+    LATEST.set(Some(latest));
+    latest.2
+}
+
+fn recorded_usage(who: c_int) -> rusage {
     let mut replayed = true;
     let bytes: [u8; size_of::<rusage>()] = outcome(Kind::Usage as u8, || {
         replayed = false;

@@ -1,8 +1,11 @@
-//! Random bytes from the system, which are recorded.
+//! Random bytes from the system. One key is recorded, and the bytes are ChaCha20's, so any number cost no more.
 
-use holdfast_rank::{outcome_bytes, under_agent};
+use holdfast_rank::{outcome, recording, under_agent};
 use libc::{c_int, c_uint, c_void};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rustix::rand::GetRandomFlags;
+use std::cell::Cell;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -40,15 +43,29 @@ pub(crate) fn fill(into: &mut [u8]) {
         }
         return;
     }
-    into.copy_from_slice(&outcome_bytes(Kind::Random as u8, || {
-        let mut bytes = vec![0; into.len()];
-        let mut filled = 0;
-        while filled < bytes.len() {
-            let draw = || rustix::rand::getrandom(&mut bytes[filled..], GetRandomFlags::empty());
-            filled += rustix::io::retry_on_intr(draw).expect("the kernel gives random bytes");
-        }
-        bytes
-    }));
+    if !recording() {
+        return fill_from_kernel(into);
+    }
+    thread_local!(static KEY: Cell<Option<[u8; 32]>> = const { Cell::new(None) });
+    let draw = || {
+        let mut key = [0; 32];
+        fill_from_kernel(&mut key);
+        key
+    };
+    let mut key = KEY.get().unwrap_or_else(|| outcome(Kind::Random as u8, draw));
+    let mut generator = ChaCha20Rng::from_seed(key);
+    // The key is replaced at each use, so a checkpoint does not give away earlier bytes.
+    generator.fill_bytes(&mut key);
+    KEY.set(Some(key));
+    generator.fill_bytes(into);
+}
+
+fn fill_from_kernel(into: &mut [u8]) {
+    let mut filled = 0;
+    while filled < into.len() {
+        let draw = || rustix::rand::getrandom(&mut into[filled..], GetRandomFlags::empty());
+        filled += rustix::io::retry_on_intr(draw).expect("the kernel gives random bytes");
+    }
 }
 
 /// # Safety
