@@ -87,6 +87,26 @@ static void read_anothers_log(void) {
     close(log);
 }
 
+// So much is written that the message, and the read that it leads to, would get there first.
+static void read_right_behind_a_write(void) {
+    static uint64_t words[700000];
+    static int written = -1;
+    const size_t last = sizeof words / sizeof *words - 1;
+    if (rank == 0) {
+        if (written < 0) written = open("bulk", O_WRONLY | O_CREAT, 0666);
+        words[last] = step;
+        CHECK(pwrite(written, words, sizeof words, 0) == sizeof words);
+        MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+    } else if (rank == 1) {
+        MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        struct stat status;
+        int bulk = open("bulk", O_RDONLY);
+        CHECK(fstat(bulk, &status) == 0 && status.st_size == sizeof words);
+        CHECK(pread(bulk, words, sizeof *words, last * sizeof *words) == sizeof *words && words[0] == (uint64_t)step);
+        close(bulk);
+    }
+}
+
 static void fill_a_folder(void) {
     char folder[32], name[320];
     sprintf(folder, "snapshot.%d", step);
@@ -150,6 +170,7 @@ int main(int argc, char **argv) {
         if (rank == 0) see_file("restart");
         if (rank == 1) read_anothers_log();
         if (rank == 2) CHECK(system("wc -l < common.log >> commands.log") == 0);
+        if (step % 2 == 1) read_right_behind_a_write();
         if (step % 4 == 1) fill_a_folder();
 
         uint64_t all;
