@@ -144,6 +144,9 @@ impl Coordination {
             Event::Serving(serving) => {
                 tracing::info!(serving, "this machine's seat has changed");
                 self.serving = serving;
+                if serving {
+                    self.complaint.clear();
+                }
                 machine.handle_serving(serving, now);
             }
             Event::Trouble(trouble) => self.complain(trouble),
@@ -188,6 +191,11 @@ impl Coordination {
 
     pub fn is_voting(&self) -> bool {
         self.serving && matches!(self.opener.store, Store::Seats)
+    }
+
+    /// What last went wrong, unless this machine has served since.
+    pub fn complaint(&self) -> Option<String> {
+        Some(self.complaint.clone()).filter(|complaint| !complaint.is_empty())
     }
 
     fn complain(&mut self, complaint: String) {
@@ -251,6 +259,7 @@ impl Coordination {
         self.follow_era(machine, now);
         self.ledger.follow_from(machine.pool().view);
         self.follow_roster(machine);
+        machine.handle_voting(self.is_voting());
         if !matches!(self.opener.store, Store::Embedded(_)) {
             self.history.store(machine.history(), now);
         }

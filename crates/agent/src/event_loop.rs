@@ -48,7 +48,7 @@ pub(crate) struct Agent {
     tidied_at: Millis,
     terminated: Arc<AtomicBool>,
     terminated_at: Option<Millis>,
-    /// When a job last needed this machine while it drained.
+    /// When a job or the coordinators last needed this machine while it drained.
     needed_at: Millis,
     standing: Standing,
     _data: DataDir,
@@ -231,6 +231,7 @@ impl Agent {
                 from,
                 decrees: self.machine.history().iter().skip(from as usize).cloned().collect(),
                 in_touch: !self.machine.is_adrift(now),
+                complaint: self.host.coordination.complaint(),
             }),
             Request::Found => self.host.coordination.found(&mut self.machine, now),
             Request::Rebuild => self.host.coordination.rebuild(&mut self.machine, now),
@@ -282,7 +283,10 @@ impl Agent {
         }
         let Some(since) = self.terminated_at else { return false };
         let me = self.machine.spec().id;
-        let needed = self.machine.pool().running().any(|(_, job)| job.roster.contains(&me));
+        let pool = self.machine.pool();
+        let has_successor = || pool.members.live.iter().any(|(id, member)| *id != me && !member.draining);
+        let needed = pool.running().any(|(_, job)| job.roster.contains(&me))
+            || self.host.coordination.is_voting() && has_successor();
         if needed && now < since + DRAIN_LIMIT {
             self.needed_at = now;
             return false;

@@ -65,6 +65,7 @@ pub struct Sight {
     pub pool: Pool,
     /// Whether that agent has news of a majority of the coordinators. If not, all this may be stale.
     pub in_touch: bool,
+    pub complaint: Option<String>,
 }
 
 impl Contact {
@@ -123,19 +124,21 @@ impl Contact {
             lineage: Lineage::default(),
             pool: Pool::default(),
             in_touch: false,
+            complaint: None,
         };
         sight.learn(survey);
         sight
     }
 }
 
-/// Orders agents by how much they know.
-pub fn standing(survey: &Survey) -> (u32, View) {
-    (survey.lineage.era().number, survey.lineage.length())
+/// Orders agents by how much they know, and then by whether they can say what is wrong.
+pub fn standing(survey: &Survey) -> (u32, View, bool) {
+    (survey.lineage.era().number, survey.lineage.length(), survey.complaint.is_some())
 }
 
 impl Sight {
     fn learn(&mut self, survey: Survey) {
+        self.complaint = survey.complaint.map(|complaint| format!("{}: {complaint}", survey.name));
         match self.lineage.kinship(&survey.lineage) {
             Kinship::Agrees => self.in_touch = survey.in_touch,
             Kinship::Outdated | Kinship::Supersedes | Kinship::Stranger => return self.in_touch = false,

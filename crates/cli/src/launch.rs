@@ -128,6 +128,10 @@ impl Launch {
                 let cancel = job.map_or("jobs".into(), |job| format!("cancel {job}"));
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
             }
+            Parting::Outdated => {
+                say("the coordinators that this launcher followed have been rebuilt; go on with `holdfast attach`");
+                Ok(TAKEN_OVER)
+            }
             Parting::Left(_) | Parting::Superseded(_) => {
                 say("another launcher takes over the job");
                 Ok(TAKEN_OVER)

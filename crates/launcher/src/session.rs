@@ -63,10 +63,12 @@ pub struct Settings {
 pub enum Parting {
     /// The job has ended, and its output is published.
     Ended(Ending),
-    /// It was asked to [`Remote::leave`], or a rebuilding left it behind; perhaps before the pool had the job.
+    /// It was asked to [`Remote::leave`], perhaps before the pool had the job.
     Left(Option<JobId>),
     /// Another launcher has taken the job over.
     Superseded(JobId),
+    /// The coordinators were rebuilt without the last decrees that this launcher knew.
+    Outdated,
 }
 
 struct Uplink(Transport);
@@ -198,8 +200,10 @@ impl Session {
             Some(Parting::Ended(ending.clone()))
         } else if let Some((id, _)) = job.filter(|(_, job)| job.launcher.1 != self.me) {
             Some(Parting::Superseded(id))
+        } else if self.outdated {
+            Some(Parting::Outdated)
         } else {
-            (self.leaving || self.outdated).then(|| Parting::Left(job.map(|(id, _)| id)))
+            self.leaving.then(|| Parting::Left(job.map(|(id, _)| id)))
         }
     }
 
@@ -255,10 +259,7 @@ impl Session {
                 ))),
                 Mail::Survey(survey) => {
                     let kinship = self.launcher.handle_survey(&survey.lineage, survey.from, survey.decrees);
-                    if kinship == Kinship::Supersedes && !std::mem::replace(&mut self.outdated, true) {
-                        self.chronicle
-                            .warn("the coordinators were rebuilt without the last news that this launcher had".into());
-                    }
+                    self.outdated |= kinship == Kinship::Supersedes;
                 }
                 Mail::End(ending) => self.end(ending),
                 Mail::Leave => self.leaving = true,

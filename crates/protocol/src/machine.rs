@@ -41,6 +41,7 @@ pub struct Machine {
     detector: Detector,
     shares: BTreeMap<JobId, Share>,
     draining: bool,
+    voting: bool,
     /// Processes that were ended when this machine learnt that it had been given up.
     fenced: Vec<(JobId, Event)>,
     gossiped: View,
@@ -62,6 +63,7 @@ impl Machine {
             detector: Detector::new(patience, now),
             shares: BTreeMap::new(),
             draining: false,
+            voting: false,
             fenced: Vec::new(),
             gossiped: 0,
             next_tick: now,
@@ -147,6 +149,11 @@ impl Machine {
     pub fn handle_serving(&mut self, serving: bool, now: Millis) {
         self.node.set_serving(serving, now);
         self.next_tick = now;
+    }
+
+    /// Whether the coordinators' majority may depend on this machine. While it does, the machine does not leave.
+    pub fn handle_voting(&mut self, voting: bool) {
+        self.voting = voting;
     }
 
     /// Some bytes have come from this peer, if not yet a whole packet.
@@ -332,7 +339,7 @@ impl Machine {
         let wishes = [
             (*serving && has_seat && !member.seated, Decree::Seated(me)),
             (self.draining && !member.draining, Decree::Drain(me)),
-            (member.draining && pool.is_idle(me), Decree::Left(me)),
+            (member.draining && !self.voting && pool.is_idle(me), Decree::Left(me)),
             (self.disk_full_since.is_some_and(|since| now >= since + DISK_RETRY), Decree::DiskFull(me, false)),
         ];
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));

@@ -33,6 +33,8 @@ pub struct Survey {
     pub decrees: Vec<Decree>,
     /// Whether it has had news of a majority of the coordinators in the last seconds.
     pub in_touch: bool,
+    /// What last went wrong with its seat or its search for the pool.
+    pub complaint: Option<String>,
 }
 
 /// One machine's figures, and the pool's as it knows them. The help texts of the metrics say what each means.

@@ -1,6 +1,6 @@
 use anyhow::Result;
 
-use crate::console::print;
+use crate::console::{print, say};
 use crate::contact::PoolOptions;
 use crate::overview::Overview;
 
@@ -16,8 +16,14 @@ pub struct Status {
 
 impl Status {
     pub fn run(self) -> Result<()> {
-        let overview = Overview::of(&self.pool.contact()?.look()?);
+        let sight = self.pool.contact()?.look()?;
+        let overview = Overview::of(&sight);
         print(if self.json { serde_json::to_string(&overview)? } else { overview.text() });
+        if !sight.in_touch {
+            let advice =
+                "jobs resume when most coordinators are back; if those are gone for good, try `holdfast rebuild`";
+            say(sight.complaint.as_deref().unwrap_or(advice));
+        }
         Ok(())
     }
 }

@@ -165,7 +165,8 @@ impl Keeper<'_> {
         };
         tokio::select! {
             exit = exit => exit,
-            () = self.tend() => Exit::Removed,
+            () = self.await_removal() => Exit::Removed,
+            never = self.tend() => match never {},
             never = self.serve() => match never {},
         }
     }
@@ -187,8 +188,8 @@ impl Keeper<'_> {
         }
     }
 
-    /// Plays this seat's part in following the roster. Returns when the cluster is seen to have removed it.
-    async fn tend(&self) {
+    /// Plays this seat's part in following the roster.
+    async fn tend(&self) -> Infallible {
         let local = Address::local(self.settings.listen);
         let mut orders = self.worker.orders.clone();
         let mut steward = Steward::new();
@@ -205,15 +206,29 @@ impl Keeper<'_> {
                     let outcome = steward.tend(&self.cluster, &survey, me, roster).await;
                     outcome.inspect_err(|failure| tracing::debug!(%failure, "the seats did not change")).unwrap_or(true)
                 }
-                None => match self.survey_others().await {
-                    Some(survey) if !survey.members.iter().any(|member| self.is_mine(member)) => return,
-                    _ => true,
-                },
+                None => true,
             };
             if !busy {
                 self.cluster.hang_up_except(Some(&local));
             }
             if pause(&mut orders, if busy { waiting_pause(began) } else { IDLE_PAUSE }).await {
+                began = Instant::now();
+            }
+        }
+    }
+
+    /// Returns when a majority is seen to have removed this member, which the member itself may never be told.
+    async fn await_removal(&self) {
+        let mut orders = self.worker.orders.clone();
+        let mut began = Instant::now();
+        loop {
+            let secure = self.worker.is_serving() && orders.borrow().my_seat().is_some();
+            if !secure
+                && self.survey_others().await.is_some_and(|survey| !survey.members.iter().any(|it| self.is_mine(it)))
+            {
+                return;
+            }
+            if pause(&mut orders, if secure { WAITING_PAUSE_MAX } else { waiting_pause(began) }).await {
                 began = Instant::now();
             }
         }
