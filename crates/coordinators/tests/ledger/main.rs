@@ -1,5 +1,6 @@
 //! The ledger against real etcd processes on loopback.
 
+mod churn;
 mod cold_start;
 mod machine;
 mod other_stores;
