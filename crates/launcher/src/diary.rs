@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use holdfast_files::{Doubt, FileService};
-use holdfast_protocol::{Lane, Offset, Stream};
+use holdfast_protocol::{Lane, Offset, Stamp, Stream};
 use holdfast_wire::encode;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,7 @@ enum Entry {
         files: bytes::Bytes,
         doubts: Vec<Doubt>,
     },
+    ReliedOn(Stamp),
 }
 
 /// Why a job cannot be taken over.
@@ -51,6 +52,7 @@ pub struct Legacy {
     files: Option<bytes::Bytes>,
     doubts: Vec<Doubt>,
     pub(crate) sound_length: u64,
+    pub(crate) relied_on: Stamp,
 }
 
 impl Legacy {
@@ -63,6 +65,7 @@ impl Legacy {
             rest = after;
             match entry {
                 Entry::Doubt(doubt) => legacy.doubts.push(doubt),
+                Entry::ReliedOn(stamp) => legacy.relied_on = stamp,
                 Entry::Commit { replies, served, files, doubts } => {
                     replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
                     served.into_iter().for_each(|(stream, offset)| legacy.set_published(stream, offset));
@@ -132,6 +135,7 @@ pub(crate) struct Diary {
     rewrite_at: u64,
     replies: Vec<Stretch>,
     served: BTreeMap<Stream, Offset>,
+    relied_on: Stamp,
 }
 
 impl Diary {
@@ -144,7 +148,15 @@ impl Diary {
         let book = Rc::new(RefCell::new(book));
         let witness = book.clone();
         files.set_witness(move |doubt| witness.borrow_mut().append(&Entry::Doubt(doubt)));
-        Diary { book, rewrite_at: 0, replies: Vec::new(), served: BTreeMap::new() }
+        Diary { book, rewrite_at: 0, replies: Vec::new(), served: BTreeMap::new(), relied_on: 0 }
+    }
+
+    /// Written at once, since the output that depends on it is about to be.
+    pub fn note_relied_on(&mut self, stamp: Stamp) {
+        if stamp > self.relied_on {
+            self.relied_on = stamp;
+            self.book.borrow_mut().append(&Entry::ReliedOn(stamp));
+        }
     }
 
     pub fn note_reply(&mut self, stretch: Stretch) {
@@ -166,6 +178,7 @@ impl Diary {
             if rewrite {
                 let served = tapes.all_published().filter(|(stream, _)| stream.lane == Lane::Files);
                 book.replace(&commit(tapes.logs().collect(), served.collect()));
+                book.append(&Entry::ReliedOn(self.relied_on));
                 self.rewrite_at = 2 * book.size + SLACK;
             } else {
                 book.append(&commit(replies, served.into_iter().collect()));

@@ -123,7 +123,8 @@ impl Session {
             Task::Submit(spec) => (spec.submitter, None, Errand::Submit(spec), Legacy::default()),
             Task::Attach(job, legacy) => {
                 let (sent, received) = (legacy.tapes.log_ranges(), legacy.tapes.all_published().collect());
-                (MachineId(random_id()), Some(job), Errand::Attach { job, sent, received }, legacy)
+                let errand = Errand::Attach { job, sent, received, relied_on: legacy.relied_on };
+                (MachineId(random_id()), Some(job), errand, legacy)
             }
         };
         let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
@@ -229,6 +230,7 @@ impl Session {
         self.read_mail();
         self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
         self.chronicle.follow(&mut self.launcher);
+        self.diary.iter_mut().for_each(|diary| diary.note_relied_on(self.launcher.relied_on()));
         self.take_arrivals();
         self.serve_files();
         self.look_for_the_end();

@@ -76,6 +76,13 @@ pub enum JobFrame {
         pieces: Vec<(Rank, Epoch, Piece)>,
     },
     OutcomesHeld(Batch),
+    /// Between the holders of a rank that a revival finds stranded: a journal that is whole below `settled`.
+    Lend {
+        revival: View,
+        rank: Rank,
+        settled: Stamp,
+        journal: Journal,
+    },
     Call(Call),
     Answer {
         number: Stamp,

@@ -10,6 +10,7 @@ use crate::frame::{JobFrame, Packet};
 use crate::host::{Network, Tapes};
 use crate::ids::*;
 use crate::lineage::{Kinship, Lineage};
+use crate::marks::mark;
 use crate::node::Node;
 use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, Pool};
 use crate::soundings::Soundings;
@@ -27,6 +28,8 @@ pub enum Errand {
         job: JobId,
         sent: Vec<(Stream, Range<Offset>)>,
         received: Vec<(Stream, Offset)>,
+        /// The last launcher's [`Launcher::relied_on`].
+        relied_on: Stamp,
     },
 }
 
@@ -51,11 +54,15 @@ impl Launcher {
         let mut node = Node::new(id, now);
         node.learn(0, history);
         while node.apply_next().is_some() {}
+        let mut streams = Streams::default();
+        if let Errand::Attach { relied_on, .. } = errand {
+            streams.stamp = relied_on;
+        }
         Launcher {
             node,
             errand: Some(errand),
             job: None,
-            streams: Streams::default(),
+            streams,
             soundings: Soundings::default(),
             events: VecDeque::new(),
             ending: None,
@@ -78,6 +85,11 @@ impl Launcher {
     /// Whether gossip does not reach this launcher, so that the driver should ask any agent it knows for decrees.
     pub fn is_adrift(&self, now: Millis) -> bool {
         self.node.is_adrift(now)
+    }
+
+    /// What the bytes delivered so far depend on. The driver notes it for the next launcher before it publishes them.
+    pub fn relied_on(&self) -> Stamp {
+        self.streams.stamp
     }
 
     pub fn next_event(&mut self) -> Option<Event> {
@@ -190,6 +202,12 @@ impl Launcher {
                 self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &sent, &received)
             }
             None => self.streams.follow_layout(&mut context, tapes),
+        }
+        // If every disk that is left is an old one, only the launcher can know.
+        if context.job.has_voided(self.streams.stamp) {
+            mark("output has relied on outcomes that no disk has");
+            let reason = "the job was restored from disks that are older than its output so far; start it again";
+            self.ending.get_or_insert(Ending::failure(reason.into()));
         }
         let unfit = context.job.unfit.iter().filter(|(machine, _)| self.passed_over.insert(**machine));
         self.events.extend(unfit.map(|(machine, reason)| Event::PassedOver(*machine, reason.clone())));

@@ -30,8 +30,11 @@ pub struct Manifest {
     pub id: CheckpointId,
     /// No outcome that it depends on has a later stamp.
     pub stamp: Stamp,
-    /// It is the rank's checkpoint of this generation, or a later one. This tells a disk that has missed a commit.
+    /// It is no older than the rank's checkpoint of any generation up to this. The ledger knows how high that must be, and
+    /// so can tell an old disk.
     pub generation: Generation,
+    /// The outcomes that it depends on, of any rank, are stamped below this.
+    pub relied_on: Stamp,
     pub image: Option<Parcel>,
     pub exited: bool,
     /// Holds the bytes of `sent`, unless there are none.

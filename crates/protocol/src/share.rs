@@ -237,6 +237,9 @@ impl Share {
                 );
             }
             JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
+            JobFrame::Lend { revival, rank, settled, journal } => {
+                self.keep.handle_loan(context, revival, rank, settled, journal)
+            }
             JobFrame::Call(call) => self.roll_call.handle_call(context, call),
             JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),
             JobFrame::Hurry => self.roll_call.hurry(context),
@@ -394,6 +397,7 @@ impl Share {
         if protected {
             self.roll_call.advance(context);
             self.streams.stamp = self.streams.stamp.max(self.roll_call.call.number);
+            self.streams.relied_on = self.streams.relied_on.max(self.roll_call.call.relied_on);
         }
         self.restores.values_mut().for_each(|restore| restore.advance(context, host));
         self.with_tenants(context, host, |tenants, context, around| {

@@ -64,9 +64,10 @@ pub struct Testimony {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub rank: Rank,
-    pub checkpoint: (Epoch, CheckpointId),
-    /// The checkpoint is of this generation, or later.
-    pub generation: Generation,
+
+    /// The generation and the journal's offset in its manifest, if it has a checkpoint that can be restored.
+    pub checkpoint: Option<(Generation, Offset)>,
+    pub journal_start: Offset,
     /// The journal has every outcome stamped below this.
     pub settled: Stamp,
     /// Outcomes stamped below this are known to have been relied on.
@@ -143,7 +144,8 @@ pub enum JobDecree {
         to: MachineId,
     },
     /// Every wanted holder of these ranks, as of the given tenures, has checkpoint and journal.
-    Secured(Vec<(Rank, u32)>),
+    /// The generation is that of a checkpoint that is thereby saved alone, or else 0.
+    Secured(Vec<(Rank, u32, Generation)>),
     /// No holder could give the rank's new machine a sound copy.
     Unrestorable {
         rank: Rank,

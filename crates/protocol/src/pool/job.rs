@@ -54,6 +54,8 @@ pub struct Post {
     pub holders: Vec<Holder>,
     /// Rises whenever `holders` or the epoch changes.
     pub tenure: u32,
+    /// The generation in the manifest of the last checkpoint that it saved alone.
+    pub saved: Generation,
     /// It was given its home beyond the machine's slots, so it is the first to leave.
     pub(super) crowding: bool,
     crashes: u8,
@@ -77,6 +79,11 @@ impl Post {
     /// The live holders that a copy can be had from.
     pub fn sources<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = MachineId> + 'a {
         self.live_holders(members).filter(|holder| holder.ready).map(|holder| holder.machine)
+    }
+
+    /// The live machines that have its holders' disks.
+    pub fn heirs(&self, members: &Members) -> BTreeSet<MachineId> {
+        self.holders.iter().filter_map(|holder| members.heir_to_disk(holder.machine)).collect()
     }
 
     /// Whether `machine` is one of the holders, or has the disk of one.
@@ -137,6 +144,7 @@ impl Job {
             home: None,
             holders: Vec::new(),
             tenure: 0,
+            saved: 0,
             crowding: false,
             crashes: 0,
             crashed_at: 0,
@@ -260,7 +268,7 @@ impl Job {
                 self.running(rank, epoch).map(|post| post.renew(Place::On(to), Origin::Move)).is_some()
             }
             JobDecree::Secured(ref ranks) => {
-                ranks.iter().filter(|(rank, tenure)| self.secure(*rank, *tenure)).count() > 0
+                ranks.iter().filter(|(rank, tenure, saved)| self.secure(*rank, *tenure, *saved)).count() > 0
             }
             JobDecree::Unrestorable { rank, epoch } => {
                 self.running(rank, epoch).map(|post| post.place = Place::Stranded).is_some()
@@ -322,11 +330,16 @@ impl Job {
         true
     }
 
-    fn secure(&mut self, rank: Rank, tenure: u32) -> bool {
+    /// True if the holders changed.
+    fn secure(&mut self, rank: Rank, tenure: u32, saved: Generation) -> bool {
         let post = self.posts.get_mut(rank.0 as usize);
         let Some(post) = post.filter(|post| post.tenure == tenure && matches!(post.place, Place::On(_))) else {
             return false;
         };
+        post.saved = post.saved.max(saved);
+        if post.is_secure() {
+            return false;
+        }
         post.holders.retain(|holder| holder.wanted);
         post.holders.iter_mut().for_each(|holder| holder.ready = true);
         post.tenure += 1;

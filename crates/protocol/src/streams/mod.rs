@@ -68,6 +68,8 @@ pub(crate) struct Streams {
     /// What `stamp` was when an outcome last had an effect here: one of its own ranks', or one behind a message.
     /// Output waits only for this to be durable, so a rank that goes from one file to the next waits once.
     pub exposed: Stamp,
+    /// Outcomes stamped below this are known to be durable, and output may depend on them.
+    pub relied_on: Stamp,
     /// Why the job must stop.
     pub failure: Option<String>,
 }
@@ -231,7 +233,7 @@ impl Streams {
             }
             StreamFrame::Credit(credit) => {
                 mark("credit is extended");
-                let stamp = self.stamp;
+                let stamp = self.stamp_for(stream);
                 let out = self.outbound(context, stream);
                 out.flow.iter_mut().for_each(|flow| flow.credit = credit);
                 out.pump(context, tapes, stream, stamp);
@@ -275,9 +277,15 @@ impl Streams {
     }
 
     pub fn clear(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream, end: Offset) {
+        let stamp = self.stamp_for(stream);
         let out = self.outbound.get_mut(&stream).expect("what waits is dropped with its rank");
         out.cleared = out.cleared.max(end);
-        out.pump(context, tapes, stream, self.stamp);
+        out.pump(context, tapes, stream, stamp);
+    }
+
+    /// A launcher has no outcomes of its own. Its stamp is what the output so far has relied on.
+    fn stamp_for(&self, stream: Stream) -> Stamp {
+        if stream.to == Rank::LAUNCHER { self.relied_on } else { self.stamp }
     }
 
     /// A stream of which some receiver has more than `rank` has written.

@@ -39,7 +39,7 @@ pub(crate) struct Surroundings<'a> {
     /// Set by a rank that has just been saved.
     pub saved: bool,
     /// Ranks, with their tenures, whose wanted holders have all that they need.
-    pub secured: Vec<(Rank, u32)>,
+    pub secured: Vec<(Rank, u32, Generation)>,
 }
 
 enum Life {
@@ -252,7 +252,8 @@ impl Tenant {
             epoch: self.epoch,
             id,
             stamp: draft.stamp,
-            generation: draft.pledged.unwrap_or(0).max(context.job.generation),
+            generation: draft.stamp.max(draft.pledged.unwrap_or(0)).max(context.job.generation),
+            relied_on: around.streams.relied_on,
             image: draft.image,
             exited: draft.image.is_none(),
             owed,

@@ -44,7 +44,7 @@ impl Tenant {
                 post.holders.iter().filter(|holder| holder.wanted && !holder.ready).map(|holder| holder.machine);
             let target = Target { manifest: &self.base, sources: &sources, generation: None };
             if self.copies.seal(context, around.gate, lacking, target) {
-                around.secured.push((self.rank, post.tenure));
+                around.secured.push((self.rank, post.tenure, 0));
             }
         }
         if self.moving.is_some() {
@@ -141,8 +141,11 @@ impl Tenant {
             *kept = true;
         }
         match generation {
-            // A holder that is on its way out has an older checkpoint, and must be struck off first.
-            None if !post.is_secure() => around.secured.push((self.rank, post.tenure)),
+            // A holder that is on its way out has an older checkpoint, and must be struck off first. And the ledger
+            // must know, or an old disk could pass for a current one.
+            None if !post.is_secure() || post.saved < manifest.generation => {
+                around.secured.push((self.rank, post.tenure, manifest.generation))
+            }
             None => self.saved(context, around),
             Some(_) => {}
         }

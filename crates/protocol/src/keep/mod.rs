@@ -1,5 +1,7 @@
 //! A holder's side: other machines' checkpoints and journals, for one job.
 
+mod witness;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::Context;
@@ -9,7 +11,7 @@ use crate::ids::*;
 use crate::journal::{Journal, Mark, Piece};
 use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
-use crate::pool::{Claim, JobDecree, Testimony};
+use crate::pool::Testimony;
 
 /// The file of records is written afresh after this many appends, or at a new checkpoint.
 const APPENDS: u32 = 4096;
@@ -67,8 +69,10 @@ impl Estate {
 #[derive(Default)]
 pub(crate) struct Keep {
     estates: BTreeMap<Rank, Estate>,
-    /// The last batch from each machine, and where the journals stood before it.
-    last_batches: BTreeMap<MachineId, (Testimony, Vec<(Rank, Mark)>)>,
+    /// The last batch from each machine, and where the journals stood before it, unless it had all of one.
+    last_batches: BTreeMap<MachineId, (Testimony, Vec<(Rank, Option<Mark>)>)>,
+    /// In which revival, of which rank and to whom a journal has been sent.
+    lent: BTreeSet<(View, Rank, MachineId)>,
     stored: BTreeSet<Parcel>,
     storing: BTreeSet<Parcel>,
     /// More has changed than journals growing, so the records must be written afresh.
@@ -95,7 +99,7 @@ impl Keep {
     }
 
     pub fn outcomes_below(&self) -> Stamp {
-        let tips = self.estates.values().map(|estate| estate.journal.tip());
+        let tips = self.estates.values().filter(|estate| estate.following).map(|estate| estate.journal.tip());
         tips.filter(|tip| tip.stamp > 0).map(|tip| tip.stamp + 1).max().unwrap_or(0)
     }
 
@@ -110,7 +114,7 @@ impl Keep {
             let entry = post.holders.iter().find(|holder| holder.machine == context.me);
             if entry.is_some_and(|holder| holder.ready) {
                 self.estates.entry(rank).or_default().following = true;
-            } else if entry.is_some() {
+            } else if post.is_on_disk_of(context.me, context.members) {
                 self.estates.entry(rank).or_default();
             }
         }
@@ -147,11 +151,11 @@ impl Keep {
             let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host == Some((epoch, from))) else {
                 continue;
             };
-            if matches!(piece, Piece::Whole(_)) {
+            let whole = matches!(piece, Piece::Whole(_));
+            before.push((rank, (!whole).then(|| estate.journal.tip())));
+            if whole {
                 // A new holder has missed the roll calls so far, but none of the outcomes.
                 (estate.following, estate.written, estate.settled) = (true, None, stamp);
-            } else {
-                before.push((rank, estate.journal.tip()));
             }
             estate.journal.extend(piece);
         }
@@ -163,7 +167,10 @@ impl Keep {
         let Some((_, before)) = self.last_batches.remove(&lost).filter(|(said, _)| said.batch > last) else { return };
         for (rank, tip) in before {
             mark("an inquest voids outcomes that a holder has");
-            self.estates.entry(rank).and_modify(|estate| estate.journal.cut_to(tip));
+            self.estates.entry(rank).and_modify(|estate| match tip {
+                Some(tip) => estate.journal.cut_to(tip),
+                None => (estate.following, estate.settled) = (false, 0),
+            });
             self.reshaped = true;
         }
     }
@@ -334,38 +341,6 @@ impl Keep {
             };
             context.send(host, JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { number: seal.number, done } });
             estate.seal = None;
-        }
-    }
-
-    fn testify(&self, context: &mut Context) {
-        let witness = context.me;
-        for lost in context.job.summonses(witness, context.members) {
-            let testimony = self.last_batches.get(&lost).map(|(said, _)| said.clone()).unwrap_or_default();
-            context.propose(JobDecree::Testify { lost, witness, testimony });
-        }
-        if let Some(revival) = context.job.awaits_inventory(witness, context.members) {
-            // A holder that lost power before its first write has the program's start, like everybody.
-            let blank = Estate::default();
-            let claim = |(rank, _): (Rank, _)| {
-                let estate = self.estates.get(&rank).unwrap_or(&blank);
-                let Manifest { epoch, id, generation, .. } = estate.checkpoints.usable;
-                let whole = estate.checkpoints.usable.parcels().all(|parcel| self.stored.contains(&parcel));
-                let (settled, relied_on) = (estate.settled, estate.relied_on);
-                (whole && estate.is_sound()).then_some(Claim {
-                    rank,
-                    checkpoint: (epoch, id),
-                    generation,
-                    settled,
-                    relied_on,
-                })
-            };
-            let claims = context
-                .job
-                .ranks()
-                .filter(|(_, post)| post.is_on_disk_of(witness, context.members))
-                .filter_map(claim)
-                .collect();
-            context.propose(JobDecree::Inventory { revival, witness, claims });
         }
     }
 }
