@@ -1,7 +1,7 @@
 //! Promise 3: *saved* means durable on two other machines; no rank goes back past that, and no survivor goes back at all.
 
 use holdfast_protocol::event::{Event, RankEvent};
-use holdfast_protocol::frame::JobFrame;
+use holdfast_protocol::frame::{HostFrame, JobFrame};
 use holdfast_protocol::manifest::{Manifest, Parcel};
 use holdfast_protocol::pool::{Decree, JobDecree, Protect};
 use holdfast_protocol::{CheckpointId, Epoch, JobId, MachineId, Rank, View};
@@ -25,6 +25,8 @@ struct Story {
     /// How far the furthest saved checkpoint had come.
     saved: u64,
     images: Vec<(Parcel, u64)>,
+    /// How far each checkpoint had come that holders were asked to keep.
+    sealing: FxHashMap<(Epoch, CheckpointId), u64>,
     /// The disks that have had each checkpoint, and how far it had come.
     durable: Vec<((Epoch, CheckpointId), SiteId, u64)>,
 }
@@ -34,6 +36,8 @@ pub(super) struct Saved {
     ranks: FxHashMap<(JobId, Rank), Story>,
     /// Machines that have died or been declared lost.
     gone: FxHashSet<MachineId>,
+    joined: FxHashSet<MachineId>,
+    addresses: FxHashMap<String, MachineId>,
     /// When all ranks of a job were last declared lost together.
     revived: FxHashMap<JobId, View>,
     /// The jobs in which any loss takes every rank back, and all that were submitted.
@@ -78,6 +82,14 @@ impl Saved {
                     durable.push(copy);
                 }
             }
+            Sight::Said {
+                job,
+                frame: JobFrame::FromHost { rank, frame: HostFrame::Seal { manifest, .. }, .. },
+                ..
+            } => {
+                let progress = self.progress_of(job, *rank, manifest);
+                self.ranks.entry((job, *rank)).or_default().sealing.insert((manifest.epoch, manifest.id), progress);
+            }
             Sight::Said { job, site, frame: JobFrame::Event(event), .. } => {
                 let Event::Rank { rank, epoch, what: RankEvent::Saved { checkpoint, .. }, .. } = *event else {
                     return Ok(());
@@ -90,6 +102,12 @@ impl Saved {
             Sight::Decreed { view, decree: Decree::Job(job, JobDecree::Revive { .. }) } => {
                 _ = self.revived.insert(*job, view)
             }
+            // A newcomer at a machine's address declares it lost.
+            Sight::Decreed { decree: Decree::Join(spec) | Decree::Found { founder: spec, .. }, .. }
+                if self.joined.insert(spec.id) =>
+            {
+                self.gone.extend(self.addresses.insert(spec.address.clone(), spec.id));
+            }
             Sight::Decreed { decree: Decree::Submit(spec), .. } if !self.submitters.contains(&spec.submitter) => {
                 self.submitters.push(spec.submitter);
                 self.global.extend((spec.protect == Protect::Global).then_some(JobId(self.submitters.len() as u32)));
@@ -101,9 +119,12 @@ impl Saved {
 
     fn called_saved(&mut self, job: JobId, rank: Rank, checkpoint: (Epoch, CheckpointId), host: SiteId) -> Verdict {
         let story = self.ranks.entry((job, rank)).or_default();
-        let copies = || story.durable.iter().rev().filter(|(of, site, _)| *of == checkpoint && *site != host);
-        let progress = copies().next().map_or(0, |(.., progress)| *progress);
-        let count = copies().filter(|(.., other)| *other == progress).take(2).count();
+        let progress = story.sealing.get(&checkpoint).copied().unwrap_or(0);
+        // A holder may have kept a checkpoint of an earlier epoch that had come further.
+        let serves = |of: (Epoch, _), at| of == checkpoint && at == progress || of.0 < checkpoint.0 && at > progress;
+        let copies = story.durable.iter().rev().filter(|(of, site, at)| *site != host && serves(*of, *at));
+        let mut sites = copies.map(|(_, site, _)| *site);
+        let count = sites.next().map_or(0, |first| 1 + usize::from(sites.any(|other| other != first)));
         if count < 2 {
             return Err(format!("job {job} rank {rank}: {checkpoint:?} is called saved with {count} copies elsewhere"));
         }

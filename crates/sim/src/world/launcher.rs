@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_protocol::pool::{Ending, JobSpec};
-use holdfast_protocol::{Errand, JobId, Lane, Launcher, Millis, Offset, Rank, Stream};
+use holdfast_protocol::{Errand, JobId, Lane, Launcher, Millis, Offset, Rank, Stamp, Stream};
 use std::collections::BTreeMap;
 
 use super::{Event, Local, Node, Role, SiteId, World};
@@ -25,6 +25,7 @@ pub(super) struct Console {
 /// What a launcher keeps on disk for the next.
 pub(super) struct Legacy {
     job: JobId,
+    relied_on: Stamp,
     logs: Vec<(Stream, Tape)>,
     published: BTreeMap<Stream, Vec<u8>>,
 }
@@ -68,7 +69,8 @@ impl World<'_> {
             let sent = legacy.logs.iter().map(|(stream, tape)| (*stream, tape.start..tape.end())).collect();
             let received = legacy.published.iter().map(|(stream, all)| (*stream, all.len() as Offset)).collect();
             legacy.logs.into_iter().for_each(|(stream, tape)| memory.open_log(stream, tape));
-            (errand, job) = (Errand::Attach { job: legacy.job, sent, received }, Some(legacy.job));
+            (errand, job) =
+                (Errand::Attach { job: legacy.job, sent, received, relied_on: legacy.relied_on }, Some(legacy.job));
             published = legacy.published;
         }
         let launcher = Launcher::new(id, errand, Vec::new(), self.clock(site));
@@ -86,7 +88,12 @@ impl World<'_> {
         let Some(job) = console.job else { return };
         let logs = console.memory.logs.iter().map(|(stream, log)| (*stream, log.tape.clone())).collect();
         console.published.retain(|stream, _| stream.lane != Lane::Exit);
-        let legacy = Legacy { job, logs, published: std::mem::take(&mut console.published) };
+        let legacy = Legacy {
+            job,
+            relied_on: console.launcher.relied_on(),
+            logs,
+            published: std::mem::take(&mut console.published),
+        };
         self.legacies.insert(site, legacy);
         self.see(Sight::Detached(job));
         self.halt(site);

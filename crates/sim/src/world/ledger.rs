@@ -4,7 +4,7 @@
 
 use holdfast_protocol::pool::{Change, Decree, Job, JobDecree, Place, Pool};
 use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Event, Local, Role, SiteId, World};
 use crate::check::Sight;
@@ -27,6 +27,8 @@ pub(super) struct Ledger {
     /// When machines were declared lost; and when they died, if that was earlier.
     given_up: FxHashMap<MachineId, Millis>,
     pub silenced: FxHashMap<MachineId, Millis>,
+    /// Machines whose last write did not fit on their disk.
+    pub overflowed: FxHashSet<MachineId>,
     /// Where each rank last ran.
     pub hosts: FxHashMap<(JobId, Rank), MachineId>,
 }
@@ -184,8 +186,11 @@ impl World<'_> {
         };
         let others = ready().chain(self.ledger.hosts.get(&(job, rank)).copied());
         let last_word = others.map(|other| silenced.get(&other).copied().unwrap_or(self.now)).max().unwrap_or(0);
-        ready()
-            .any(|holder| is_sound(self.directory[&holder]) && given_up.get(&holder).is_none_or(|at| *at >= last_word))
+        ready().any(|holder| {
+            is_sound(self.directory[&holder])
+                && !self.ledger.overflowed.contains(&holder)
+                && given_up.get(&holder).is_none_or(|at| *at >= last_word)
+        })
     }
 
     pub(super) fn read_ledger(&mut self, site: SiteId) {

@@ -95,7 +95,12 @@ impl World<'_> {
         let Some((records, replace, ticket)) = self.wing(site, job).and_then(|wing| wing.writes.pop_front()) else {
             return;
         };
-        let done = self.write(site, job, records, replace);
+        let (id, done) = (self.node(site).id, self.write(site, job, records, replace));
+        if !done {
+            self.ledger.overflowed.insert(id);
+        } else if replace {
+            self.ledger.overflowed.remove(&id);
+        }
         self.report(site, job, Report::Persisted { ticket, done });
     }
 
