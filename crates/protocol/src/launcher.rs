@@ -56,7 +56,7 @@ impl Launcher {
         while node.apply_next().is_some() {}
         let mut streams = Streams::default();
         if let Errand::Attach { relied_on, .. } = errand {
-            streams.stamp = relied_on;
+            streams.relied_on = relied_on;
         }
         Launcher {
             node,
@@ -89,7 +89,7 @@ impl Launcher {
 
     /// What the bytes delivered so far depend on. The driver notes it for the next launcher before it publishes them.
     pub fn relied_on(&self) -> Stamp {
-        self.streams.stamp
+        self.streams.relied_on
     }
 
     pub fn next_event(&mut self) -> Option<Event> {
@@ -204,7 +204,7 @@ impl Launcher {
             None => self.streams.follow_layout(&mut context, tapes),
         }
         // If every disk that is left is an old one, only the launcher can know.
-        if context.job.has_voided(self.streams.stamp) {
+        if context.job.has_voided(self.streams.relied_on) {
             mark("output has relied on outcomes that no disk has");
             let reason = "the job was restored from disks that are older than its output so far; start it again";
             self.ending.get_or_insert(Ending::failure(reason.into()));

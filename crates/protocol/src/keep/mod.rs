@@ -16,6 +16,9 @@ use crate::pool::Testimony;
 /// The file of records is written afresh after this many appends, or at a new checkpoint.
 const APPENDS: u32 = 4096;
 
+/// Where journals stood before a batch; nowhere if the batch had all of one.
+type Tips = Vec<(Rank, Option<Mark>)>;
+
 struct Seal {
     number: u32,
     manifest: Manifest,
@@ -69,8 +72,8 @@ impl Estate {
 #[derive(Default)]
 pub(crate) struct Keep {
     estates: BTreeMap<Rank, Estate>,
-    /// The last batch from each machine, and where the journals stood before it, unless it had all of one.
-    last_batches: BTreeMap<MachineId, (Testimony, Vec<(Rank, Option<Mark>)>)>,
+    /// The last batch from each machine, and where the journals stood before it.
+    last_batches: BTreeMap<MachineId, (Testimony, Tips)>,
     /// In which revival, of which rank and to whom a journal has been sent.
     lent: BTreeSet<(View, Rank, MachineId)>,
     stored: BTreeSet<Parcel>,

@@ -210,7 +210,9 @@ impl Streams {
             }
             StreamFrame::Data { start, bytes, checksum, stamp, replayable } => {
                 self.stamp = self.stamp.max(stamp);
-                if stream.from != Rank::LAUNCHER {
+                if stream.to == Rank::LAUNCHER {
+                    self.relied_on = self.relied_on.max(stamp);
+                } else if stream.from != Rank::LAUNCHER {
                     self.exposed = self.stamp;
                 }
                 let inbound = self.inbound(context, stream);
@@ -283,7 +285,7 @@ impl Streams {
         out.pump(context, tapes, stream, stamp);
     }
 
-    /// A launcher has no outcomes of its own. Its stamp is what the output so far has relied on.
+    /// A launcher has no outcomes to stamp. It is told what the output has relied on.
     fn stamp_for(&self, stream: Stream) -> Stamp {
         if stream.to == Rank::LAUNCHER { self.relied_on } else { self.stamp }
     }
