@@ -1,13 +1,17 @@
 //! Threads for blocking work. Each exists only as long as its work does.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, Builder};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// About a ninth of a rank's weight: under 1% of a core beside 16 busy ranks. At 19 it would be 0.1%, or a 3 ms turn
 /// every 3 s, which is all the patience that a puller has (journal/bulk-transfer.md).
 const POLITE_NICENESS: i32 = 10;
+/// A thread in the idle class that has not run for this long is let take one step, so that its peer keeps waiting.
+const STARVED: Duration = Duration::from_millis(400);
 
 /// Starts a detached thread.
 pub(crate) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
@@ -18,7 +22,7 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a worker thread panicked")
 }
 
-/// Calls `step` until it returns false or fails: at low priority until `polite_until`, then at the caller's.
+/// Calls `step` until it returns false or fails: on idle time until `polite_until`, then at the caller's priority.
 ///
 /// A thread without privileges can never regain its priority, so the polite part runs on one of its own. That also
 /// keeps the caller's locks and callbacks away from a thread that may wait long for the processor.
@@ -28,19 +32,44 @@ pub(crate) fn repeat<E: Send>(
 ) -> Result<(), E> {
     let mut more = Ok(true);
     if Instant::now() < polite_until {
+        let (thread, stepped, lifted) = (AtomicI32::new(0), AtomicBool::new(false), AtomicBool::new(false));
+        // Only who could raise its own priority can lift a thread out of the idle class again.
+        let can_lift = rustix::process::getpriority_process(None).is_ok_and(|niceness| niceness < 0);
+        let (alive, ended) = mpsc::channel::<()>();
         thread::scope(|scope| {
             // If it cannot start, the loop below does all the work.
             let _ = Builder::new().name("depot-polite".to_owned()).spawn_scoped(scope, || {
-                // On Linux this acts on the calling thread alone. A refusal costs only politeness.
-                let _ = rustix::process::nice(POLITE_NICENESS);
+                let _alive = alive;
+                // On Linux these act on the calling thread alone. A refusal costs only politeness.
+                if can_lift {
+                    thread.store(rustix::thread::gettid().as_raw_nonzero().get(), Relaxed);
+                    set_class(0, libc::SCHED_IDLE);
+                } else {
+                    let _ = rustix::process::nice(POLITE_NICENESS);
+                }
                 while matches!(more, Ok(true)) && Instant::now() < polite_until {
                     more = step();
+                    stepped.store(true, Relaxed);
+                    if lifted.swap(false, Relaxed) {
+                        set_class(0, libc::SCHED_IDLE);
+                    }
                 }
             });
+            while can_lift && ended.recv_timeout(STARVED) == Err(RecvTimeoutError::Timeout) {
+                if !stepped.swap(false, Relaxed) && thread.load(Relaxed) != 0 {
+                    lifted.store(true, Relaxed);
+                    set_class(thread.load(Relaxed), libc::SCHED_OTHER);
+                }
+            }
         });
     }
     while more? {
         more = step();
     }
     Ok(())
+}
+
+fn set_class(thread: i32, class: i32) {
+    // SAFETY: the kernel only reads the parameter.
+    unsafe { libc::sched_setscheduler(thread, class, &libc::sched_param { sched_priority: 0 }) };
 }
