@@ -17,9 +17,6 @@ use crate::installation::Installation;
 use crate::job::JobNews;
 use crate::runnable::Runnable;
 
-/// Where the restorer finds the image.
-const IMAGE: i32 = descriptors::SNAPSHOT + 1;
-
 /// One process to start.
 pub(crate) struct Spawn {
     pub job: JobId,
@@ -31,8 +28,8 @@ pub(crate) struct Spawn {
     /// What it inherits as [`descriptors::ALL`].
     pub inherited: [OwnedFd; 5],
     pub output: [OwnedFd; 2],
-    /// None to start the program from its beginning.
-    pub image: Option<OwnedFd>,
+    /// Whether the snapshot buffer holds an image to go on from.
+    pub restored: bool,
 }
 
 #[derive(Clone)]
@@ -84,10 +81,9 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Ch
     std::fs::create_dir_all(&spawn.scratch).map_err(failed)?;
     let mut command = program_command(&spawn, installation);
     let mut placed: Vec<_> = spawn.inherited.iter().map(AsRawFd::as_raw_fd).zip(descriptors::ALL).collect();
-    if let Some(image) = &spawn.image {
+    if spawn.restored {
         command = Command::new(&installation.restorer);
-        command.arg(IMAGE.to_string()).env_clear();
-        placed.push((image.as_raw_fd(), IMAGE));
+        command.arg(descriptors::SNAPSHOT.to_string()).env_clear();
     }
     let [stdout, stderr] = spawn.output;
     command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).process_group(0);
@@ -113,7 +109,7 @@ fn prepare_child(placed: &mut [(i32, i32)], agent: i32, niceness: i32) -> io::Re
         libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32);
         // In two steps, since a busy agent's own descriptors may have the very numbers.
         for (from, _) in placed.iter_mut() {
-            *from = check(libc::fcntl(*from, libc::F_DUPFD_CLOEXEC, IMAGE + 1))?;
+            *from = check(libc::fcntl(*from, libc::F_DUPFD_CLOEXEC, descriptors::SNAPSHOT + 1))?;
         }
         placed.iter().try_for_each(|(from, to)| check(libc::dup2(*from, *to)).map(drop))
     }

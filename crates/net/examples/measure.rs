@@ -144,7 +144,6 @@ fn main() {
                     }
                 }
                 pair.pull("own disk to Memory", 3, Origin::Local, Place::Memory, true, false);
-                pair.pull("own disk to Readable", 3, Origin::Local, Place::Readable, true, false);
             }
             "busy" => {
                 pair.publish(0);

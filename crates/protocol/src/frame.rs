@@ -158,13 +158,19 @@ pub enum HostFrame {
     },
     /// What do you have of this rank?
     Query,
+    /// The rank wants to move here. This is its log so far; say when you have that, and have time for the rest.
+    Knock {
+        number: u32,
+        log: Box<Manifest>,
+    },
     Handover(Box<Handover>),
 }
 
-/// A rank that stands still, as its next machine needs it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A rank as its next machine needs it. The default is one that has not started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
     pub number: u32,
+    /// Its logs go on from those of the knock.
     pub manifest: Manifest,
     /// What its holders have.
     pub base: Manifest,

@@ -45,6 +45,8 @@ pub struct Start<'a> {
     pub epoch: Epoch,
     /// Its parcels have been fetched. Its logs are to be open, and hold what it owes, when the call returns.
     pub manifest: &'a Manifest,
+    /// What was fetched before that, if anything: the first part of the same logs.
+    pub earlier: Option<&'a Manifest>,
     /// The outcomes after the manifest's.
     pub replay: &'a [u8],
     pub polled: u64,
@@ -106,8 +108,8 @@ pub trait Storage {
     fn store(&mut self, parcel: Parcel, from: &MachineSpec);
     /// Deletes a parcel, or stops storing it without a report.
     fn remove(&mut self, parcel: Parcel);
-    /// Gets a manifest's parcels into memory for `start`, in place of any earlier fetch for this rank. Answered by
-    /// [`Report::Fetched`].
+    /// Gets a manifest's parcels into memory for `start`. If an earlier fetch for this rank has succeeded and not been
+    /// discarded, the logs go on from its. Answered by [`Report::Fetched`].
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec);
     /// Drops what `fetch` got, or stops it without a report.
     fn discard(&mut self, rank: Rank);

@@ -14,6 +14,7 @@ pub mod pool;
 
 mod context;
 mod detector;
+mod door;
 mod gate;
 mod ids;
 mod keep;

@@ -47,6 +47,10 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    pub fn range_of(&self, stream: Stream) -> Option<&Range<Offset>> {
+        self.sent.iter().find(|(of, _)| *of == stream).map(|(_, range)| range)
+    }
+
     pub fn parcels(&self) -> impl Iterator<Item = Parcel> + use<> {
         self.image.into_iter().chain(self.owed)
     }

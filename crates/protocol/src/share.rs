@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::Context;
+use crate::door::Door;
 use crate::frame::{Handover, HostFrame, JobFrame, Reply, Tally};
 use crate::gate::Gate;
 use crate::host::{Gauges, JobHost, Report, Start, TransferError};
 use crate::ids::*;
-use crate::journal::Journal;
 use crate::keep::Keep;
 use crate::manifest::Manifest;
 use crate::pool::{JobDecree, Origin, Place, Protect, Testimony};
@@ -16,19 +16,12 @@ use crate::soundings::files_of;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
 
-/// A rank that is moving here.
-struct Arrival {
-    from: (Epoch, MachineId),
-    handover: Handover,
-    fetched: bool,
-}
-
 #[derive(Default)]
 pub(crate) struct Share {
     pub keep: Keep,
     tenants: BTreeMap<Rank, Tenant>,
     restores: BTreeMap<Rank, Restore>,
-    arrivals: BTreeMap<Rank, Arrival>,
+    door: Door,
     streams: Streams,
     gate: Gate,
     roll_call: RollCall,
@@ -116,9 +109,7 @@ impl Share {
                 self.admit(context, host, rank, post.epoch, post.origin);
             }
         }
-        self.arrivals
-            .extract_if(.., |rank, arrival| context.job.locate(*rank) != Some(arrival.from))
-            .for_each(|(rank, _)| host.discard(rank));
+        self.door.turn_away(context, host, false);
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.follow_layout(context, around));
         });
@@ -155,20 +146,15 @@ impl Share {
     /// This machine has been given up. Only what it holds for others is worth keeping.
     pub fn evict(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         self.close_departed(context, host);
-        self.arrivals.keys().for_each(|rank| host.discard(*rank));
+        self.door.turn_away(context, host, true);
         self.keep.stop_following();
         *self = Share { keep: std::mem::take(&mut self.keep), frozen: self.frozen, ..Share::default() };
     }
 
     fn admit(&mut self, context: &mut Context, host: &mut dyn JobHost, rank: Rank, epoch: Epoch, origin: Origin) {
-        let arrival = self.arrivals.remove(&rank);
-        match (origin, arrival) {
-            (Origin::Launch, _) => {
-                self.start(context, host, rank, &Manifest::default(), Manifest::default(), Journal::default())
-            }
-            (Origin::Move, Some(Arrival { handover, fetched: true, .. })) => {
-                self.start(context, host, rank, &handover.manifest, handover.base, handover.journal);
-            }
+        match (origin, self.door.admit(rank)) {
+            (Origin::Launch, _) => self.start(context, host, rank, None, Handover::default()),
+            (Origin::Move, Some((log, handover))) => self.start(context, host, rank, Some(&log), handover),
             (origin, _) => {
                 assert_ne!(origin, Origin::Move, "a move is decreed only after this machine has received the rank");
                 host.discard(rank);
@@ -182,15 +168,16 @@ impl Share {
         context: &mut Context,
         host: &mut dyn JobHost,
         rank: Rank,
-        manifest: &Manifest,
-        base: Manifest,
-        journal: Journal,
+        earlier: Option<&Manifest>,
+        handover: Handover,
     ) {
+        let Handover { ref manifest, base, journal, .. } = handover;
         let (post, tip) = (context.post(rank), journal.tip());
         let start = Start {
             rank,
             epoch: post.epoch,
             manifest,
+            earlier,
             replay: journal.bytes_from(manifest.journal),
             polled: tip.polled,
         };
@@ -200,7 +187,12 @@ impl Share {
         }
         self.streams.stamp = self.streams.stamp.max(tip.stamp).max(manifest.stamp);
         self.streams.exposed = self.streams.stamp;
-        self.streams.open_rank(context, host, rank, &manifest.sent, &manifest.received);
+        let mut sent = manifest.sent.clone();
+        for (stream, range) in &mut sent {
+            range.start =
+                earlier.and_then(|earlier| earlier.range_of(*stream)).map_or(range.start, |first| first.start);
+        }
+        self.streams.open_rank(context, host, rank, &sent, &manifest.received);
         let mut tenant = Tenant::new(context, rank, post.origin, manifest, base, journal);
         self.with_tenants(context, host, |tenants, context, around| {
             tenant.follow_layout(context, around);
@@ -276,10 +268,8 @@ impl Share {
             HostFrame::Query => {
                 context.send(from, JobFrame::ToHost { rank, epoch, frame: self.keep.answer_query(rank) })
             }
-            HostFrame::Handover(handover) => {
-                host.fetch(rank, &handover.manifest, &context.members.live[&from].spec);
-                self.arrivals.insert(rank, Arrival { from: (epoch, from), handover: *handover, fetched: false });
-            }
+            HostFrame::Knock { number, log } => self.door.handle_knock(host, rank, (epoch, from), number, *log),
+            HostFrame::Handover(handover) => self.door.handle_handover(context, host, rank, handover),
         }
     }
 
@@ -335,18 +325,13 @@ impl Share {
         rank: Rank,
         result: Result<(), TransferError>,
     ) {
-        if let Some(arrival) = self.arrivals.get_mut(&rank) {
-            arrival.fetched = result.is_ok();
-            let frame = Reply::Received { number: arrival.handover.number, done: arrival.fetched };
-            context.send(arrival.from.1, JobFrame::ToHost { rank, epoch: arrival.from.0, frame });
-            if let Err(TransferError::Unfit(reason)) = result {
-                context.propose(JobDecree::Unfit { machine: context.me, rank: None, reason });
-            }
+        if self.door.expects(rank) {
+            self.door.handle_fetched(context, host, rank, result);
         } else if let Some(restore) = self.restores.get_mut(&rank)
             && let Some((manifest, journal)) = restore.handle_fetched(result, context.now)
         {
             self.restores.remove(&rank);
-            self.start(context, host, rank, &manifest, manifest.clone(), journal);
+            self.start(context, host, rank, None, Handover { number: 0, base: manifest.clone(), manifest, journal });
         }
     }
 
@@ -403,6 +388,7 @@ impl Share {
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });
+        self.door.advance(context, host);
         self.keep.advance(context, host);
         if protected {
             self.answer_call(context, host);

@@ -34,7 +34,7 @@ const SPIN_MICROS: u32 = 2_000;
 /// What other threads have done for a job. Each carries the serial that it was asked with.
 pub(crate) enum JobNews {
     Spawned(u64, Result<Child, String>),
-    Unpacked(u64, Result<Vec<(Stream, Log)>, TransferError>),
+    Unpacked(u64, Vec<(Stream, Log)>, Result<(), TransferError>),
 }
 
 pub(crate) struct Job {
@@ -112,7 +112,7 @@ impl Job {
     pub fn handle_news(&mut self, news: JobNews) {
         match news {
             JobNews::Spawned(serial, result) => self.handle_spawned(serial, result),
-            JobNews::Unpacked(serial, result) => self.handle_unpacked(serial, result),
+            JobNews::Unpacked(serial, logs, result) => self.handle_unpacked(serial, logs, result),
         }
     }
 

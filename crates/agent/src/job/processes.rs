@@ -74,7 +74,8 @@ impl Job {
             pipes: Vec::new(),
             has_output: false,
             last_words: Vec::new(),
-            snapshot: (memfd_create("holdfast-snapshot", MemfdFlags::CLOEXEC)?, 0),
+            // Fresh pages are dear, so the image that it is restored from becomes its buffer.
+            snapshot: (image.map_or_else(|| memfd_create("holdfast-snapshot", MemfdFlags::CLOEXEC), Ok)?, 0),
             scratch: self.services.scratch.join(serial.to_string()),
             pid: None,
             finalized: false,
@@ -110,7 +111,7 @@ impl Job {
                 scratch: ticket.scratch,
                 inherited,
                 output,
-                image,
+                restored: start.manifest.image.is_some(),
             });
             self.spawning += 1;
         }

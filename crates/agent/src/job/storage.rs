@@ -6,6 +6,7 @@ use holdfast_protocol::manifest::{Manifest, Parcel};
 use holdfast_protocol::pool::MachineSpec;
 use holdfast_protocol::{Epoch, JobId, Offset, Rank, Stream};
 use holdfast_shm::{Arena, Cursor};
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -23,11 +24,13 @@ pub(super) struct Fetch {
     manifest: Manifest,
     image: Option<OwnedFd>,
     logs: Option<Vec<(Stream, Log)>>,
+    /// What an earlier fetch got of the same logs, until it is handed to the thread that unpacks.
+    earlier: Vec<(Stream, Log)>,
 }
 
 impl Fetch {
     pub fn into_parts(self) -> (Option<OwnedFd>, Vec<(Stream, Log)>) {
-        (self.image, self.logs.unwrap_or_default())
+        (self.image, self.logs.unwrap_or(self.earlier))
     }
 }
 
@@ -53,20 +56,30 @@ fn transfer_error(name: &str, error: PullError) -> TransferError {
     }
 }
 
-/// Makes the logs of a checkpoint, out of the parcel with what it owes.
-fn unpack(arena: &Arena, sent: &[(Stream, Range<Offset>)], owed: Option<File>) -> io::Result<Vec<(Stream, Log)>> {
-    let (mut logs, mut buffer, mut at) = (Vec::new(), vec![0; if owed.is_some() { 128 << 10 } else { 0 }], 0);
+/// Adds the stretches in `owed` to `logs`, beginning those that are new.
+fn unpack(
+    arena: &Arena,
+    logs: &mut Vec<(Stream, Log)>,
+    sent: &[(Stream, Range<Offset>)],
+    owed: Option<File>,
+) -> io::Result<()> {
+    let (mut buffer, mut at) = (vec![0; if owed.is_some() { 128 << 10 } else { 0 }], 0);
+    let earlier: HashMap<_, _> = logs.iter().enumerate().map(|(index, (stream, _))| (*stream, index)).collect();
     for (stream, range) in sent {
-        let mut log = Log::new(Cursor::new_tape(arena, range.start));
+        let index = earlier.get(stream).copied().unwrap_or_else(|| {
+            logs.push((*stream, Log::new(Cursor::new_tape(arena, range.start))));
+            logs.len() - 1
+        });
+        let log = &mut logs[index].1;
+        assert_eq!(log.tail.offset, range.start, "the parts of a log meet");
         while let Some(file) = owed.as_ref().filter(|_| log.tail.offset < range.end) {
             let length = buffer.len().min((range.end - log.tail.offset) as usize);
             file.read_exact_at(&mut buffer[..length], at)?;
             log.append(arena, &buffer[..length]);
             at += length as u64;
         }
-        logs.push((*stream, log));
     }
-    Ok(logs)
+    Ok(())
 }
 
 impl Job {
@@ -110,24 +123,28 @@ impl Job {
                 return self.fail_fetch(rank, TransferError::Unfit(format!("it has no room for logs: {error}")));
             }
         };
-        let (job, post, fetch) = (self.id, self.services.post.clone(), &self.fetches[&rank]);
+        let (job, post, fetch) = (self.id, self.services.post.clone(), self.fetches.get_mut(&rank).expect("under way"));
+        let mut logs = std::mem::take(&mut fetch.earlier);
         let (serial, sent, runnable) = (fetch.serial, fetch.manifest.sent.clone(), self.runnable.clone());
         std::thread::spawn(move || {
             // A moving rank gives up its old process once this succeeds, so an unfit machine must say so now.
             let fit = runnable.map_or(Ok(()), |runnable| runnable.fitness()).map_err(TransferError::Unfit);
-            let logs = fit.and_then(|()| unpack(&arena, &sent, owed.map(File::from)).or(Err(TransferError::Unsound)));
-            post.send(News::Job(job, JobNews::Unpacked(serial, logs)))
+            let unpacked = |()| unpack(&arena, &mut logs, &sent, owed.map(File::from)).or(Err(TransferError::Unsound));
+            let result = fit.and_then(unpacked);
+            post.send(News::Job(job, JobNews::Unpacked(serial, logs, result)))
         });
     }
 
-    pub(super) fn handle_unpacked(&mut self, serial: u64, result: Result<Vec<(Stream, Log)>, TransferError>) {
-        match (self.fetches.iter_mut().find(|(_, fetch)| fetch.serial == serial && fetch.logs.is_none()), result) {
-            (Some((&rank, fetch)), Ok(logs)) => {
-                fetch.logs = Some(logs);
-                self.report_if_fetched(rank);
-            }
-            (Some((&rank, _)), Err(error)) => self.fail_fetch(rank, error),
-            (None, logs) => self.graveyard.extend(logs.into_iter().flatten().map(|(_, log)| log.head)),
+    pub(super) fn handle_unpacked(&mut self, serial: u64, logs: Vec<(Stream, Log)>, result: Result<(), TransferError>) {
+        let Some((&rank, fetch)) =
+            self.fetches.iter_mut().find(|(_, fetch)| fetch.serial == serial && fetch.logs.is_none())
+        else {
+            return self.graveyard.extend(logs.into_iter().map(|(_, log)| log.head));
+        };
+        fetch.logs = Some(logs);
+        match result {
+            Ok(()) => self.report_if_fetched(rank),
+            Err(error) => self.fail_fetch(rank, error),
         }
     }
 
@@ -184,13 +201,11 @@ impl Storage for Job {
     }
 
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec) {
-        self.discard(rank);
-        self.fetches.insert(
-            rank,
-            Fetch { serial: self.services.serial(), manifest: manifest.clone(), image: None, logs: None },
-        );
+        let (_, earlier) = self.fetches.remove(&rank).map(Fetch::into_parts).unwrap_or_default();
+        let serial = self.services.serial();
+        self.fetches.insert(rank, Fetch { serial, manifest: manifest.clone(), image: None, logs: None, earlier });
         manifest.parcels().for_each(|parcel| {
-            self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Readable, true)
+            self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Memory, true)
         });
         if manifest.owed.is_none() {
             self.begin_unpacking(rank, None);

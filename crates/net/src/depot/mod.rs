@@ -1,5 +1,6 @@
 //! Parcels: large immutable blobs with a name, which the machine that wants one pulls from a machine that has it.
 
+mod direct;
 mod outcome;
 mod pace;
 mod parcel;
@@ -228,11 +229,6 @@ impl Shared {
                 let kind = if self.encrypted.load(Ordering::Relaxed) { Kind::Bulk } else { Kind::PlainBulk };
                 self.copy(pull, Supply::Remote(Remote::order(address, (&self.key, kind), &order, &pull.cancelled)?))
             }
-            Origin::Local if pull.into == Place::Readable && !lock(&self.state).published.contains_key(&pull.name) => {
-                let parcel = self.find_stored(&pull.name)?;
-                pull.drain(&mut Supply::Local(&parcel), None)?;
-                Ok(Delivery { length: parcel.length, file: parcel.into_file().map(Into::into) })
-            }
             Origin::Local => self.copy(pull, Supply::Local(&*self.find(&pull.name)?)),
         }
     }
@@ -241,7 +237,7 @@ impl Shared {
         let length = supply.length();
         if pull.into == Place::Disk {
             let draft = self.shelf.draft(length).map_err(PullError::writing)?;
-            let checksum = pull.drain(&mut supply, Some(&draft.file))?;
+            let checksum = pull.drain(&mut supply, &draft.file)?;
             drop(supply);
             draft.seal(length, checksum).map_err(PullError::writing)?;
             self.shelve(pull, draft)?;
@@ -249,7 +245,7 @@ impl Shared {
         }
         let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC);
         let memory = File::from(memory.map_err(|error| PullError::Failed(error.to_string()))?);
-        pull.drain(&mut supply, Some(&memory))?;
+        pull.drain(&mut supply, &memory)?;
         Ok(Delivery { length, file: Some(memory.into()) })
     }
 
@@ -315,9 +311,9 @@ impl Shared {
 }
 
 impl Pull {
-    fn drain(&self, supply: &mut Supply, sink: Option<&File>) -> Result<u64, PullError> {
+    fn drain(&self, supply: &mut Supply, sink: &File) -> Result<u64, PullError> {
         let polite_until = pace::polite_until(self.urgent, self.asked.elapsed(), supply.length());
-        supply.drain(&self.name, sink, polite_until, &self.cancelled)
+        supply.drain(&self.name, (sink, self.into), polite_until, &self.cancelled)
     }
 
     fn outcome(&self, result: Result<Delivery, PullError>) -> Pulled {

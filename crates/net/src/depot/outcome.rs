@@ -19,10 +19,6 @@ pub enum Place {
     Disk,
     /// Into a new memfd for the caller.
     Memory,
-    /// Into any descriptor that the caller can read. A parcel on this depot's own disk is checked and handed over where
-    /// it lies, several times faster than a copy: read-only, longer than the parcel, and unchanging while the
-    /// descriptor is open. Any other is pulled as for `Memory`.
-    Readable,
 }
 
 /// The end of a pull.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use twox_hash::XxHash3_64;
 
 /// Bytes are moved and hashed in steps of this size, so that the hash finds them in the processor's cache.
-pub(super) const STEP: usize = 256 << 10;
+pub(super) const STEP: usize = 512 << 10;
 
 /// The bytes of a parcel that is published from memory. They must not change until it is withdrawn.
 #[derive(Debug)]
@@ -47,6 +47,7 @@ impl Checksum {
 
 enum Contents {
     File(File),
+    Stored(File),
     /// Each range with the offset at which it ends.
     Ranges(Vec<(u64, Bytes)>),
 }
@@ -77,20 +78,14 @@ impl Parcel {
     }
 
     pub fn stored(file: File, length: u64, checksum: u64) -> Self {
-        Self { contents: Contents::File(file), length, checksum: checksum.into(), withdrawn: AtomicBool::new(false) }
+        Self { contents: Contents::Stored(file), length, checksum: checksum.into(), withdrawn: AtomicBool::new(false) }
     }
 
+    /// The file, if its pages are in memory to be sent as they are.
     pub fn file(&self) -> Option<&File> {
         match &self.contents {
             Contents::File(file) => Some(file),
-            Contents::Ranges(_) => None,
-        }
-    }
-
-    pub fn into_file(self) -> Option<File> {
-        match self.contents {
-            Contents::File(file) => Some(file),
-            Contents::Ranges(_) => None,
+            Contents::Stored(_) | Contents::Ranges(_) => None,
         }
     }
 
@@ -116,6 +111,7 @@ impl Parcel {
     pub fn read(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         match &self.contents {
             Contents::File(file) => file.read_exact_at(buffer, offset),
+            Contents::Stored(file) => super::direct::read(file, buffer, offset),
             Contents::Ranges(ranges) => {
                 pieces(ranges, offset, buffer.len()).try_for_each(|piece| buffer.write_all(piece))
             }

@@ -7,9 +7,10 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use super::PullError;
+use super::direct::{self, Aligned};
 use super::parcel::{Checksum, Parcel, STEP};
 use super::protocol::{Answer, Order};
+use super::{Place, PullError};
 use crate::channel::Channel;
 use crate::handshake::{Key, Kind};
 use crate::{client, worker};
@@ -34,16 +35,16 @@ impl Supply<'_> {
         }
     }
 
-    /// Reads all the bytes, writes them to `sink` if there is one, and returns their checksum if it is the publisher's.
+    /// Reads all the bytes, writes them to `sink`, and returns their checksum if it is the publisher's.
     pub fn drain(
         &mut self,
         name: &str,
-        sink: Option<&File>,
+        (sink, place): (&File, Place),
         polite_until: Instant,
         cancelled: &AtomicBool,
     ) -> Result<u64, PullError> {
         let length = self.length();
-        let mut buffer = vec![0; length.min(STEP as u64) as usize];
+        let mut buffer = Aligned::new(length.min(STEP as u64) as usize);
         let mut checksum = Checksum::new(name);
         let mut offset = 0;
         worker::repeat(polite_until, || {
@@ -55,9 +56,12 @@ impl Supply<'_> {
                 Self::Remote(remote) => remote.step(bytes)?,
             }
             checksum.add(bytes);
-            if let Some(sink) = sink {
-                sink.write_all_at(bytes, offset).map_err(PullError::writing)?;
-            }
+            let written = if place == Place::Disk {
+                direct::write(sink, bytes, offset)
+            } else {
+                sink.write_all_at(bytes, offset)
+            };
+            written.map_err(PullError::writing)?;
             offset += bytes.len() as u64;
             Ok(offset < length)
         })?;

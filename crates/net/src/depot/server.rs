@@ -7,6 +7,7 @@ use std::net::TcpStream;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
+use super::direct::Aligned;
 use super::parcel::{Checksum, Parcel, STEP};
 use super::protocol::{Answer, Order, QUEUED_EVERY};
 use super::{PullError, pace};
@@ -80,26 +81,26 @@ pub(super) fn serve(
     Answer::Length(parcel.length).write(stream)?;
 
     let mut checksum = Checksum::new(&order.name);
-    let (mut offset, mut buffer) = (0, Vec::new());
+    let (mut offset, mut buffer) = (0, Aligned::new(parcel.length.min(STEP as u64) as usize));
     worker::repeat(pace::polite_until(order.urgent, order.age + arrived.elapsed(), parcel.length), || {
         if offset == parcel.length || parcel.is_withdrawn() {
             return Ok(false);
         }
         let length = (parcel.length - offset).min(STEP as u64) as usize;
+        let buffer = &mut buffer[..length];
         let direct = parcel.file().filter(|_| !stream.is_encrypted());
         // Once another transfer has finished the sum, ours is not needed and will not be used.
         let hashing = !parcel.has_checksum();
         if hashing || direct.is_none() {
-            buffer.resize(length, 0);
-            parcel.read(offset, &mut buffer).inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
+            parcel.read(offset, buffer).inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
         }
         if hashing {
-            checksum.add(&buffer);
+            checksum.add(buffer);
         }
         Answer::Step.write(stream)?;
         match direct {
             Some(file) => send_file(&stream.stream, file, offset, length)?,
-            None => stream.write_all(&buffer).and_then(|()| stream.flush())?,
+            None => stream.write_all(buffer).and_then(|()| stream.flush())?,
         }
         offset += length as u64;
         io::Result::Ok(offset < parcel.length)

@@ -1,7 +1,7 @@
 //! Parcels on disk: one file each, holding the bytes and then a trailer with their length and checksum.
 //!
-//! A removed parcel's file is kept as a *spare* and overwritten by a later one, since its blocks and its pages in the
-//! cache are much cheaper than new ones. Readers hold a shared `flock`, which keeps a file from becoming a spare.
+//! A removed parcel's file is kept as a *spare* and overwritten by a later one, since its blocks are cheaper than new
+//! ones. Readers hold a shared `flock`, which keeps a file from becoming a spare.
 
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, OpenOptions};

@@ -93,7 +93,7 @@ fn a_parcel_travels_from_memory_over_a_disk_and_a_restart_to_any_place() {
         owner.depot.publish("log", Source::Ranges(ranges.collect()));
         for name in ["../image 7", "log"] {
             holder.pull(name, owner.origin(), Place::Disk).unwrap();
-            assert!(owner.pull(name, Origin::Local, Place::Readable).unwrap() == bytes);
+            assert!(owner.pull(name, Origin::Local, Place::Memory).unwrap() == bytes);
         }
         fs::write(holder.path(".scratch-9"), "a draft that a crash left").unwrap();
         let holder = Machine::in_folder(holder.folder);
@@ -101,10 +101,8 @@ fn a_parcel_travels_from_memory_over_a_disk_and_a_restart_to_any_place() {
         assert_eq!(holder.files(), 2);
         assert_eq!(holder.path("log").metadata().unwrap().mode() & 0o077, 0);
         for name in ["../image 7", "log"] {
-            for place in [Place::Memory, Place::Readable] {
-                assert!(holder.pull(name, Origin::Local, place).unwrap() == bytes);
-                assert!(owner.pull(name, holder.origin(), place).unwrap() == bytes);
-            }
+            assert!(holder.pull(name, Origin::Local, Place::Memory).unwrap() == bytes);
+            assert!(owner.pull(name, holder.origin(), Place::Memory).unwrap() == bytes);
         }
     }
 }
@@ -122,9 +120,9 @@ fn a_changed_truncated_or_swapped_file_is_never_delivered() {
     ];
     for damage in damages {
         holder.store("image", &noise(2, MB));
-        assert!(holder.pull("image", Origin::Local, Place::Readable).is_ok());
+        assert!(holder.pull("image", Origin::Local, Place::Memory).is_ok());
         damage(&File::options().write(true).open(holder.path("image")).unwrap());
-        for place in [Place::Disk, Place::Memory, Place::Readable] {
+        for place in [Place::Disk, Place::Memory] {
             assert_eq!(holder.pull("image", Origin::Local, place).err(), Some(PullError::Corrupt));
             assert_eq!(other.pull("image", holder.origin(), place).err(), Some(PullError::Corrupt));
         }
@@ -224,8 +222,9 @@ fn removed_files_are_reused_unless_someone_reads_them_and_go_with_the_last_parce
     holder.store("old", &noise(2, MB + 5000));
     // While this is open, a new file cannot be given the same inode.
     let old = File::open(holder.path("old")).unwrap();
-    holder.depot.pull("lent", Origin::Local, Place::Readable, true);
-    let lent = File::from(holder.next().result.unwrap().file.unwrap());
+    // As a transfer that is reading it does.
+    let lent = File::open(holder.path("lent")).unwrap();
+    lent.lock_shared().unwrap();
     for name in ["old", "lent"] {
         holder.depot.remove(name);
         wait_until(|| !holder.path(name).exists());

@@ -332,10 +332,15 @@ impl Streams {
             let out = self.outbound.get_mut(&stream).expect("a log is reported before a snapshot that has it");
             let covered = out.cover.filter(|(of, _)| Some(*of) == generation).map_or(0, |(_, offset)| offset);
             let start = out.start.max(out.saved).max(covered).min(end);
-            out.pinned = (start < end).then_some(start);
+            out.pinned.get_or_insert(start);
             (stream, start..end)
         };
         sent.iter().map(owed).collect()
+    }
+
+    pub fn log_ends(&self, tapes: &mut dyn Tapes, rank: Rank) -> Vec<(Stream, Offset)> {
+        let open = self.outbound.range(sent_by(rank)).filter(|(_, out)| out.open);
+        open.map(|(stream, _)| (*stream, tapes.log_end(*stream))).collect()
     }
 
     pub fn unpin(&mut self, tapes: &mut dyn Tapes, rank: Rank) {

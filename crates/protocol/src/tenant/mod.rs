@@ -8,6 +8,7 @@ mod save;
 pub(crate) use restore::Restore;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::context::Context;
 use crate::event::RankEvent;
@@ -207,7 +208,12 @@ impl Tenant {
         let draft =
             Draft { snapshot, image, barrier, stamp, pledged: None, packed: None, sealed: false, waiting_since };
         match &mut self.moving {
-            Some(moving) => moving.draft = Some(draft),
+            Some(moving) if moving.is_halting() => moving.draft = Some(draft),
+            // It was asked for before the move began, and the logs are pinned for that now.
+            Some(_) => {
+                image.into_iter().for_each(|image| around.host.withdraw(image));
+                around.host.carry_on(self.rank);
+            }
             None => {
                 self.draft = Some(draft);
                 around.host.carry_on(self.rank);
@@ -236,6 +242,12 @@ impl Tenant {
         Parcel { rank: self.rank, epoch: self.epoch, serial: self.parcels }
     }
 
+    fn publish_owed(&mut self, around: &mut Surroundings, sent: &[(Stream, Range<Offset>)]) -> Option<Parcel> {
+        let owed = sent.iter().any(|(_, range)| !range.is_empty()).then(|| self.next_parcel())?;
+        around.host.publish_owed(owed, sent);
+        Some(owed)
+    }
+
     /// Publishes what a draft owes, and describes the two.
     fn manifest(
         &mut self,
@@ -243,11 +255,8 @@ impl Tenant {
         around: &mut Surroundings,
         draft: &Draft,
         id: CheckpointId,
-        generation: Option<Generation>,
+        sent: Vec<(Stream, Range<Offset>)>,
     ) -> Manifest {
-        let sent = around.streams.pin_owed(&draft.snapshot.sent, generation);
-        let owed = sent.iter().any(|(_, range)| !range.is_empty()).then(|| self.next_parcel());
-        owed.into_iter().for_each(|owed| around.host.publish_owed(owed, &sent));
         Manifest {
             epoch: self.epoch,
             id,
@@ -256,7 +265,7 @@ impl Tenant {
             relied_on: around.streams.relied_on,
             image: draft.image,
             exited: draft.image.is_none(),
-            owed,
+            owed: self.publish_owed(around, &sent),
             sent,
             received: draft.snapshot.received.clone(),
             journal: draft.snapshot.journal,

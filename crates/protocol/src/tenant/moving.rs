@@ -1,5 +1,8 @@
 //! Taking a live rank to another machine. It stands still from its snapshot on, so no work is lost. Its holders keep
 //! the checkpoint that they have, with a journal that reaches the snapshot.
+//!
+//! Its log goes first, while it still runs. That is often more than the image, and the answer says that it is this
+//! rank's turn.
 
 use super::{Draft, Life, Surroundings, Tenant};
 use crate::context::Context;
@@ -11,13 +14,28 @@ use crate::pool::JobDecree;
 
 const RETRY: Millis = 2_000;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    /// Waiting for the answer with this number.
+    SendingLog(u32),
+    Halting,
+    SendingRest(u32),
+    Received,
+}
+
 pub(super) struct Move {
     pub to: MachineId,
+    step: Step,
+    /// What has been published for the move: the log, and then the rest.
+    manifests: Vec<Manifest>,
     /// The snapshot, at which the rank stands still.
     pub draft: Option<Draft>,
-    /// The number of the handover, and what it names.
-    sent: Option<(u32, Manifest)>,
-    received: bool,
+}
+
+impl Move {
+    pub fn is_halting(&self) -> bool {
+        self.step == Step::Halting
+    }
 }
 
 impl Tenant {
@@ -26,25 +44,14 @@ impl Tenant {
         if self.moving.as_ref().is_some_and(|moving| !context.members.is_live(moving.to)) {
             self.call_off_move(around);
         }
-        let Some(moving) = &mut self.moving else { return self.begin_move(context, around) };
-        let to = moving.to;
-        if moving.received {
+        let Some(moving) = &self.moving else { return self.begin_move(context, around) };
+        match (moving.step, &moving.draft) {
             // From here the rank must not run again, whatever happens, unless `to` is lost: the decree may yet come.
-            return context.propose(JobDecree::Moved { rank, epoch, to });
+            (Step::Received, _) => context.propose(JobDecree::Moved { rank, epoch, to: moving.to }),
+            (Step::Halting, None) => self.request_snapshot(context, around),
+            (Step::Halting, Some(draft)) if around.gate.has_passed(draft.barrier) => self.hand_over(context, around),
+            _ => {}
         }
-        let unsent = moving.sent.is_none();
-        let Some(draft) = moving.draft.take_if(|draft| unsent && around.gate.has_passed(draft.barrier)) else {
-            if moving.draft.is_none() {
-                self.request_snapshot(context, around);
-            }
-            return;
-        };
-        let manifest = self.manifest(context, around, &draft, self.base.id, None);
-        let number = self.next_parcel().serial;
-        let handover =
-            Handover { number, manifest: manifest.clone(), base: self.base.clone(), journal: self.journal.clone() };
-        context.send(to, JobFrame::FromHost { rank, epoch, frame: HostFrame::Handover(Box::new(handover)) });
-        self.moving = Some(Move { to, draft: Some(draft), sent: Some((number, manifest)), received: false });
     }
 
     fn begin_move(&mut self, context: &mut Context, around: &mut Surroundings) {
@@ -53,17 +60,44 @@ impl Tenant {
         let sealing = self.draft.as_ref().is_some_and(|draft| draft.packed.is_some());
         let leaving = context.members.live[&context.me].draining;
         let can_stop = matches!(self.life, Life::Running | Life::Exited { .. }) && (self.caught_up || leaving);
-        if can_stop && !sealing && context.now >= self.move_after {
-            self.drop_draft(around);
-            self.moving = Some(Move { to, draft: None, sent: None, received: false });
-            self.request_snapshot(context, around);
+        if !can_stop || sealing || context.now < self.move_after {
+            return;
         }
+        self.drop_draft(around);
+        let ends = around.streams.log_ends(around.host, self.rank);
+        let sent = around.streams.pin_owed(&ends, None);
+        let log = Manifest { owed: self.publish_owed(around, &sent), sent, ..Manifest::default() };
+        let number = self.next_parcel().serial;
+        let frame = HostFrame::Knock { number, log: Box::new(log.clone()) };
+        context.send(to, JobFrame::FromHost { rank: self.rank, epoch: self.epoch, frame });
+        self.moving = Some(Move { to, step: Step::SendingLog(number), manifests: vec![log], draft: None });
+    }
+
+    fn hand_over(&mut self, context: &mut Context, around: &mut Surroundings) {
+        let mut moving = self.moving.take().expect("a move is under way");
+        let draft = moving.draft.as_ref().expect("the rank has halted");
+        let mut sent = around.streams.pin_owed(&draft.snapshot.sent, None);
+        for (stream, range) in &mut sent {
+            // Pinned all along, so the log goes on from where the first part ended, even if that is no longer owed.
+            range.start = moving.manifests[0].range_of(*stream).map_or(range.start, |first| first.end);
+        }
+        let manifest = self.manifest(context, around, draft, self.base.id, sent);
+        let number = self.next_parcel().serial;
+        let handover =
+            Handover { number, manifest: manifest.clone(), base: self.base.clone(), journal: self.journal.clone() };
+        let frame = HostFrame::Handover(Box::new(handover));
+        context.send(moving.to, JobFrame::FromHost { rank: self.rank, epoch: self.epoch, frame });
+        moving.manifests.push(manifest);
+        self.moving = Some(Move { step: Step::SendingRest(number), ..moving });
     }
 
     pub(super) fn handle_received(&mut self, around: &mut Surroundings, number: u32, done: bool, now: Millis) {
-        let is_answered = |moving: &&mut Move| moving.sent.as_ref().is_some_and(|(sent, _)| *sent == number);
-        let Some(moving) = self.moving.as_mut().filter(is_answered) else { return };
-        moving.received = done;
+        let Some(moving) = &mut self.moving else { return };
+        moving.step = match moving.step {
+            Step::SendingLog(awaited) if awaited == number => Step::Halting,
+            Step::SendingRest(awaited) if awaited == number => Step::Received,
+            _ => return,
+        };
         if !done {
             self.call_off_move(around);
             self.move_after = now + RETRY;
@@ -72,11 +106,13 @@ impl Tenant {
     }
 
     pub(super) fn call_off_move(&mut self, around: &mut Surroundings) {
-        let Some(Move { draft: Some(draft), sent, .. }) = self.moving.take() else { return };
-        mark("a snapshot for a move is dropped");
-        let owed = sent.and_then(|(_, manifest)| manifest.owed);
-        draft.image.into_iter().chain(owed).for_each(|parcel| around.host.withdraw(parcel));
+        let Some(Move { draft, manifests, .. }) = self.moving.take() else { return };
+        let owed = manifests.iter().filter_map(|manifest| manifest.owed);
+        owed.chain(draft.as_ref().and_then(|draft| draft.image)).for_each(|parcel| around.host.withdraw(parcel));
         around.streams.unpin(around.host, self.rank);
-        around.host.carry_on(self.rank);
+        if draft.is_some() {
+            mark("a snapshot for a move is dropped");
+            around.host.carry_on(self.rank);
+        }
     }
 }

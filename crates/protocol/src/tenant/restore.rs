@@ -55,6 +55,7 @@ impl Restore {
     ) {
         match (&self.step, estate) {
             (Step::Asking(asked), Some(estate)) if *asked == from => {
+                storage.discard(self.rank);
                 storage.fetch(self.rank, &estate.0, &context.members.live[&from].spec);
                 self.step = Step::Fetching(from, estate);
             }

@@ -102,7 +102,8 @@ impl Tenant {
         self.unpack(around);
         let id = CheckpointId(self.base.id.0 + 1);
         let mut draft = self.draft.take().expect("only a draft is packed");
-        draft.packed = Some(Packed { manifest: self.manifest(context, around, &draft, id, generation), generation });
+        let sent = around.streams.pin_owed(&draft.snapshot.sent, generation);
+        draft.packed = Some(Packed { manifest: self.manifest(context, around, &draft, id, sent), generation });
         self.draft = Some(draft);
         self.copies.forget_seals();
     }

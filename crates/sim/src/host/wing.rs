@@ -116,7 +116,7 @@ impl Wing {
 }
 
 impl Processes for Wing {
-    fn start(&mut self, Start { rank, epoch, manifest, replay, polled }: Start<'_>) -> Result<(), String> {
+    fn start(&mut self, Start { rank, epoch, manifest, earlier, replay, polled }: Start<'_>) -> Result<(), String> {
         let fetched = self.fetched.remove(&rank).unwrap_or_default();
         // Some find out at once, and some only when the process starts.
         if self.unfit && rank.0.is_multiple_of(2) {
@@ -128,11 +128,16 @@ impl Processes for Wing {
             _ if manifest.exited => self.remains(rank, manifest),
             _ => Image { toy: Toy::new(self.program, rank), index: 0, journal: 0 },
         };
-        let mut owed = if let Some(Blob::Owed(bytes)) = manifest.owed.map(blob) { &bytes[..] } else { &[] };
-        for (stream, range) in &manifest.sent {
-            let bytes = owed.split_off(..(range.end - range.start) as usize).expect("the owed log is whole");
-            self.memory.open_log(*stream, Tape { start: range.start, bytes: bytes.to_vec() });
+        let mut logs = BTreeMap::new();
+        for part in earlier.into_iter().chain([manifest]) {
+            let mut owed = if let Some(Blob::Owed(bytes)) = part.owed.map(blob) { &bytes[..] } else { &[] };
+            for (stream, range) in &part.sent {
+                let log = logs.entry(*stream).or_insert(Tape { start: range.start, bytes: Vec::new() });
+                assert_eq!(log.start + log.bytes.len() as u64, range.start, "the parts of a log meet");
+                log.bytes.extend(owed.split_off(..(range.end - range.start) as usize).expect("the owed log is whole"));
+            }
         }
+        logs.into_iter().for_each(|(stream, log)| self.memory.open_log(stream, log));
         self.chores.push(Chore::Started { rank, epoch, progress: image.toy.progress });
         let process = Process {
             epoch,
@@ -230,7 +235,7 @@ impl Storage for Wing {
     }
 
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec) {
-        self.discard(rank);
+        assert!(!self.fetching.contains_key(&rank), "two fetches of {rank:?} at once");
         self.tokens += 1;
         self.fetching.insert(rank, self.tokens);
         self.chores.push(Chore::Fetch {

@@ -66,7 +66,7 @@ impl World<'_> {
         match (rank, pulled) {
             (Some(rank), pulled) if wing.fetching.get(&rank) == Some(&token) => {
                 wing.fetching.remove(&rank);
-                let result = pulled.map(|blobs| _ = wing.fetched.insert(rank, blobs.into_iter().collect()));
+                let result = pulled.map(|blobs| wing.fetched.entry(rank).or_default().extend(blobs));
                 self.report(site, job, Report::Fetched(rank, result));
             }
             (None, Ok(mut blobs)) => {

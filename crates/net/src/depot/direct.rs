@@ -1,0 +1,64 @@
+//! Reading and writing stored parcels past the page cache.
+//!
+//! A copy is written once and hardly ever read, so caching it only takes memory from the ranks; and fresh pages cost a
+//! virtual machine several times what the rest of a transfer does (journal/goodput.md).
+
+use std::fs::File;
+use std::io;
+use std::ops::{Deref, DerefMut};
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::OFlags;
+
+/// What direct I/O needs of addresses, offsets and lengths on any common disk.
+const ALIGNMENT: usize = 4096;
+
+/// A buffer that starts on a page.
+pub(super) struct Aligned {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl Aligned {
+    pub fn new(length: usize) -> Self {
+        let mut bytes = vec![0; length + ALIGNMENT];
+        let start = bytes.as_ptr().align_offset(ALIGNMENT);
+        bytes.truncate(start + length);
+        Self { bytes, start }
+    }
+}
+
+impl Deref for Aligned {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+}
+
+impl DerefMut for Aligned {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.start..]
+    }
+}
+
+/// Does `transfer` directly if `bytes` are whole pages and the file system can, and else through the cache.
+fn past_the_cache(file: &File, bytes: *const [u8], mut transfer: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    let aligned = bytes.len().is_multiple_of(ALIGNMENT) && bytes.cast::<u8>().align_offset(ALIGNMENT) == 0;
+    if !aligned || rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_err() {
+        return transfer();
+    }
+    let result = transfer();
+    rustix::fs::fcntl_setfl(file, OFlags::empty())?;
+    result.or_else(|error| if error.kind() == io::ErrorKind::InvalidInput { transfer() } else { Err(error) })
+}
+
+/// Nobody else may be using this open file.
+pub(super) fn read(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    past_the_cache(file, bytes, || file.read_exact_at(bytes, offset))
+}
+
+/// Likewise.
+pub(super) fn write(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    past_the_cache(file, bytes, || file.write_all_at(bytes, offset))
+}
