@@ -37,6 +37,7 @@ pub struct Hardware {
 pub struct Status {
     pub machines: Vec<MachineStatus>,
     pub jobs: Vec<JobStatus>,
+    pub majority: bool,
 }
 
 /// A live machine in [`Status`].

@@ -1,0 +1,267 @@
+//! The coordinators are lost, come back with the wrong disks, and are rebuilt.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::network;
+use holdfast_testbed::pool::{Hardware, PORT, Pool, Status, address_of};
+use holdfast_testbed::site::Site;
+use holdfast_testbed::wait;
+
+use crate::trial::{self, OFTEN, Trial};
+
+const RANKS: usize = 12;
+const SLOTS: usize = 4;
+/// Enough steps to outlast one fault, and to outlast five.
+const SHORT: usize = 1000;
+const LONG: usize = 3000;
+
+fn names(machines: &[String]) -> Vec<&str> {
+    machines.iter().map(String::as_str).collect()
+}
+
+fn launch(lane: Lane, pool: Pool, steps: usize) -> Trial {
+    let ocean = trial::ocean(steps, 5);
+    let expected = trial::oracle(&lane, &ocean);
+    let job = pool.holdfast("run", &format!("-n {RANKS} {OFTEN} {ocean}"));
+    let mut trial = Trial { job, pool, expected, lane };
+    trial.job.until_all_saved(RANKS);
+    trial
+}
+
+fn small_pool(lane: &Lane, machines: usize) -> Pool {
+    trial::pool(lane, machines, trial::hardware(lane, SLOTS))
+}
+
+fn running_on(machines: usize, steps: usize) -> Trial {
+    let lane = Lane::take();
+    let pool = small_pool(&lane, machines);
+    launch(lane, pool, steps)
+}
+
+/// Waits until just the machines with power are members, with every seat filled. Returns the seats.
+#[track_caller]
+fn until_whole(pool: &Pool) -> Vec<String> {
+    let machines = pool.machines();
+    let is_whole = |status: &Status| {
+        status.majority
+            && status.machines.iter().map(|machine| &machine.name).eq(&machines)
+            && status.coordinators().len() == machines.len().min(5)
+    };
+    pool.until_status("every machine was in the pool and every seat filled", is_whole).coordinators()
+}
+
+/// Three of the seats, such that every rank has a copy on some other machine.
+fn expendable_majority(trial: &mut Trial) -> Vec<String> {
+    let seats = until_whole(&trial.pool);
+    let history = trial.job.history();
+    let spares_a_copy = |doomed: &Vec<String>| {
+        let has_copy = |(rank, (_, holders)): (u32, (u64, &[String]))| {
+            holders.iter().chain([&history.machine_of(rank)]).any(|machine| !doomed.contains(machine))
+        };
+        history.last_saved().into_iter().all(has_copy)
+    };
+    let trios = (0..32u32).filter(|chosen| chosen.count_ones() == 3);
+    let mut trios = trios.map(|chosen| (0..5).filter(|n| chosen >> n & 1 == 1).map(|n| seats[n].clone()).collect());
+    trios.find(spares_a_copy).expect("ten trios cannot all hold a rank")
+}
+
+fn log_of(pool: &Pool, machine: &str) -> String {
+    fs::read_to_string(pool.site.path(format!("logs/{machine}.log"))).expect("the agent has run")
+}
+
+fn runs_etcd(pool: &Pool, machine: &str) -> bool {
+    pool.host(machine).processes().iter().any(|process| process.name == "etcd")
+}
+
+fn until_paused(trial: &mut Trial) {
+    trial.job.until_events("it paused", |history| history.pause().is_some_and(|why| why.contains("majority")));
+}
+
+/// Shows that the pool runs a new job correctly.
+#[track_caller]
+fn assert_works(lane: &Lane, pool: &Pool) {
+    let ocean = trial::ocean(20, 6);
+    let outcome = pool.holdfast("run", &format!("-n {RANKS} {ocean}")).finish().succeeded();
+    assert_eq!(outcome.stdout, trial::oracle(lane, &ocean));
+}
+
+#[test]
+fn a_job_outlives_every_founding_machine() {
+    let mut trial = running_on(5, LONG);
+    for founder in trial.pool.machines() {
+        trial.pool.add(&trial::hardware(&trial.lane, SLOTS));
+        trial.destroy_and_recover(&[&founder]);
+        until_whole(&trial.pool);
+    }
+    trial.finish();
+}
+
+#[test]
+fn after_a_power_cut_to_the_whole_pool_the_job_goes_on() {
+    let mut trial = running_on(7, SHORT);
+    let machines = trial.pool.machines();
+    trial.pool.power_off(&names(&machines));
+    machines.iter().for_each(|machine| trial.pool.power_on(machine));
+    until_whole(&trial.pool);
+    trial.finish();
+}
+
+#[test]
+fn a_bare_majority_of_seats_restarts_the_pool_and_the_rest_are_given_up() {
+    let lane = Lane::take();
+    let mut pool = small_pool(&lane, 9);
+    let (seats, machines) = (until_whole(&pool), pool.machines());
+    pool.power_off(&names(&machines));
+    seats[2..].iter().for_each(|seat| pool.power_on(seat));
+    until_whole(&pool);
+    assert_works(&lane, &pool);
+}
+
+#[test]
+fn seats_return_with_an_old_and_an_empty_disk_and_then_carry_the_majority() {
+    let mut trial = running_on(5, LONG);
+    trial.pool.freeze("m4");
+    let backup = trial.pool.site.path("tmp/m4");
+    assert!(Command::new("cp").arg("-a").arg(trial.pool.disk("m4")).arg(&backup).status().unwrap().success());
+    trial.pool.thaw("m4");
+    trial.destroy_and_recover(&["m5"]);
+    trial.pool.power_on("m5");
+    until_whole(&trial.pool);
+    trial.destroy_and_recover(&["m4"]);
+    fs::rename(backup, trial.pool.disk("m4")).unwrap();
+    trial.pool.power_on("m4");
+    until_whole(&trial.pool);
+    assert!(!log_of(&trial.pool, "m4").contains("resuming"), "the old seat was restarted while a majority lived");
+    trial.job.until_all_saved(RANKS);
+    trial.destroy_and_recover(&["m1", "m2"]);
+    trial.finish();
+}
+
+#[test]
+fn coordinators_that_come_back_with_old_disks_stand_still_until_rebuilt() {
+    let lane = Lane::take();
+    let mut pool = small_pool(&lane, 5);
+    let seats = pool.machines();
+    let backup = |pool: &Pool, seat: &str| pool.site.path("tmp").join(seat);
+    pool.power_off(&names(&seats));
+    for seat in &seats {
+        assert!(Command::new("cp").arg("-a").arg(pool.disk(seat)).arg(backup(&pool, seat)).status().unwrap().success());
+        pool.power_on(seat);
+    }
+    let witness = pool.add(&trial::hardware(&lane, SLOTS));
+    until_whole(&pool);
+    assert_works(&lane, &pool);
+
+    pool.destroy(&names(&seats));
+    for seat in &seats {
+        fs::rename(backup(&pool, seat), pool.disk(seat)).unwrap();
+        pool.power_on(seat);
+    }
+    wait::until("a seat to object", || seats.iter().any(|seat| log_of(&pool, seat).contains("are behind")));
+    assert!(!pool.status().expect("the agents answer").majority);
+    wait::until("status to say why", || pool.holdfast("status", "").finish().stderr.contains("holdfast rebuild"));
+    pool.holdfast("rebuild", "").finish().succeeded();
+    until_whole(&pool);
+    assert_eq!(pool.status().unwrap().jobs.len(), 1, "the pool forgot the job that only {witness} knew of");
+    assert_works(&lane, &pool);
+}
+
+#[test]
+fn with_most_seats_gone_for_good_one_command_lets_the_job_go_on() {
+    let mut trial = running_on(7, SHORT);
+    let refusal = trial.pool.holdfast("rebuild", "").finish();
+    assert!(refusal.code == Some(1) && refusal.stderr.contains("need no rebuilding"), "{}", refusal.stderr);
+    let doomed = expendable_majority(&mut trial);
+    trial.pool.destroy(&names(&doomed));
+    until_paused(&mut trial);
+    let outcome = trial.pool.holdfast("rebuild", "").finish().succeeded();
+    assert!(outcome.stderr.contains("generation 2"), "{}", outcome.stderr);
+    trial.job.until_recovered_from(&names(&doomed));
+    trial.assert_survivors_kept_their_processes();
+    trial.finish();
+}
+
+#[test]
+fn an_old_majority_that_wakes_after_a_rebuilding_is_fenced_and_joins_as_newcomers() {
+    let mut trial = running_on(7, SHORT);
+    let sleepers = expendable_majority(&mut trial);
+    sleepers.iter().for_each(|machine| trial.pool.freeze(machine));
+    until_paused(&mut trial);
+    trial.pool.holdfast("rebuild", "").finish().succeeded();
+    trial.job.until_recovered_from(&names(&sleepers));
+
+    // They wake among themselves, give up all the others and so write a history of their own.
+    let others: Vec<_> = trial.pool.machines().into_iter().filter(|machine| !sleepers.contains(machine)).collect();
+    let harmed = trial.pool.harm.machines.clone();
+    trial.pool.cut(&names(&sleepers), &names(&others));
+    sleepers.iter().for_each(|machine| trial.pool.thaw(machine));
+    let old_side = format!("--json --pool {}:{PORT}", address_of(&sleepers[0]));
+    wait::until("the old coordinators to go on alone", || {
+        let status = trial.pool.site.holdfast("status", &old_side).finish().stdout;
+        serde_json::from_str::<Status>(&status).is_ok_and(|status| status.machines.len() <= 3)
+    });
+    trial.pool.heal();
+    trial.pool.harm.machines = harmed;
+    until_whole(&trial.pool);
+    assert!(sleepers.iter().all(|machine| log_of(&trial.pool, machine).contains("joins as a newcomer")));
+    trial.finish();
+}
+
+#[test]
+fn an_emptied_pool_never_quietly_becomes_a_second_pool() {
+    let lane = Lane::take();
+    let mut pool = small_pool(&lane, 5);
+    assert_eq!(pool.holdfast("init", "").finish().code, Some(1));
+    let machines = pool.machines();
+    pool.power_off(&["m5"]);
+    pool.destroy(&names(&machines[..4]));
+    machines[..4].iter().for_each(|machine| pool.power_on(machine));
+    // Twice as long as an agent waits before it restarts a seat.
+    std::thread::sleep(Duration::from_secs(6));
+    assert!(pool.status().is_none() && !machines[..4].iter().any(|machine| runs_etcd(&pool, machine)));
+
+    // A second founding is the operator's own act, and a machine of the first pool says so and stays out.
+    pool.holdfast("init", "").finish().succeeded();
+    pool.power_on("m5");
+    wait::until("m5 to object", || log_of(&pool, "m5").contains("another pool"));
+    assert_works(&lane, &pool);
+    assert!(pool.status().unwrap().machines.iter().all(|machine| machine.name != "m5"));
+}
+
+#[test]
+fn on_a_sites_etcd_the_pool_outlives_all_its_seats_and_a_job_survives_a_loss() {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    let url = format!("http://{}:2379", network::address(0));
+    let mut etcd = site.command(&site.desk, "etcd");
+    etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url, "--data-dir"]).arg(site.path("tmp/etcd"));
+    let _etcd = site.start("etcd", &mut etcd);
+    let hardware =
+        |slots| Hardware { agent_options: format!("--slots {slots} --etcd {url}"), ..trial::hardware(&lane, 0) };
+    let mut pool = Pool::found(site, &vec![hardware(SLOTS); 5]);
+    let seats = pool.machines();
+    (0..3).for_each(|_| drop(pool.add(&hardware(SLOTS))));
+    until_whole(&pool);
+    assert!(!pool.machines().iter().any(|machine| runs_etcd(&pool, machine)));
+    pool.destroy(&names(&seats));
+    until_whole(&pool);
+    let spare = hardware(SLOTS);
+    let mut trial = launch(lane, pool, SHORT);
+    trial.pool.add(&spare);
+    let victim = trial.machine_of(0);
+    trial.destroy_and_recover(&[&victim]);
+    trial.finish();
+}
+
+#[test]
+fn all_five_seats_drain_at_once_and_can_vanish_when_the_command_returns() {
+    let mut trial = running_on(8, SHORT);
+    let seats = until_whole(&trial.pool);
+    trial.pool.holdfast("drain", &seats.join(" ")).finish().succeeded();
+    trial.pool.destroy(&names(&seats));
+    until_whole(&trial.pool);
+    assert_eq!(trial.finish().restorations().count(), 0);
+}
