@@ -321,26 +321,42 @@ impl Matcher {
         if port.lane == Lane::Ack {
             return self.acknowledged(port.peer, header.tag as u32);
         }
-        let read = |into: &mut [u8]| {
-            if !into.is_empty() {
-                runtime::read(port, into);
-            }
-        };
-        let read_all = |bytes| {
-            let mut payload = vec![0; bytes];
-            read(&mut payload);
-            payload
-        };
         match self.take_posted(&header) {
             Some((ticket, Some(buffer))) => {
-                let stored = header.bytes.min(buffer.bytes());
-                buffer.stream_in(stored, &mut self.staging, read);
-                read_all(header.bytes - stored);
-                self.acknowledge(&header);
+                self.read_into(port, &header, &buffer);
                 self.complete(ticket, receipt_for(header, &buffer));
             }
-            posted => self.place(header, read_all(header.bytes), posted),
+            posted => self.place(header, read_payload(port, header.bytes), posted),
         }
+    }
+
+    /// The port of a blocking receive that has no rivals, and so need not be posted.
+    #[inline]
+    pub fn uncontested(&self, pattern: Pattern) -> Option<Port> {
+        let port = Port { peer: pattern.peer?, lane: Lane::Data };
+        (port.peer != self.me && !self.expects(port) && self.find_unexpected(pattern).is_none()).then_some(port)
+    }
+
+    /// As [`Matcher::deliver`], for a receive that is [`Matcher::uncontested`]. Gives a receipt if it matched.
+    #[inline]
+    pub fn deliver_to(&mut self, port: Port, pattern: Pattern, buffer: &Buffer) -> Option<Receipt> {
+        let header = Header::of(port.peer, runtime::next(port));
+        if !pattern.accepts(&header) {
+            self.place(header, read_payload(port, header.bytes), None);
+            return None;
+        }
+        self.read_into(port, &header, buffer);
+        Some(receipt_for(header, buffer))
+    }
+
+    #[inline]
+    fn read_into(&mut self, port: Port, header: &Header, buffer: &Buffer) {
+        let stored = header.bytes.min(buffer.bytes());
+        buffer.stream_in(stored, &mut self.staging, |into| runtime::read(port, into));
+        if stored < header.bytes {
+            read_payload(port, header.bytes - stored);
+        }
+        self.acknowledge(header);
     }
 
     fn arrive_from_self(&mut self, header: Header, payload: Vec<u8>) {
@@ -366,6 +382,7 @@ impl Matcher {
         receipt_for(header, &buffer)
     }
 
+    #[inline]
     fn acknowledge(&mut self, header: &Header) {
         match header.token {
             0 => {}
@@ -424,12 +441,20 @@ impl Matcher {
     }
 }
 
+fn read_payload(port: Port, bytes: usize) -> Vec<u8> {
+    let mut payload = vec![0; bytes];
+    runtime::read(port, &mut payload);
+    payload
+}
+
+#[inline]
 fn receipt_for(header: Header, buffer: &Buffer) -> Receipt {
     let header_stored = Some(Header { bytes: header.bytes.min(buffer.bytes()), ..header });
     Receipt { header: header_stored, error: truncation(header.bytes, buffer), ..Receipt::default() }
 }
 
 /// The error for data that do not fit the buffer that should receive them.
+#[inline]
 pub fn truncation(bytes: usize, buffer: &Buffer) -> Option<Error> {
     let room = buffer.bytes();
     (bytes > room).then(|| error!(Truncate, "{bytes} bytes arrived for a buffer of {room}"))

@@ -13,6 +13,7 @@ use std::task::{Context, Poll, Waker};
 
 use holdfast_rank::{self as runtime, Lane, Port};
 
+use crate::buffer::Buffer;
 use crate::error::Result;
 use crate::handles::Global;
 use crate::matching::{Matcher, Need, Pattern, Receipt, Ticket};
@@ -120,6 +121,25 @@ pub fn wait(ticket: Ticket) {
         match need {
             Need::Nothing => return,
             need => step(need, alone, &expected),
+        }
+    }
+}
+
+/// A blocking receive. Most have no rival for their port, and go there directly.
+#[inline]
+pub fn receive(pattern: Pattern, into: Buffer) -> Receipt {
+    let uncontested = MATCHER.borrow().uncontested(pattern).filter(|_| TASKS.borrow().is_empty());
+    let Some(port) = uncontested else {
+        let ticket = matcher().post(pattern, Some(into));
+        wait(ticket);
+        return matcher().collect(ticket);
+    };
+    loop {
+        let ready = runtime::wait_for(port, &expected);
+        if ready != port {
+            deliver(ready);
+        } else if let Some(receipt) = matcher().deliver_to(port, pattern, &into) {
+            return receipt;
         }
     }
 }

@@ -55,6 +55,15 @@ pub struct Outcome {
 impl Outcome {
     const EMPTY: Outcome = Outcome { status: Status::EMPTY, result: Ok(()) };
 
+    /// Receives and waits; without a pattern, from `MPI_PROC_NULL`.
+    #[inline]
+    pub fn receive(pattern: Option<Pattern>, into: Buffer, comm: &Comm) -> Outcome {
+        match pattern {
+            Some(pattern) => Outcome::of(progress::receive(pattern, into), comm),
+            None => Outcome { status: Status::FROM_NOBODY, result: Ok(()) },
+        }
+    }
+
     #[inline]
     fn of(receipt: Receipt, comm: &Comm) -> Outcome {
         let status = receipt.header.map_or(Status::EMPTY, |header| comm.status(&header));

@@ -14,7 +14,8 @@ use crate::arena::{Arena, BLOCK, BerthId, Pressure};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TapeId(pub(crate) u32);
 
-#[repr(C, align(64))]
+/// Processors fetch cache lines in pairs, so each side has a pair to itself.
+#[repr(C, align(128))]
 struct WriterSide {
     end: AtomicU64,
     /// The berth that reads the tape, or zero for the agent.
@@ -23,7 +24,7 @@ struct WriterSide {
     announced: AtomicU32,
 }
 
-#[repr(C, align(64))]
+#[repr(C, align(128))]
 struct ReaderSide {
     consumed: AtomicU64,
     /// The agent wants a note once `consumed` gets here.
@@ -66,6 +67,15 @@ impl Cursor {
     #[inline]
     pub fn available(&self, arena: &Arena) -> u64 {
         self.tape.end(arena) - self.offset
+    }
+
+    /// Asks for the cache line `ahead` bytes on. A small message costs two misses, one for the tape's end and one for
+    /// its bytes; a reader that calls this as it spins takes them together instead of in turn.
+    #[inline]
+    pub fn prefetch(&self, arena: &Arena, ahead: usize) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch is a hint, and cannot fault.
+        unsafe { _mm_prefetch(arena.block(self.block).wrapping_add(self.within_block() + ahead).cast(), _MM_HINT_T0) }
     }
 
     /// Writes at the tape's end, which this cursor must be. Readers see nothing until [`Cursor::publish`].

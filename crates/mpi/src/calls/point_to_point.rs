@@ -122,7 +122,7 @@ fn recv<C: Count>(
     status: Statuses,
 ) -> Result {
     status.check(1)?;
-    report(Work::receive(comm.pattern(from, tag)?, buffer.items(count, datatype)?).finish(&comm), status)
+    report(Outcome::receive(comm.pattern(from, tag)?, buffer.items(count, datatype)?, &comm), status)
 }
 
 #[call(Irecv)]
@@ -154,11 +154,6 @@ fn recv_init<C: Count>(
 }
 
 /// The send is over before the receive starts, so both may use one buffer.
-fn exchange(outgoing: Outgoing, pattern: Option<Pattern>, into: Buffer) -> Result<Work> {
-    outgoing.standard()?;
-    Ok(Work::receive(pattern, into))
-}
-
 #[call(Sendrecv)]
 fn sendrecv<C: Count>(
     send: Address,
@@ -176,8 +171,9 @@ fn sendrecv<C: Count>(
 ) -> Result {
     status.check(1)?;
     let outgoing = Outgoing::new(send.items(send_count, send_type)?, to, send_tag, &comm)?;
-    let work = exchange(outgoing, comm.pattern(from, receive_tag)?, receive.items(receive_count, receive_type)?)?;
-    report(work.finish(&comm), status)
+    let (pattern, into) = (comm.pattern(from, receive_tag)?, receive.items(receive_count, receive_type)?);
+    outgoing.standard()?;
+    report(Outcome::receive(pattern, into, &comm), status)
 }
 
 #[call(Isendrecv)]
@@ -196,8 +192,9 @@ fn isendrecv<C: Count>(
     request: Out<i32>,
 ) -> Result {
     let outgoing = Outgoing::new(send.items(send_count, send_type)?, to, send_tag, &comm)?;
-    let work = exchange(outgoing, comm.pattern(from, receive_tag)?, receive.items(receive_count, receive_type)?)?;
-    request.set(request::of(comm, work))
+    let (pattern, into) = (comm.pattern(from, receive_tag)?, receive.items(receive_count, receive_type)?);
+    outgoing.standard()?;
+    request.set(request::of(comm, Work::receive(pattern, into)))
 }
 
 #[call(Sendrecv_replace)]
