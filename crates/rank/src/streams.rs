@@ -57,6 +57,8 @@ pub(crate) struct Ports {
     pub sources: Ends,
     /// Where the search for a ready source starts, so that none starves.
     turn: usize,
+    /// Whether this rank has ever sent or answered a synchronous send.
+    synchronous: bool,
 }
 
 impl Runtime {
@@ -66,6 +68,7 @@ impl Runtime {
             // The order of acknowledgements follows from which waits ended as usual.
             self.vouch_for_choices();
         }
+        self.ports.synchronous |= envelope.token != 0 || port.lane == Lane::Ack;
         let index = self.ports.logs.index(port);
         let end = &mut self.ports.logs.all[index];
         end.messages += 1;
@@ -113,7 +116,10 @@ impl Runtime {
 
     #[inline]
     fn available(&self, source: usize) -> u64 {
-        self.ports.sources.all[source].cursor.map_or(0, |cursor| cursor.available(&self.link.arena))
+        let Some(cursor) = &self.ports.sources.all[source].cursor else { return 0 };
+        cursor.prefetch(&self.link.arena, 0);
+        cursor.prefetch(&self.link.arena, Envelope::SIZE + 7);
+        cursor.available(&self.link.arena)
     }
 
     #[inline]
@@ -170,18 +176,27 @@ impl Runtime {
                 Past::Unknown if self.available(source) > 0 => break,
                 Past::Unknown => {}
             }
-            if self.spin(|runtime| runtime.available(source) > 0) {
+            // Where synchronous sends are in use, one that waits at another port may be what holds this port up.
+            let watchful = self.ports.synchronous;
+            let urgent =
+                |runtime: &Self, other| other != source && (port.lane == Lane::Ack || runtime.is_synchronous(other));
+            let stirred = |runtime: &Self| {
+                let mut others = 0..runtime.ports.sources.all.len();
+                runtime.available(source) > 0
+                    || (watchful && others.any(|other| runtime.is_ready(other, posted) && urgent(runtime, other)))
+            };
+            if self.spin(stirred) && (self.available(source) > 0 || self.link.has_mail()) {
                 self.safe_point();
                 continue;
             }
             let now = seconds(ClockId::Monotonic);
             let impatient = now >= *patience_ends.get_or_insert(now + PATIENCE.as_secs_f64());
-            let urgent = |runtime: &Self, other| other != source && (impatient || runtime.is_synchronous(other));
-            if let Some(other) = self.ready_source(posted, urgent) {
+            let overdue = |runtime: &Self, other| urgent(runtime, other) || (impatient && other != source);
+            if let Some(other) = self.ready_source(posted, overdue) {
                 self.record_choice(other);
                 return other;
             }
-            self.sleep(Some(source), PATIENCE / 4, |runtime| runtime.available(source) > 0);
+            self.sleep((!watchful).then_some(source), PATIENCE / 4, stirred);
         }
         self.chose_as_usual();
         port

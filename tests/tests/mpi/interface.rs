@@ -51,6 +51,17 @@ fn ranks_that_spin_on_clocks_swamp_no_agent_and_replay_every_turn() {
     assert_eq!(promises::false_alarms(&outcome.history, &stage.pool.harm), [""; 0]);
 }
 
+#[test]
+fn synchronous_sends_probes_tests_and_cancels_replay_as_they_first_happened() {
+    let mut stage = Stage::new();
+    let program = build(&stage.pool.site, "mpicc.mpich", "tests/programs/modes.c", "");
+    let mut job = stage.lose_machines(8, &program);
+    job.until_printed(3);
+    fs::write(stage.pool.site.path("work/enough"), "").expect("the folder is ours");
+    let report = stage.finish(job).stdout;
+    assert!(report.lines().all(|line| line == "0 disputes"), "{report}");
+}
+
 fn symbols(library: &Path, which: &str) -> BTreeSet<String> {
     let names = output(Command::new("nm").args(["--dynamic", "--format=just-symbols", which]).arg(library));
     names.lines().map(String::from).collect()

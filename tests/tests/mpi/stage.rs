@@ -61,8 +61,14 @@ impl Stage {
         self.start("undisturbed", "--protect none", ranks, command_line).finish().succeeded().stdout
     }
 
-    /// A run that loses, one after the other, the machines of its first and its last rank.
+    /// A whole run with [`Stage::lose_machines`].
     pub fn losing_machines(&mut self, ranks: usize, command_line: &str) -> Outcome {
+        let job = self.lose_machines(ranks, command_line);
+        self.finish(job)
+    }
+
+    /// Starts a job, and destroys the machines of its first and its last rank, one after the other.
+    pub fn lose_machines(&mut self, ranks: usize, command_line: &str) -> Job {
         let options = format!("--pool {} --checkpoint-every 1s", self.pool.contacts());
         let mut job = self.start("disturbed", &options, ranks, command_line);
         for rank in [0, ranks as u32 - 1] {
@@ -71,6 +77,11 @@ impl Stage {
             self.pool.destroy(&[&machine]);
             job.until_recovered_from(&[&machine]);
         }
+        job
+    }
+
+    /// Insists that a disturbed job succeeds and kept every promise.
+    pub fn finish(&self, job: Job) -> Outcome {
         let outcome = job.finish().succeeded();
         assert!(outcome.history.restorations().any(|restored| restored.rank == 0), "nothing was restored");
         assert_eq!(promises::broken(&outcome.history, &self.pool.harm), [""; 0]);
