@@ -16,6 +16,9 @@ use crate::soundings::files_of;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
 
+/// Ranks that are secured one soon after another share a decree.
+const SECURE_EVERY: Millis = 80;
+
 #[derive(Default)]
 pub(crate) struct Share {
     pub keep: Keep,
@@ -28,6 +31,7 @@ pub(crate) struct Share {
     layout: View,
     generation: Generation,
     frozen: bool,
+    secure_after: Millis,
     /// The gauges when a checkpoint was last saved, and what the last generation cost a core.
     at_save: Gauges,
     work_before_generation: Millis,
@@ -75,7 +79,8 @@ impl Share {
         if saved {
             self.at_save = host.gauges();
         }
-        if !secured.is_empty() {
+        if !secured.is_empty() && context.now >= self.secure_after {
+            self.secure_after = context.now + SECURE_EVERY;
             context.propose(JobDecree::Secured(secured));
         }
     }

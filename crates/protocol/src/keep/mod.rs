@@ -117,7 +117,7 @@ impl Keep {
             let entry = post.holders.iter().find(|holder| holder.machine == context.me);
             if entry.is_some_and(|holder| holder.ready) {
                 self.estates.entry(rank).or_default().following = true;
-            } else if post.is_on_disk_of(context.me, context.members) {
+            } else if entry.is_some() {
                 self.estates.entry(rank).or_default();
             }
         }

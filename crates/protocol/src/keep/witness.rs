@@ -56,12 +56,12 @@ impl Keep {
     }
 
     pub fn handle_loan(&mut self, context: &Context, revival: View, rank: Rank, settled: Stamp, mut journal: Journal) {
-        let open = context.job.inventory_of(context.me).is_some_and(|(began, _)| began == revival);
-        let Some(estate) = self.estates.get_mut(&rank).filter(|estate| open && estate.settled < settled) else {
+        if context.job.inventory_of(context.me).is_none_or(|(began, _)| began != revival) {
             return;
-        };
+        }
+        let estate = self.estates.entry(rank).or_default();
         let manifest = &estate.checkpoints.usable;
-        if journal.covers(manifest.journal) {
+        if estate.settled < settled && journal.covers(manifest.journal) {
             mark("a holder borrows a journal");
             journal.trim(manifest.journal, manifest.stamp);
             (estate.journal, estate.settled, self.reshaped) = (journal, settled, true);

@@ -92,6 +92,9 @@ impl Pool {
                 let Some(job) = self.jobs.get_mut(id).filter(|job| job.ending.is_none()) else { return changes };
                 if job.apply(decree, &self.members, self.view) {
                     job.layout = self.view;
+                } else if matches!(decree, JobDecree::Secured(_) | JobDecree::Moved { .. }) {
+                    // These come by the thousand in a large job, and settling looks at every rank.
+                    return changes;
                 }
             }
             _ => return changes,
