@@ -1,7 +1,7 @@
 //! Bugs to test the checkers with. Each is planted by tampering with frames, so the protocol's code has no trace of it.
 
-use holdfast_protocol::frame::{Frame, HostFrame, JobFrame, Packet, StreamFrame};
-use holdfast_protocol::pool::Pool;
+use holdfast_protocol::frame::{Frame, HostFrame, JobFrame, Packet, Reply, StreamFrame};
+use holdfast_protocol::pool::{Decree, JobDecree, Pool};
 use holdfast_protocol::{MachineId, Rank};
 
 use crate::host::Body;
@@ -19,10 +19,19 @@ pub enum Bug {
     NoOwedLog,
     /// Messages leave before the outcomes that they depend on are at the holders.
     NoOutcomeGate,
+    /// Holders say that they have a checkpoint as soon as they are asked to keep it.
+    SealedAtOnce,
+    /// Everybody claims to have just heard from a majority of the coordinators.
+    NoPause,
+    /// An old disk passes for a current one.
+    OldDiskPasses,
 }
 
 /// What is sent in place of `packet`, and what its sender hears back at once.
 pub(crate) fn on_send(bug: Option<Bug>, mut packet: Packet) -> (Option<Packet>, Option<Packet>) {
+    if let (Some(Bug::NoPause), Frame::Pong { majority_age, .. }) = (bug, &mut packet.frame) {
+        *majority_age = 0;
+    }
     let (Some(bug), Frame::Job(job, frame)) = (bug, &mut packet.frame) else { return (Some(packet), None) };
     let mut echo = None;
     match (bug, frame) {
@@ -37,6 +46,10 @@ pub(crate) fn on_send(bug: Option<Bug>, mut packet: Packet) -> (Option<Packet>, 
                 frame: Frame::Job(*job, JobFrame::OutcomesHeld(*batch)),
             });
         }
+        (Bug::SealedAtOnce, &mut JobFrame::FromHost { rank, epoch, frame: HostFrame::Seal { number, .. } }) => {
+            let frame = JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { number, done: true } };
+            echo = Some(Packet { era: packet.era, view: packet.view, frame: Frame::Job(*job, frame) });
+        }
         (Bug::NoOutcomeGate, JobFrame::OutcomesHeld(_)) => return (None, None),
         (
             Bug::NoDuplicateSuppression,
@@ -47,6 +60,16 @@ pub(crate) fn on_send(bug: Option<Bug>, mut packet: Packet) -> (Option<Packet>, 
         _ => {}
     }
     (Some(packet), echo)
+}
+
+/// Tampers with a decree on its way into the ledger.
+pub(crate) fn on_append(bug: Option<Bug>, decree: &mut Decree) {
+    if let (Some(Bug::OldDiskPasses), Decree::Job(_, JobDecree::Inventory { claims, .. })) = (bug, decree) {
+        claims
+            .iter_mut()
+            .filter_map(|claim| claim.checkpoint.as_mut())
+            .for_each(|(generation, _)| *generation = u64::MAX);
+    }
 }
 
 /// Tampers with a packet as it reaches an agent. Returns what the agent sends back for it.

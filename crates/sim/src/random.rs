@@ -115,7 +115,8 @@ fn fault(rng: &mut Rng, kind: u32) -> Fault {
     let (one, lasting) = (target(rng), if rng.u32(..25) == 0 { 20_000 } else { rng.u64(50..longest) });
     match kind {
         0 => Fault::KillRank(rng.u32(..10)),
-        1 | 2 => Fault::Destroy(one),
+        1 => Fault::Destroy(one),
+        2 => Fault::Fade(one, rng.u64(1..600)),
         3 => Fault::Restart(one, pick(rng, &[DiskFate::Same, DiskFate::Same, DiskFate::Old, DiskFate::Empty]), lasting),
         4 => Fault::PowerCut(lasting),
         5 => Fault::PauseSeats(if rng.bool() { lasting } else { 20_000 }),

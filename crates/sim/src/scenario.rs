@@ -107,6 +107,8 @@ pub enum Fault {
         both_ways: bool,
         lasting: Millis,
     },
+    /// The machine ceases to reach some of the others, and after a while is destroyed.
+    Fade(Target, Millis),
     /// The machine is cut off and reachable by turns, each this long.
     Flap(Target, Millis, Millis),
     /// The machine's links take this much longer for a while.
@@ -168,13 +170,13 @@ impl Scenario {
     pub fn attrition(seed: u64, machines: usize, losses: u64, gap: Millis) -> Scenario {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut scenario = Scenario { zones: 3, ..Scenario::plain(seed, machines, machines as u32 * 8) };
-        let start = 5_000;
+        let start = 4_000 + 4 * machines as u64;
         scenario.calm_at = start + (losses + 2) * gap;
         scenario.deadline = 4 * scenario.calm_at + 100_000;
         let job = &mut scenario.jobs[0];
         (job.at, job.min_machines, job.checkpoint_every) = (start, machines as u32 / 2, Some(gap));
-        // A round takes more than half of the pace, since it waits for the slowest neighbour.
-        (job.program.pace, job.program.rounds) = (2_000, ((losses + 2) * gap / 1_000) as u32);
+        // A round takes most of the pace, since it waits for the slowest neighbour.
+        (job.program.pace, job.program.rounds) = (1_000, ((losses + 2) * gap / 800) as u32);
         for loss in 1..=losses {
             let at = start + loss * gap + rng.u64(..gap);
             scenario.faults.push((When::At(at), Fault::Destroy(Target::Any(rng.usize(..machines)))));

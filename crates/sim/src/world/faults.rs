@@ -84,6 +84,11 @@ impl World<'_> {
                 });
             }
             Fault::CutLink { .. } => {}
+            Fault::Fade(_, lasting) => {
+                let others: Vec<_> = self.machines().filter(|other| *other != site && self.rng.bool()).collect();
+                self.cut(Cut { sites, others, outwards: true, inwards: false, lasting: lasting + 1 });
+                self.schedule(lasting, Event::Strike(Fault::Destroy(Target::Marked), site));
+            }
             Fault::Flap(_, period, lasting) => {
                 let cut = Cut { sites, others: Vec::new(), outwards: true, inwards: true, lasting: period };
                 (0..lasting).step_by(2 * period as usize).for_each(|at| self.schedule(at, Event::Cut(cut.clone())));
@@ -180,6 +185,7 @@ impl World<'_> {
 fn targets(fault: &Fault) -> Vec<Target> {
     match fault {
         Fault::Destroy(target) | Fault::Corrupt(target) | Fault::Drain(target) => vec![*target],
+        Fault::Fade(target, _) => vec![*target],
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
         Fault::Isolate { targets, .. } => targets.clone(),

@@ -116,6 +116,9 @@ impl World<'_> {
         while let Some(event) = self.console(site).launcher.next_event() {
             self.trace(site, || format!("TELLS {event:?}"));
             self.see(Sight::Told { job, event: &event });
+            if matches!(event, holdfast_protocol::event::Event::Paused(_)) {
+                self.mark(site, "a job pauses");
+            }
         }
         if let Some(ending) = ending {
             self.trace(site, || format!("ENDS {ending:?}"));

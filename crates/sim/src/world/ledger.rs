@@ -100,7 +100,8 @@ impl World<'_> {
         true
     }
 
-    pub(super) fn append(&mut self, site: SiteId, decree: Decree) {
+    pub(super) fn append(&mut self, site: SiteId, mut decree: Decree) {
+        crate::planted::on_append(self.scenario.bug, &mut decree);
         let copies = usize::from(!self.is_flaky()) + usize::from(self.is_flaky());
         for _ in 0..copies {
             let delay = self.up_to(self.scenario.delays.ledger) + if self.is_flaky() { self.up_to(3_000) } else { 1 };
@@ -224,7 +225,7 @@ impl World<'_> {
 
     /// What an agent that `site` can reach knows beyond `known` decrees.
     pub(super) fn ask_around(&mut self, site: SiteId, known: u64) -> Option<Vec<Decree>> {
-        let other = self.rng.usize(self.machines());
+        let other = self.rng.choice(self.running_machines())?;
         let node = self.sites[other].node.as_ref().filter(|_| self.can_converse(site, other))?;
         Some(self.ledger.decrees.get(known as usize..node.role.view() as usize)?.to_vec())
     }

@@ -72,7 +72,9 @@ impl World<'_> {
     pub(super) fn link_delay(&mut self, from: SiteId, to: SiteId) -> Millis {
         let slowness = |site: SiteId| Some(self.sites[site].slow).filter(|(_, until)| *until > self.now);
         let extra = slowness(from).or(slowness(to)).map_or(0, |(extra, _)| extra);
-        extra + self.up_to(self.scenario.delays.link)
+        // A lost segment holds a link up until it is sent again.
+        let stall = if self.rng.u32(..2_000) < self.scenario.flakiness { 250 } else { 0 };
+        extra + self.up_to(self.scenario.delays.link + stall)
     }
 
     pub(super) fn send(&mut self, site: SiteId, to: MachineId, can_dial: bool, packet: Packet) {
@@ -110,6 +112,7 @@ impl World<'_> {
         for (_, link) in self.links.links.iter_mut().filter(|((from, _), _)| *from == id) {
             link.queue.truncate(self.rng.usize(..=link.queue.len()));
         }
+        self.links.links.retain(|(from, to), link| link.busy || *from != id && *to != id);
     }
 
     pub(super) fn deliver(&mut self, from: MachineId, to: MachineId) {
