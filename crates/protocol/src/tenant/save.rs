@@ -84,11 +84,11 @@ impl Tenant {
         // A checkpoint that is on its way alone stands in for a generation only if its manifest says so.
         let mislabelled = draft.packed.as_ref().is_some_and(|packed| Some(packed.manifest.generation) < draft.pledged);
         if mislabelled || (exposed || impatient) && !self.is_sealing_alone() {
-            mark(match () {
-                _ if mislabelled => "a checkpoint that goes alone joins a generation",
-                _ if exposed => "a rank has lost all of its holders",
-                _ => "a rank stops waiting for its generation",
-            });
+            match () {
+                _ if mislabelled => mark("a checkpoint that goes alone joins a generation"),
+                _ if exposed => mark("a rank has lost all of its holders"),
+                _ => mark("a rank stops waiting for its generation"),
+            }
             self.pack(context, around, None);
         } else if let Some(order) =
             order.filter(|order| order.pack && unpacked && self.pledge == Some((order.generation, false)))
