@@ -6,7 +6,7 @@ CFLAGS = -std=c11 -O2 -g -ffp-contract=off -fno-math-errno -Wall -Wextra -Werror
 
 SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi
 
-.PHONY: dist test lint demo packages clean
+.PHONY: dist test simulate lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
@@ -14,6 +14,10 @@ dist: build/ocean | packages
 
 test: lint dist build/python/ready
 	cargo test --workspace --no-fail-fast
+
+SEEDS = 1000000
+simulate: | packages
+	cargo run --profile simulate -p holdfast-sim -- seeds $(SEEDS)
 
 lint: | packages
 	cargo fmt --all --check

@@ -65,10 +65,9 @@ pub(crate) fn on_send(bug: Option<Bug>, mut packet: Packet) -> (Option<Packet>, 
 /// Tampers with a decree on its way into the ledger.
 pub(crate) fn on_append(bug: Option<Bug>, decree: &mut Decree) {
     if let (Some(Bug::OldDiskPasses), Decree::Job(_, JobDecree::Inventory { claims, .. })) = (bug, decree) {
-        claims
-            .iter_mut()
-            .filter_map(|claim| claim.checkpoint.as_mut())
-            .for_each(|(generation, _)| *generation = u64::MAX);
+        for claim in claims {
+            (claim.checkpoint, claim.relied_on) = (claim.checkpoint.map(|(_, journal)| (u64::MAX, journal)), 0);
+        }
     }
 }
 

@@ -1,0 +1,8 @@
+//! The protocol under the simulator, and a model of its rules.
+
+mod model;
+mod planted;
+mod races;
+mod seeds;
+
+const THREADS: usize = 8;

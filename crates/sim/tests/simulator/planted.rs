@@ -1,0 +1,77 @@
+//! The checkers must catch the protocol when one of its rules is broken.
+
+use holdfast_sim::{Bug, DiskFate, Fault, Promise, Scenario, Target, When, run_seeds};
+
+use crate::THREADS;
+
+/// The scenarios pass as they are, and with the bug one of them breaks each of `promises`.
+fn assert_caught(bug: Bug, promises: &[Promise], faults: impl Fn(Scenario) -> Scenario + Sync) {
+    let campaign = |bug| run_seeds(0..60, THREADS, |seed| faults(Scenario { bug, ..Scenario::plain(seed, 5, 5) }));
+    let sound = campaign(None).failures;
+    assert!(sound.is_empty(), "{sound:#?}");
+    let failures = campaign(Some(bug)).failures;
+    for promise in promises {
+        assert!(failures.values().any(|violation| violation.promise == *promise), "not {promise:?}: {failures:#?}");
+    }
+}
+
+fn midway(scenario: &Scenario) -> When {
+    When::At(4_000 + scenario.seed * 37)
+}
+
+fn strike(fault: Fault) -> impl Fn(Scenario) -> Scenario + Sync {
+    move |scenario| scenario.clone().with(midway(&scenario), fault.clone())
+}
+
+#[test]
+fn trimming_on_delivery_is_caught() {
+    assert_caught(Bug::TrimOnDelivery, &[Promise::Liveness], strike(Fault::KillRank(2)));
+}
+
+#[test]
+fn a_missing_fence_is_caught() {
+    // What the old process sent is held up in one link until it has been replaced.
+    let cut = Fault::CutLink { ends: (Target::HostOf(0), Target::HostOf(1)), both_ways: false, lasting: 2_000 };
+    assert_caught(Bug::NoFence, &[Promise::Fence], |mut scenario| {
+        let at = 4_000 + scenario.seed * 37;
+        scenario.jobs[0].checkpoint_every = Some(60_000);
+        scenario.with(When::At(at), cut.clone()).with(When::At(at + 400), Fault::Pause(Target::HostOf(0), 5_000))
+    });
+}
+
+#[test]
+fn delivering_duplicates_is_caught() {
+    assert_caught(Bug::NoDuplicateSuppression, &[Promise::Messages], strike(Fault::KillRank(2)));
+}
+
+#[test]
+fn a_checkpoint_without_its_owed_log_is_caught() {
+    let neighbours = Fault::Burst(vec![Fault::KillRank(1), Fault::KillRank(2)]);
+    assert_caught(Bug::NoOwedLog, &[Promise::Liveness], strike(neighbours));
+}
+
+#[test]
+fn sending_before_outcomes_are_held_is_caught() {
+    // The replay makes other choices than survivors saw, and the job stops as not deterministic.
+    assert_caught(Bug::NoOutcomeGate, &[Promise::Liveness], strike(Fault::Fade(Target::HostOf(0), 400)));
+}
+
+#[test]
+fn calling_a_checkpoint_saved_too_early_is_caught() {
+    assert_caught(Bug::SealedAtOnce, &[Promise::Saved], |scenario| scenario);
+}
+
+#[test]
+fn running_on_without_a_majority_is_caught() {
+    assert_caught(Bug::NoPause, &[Promise::Pause], strike(Fault::PauseSeats(20_000)));
+}
+
+#[test]
+fn an_old_disk_that_answers_is_caught() {
+    let old = |target| Fault::Restart(target, DiskFate::Old, 500);
+    let (host, holders) = (Target::HostOf(0), [0, 1].map(|turn| Target::HolderOf(0, turn)));
+    let burst = Fault::Burst(vec![old(holders[0]), old(holders[1]), Fault::Restart(host, DiskFate::Same, 500)]);
+    assert_caught(Bug::OldDiskPasses, &[Promise::Returned], |scenario| {
+        strike(burst.clone())(Scenario { machines: 9, ..scenario })
+    });
+}

@@ -1,0 +1,112 @@
+//! The classic races, each under many timings. Every checker watches each of them.
+
+use holdfast_sim::{DiskFate, Fault, Fault::*, Scenario, Target::*, When, When::At, run, run_seeds};
+
+use crate::THREADS;
+
+const TIMINGS: u64 = 40;
+
+fn after(mark: &'static str, count: u64) -> When {
+    When::After { mark, count, delay: 0 }
+}
+
+/// Ten ranks on five machines complete under every timing, and under some the race comes to each of `marks`.
+fn assert_survives(faults: &[(When, Fault)], marks: &[&str]) {
+    assert_completes(|seed| Scenario { faults: faults.to_vec(), ..Scenario::plain(seed, 5, 10) }, marks);
+}
+
+fn assert_completes(scenario: impl Fn(u64) -> Scenario + Sync, marks: &[&str]) {
+    let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert_eq!(campaign.marks.get("a job completes"), Some(&TIMINGS));
+    marks.iter().for_each(|mark| assert!(campaign.marks.contains_key(mark), "no timing came to: {mark}"));
+}
+
+#[test]
+fn a_paused_machine_wakes_during_its_replacements_replay() {
+    let marks = ["a packet from a lost machine is fenced", "a machine rejoins", "duplicates are suppressed"];
+    assert_survives(&[(At(5_000), Pause(HostOf(0), 1_400))], &marks);
+}
+
+#[test]
+fn neighbours_are_lost_together_just_after_a_commit() {
+    let both = Burst(vec![Destroy(HostOf(1)), Destroy(HostOf(2))]);
+    assert_survives(&[(after("decree Commit", 2), both)], &["a receiver resumes before its sender is restored"]);
+}
+
+#[test]
+fn a_machine_is_lost_before_the_first_checkpoint() {
+    assert_survives(&[(after("a snapshot is taken", 1), Destroy(Marked))], &["decree Testify"]);
+}
+
+#[test]
+fn a_holder_is_lost_while_it_is_asked_for_its_copy() {
+    let faults = [(At(5_000), Destroy(HostOf(0))), (after("a holder is queried", 1), Destroy(HolderOf(0, 0)))];
+    assert_survives(&faults, &["a new holder is added to the batch in flight"]);
+}
+
+#[test]
+fn a_machine_is_lost_with_outcomes_that_only_one_holder_has() {
+    assert_survives(&[(At(5_000), Fade(HostOf(0), 400))], &["an inquest voids outcomes that a holder has"]);
+}
+
+#[test]
+fn a_rank_outlives_both_of_its_holders() {
+    let both = Burst(vec![Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))]);
+    let spare = |seed| Scenario { slots: 1, ..Scenario::plain(seed, 7, 1) }.with(At(5_000), both.clone());
+    assert_completes(spare, &["a rank has lost all of its holders"]);
+}
+
+#[test]
+fn a_rank_is_lost_in_the_middle_of_a_move() {
+    let faults = [(At(5_000), Drain(HostOf(0))), (after("a rank is handed over", 1), Destroy(Marked))];
+    assert_survives(&faults, &["decree Drain", "a holder is queried"]);
+}
+
+#[test]
+fn the_power_fails_again_as_a_revival_ends() {
+    let faults = [(At(5_000), PowerCut(500)), (after("a holder is queried", 1), PowerCut(500))];
+    assert_survives(&faults, &["a revival follows another at once"]);
+}
+
+#[test]
+fn one_holder_comes_back_from_a_power_cut_with_an_old_disk() {
+    let cut = Burst(vec![Restart(HolderOf(0, 0), DiskFate::Old, 500), PowerCut(500)]);
+    assert_survives(&[(At(7_000), cut)], &["decree Revive"]);
+}
+
+#[test]
+fn a_launcher_is_replaced_while_a_rank_replays() {
+    let faults = [(At(5_000), Destroy(HostOf(0))), (after("a holder is queried", 1), ReplaceLauncher(0, 100))];
+    assert_survives(&faults, &["decree Attach"]);
+}
+
+#[test]
+fn a_job_below_its_minimum_waits_for_another_machine() {
+    let scenario = |seed| {
+        let mut scenario = Scenario { calm_at: 40_000, ..Scenario::plain(seed, 5, 10) };
+        scenario.jobs[0].min_machines = 5;
+        scenario.with(At(5_000), Destroy(HostOf(0)))
+    };
+    assert_completes(scenario, &["a job pauses"]);
+    assert!(run(&scenario(0), false).duration > 40_000);
+}
+
+#[test]
+fn the_loss_of_any_one_machine_at_any_moment_never_ends_a_job() {
+    let scenario = |seed: u64| {
+        let loss = Fade(Any(seed as usize), 1 + seed % 300);
+        Scenario::plain(seed, 3 + seed as usize % 4, 6).with(At(2_000 + seed * 9), loss)
+    };
+    let campaign = run_seeds(0..1_000, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert_eq!(campaign.marks["a job completes"], 1_000);
+}
+
+#[test]
+fn a_burst_that_takes_a_rank_and_both_holders_stops_the_job_and_names_it() {
+    let burst = Burst(vec![Destroy(HostOf(0)), Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))]);
+    let outcome = run(&Scenario::plain(1, 9, 1).with(At(5_000), burst), false);
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.endings[0].reason.as_ref().unwrap().contains("every sound copy of rank 0 is lost"));
+}

@@ -1,0 +1,60 @@
+//! Scenarios drawn at random.
+
+use holdfast_sim::{Scenario, Usage, run, run_seeds};
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use crate::THREADS;
+
+/// These are reached in fewer than one seed in a thousand. `make simulate` shows how often.
+const TOO_RARE: [&str; 3] = [
+    "a holder keeps a checkpoint that is further on",
+    "a holder borrows a journal",
+    "output has relied on outcomes that no disk has",
+];
+
+/// The names in every call of `mark` under `path`.
+fn marks_in(path: &Path, marks: &mut BTreeSet<String>) {
+    if path.is_dir() {
+        return path.read_dir().unwrap().for_each(|entry| marks_in(&entry.unwrap().path(), marks));
+    }
+    let source = std::fs::read_to_string(path).unwrap();
+    marks.extend(source.split("mark(\"").skip(1).map(|rest| rest[..rest.find('"').unwrap()].to_string()));
+}
+
+#[test]
+fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
+    let campaign = run_seeds(0..10_000, THREADS, Scenario::random);
+    assert!(
+        campaign.failures.is_empty(),
+        "to see why: cargo run --profile simulate -p holdfast-sim -- trace SEED\n{:#?}",
+        campaign.failures
+    );
+    let mut marks = BTreeSet::new();
+    marks_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../protocol/src"), &mut marks);
+    assert!(marks.len() > TOO_RARE.len());
+    marks.retain(|mark| !campaign.marks.contains_key(mark.as_str()) && !TOO_RARE.contains(&mark.as_str()));
+    assert!(marks.is_empty(), "no seed reached {marks:?}");
+}
+
+#[test]
+fn a_seed_reproduces_its_run() {
+    for scenario in (0..40).map(Scenario::random) {
+        let (first, second) = (run(&scenario, true), run(&scenario, true));
+        assert!(!first.trace.is_empty() && first.trace == second.trace, "seed {}", scenario.seed);
+        assert_eq!(first.events, run(&scenario, false).events, "tracing changes seed {}", scenario.seed);
+    }
+}
+
+#[test]
+fn logs_journals_and_parcels_level_off_while_machines_come_and_go() {
+    let outcome = run(&Scenario::attrition(1, 6, 60, 10_000), false);
+    assert_eq!((&outcome.violation, outcome.endings[0].code), (&None, 0));
+    let (early, late) = outcome.usage.split_at(outcome.usage.len() / 4);
+    let measures: [fn(&Usage) -> u64; 3] = [|it| it.log_bytes, |it| it.journal_bytes, |it| it.parcels];
+    for (number, measure) in measures.into_iter().enumerate() {
+        let peak = |usage: &[Usage]| usage.iter().map(measure).max().unwrap();
+        // Whatever is never freed would be four times as large by the end.
+        assert!(peak(early) > 0 && peak(late) < 2 * peak(early), "{number}: {} then {}", peak(early), peak(late));
+    }
+}
