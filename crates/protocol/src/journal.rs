@@ -17,6 +17,7 @@ pub struct Mark {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Journal {
     start: Offset,
+    #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
     /// In rising order, one for each stamp at which the journal grew.
     marks: Vec<Mark>,

@@ -49,6 +49,10 @@ pub(crate) struct RollCall {
     began_at: Option<Millis>,
     /// When the last generation was ordered.
     ordered_at: Millis,
+    /// Whether that has yet to be committed.
+    uncommitted: bool,
+    /// Set when snapshots are ordered afresh.
+    pub fresh_order: bool,
 }
 
 impl RollCall {
@@ -77,7 +81,7 @@ impl RollCall {
     }
 
     pub fn committed(&mut self) {
-        self.call.order = None;
+        (self.call.order, self.uncommitted) = (None, false);
         if let Some(chair) = &mut self.chair {
             (chair.next.order, chair.commit) = (None, None);
         }
@@ -89,8 +93,9 @@ impl RollCall {
             return;
         }
         call.order = call.order.filter(|order| order.generation > context.job.generation);
-        if call.order.is_some_and(|order| self.call.order.is_none_or(|old| old.generation != order.generation)) {
-            self.ordered_at = context.now;
+        // An order that takes up a generation which a loss broke off reuses its snapshots, and so is no newer.
+        if call.order.is_some() && !std::mem::replace(&mut self.uncommitted, true) {
+            (self.ordered_at, self.fresh_order) = (context.now, true);
         }
         (self.call, self.durable) = (call, self.durable.max(call.durable));
         self.children.iter().for_each(|child| context.send(*child, JobFrame::Call(call)));

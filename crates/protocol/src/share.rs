@@ -34,7 +34,8 @@ pub(crate) struct Share {
     secure_after: Millis,
     /// The gauges when a checkpoint was last saved, and what the last generation cost a core.
     at_save: Gauges,
-    work_before_generation: Millis,
+    /// None unless a generation is under way undisturbed: repairs and moves would count as its work.
+    work_before_generation: Option<Millis>,
     cost: Millis,
     /// Something has happened beyond messages passing.
     pub stirred: bool,
@@ -60,6 +61,13 @@ impl Share {
         self.roll_call.due()
     }
 
+    /// Journals count as log, since they too grow until a checkpoint is saved.
+    fn gauges(&self, host: &mut dyn JobHost) -> Gauges {
+        let journals: u64 = self.tenants.values().map(|tenant| tenant.journal.end() - tenant.journal.start()).sum();
+        let gauges = host.gauges();
+        Gauges { log_bytes: gauges.log_bytes + journals, ..gauges }
+    }
+
     /// Runs `act` on the ranks, and does what they ask of the machine.
     fn with_tenants(
         &mut self,
@@ -77,7 +85,7 @@ impl Share {
             self.roll_call.hurry(context);
         }
         if saved {
-            self.at_save = host.gauges();
+            self.at_save = self.gauges(host);
         }
         if !secured.is_empty() && context.now >= self.secure_after {
             self.secure_after = context.now + SECURE_EVERY;
@@ -94,17 +102,17 @@ impl Share {
             self.with_tenants(context, host, |tenants, context, around| {
                 tenants.values_mut().for_each(|tenant| tenant.committed(context, around, generation));
             });
-            let work = host.gauges().checkpoint_work;
-            let spent = work.saturating_sub(std::mem::replace(&mut self.work_before_generation, work));
-            // Repairs and moves count as work too, so the cheaper generations say more.
-            let cost = (spent / u64::from(context.members.live[&context.me].spec.cores.max(1))).max(1);
-            self.cost = if self.cost == 0 { cost } else { cost.min(self.cost + self.cost / 4 + 1) };
+            if let Some(before) = self.work_before_generation.take() {
+                let cores = context.members.live[&context.me].spec.cores.max(1);
+                self.cost = (host.gauges().checkpoint_work.saturating_sub(before) / u64::from(cores)).max(1);
+            }
         }
         if std::mem::replace(&mut self.layout, context.job.layout) == context.job.layout {
             return self.gate.forget_departed(context);
         }
         self.streams.stamp = self.streams.stamp.max(first_stamp(self.layout));
         self.roll_call.follow_layout(context);
+        self.work_before_generation = None;
         self.keep.follow_layout(context);
         self.close_departed(context, host);
         self.streams.follow_layout(context, host);
@@ -389,6 +397,9 @@ impl Share {
             self.streams.stamp = self.streams.stamp.max(self.roll_call.call.number);
             self.streams.relied_on = self.streams.relied_on.max(self.roll_call.call.relied_on);
         }
+        if std::mem::take(&mut self.roll_call.fresh_order) {
+            self.work_before_generation = Some(host.gauges().checkpoint_work);
+        }
         self.restores.values_mut().for_each(|restore| restore.advance(context, host));
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
@@ -416,7 +427,7 @@ impl Share {
         if !written || orphaned || !self.gate.has_passed(barrier) || !self.roll_call.has_heard_children() {
             return;
         }
-        let gauges = host.gauges();
+        let gauges = self.gauges(host);
         let log_floor = self.at_save.log_bytes.min(gauges.log_bytes);
         self.at_save.log_bytes = log_floor;
         let mut tally = Tally {

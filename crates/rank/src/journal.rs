@@ -5,12 +5,19 @@
 
 use holdfast_protocol::{Lane, Offset};
 use holdfast_shm::{OutcomeHeader, Port, Pressure};
+use rustix::time::ClockId;
 use std::sync::atomic::Ordering::*;
+use std::time::Duration;
 
+use crate::link::seconds;
 use crate::runtime::Runtime;
 
 /// The kind of a record that names a port.
 const CHOICE: u8 = 0;
+/// A rank that records faster than this is slowed down, since its agent must carry it all to two holders and still
+/// answer pings.
+const MOST_BYTES_A_SECOND: f64 = 16e6;
+const PACE_STEP: u64 = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Journal {
@@ -18,6 +25,18 @@ pub(crate) struct Journal {
     index: u64,
     /// Bytes recorded or replayed so far.
     pub offset: Offset,
+    /// Where the tape stood when its pace was last looked at, and when.
+    pub paced: (Offset, f64),
+}
+
+impl Journal {
+    #[cold]
+    fn pace(&mut self, offset: Offset) {
+        let (due, now) = ((offset - self.paced.0) as f64 / MOST_BYTES_A_SECOND, seconds(ClockId::Monotonic));
+        let early = (self.paced.1 + due - now).clamp(0.0, due);
+        std::thread::sleep(Duration::from_secs_f64(early));
+        self.paced = (offset, now + early);
+    }
 }
 
 /// What the journal says of the next choice.
@@ -61,6 +80,9 @@ impl Runtime {
             tape.write(arena, bytes, Pressure::SlowDown);
             // The agent needs no note: it collects outcomes before it lets anything out.
             tape.publish(arena);
+            if tape.offset >= self.journal.paced.0 + PACE_STEP {
+                self.journal.pace(tape.offset);
+            }
         }
         self.passed(bytes.len());
     }

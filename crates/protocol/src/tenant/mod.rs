@@ -156,6 +156,7 @@ impl Tenant {
         self.pledge = None;
         if !self.is_sealing_alone() {
             self.unpack(around);
+            self.draft.iter_mut().for_each(|draft| draft.waiting_since = context.now);
         }
     }
 

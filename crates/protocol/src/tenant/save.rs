@@ -53,7 +53,7 @@ impl Tenant {
         let order = around.call.order;
         let ordered = order.is_some_and(|order| self.pledge.is_none_or(|(of, _)| of != order.generation));
         let interval = around.call.interval;
-        let overdue = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 && self.caught_up;
+        let overdue = interval > 0 && context.now >= self.saved_at + 3 * interval + 2_000 && self.caught_up;
         // A global rollback must find every rank in the same generation.
         let overdue = overdue && context.job.spec.protect != Protect::Global;
         let Some(draft) = &mut self.draft else {
