@@ -62,3 +62,25 @@ never run; an agent whose resumed etcd answers a linearizable read is part of th
 claim, so a cold start changes no member at all.
 
 A joining etcd asks every member for its version and waits out each silent one, so the dead are removed first.
+
+## Rebuilding, and telling ledgers apart
+
+"Gone for good" is the operator's guess. The old majority may wake, give up everyone else within a second, and write a
+second continuation of the ledger with the same indices. Options:
+
+- Seal every agent first, then start afresh. It cannot seal those that are asleep, which are the problem.
+- Have the rebuilding declare all absent machines lost. Newcomers to the old side have ids that nobody fenced.
+- **Name each set of coordinators (an era) in the ledger and in every packet.** View and era then identify a history,
+  and one comparison fences old seats, rival rebuildings and a second `init` alike. It costs about 11 bytes a packet.
+
+The fence alone left the old side running as a happy pool of its own, since nobody talks to machines that were given
+up. Hence the seats' patrol.
+
+A check on the log's length at a cold start is not enough either: five restarted seats add ten decrees at once,
+and a machine that boots a moment later would fold the new decrees on top of the ones that were lost. So every transfer
+of decrees repeats the three that the asker has last, and a difference is noticed.
+
+## Draining lost the majority
+
+`drain` first returned when the pool had let the machine go, while etcd still counted its vote. Draining three seats
+and switching each off at once lost the majority. A machine now leaves only after etcd has removed it.

@@ -23,6 +23,9 @@ const PATROL_EVERY: Millis = 2_000;
 /// The machines that replaced coordinators gave up last are those that went on without them.
 const PATROL_LOST: usize = 8;
 
+const STRANGER: &str = "some agents that this machine knows of are in another pool, founded by a second `holdfast init`; \
+                        to move a machine from one to the other, stop its agent and empty its --data-dir";
+
 /// What it takes to open the ledger of any era.
 struct Opener {
     store: Store,
@@ -153,49 +156,64 @@ impl Coordination {
         }
     }
 
-    /// If the answer supersedes what `machine` knows, the caller must have it start over.
+    /// True if the answer voids what `machine` knows, so that the caller must have it start over.
     pub fn handle_survey(
         &mut self,
         machine: &mut Machine,
         address: &str,
         answer: Result<Survey, holdfast_wire::Error>,
         now: Millis,
-    ) -> Option<Kinship> {
-        let survey = answer.inspect_err(|error| tracing::debug!(address, %error, "no answer")).ok()?;
+    ) -> bool {
+        let Ok(survey) = answer.inspect_err(|error| tracing::debug!(address, %error, "no answer")) else {
+            return false;
+        };
         let (era, name) = (survey.lineage.era(), survey.name);
         if era.pool == self.floor.pool && era < self.floor {
-            return None;
+            return false;
         }
-        let kinship = machine.handle_survey(&survey.lineage, survey.from, survey.decrees);
-        match kinship {
-            Kinship::Agrees if survey.in_touch => self.pool_seen_at = now,
-            Kinship::Agrees | Kinship::Outdated => {}
+        let why = match machine.handle_survey(&survey.lineage, survey.from, survey.decrees) {
             Kinship::Supersedes => {
-                self.complain(format!(
-                    "{name} is in generation {} of the pool, which replaced the coordinators that this machine \
-                     followed; it drops its ranks and copies, and joins as a newcomer",
+                format!(
+                    "{name} is in generation {} of the pool, which replaced the coordinators that this machine followed",
                     era.number
-                ));
-                self.floor = era;
-                self.scout.add(address);
-                self.scout.ask(address.into(), 0);
+                )
             }
-            Kinship::Stranger => self.complain(
-                "some agents that this machine knows of are in another pool, founded by a second `holdfast init`; \
-                 to move a machine from one to the other, stop its agent and empty its --data-dir"
-                    .into(),
-            ),
-        }
-        Some(kinship)
+            Kinship::Contradicts if survey.serving && !self.serving => {
+                format!("the coordinator {name} has gone on from an old disk, without decrees that this machine knew")
+            }
+            Kinship::Stranger => {
+                self.complain(STRANGER.into());
+                return false;
+            }
+            Kinship::Agrees if survey.in_touch => {
+                self.pool_seen_at = now;
+                return false;
+            }
+            Kinship::Agrees | Kinship::Outdated | Kinship::Contradicts => return false,
+        };
+        self.complain(format!("{why}; it drops its ranks and copies, and joins as a newcomer"));
+        self.floor = era;
+        self.scout.add(address);
+        self.scout.ask(address.into(), 0);
+        true
     }
 
     pub fn is_voting(&self) -> bool {
         self.serving && matches!(self.opener.store, Store::Seats)
     }
 
-    /// What last went wrong, unless this machine has served since.
-    pub fn complaint(&self) -> Option<String> {
-        Some(self.complaint.clone()).filter(|complaint| !complaint.is_empty())
+    /// What this agent tells one that has `known` decrees.
+    pub fn survey(&self, machine: &Machine, known: View, now: Millis) -> Survey {
+        let (from, decrees) = machine.excerpt(known);
+        Survey {
+            name: machine.spec().name.clone(),
+            lineage: machine.lineage().clone(),
+            from,
+            decrees: decrees.to_vec(),
+            in_touch: !machine.is_adrift(now),
+            serving: self.serving,
+            complaint: Some(self.complaint.clone()).filter(|complaint| !complaint.is_empty()),
+        }
     }
 
     fn complain(&mut self, complaint: String) {

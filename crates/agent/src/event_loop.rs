@@ -3,8 +3,8 @@
 use holdfast_net::{Depot, Links, Scribe};
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::MachineSpec;
-use holdfast_protocol::{JobId, Kinship, Machine, MachineId, Millis, Standing};
-use holdfast_wire::{Incoming, Request, Response, Survey, Transport, encode, random_id};
+use holdfast_protocol::{JobId, Machine, MachineId, Millis, Standing};
+use holdfast_wire::{Incoming, Request, Response, Transport, encode, random_id};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::event::EventfdFlags;
@@ -225,14 +225,7 @@ impl Agent {
 
     fn answer(&mut self, request: Request, now: Millis) -> Response {
         match request {
-            Request::Survey { from } => Response::Survey(Survey {
-                name: self.machine.spec().name.clone(),
-                lineage: self.machine.lineage().clone(),
-                from,
-                decrees: self.machine.history().iter().skip(from as usize).cloned().collect(),
-                in_touch: !self.machine.is_adrift(now),
-                complaint: self.host.coordination.complaint(),
-            }),
+            Request::Survey { from } => Response::Survey(self.host.coordination.survey(&self.machine, from, now)),
             Request::Found => self.host.coordination.found(&mut self.machine, now),
             Request::Rebuild => self.host.coordination.rebuild(&mut self.machine, now),
             Request::Vitals => Response::Vitals(vitals(&self.machine, &mut self.host, now)),
@@ -247,12 +240,12 @@ impl Agent {
         match news {
             News::Ledger(era, event) => self.host.coordination.handle_event(&mut self.machine, era, event, now),
             News::Surveyed(address, answer) => {
-                if self.host.coordination.handle_survey(&mut self.machine, &address, answer, now)
-                    == Some(Kinship::Supersedes)
-                {
+                if self.host.coordination.handle_survey(&mut self.machine, &address, answer, now) {
                     let id = MachineId(random_id());
                     self.machine.start_over(id, now, &mut self.host);
                     self.host.transport.set_identity(id);
+                    // At once, so that the old seat is closed before any decree arrives.
+                    self.host.coordination.tend(&mut self.machine, now);
                 }
             }
             News::Pulled(pulled) => self.host.handle_pulled(pulled),

@@ -141,7 +141,7 @@ impl Sight {
         self.complaint = survey.complaint.map(|complaint| format!("{}: {complaint}", survey.name));
         match self.lineage.kinship(&survey.lineage) {
             Kinship::Agrees => self.in_touch = survey.in_touch,
-            Kinship::Outdated | Kinship::Supersedes | Kinship::Stranger => return self.in_touch = false,
+            _ => return self.in_touch = false,
         }
         let Some(known) = self.pool.view.checked_sub(survey.from) else { return };
         for decree in survey.decrees.into_iter().skip(known as usize) {
@@ -164,7 +164,7 @@ impl Sight {
     pub fn refresh(&mut self) -> Result<()> {
         match survey(&self.address, &self.contact.secret, self.pool.view, TIMEOUT) {
             // An agent that has news is worth asking again, even while it waits for a majority itself.
-            Ok(survey) if survey.in_touch || !survey.decrees.is_empty() => self.learn(survey),
+            Ok(survey) if survey.in_touch || survey.lineage.length() > self.pool.view => self.learn(survey),
             _ => {
                 let members = &self.pool.members;
                 let mut wider = self.contact.clone();

@@ -129,7 +129,9 @@ impl Launch {
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
             }
             Parting::Outdated => {
-                say("the coordinators that this launcher followed have been rebuilt; go on with `holdfast attach`");
+                say(
+                    "the coordinators have gone on without the last news that this launcher had; go on with `holdfast attach`",
+                );
                 Ok(TAKEN_OVER)
             }
             Parting::Left(_) | Parting::Superseded(_) => {

@@ -67,7 +67,7 @@ pub enum Parting {
     Left(Option<JobId>),
     /// Another launcher has taken the job over.
     Superseded(JobId),
-    /// The coordinators were rebuilt without the last decrees that this launcher knew.
+    /// The coordinators were rebuilt, or restarted from old disks, without the last decrees that this launcher knew.
     Outdated,
 }
 
@@ -261,7 +261,8 @@ impl Session {
                 ))),
                 Mail::Survey(survey) => {
                     let kinship = self.launcher.handle_survey(&survey.lineage, survey.from, survey.decrees);
-                    self.outdated |= kinship == Kinship::Supersedes;
+                    self.outdated |=
+                        kinship == Kinship::Supersedes || kinship == Kinship::Contradicts && survey.serving;
                 }
                 Mail::End(ending) => self.end(ending),
                 Mail::Leave => self.leaving = true,

@@ -45,6 +45,9 @@ pub enum Kinship {
     Outdated,
     /// Its era replaced ours before our last decree, so we know things that do not count.
     Supersedes,
+    /// It has other decrees in the same era: coordinators came back with old disks, and went on before anyone who
+    /// knew better was heard.
+    Contradicts,
     /// It is in another pool.
     Stranger,
 }

@@ -123,6 +123,11 @@ impl Machine {
         self.node.outbox.proposals.push(decree);
     }
 
+    /// The decrees for a node that has `known` of them, and the index of the first.
+    pub fn excerpt(&self, known: View) -> (View, &[Decree]) {
+        self.node.excerpt(known)
+    }
+
     pub fn lineage(&self) -> &Lineage {
         &self.node.lineage
     }

@@ -22,6 +22,8 @@ const OVERSLEPT: Millis = 2_000;
 /// which the seat takes at most this long to notice.
 const SEAT_NOTICES: Millis = 3_000;
 const DECREES_A_FRAME: usize = 4096;
+/// Decrees that the asker has already are sent again, to show that both mean the same ledger.
+const OVERLAP: View = 3;
 
 /// Frames and proposals on their way out.
 #[derive(Default)]
@@ -42,6 +44,8 @@ pub(crate) struct Node {
     /// Whether this node has a seat that is in touch with a majority.
     pub serving: bool,
     majority_at: Millis,
+    /// The decrees last offered to this node did not fit its own, so gossip may never move it on.
+    contradicted: bool,
     polled_at: Millis,
     doubts_seat_until: Millis,
     /// Decrees that have arrived, to be applied one by one.
@@ -64,6 +68,7 @@ impl Node {
             outbox: Outbox::default(),
             serving: false,
             majority_at: now,
+            contradicted: false,
             polled_at: now,
             doubts_seat_until: 0,
             unapplied: VecDeque::new(),
@@ -104,7 +109,7 @@ impl Node {
     }
 
     pub fn is_adrift(&self, now: Millis) -> bool {
-        self.majority_age(now) > ADRIFT_AFTER
+        self.majority_age(now) > ADRIFT_AFTER || self.contradicted && !self.serving
     }
 
     pub fn lacks_majority(&self, now: Millis) -> bool {
@@ -127,10 +132,22 @@ impl Node {
     /// Takes in another node's decrees, if they continue this one's.
     pub fn learn_from(&mut self, lineage: &Lineage, from: View, decrees: Vec<Decree>) -> Kinship {
         let kinship = self.lineage.kinship(lineage);
-        if kinship == Kinship::Agrees {
-            self.learn(from, decrees);
+        if kinship != Kinship::Agrees {
+            return kinship;
         }
+        let ours = self.history.iter().chain(&self.unapplied).skip(from as usize);
+        self.contradicted = ours.zip(&decrees).any(|(ours, theirs)| ours != theirs);
+        if self.contradicted {
+            return Kinship::Contradicts;
+        }
+        self.learn(from, decrees);
         kinship
+    }
+
+    /// The decrees for a node that has `known` of them, and the index of the first.
+    pub fn excerpt(&self, known: View) -> (View, &[Decree]) {
+        let from = known.min(self.pool.view).saturating_sub(OVERLAP);
+        (from, &self.history[from as usize..])
     }
 
     /// Applies one decree, if there is one.
@@ -161,8 +178,9 @@ impl Node {
                 self.majority_at = self.majority_at.max(known_at);
             }
             Frame::Behind => {
-                let decrees = self.history.iter().skip(view as usize).take(DECREES_A_FRAME).cloned().collect();
-                self.outbox.frames.push((from, Frame::Decrees { lineage: self.lineage.clone(), from: view, decrees }));
+                let (first, decrees) = self.excerpt(view);
+                let decrees = decrees.iter().take(DECREES_A_FRAME).cloned().collect();
+                self.outbox.frames.push((from, Frame::Decrees { lineage: self.lineage.clone(), from: first, decrees }));
             }
             Frame::Decrees { lineage, from, decrees } => _ = self.learn_from(&lineage, from, decrees),
             Frame::Propose(Decree::Found { .. }) => {}

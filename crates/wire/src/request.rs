@@ -11,7 +11,7 @@ use crate::{decode, encode};
 /// What a command, or an agent outside the pool, may ask.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// What the agent knows of the ledger, from this index on.
+    /// What the agent knows of the ledger, from a little before this index on.
     Survey { from: View },
     /// Begin a new pool here, unless this agent knows of one.
     Found,
@@ -33,6 +33,8 @@ pub struct Survey {
     pub decrees: Vec<Decree>,
     /// Whether it has had news of a majority of the coordinators in the last seconds.
     pub in_touch: bool,
+    /// Whether it holds a seat that is in touch with a majority, and so speaks for the ledger.
+    pub serving: bool,
     /// What last went wrong with its seat or its search for the pool.
     pub complaint: Option<String>,
 }

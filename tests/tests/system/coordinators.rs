@@ -140,10 +140,9 @@ fn seats_return_with_an_old_and_an_empty_disk_and_then_carry_the_majority() {
     trial.finish();
 }
 
-#[test]
-fn coordinators_that_come_back_with_old_disks_stand_still_until_rebuilt() {
-    let lane = Lane::take();
-    let mut pool = small_pool(&lane, 5);
+/// Five seats that are off and have been rolled back, and a sixth machine that knows of a job which they do not.
+fn rolled_back_seats(lane: &Lane) -> (Pool, Vec<String>, String) {
+    let mut pool = small_pool(lane, 5);
     let seats = pool.machines();
     let backup = |pool: &Pool, seat: &str| pool.site.path("tmp").join(seat);
     pool.power_off(&names(&seats));
@@ -151,15 +150,35 @@ fn coordinators_that_come_back_with_old_disks_stand_still_until_rebuilt() {
         assert!(Command::new("cp").arg("-a").arg(pool.disk(seat)).arg(backup(&pool, seat)).status().unwrap().success());
         pool.power_on(seat);
     }
-    let witness = pool.add(&trial::hardware(&lane, SLOTS));
+    let witness = pool.add(&trial::hardware(lane, SLOTS));
+    until_whole(&pool);
+    assert_works(lane, &pool);
+    pool.destroy(&names(&seats));
+    seats.iter().for_each(|seat| fs::rename(backup(&pool, seat), pool.disk(seat)).unwrap());
+    (pool, seats, witness)
+}
+
+#[test]
+fn a_machine_that_knew_better_but_is_heard_too_late_never_mixes_the_two_ledgers() {
+    let lane = Lane::take();
+    let (mut pool, seats, witness) = rolled_back_seats(&lane);
+    pool.isolate(&witness);
+    pool.harm.machines.retain(|machine| *machine == witness);
+    seats.iter().for_each(|seat| pool.power_on(seat));
+    pool.until_status("the seats went on", |status| status.majority && status.coordinators().len() == 5);
+    // Now the ledger is the longer one, so its length shows nothing.
+    (0..3).for_each(|_| assert_works(&lane, &pool));
+    pool.heal();
+    wait::until("the witness to object", || log_of(&pool, &witness).contains("gone on from an old disk"));
     until_whole(&pool);
     assert_works(&lane, &pool);
+}
 
-    pool.destroy(&names(&seats));
-    for seat in &seats {
-        fs::rename(backup(&pool, seat), pool.disk(seat)).unwrap();
-        pool.power_on(seat);
-    }
+#[test]
+fn coordinators_that_come_back_with_old_disks_stand_still_until_rebuilt() {
+    let lane = Lane::take();
+    let (mut pool, seats, witness) = rolled_back_seats(&lane);
+    seats.iter().for_each(|seat| pool.power_on(seat));
     wait::until("a seat to object", || seats.iter().any(|seat| log_of(&pool, seat).contains("are behind")));
     assert!(!pool.status().expect("the agents answer").majority);
     wait::until("status to say why", || pool.holdfast("status", "").finish().stderr.contains("holdfast rebuild"));
