@@ -1,0 +1,94 @@
+# Files, clocks and seeds
+
+The user's view, with the limits, is in `docs/files.md`. Timings are from one 32-core Xeon that was shared with other
+work (load average 45 to 280), with local agents on loopback. Trust the ratios.
+
+## The problem
+
+A replayed rank writes again, a fenced one may wake up and write, and a replayed read must see bytes that have since been
+overwritten. netCDF rewrites and reads back, so dropping repeated appends is not enough. The one place where "exactly
+once" already holds is the far end of a stream, so the launcher carries out every file call, and its replies replay like
+any message. That leaves two questions: how to catch the calls, and how to avoid a round trip for each.
+
+## Catching the calls
+
+| Option | For | Against |
+| --- | --- | --- |
+| Interpose `open`, and give the program a private shadow file | `read`, `write` and `mmap` are the kernel's | Changes must be found by comparing; a shared file cannot be merged; the shadow is copied in whole and joins every image |
+| seccomp or syscall user dispatch, with `SIGSYS` | Catches inline calls too | A filter outlives `exec` and its handler does not; a thread that blocks the signal dies; a signal for each call |
+| Interpose every name | No tricks | stdio calls `write` inside libc, which no interposer sees |
+| **Overwrite libc's wrappers with a jump** | Sees stdio; nothing at all happens in a process that does not attach | glibc only; loses cancellation points |
+
+The first three were rejected by reasoning, not built. The last was checked by listing every `syscall` instruction for
+a file call in glibc 2.36: all lie in exported, 16-byte-aligned wrappers, except a hidden `openat` (for `scandirat` and
+`nftw`), a hidden `fcntl`, a helper of `utimensat`, and a few places that never see a job's file. Attaching costs two
+`mprotect` calls, about a hundred symbol look-ups and no message, so a program that uses no file sends nothing.
+
+An open job file is then only memory: a handle, a position and a small cache. An image has nothing to reopen.
+
+## Order between ranks
+
+One-way writes can be overtaken: A writes and sends a message, and B's read reaches the launcher first.
+
+- Waiting for the launcher before each send that follows a write is right, but charges a model that logs a line a step
+  14 to 22 ms a step.
+- Close-to-open consistency, as in NFS, is cheap, but silently wrong for ranks that append to one open log in turn.
+- **Chosen:** a rank that is alone on a file owns it and never waits. When another rank touches the file, the launcher
+  asks the owner's machine where its stream ends and waits for that much (`protocol/src/soundings.rs`). Every other
+  writer knows that it shares, and waits before its next send. A cache holds until the rank next receives a message.
+
+A model test runs random turns of three ranks against links that deliver as late as they may. Under real faults, the
+system test fails if either rule is taken out. Its first version passed without the launcher's question, because the
+writer happened to make a round trip of its own; it now writes 5 MB and sends at once.
+
+One gap is known. A restored owner is asked only once it has caught up, and it learns how far that is from its
+receivers. For a stream that it first opened after its checkpoint, it relies on hearing from that receiver within the
+100 ms and one roll call that `caught_up` allows.
+
+## The cost of a round trip
+
+Output may leave only when the outcomes before it are on two disks, which takes roll calls. MITgcm makes three requests
+a file and 2,928 a rank in the run below, so at first sight a minute of waiting. But output need only wait for the last
+moment at which an outcome had any effect on its machine (`Streams::exposed`), and a rank that goes from file to file
+makes no new ones. And only a rank that really waits makes the roll calls hurry.
+
+| Rank 0 of 4, on 4 agents, 3 runs (two at raised priority) | |
+| --- | --- |
+| Request after a request | 0.08 to 0.15 ms |
+| Request after a clock read | 14 to 22 ms |
+| `write` of 32 bytes | 0.5 to 1.0 µs |
+| Writing 512 MiB, with `fsync` | 330 to 660 MB/s |
+| Reading it | 290 to 530 MB/s |
+
+## Which process attaches
+
+The library is preloaded into wrapper scripts too, and only one process a rank may attach. A process that names an MPI
+library in `DT_NEEDED`, or a Python whose script imports mpi4py, attaches as it loads. "Any Python" would break wrappers
+written in Python. Any other Python gets seeds derived from the job, so that it can still attach later and replay.
+
+## Wrong guesses
+
+- That the clock of a condition variable is at a fixed offset. I had it wrong, and waits ended at once. It is now found
+  by making a sample.
+- That the MPI thread's clock reads are deterministic in number. CPython reads the clock while it waits for its global
+  lock, so any threaded program diverged on replay. Reads by the interpreter without that lock are not recorded.
+- That a restore can set the clocks' offsets before anybody looks. Other threads wake first, and one pushed the monotonic
+  clock on by days. It showed only because the test machines have different uptimes. Clocks now stand still around a snapshot.
+- That a job's number is a good seed. Every local run is job 1.
+
+## MITgcm
+
+Commit 1827555eb, with no change to its source, built with `mpif90.mpich -O3`: `global_ocean.90x40x15`, sized for 12
+ranks, run for 200 steps with frequent dumps and pickups. The reference is stock MPICH, undisturbed.
+
+Two runs on six namespaced machines, three ranks to a machine, with a checkpoint every 2 s: one with the launcher's
+directory hidden from the machines, one with it shared. In each, six machines were destroyed (the first just after the
+start, and rank 0's among them) and a seventh was frozen for 30 s and thawed; 21 ranks were restored.
+
+In both, 11,799 of the 11,811 files in the directory were bitwise equal: all state files, pickups and diagnostics. The
+other twelve are `STDOUT.*`, which differ only in timings and the processor's name; all 15,360 monitor lines are equal.
+
+It is much slower than stock MPICH here, and not mainly because of files. Stock took 3.5 s. Undisturbed, Holdfast took
+37 and 48 s on one agent and 92 and 146 s on four, and 66 s on four with `--protect none`; the faulty runs took about 120 and
+75 s. In the 48 s run, the four ranks looked at waited 8 to 14 s for the file service. The host was several times
+oversubscribed throughout, which costs ranks that sleep more than ranks that spin; this needs measuring on a quiet one.
