@@ -353,12 +353,14 @@ impl Machine {
 
     /// Seats keep the time for jobs that wait for copies, since such a job may have no machine of its own left.
     fn tend_stranded_jobs(&mut self, now: Millis) {
-        let Node { pool, outbox, serving, .. } = &mut self.node;
+        // A seat that has stood still, or whose clock has jumped, begins its wait again.
+        let watching = self.node.trusts_seat(now);
+        let Node { pool, outbox, .. } = &mut self.node;
         if self.membership_changed.1 != pool.members.live.len() {
             self.membership_changed = (now, pool.members.live.len());
         }
         for (id, job) in pool.running() {
-            if !*serving || job.stranded.is_empty() || pool.members.live.len() < job.spec.min_machines as usize {
+            if !watching || job.stranded.is_empty() || pool.members.live.len() < job.spec.min_machines as usize {
                 self.stranded_since.remove(&id);
                 continue;
             }

@@ -85,9 +85,12 @@ impl Node {
         (self.outbox, self.waiting, self.proposed) = Default::default();
     }
 
+    pub fn trusts_seat(&self, now: Millis) -> bool {
+        self.serving && now <= self.polled_at + OVERSLEPT && now >= self.doubts_seat_until
+    }
+
     pub fn majority_age(&self, now: Millis) -> Millis {
-        let trusted = self.serving && now <= self.polled_at + OVERSLEPT && now >= self.doubts_seat_until;
-        if trusted { 0 } else { now.saturating_sub(self.majority_at) }
+        if self.trusts_seat(now) { 0 } else { now.saturating_sub(self.majority_at) }
     }
 
     /// Notes that this node is running. One that has stood still cannot go by what its seat last said.

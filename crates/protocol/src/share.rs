@@ -421,7 +421,7 @@ impl Share {
         self.roll_call.open.as_mut().expect("seen above").awaits = Some((barrier, ticket));
         let member = &context.members.live[&context.me];
         // A full disk is being replaced as a holder, which may itself need roll calls.
-        let written = self.keep.is_durable(ticket) || member.disk_full;
+        let written = self.keep.is_durable(ticket) || member.disk_full && self.keep.is_dispensable(context);
         // A rank whose holders were lost before it was restored is about to be stranded.
         let orphaned = self.restores.keys().any(|rank| context.post(*rank).sources(context.members).next().is_none());
         if !written || orphaned || !self.gate.has_passed(barrier) || !self.roll_call.has_heard_children() {

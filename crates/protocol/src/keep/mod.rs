@@ -11,7 +11,7 @@ use crate::ids::*;
 use crate::journal::{Journal, Mark, Piece};
 use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
-use crate::pool::Testimony;
+use crate::pool::{Holder, Testimony};
 
 /// The file of records is written afresh after this many appends, or at a new checkpoint.
 const APPENDS: u32 = 4096;
@@ -269,6 +269,12 @@ impl Keep {
             self.persist(storage);
         }
         self.issued
+    }
+
+    /// Whether every rank that is held here has another holder with room on its disk.
+    pub fn is_dispensable(&self, context: &Context) -> bool {
+        let has_room = |holder: &Holder| !context.members.live[&holder.machine].disk_full;
+        self.estates.keys().all(|rank| context.post(*rank).live_holders(context.members).any(has_room))
     }
 
     pub fn is_durable(&self, ticket: u64) -> bool {
