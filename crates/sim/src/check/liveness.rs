@@ -1,4 +1,5 @@
-//! Once faults stop, every job ends; and it fails only if it is unprotected, or some rank has lost all of its copies.
+//! Once faults stop, every job ends; and it fails only if it is unprotected, could never run, or has a rank that
+//! has lost all of its copies.
 
 use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{Decree, Protect};
@@ -8,6 +9,7 @@ use super::{Sight, Verdict};
 
 #[derive(Default)]
 pub(super) struct Liveness {
+    started: FxHashSet<JobId>,
     killed: FxHashSet<JobId>,
     /// That all disks are old may show only when the job goes on from them.
     unsound: FxHashSet<JobId>,
@@ -19,15 +21,17 @@ impl Liveness {
         match *sight {
             Sight::Survey { overdue: true } => return Err("a job has not ended, long after the last fault".into()),
             Sight::RevivedFromHarmedDisks(job) => _ = self.unsound.insert(job),
+            Sight::Ran { job, .. } => _ = self.started.insert(job),
             Sight::Killed { job, .. } => _ = self.killed.insert(job),
             Sight::Died(_) | Sight::Decreed { decree: Decree::Lost(_), .. } => self.any_machine_gone = true,
-            Sight::Ended { job, plan, ending, copies_remain, harmed_disks } if ending.code != 0 => {
+            Sight::Ended { job, plan, ending, copies_remain, fit_machine, harmed_disks } if ending.code != 0 => {
                 let reason = ending.reason.as_deref().unwrap_or_default();
                 let unprotected =
                     plan.protect == Protect::None && (self.any_machine_gone || self.killed.contains(&job));
                 let lost = reason.contains("every sound copy") && !copies_remain || self.unsound.contains(&job);
                 let burst = lost && harmed_disks > 0;
-                if !unprotected && !burst {
+                let never_could = reason.contains("no machine can run") && !fit_machine && !self.started.contains(&job);
+                if !unprotected && !burst && !never_could {
                     return Err(format!("job {job} fails with {harmed_disks} disks harmed: {reason}"));
                 }
             }

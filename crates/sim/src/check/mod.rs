@@ -139,6 +139,8 @@ pub(crate) enum Sight<'a> {
         plan: &'a JobPlan,
         ending: &'a Ending,
         copies_remain: bool,
+        /// Some member of the pool can run the program.
+        fit_machine: bool,
         harmed_disks: usize,
     },
     Survey {

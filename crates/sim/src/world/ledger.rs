@@ -146,7 +146,9 @@ impl World<'_> {
             if let Some(ending) = state.ending.clone() {
                 let plan = &self.scenario.jobs[state.spec.program[0] as usize];
                 let harmed_disks = self.sites.iter().filter(|site| site.harmed).count();
-                self.see(Sight::Ended { job, plan, ending: &ending, copies_remain, harmed_disks });
+                let is_fit = |id| self.scenario.unfit != Some(self.directory[id] - self.machines().start);
+                let fit_machine = self.ledger.pool.members.live.keys().any(is_fit);
+                self.see(Sight::Ended { job, plan, ending: &ending, copies_remain, fit_machine, harmed_disks });
             } else if self.tracing && state.layout == view {
                 let posts = state.ranks().map(|(rank, post)| {
                     let flags = |set: bool, letter| if set { letter } else { "" };
