@@ -60,6 +60,20 @@ fn machines_that_join_take_ranks_from_crowded_ones() {
 }
 
 #[test]
+fn a_job_shrinks_to_half_its_machines_and_grows_back() {
+    let mut trial = Trial::saved();
+    for machine in &trial.pool.machines()[..MACHINES / 2] {
+        drain(&mut trial, machine);
+    }
+    trial.job.until_printed(2);
+    for _ in 0..MACHINES / 2 {
+        trial.add_machine();
+    }
+    trial.job.until_events("the ranks were spread", evenly_spread);
+    finish_without_losing_work(trial);
+}
+
+#[test]
 fn a_spare_takes_over_from_a_destroyed_machine() {
     let mut trial = Trial::started(MACHINES + 1, OFTEN).once_saved();
     let victim = trial.machine_of(20);
