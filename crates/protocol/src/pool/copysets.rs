@@ -25,7 +25,28 @@ struct Copysets<'a> {
     by_partners: BTreeSet<(usize, bool, MachineId)>,
 }
 
+/// The holders chosen for a run of ranks that are alike.
+struct Choice<'a> {
+    posts: &'a mut [Post],
+    home: MachineId,
+    holders: Vec<MachineId>,
+}
+
 impl Copysets<'_> {
+    fn held(&self, machine: MachineId) -> u32 {
+        self.held.get(&machine).copied().unwrap_or(0)
+    }
+
+    /// How many ranks a machine holds when it does its share for machines like `home`.
+    fn share(&self, machine: MachineId, home: MachineId) -> u32 {
+        COPIES as u32 * self.residents[&home].max(self.members.live[&machine].spec.slots)
+    }
+
+    fn in_same_zone(&self, a: MachineId, b: MachineId) -> bool {
+        let zone = |machine| self.members.live.get(&machine).and_then(|member| member.spec.zone.as_ref());
+        zone(a).is_some() && zone(a) == zone(b)
+    }
+
     fn can_hold(&self, machine: MachineId) -> bool {
         self.members.live.get(&machine).is_some_and(|member| !member.draining && !member.disk_full)
     }
@@ -53,7 +74,6 @@ impl Copysets<'_> {
 
     fn best_addition(&self, post: &Post, home: MachineId, chosen: &[MachineId], ranks: u32) -> Option<MachineId> {
         let set = || chosen.iter().chain([&home]);
-        let zone = |machine: &MachineId| self.members.live.get(machine).and_then(|member| member.spec.zone.as_ref());
         let strangers = self.by_partners.iter().take(SHORTLIST).map(|(_, _, machine)| machine);
         let acquaintances = set().filter_map(|machine| self.partners.get(machine)).flatten();
         let candidates = post.holders.iter().map(|holder| &holder.machine).chain(acquaintances).chain(strangers);
@@ -62,13 +82,36 @@ impl Copysets<'_> {
         };
         let preference = |machine: &&MachineId| {
             let has_copy = post.holders.iter().any(|holder| holder.machine == **machine && holder.ready);
-            let same_zone = set().filter(|other| zone(other).is_some() && zone(other) == zone(machine)).count();
-            let held = self.held.get(machine).copied().unwrap_or(0);
-            let full = held + ranks > COPIES as u32 * self.residents[&home].max(self.members.live[machine].spec.slots);
+            let same_zone = set().filter(|other| self.in_same_zone(**other, **machine)).count();
+            let held = self.held(**machine);
+            let full = held + ranks > self.share(**machine, home);
             let new_partners = set().filter(|other| !self.partners.get(other).is_some_and(|set| set.contains(machine)));
             (!has_copy, same_zone, full, new_partners.count(), held, self.key(**machine))
         };
         candidates.filter(suits).min_by_key(preference).copied()
+    }
+
+    /// Machines that are left over from the triples burden others and hold little themselves, and a checkpoint is as
+    /// slow as its busiest holder. So they relieve those others, while there is nothing to copy yet.
+    fn even_out(&mut self, choice: &mut Choice) {
+        let (home, ranks) = (choice.home, choice.posts.len() as u32);
+        for index in 0..choice.holders.len() {
+            let busy = choice.holders[index];
+            if self.held(busy) <= self.share(busy, home) {
+                continue;
+            }
+            let others = || choice.holders.iter().chain([&home]).filter(|other| **other != busy);
+            let suits = |machine: &MachineId| {
+                self.can_hold(*machine)
+                    && self.held(*machine) + ranks <= self.share(*machine, home)
+                    && others().all(|other| other != machine && !self.in_same_zone(*other, *machine))
+            };
+            if let Some(idle) = self.residents.keys().copied().find(suits) {
+                *self.held.entry(busy).or_default() -= ranks;
+                *self.held.entry(idle).or_default() += ranks;
+                choice.holders[index] = idle;
+            }
+        }
     }
 }
 
@@ -102,7 +145,7 @@ impl Job {
         }
         sets.by_partners = members.live.keys().filter(|id| sets.can_hold(**id)).map(|id| sets.key(*id)).collect();
 
-        let mut changed = false;
+        let mut choices = Vec::new();
         for group in self.posts.chunk_by_mut(alike) {
             let Some(home) = home_of(&group[0]) else { continue };
             let mut chosen = sets.kept(&group[0], home);
@@ -116,7 +159,14 @@ impl Job {
                 *sets.held.entry(holder).or_default() += group.len() as u32;
                 sets.link(home, &chosen);
             }
-            group.iter_mut().for_each(|post| changed |= want(post, &chosen));
+            choices.push(Choice { posts: group, home, holders: chosen });
+        }
+        let mut changed = false;
+        for mut choice in choices {
+            if choice.posts[0].holders.is_empty() && !choice.holders.contains(&choice.home) {
+                sets.even_out(&mut choice);
+            }
+            choice.posts.iter_mut().for_each(|post| changed |= want(post, &choice.holders));
         }
         changed
     }
@@ -133,4 +183,29 @@ fn want(post: &mut Post, chosen: &[MachineId]) -> bool {
     post.holders = holders;
     post.tenure += u32::from(changed);
     changed
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::pool::{Decree, JobSpec, MachineSpec, Pool};
+
+    #[test]
+    fn every_machine_holds_the_same_share_whether_or_not_triples_come_out_even() {
+        for machines in 3..=66 {
+            let mut pool = Pool::default();
+            for number in 1..=machines {
+                let (id, disk, name) = (MachineId(number), DiskId(number), format!("m{number}"));
+                let hardware = MachineSpec { slots: 4, cores: 1, memory: 1 << 30, ..MachineSpec::default() };
+                pool.apply(&Decree::Join(Arc::new(MachineSpec { id, disk, address: name.clone(), name, ..hardware })));
+            }
+            pool.apply(&Decree::Submit(Arc::new(JobSpec { size: 4 * machines as u32, ..JobSpec::default() })));
+            let mut held = Loads::new();
+            let holders = pool.jobs[&JobId(1)].posts.iter().flat_map(Post::wanted_holders);
+            holders.for_each(|holder| *held.entry(holder).or_default() += 1);
+            assert_eq!(held.into_values().collect::<Vec<_>>(), vec![8; machines as usize]);
+        }
+    }
 }
