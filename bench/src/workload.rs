@@ -8,6 +8,7 @@ use holdfast_testbed::site::Site;
 use holdfast_testbed::{cores, programs};
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct Options {
     /// The solver's profile
     #[arg(long, default_value = "main", value_parser = ["main", "fine", "heavy", "small"])]
