@@ -26,6 +26,7 @@ use crate::inbox::{News, Post};
 use crate::installation::Installation;
 use crate::job::{ProcessToken, parse_parcel};
 use crate::spawner::Spawner;
+use crate::staging::Stockkeeper;
 use crate::vitals::vitals;
 use crate::{Config, Error};
 
@@ -42,6 +43,7 @@ const IDLE_DRAIN_LIMIT: Millis = 2_000;
 pub(crate) struct Agent {
     machine: Machine,
     host: RealHost,
+    stockkeeper: Stockkeeper,
     poll: Poll,
     news: Receiver<News>,
     started: Instant,
@@ -124,6 +126,7 @@ impl Agent {
             .for_each(|(job, parcel)| left.entry(job).or_default().1.push(parcel));
         left.into_iter().for_each(|(job, (records, parcels))| machine.load(job, records, parcels));
 
+        let stockkeeper = Stockkeeper::start(data.path.join("staged"), &config.secret, post.clone());
         let host = RealHost {
             transport: Transport::new(Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?),
             coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &post),
@@ -138,7 +141,7 @@ impl Agent {
                 depot,
                 scribe: Scribe::new(&data.path, move |synced| for_scribe.send(News::Synced(synced))),
                 syncing: Default::default(),
-                spawner: Spawner::start(installation, niceness, post.clone()),
+                spawner: Spawner::start(installation, stockkeeper.stock.clone(), niceness, post.clone()),
                 post,
                 dying: Default::default(),
                 serials: Default::default(),
@@ -149,6 +152,7 @@ impl Agent {
         Ok(Agent {
             machine,
             host,
+            stockkeeper,
             poll,
             news,
             started,
@@ -216,6 +220,7 @@ impl Agent {
             Incoming::Heard(peer) => self.machine.handle_heard(peer),
             Incoming::Refused(peer) => self.machine.handle_refused(peer, now),
             Incoming::Bulk(stream) => self.host.services.depot.serve(stream),
+            Incoming::Request(id, Request::Staging(staging)) => self.stockkeeper.answer(id, staging),
             Incoming::Request(id, request) => {
                 let response = self.answer(request, now);
                 self.host.transport.links.reply(id, encode(&response));
@@ -229,6 +234,7 @@ impl Agent {
             Request::Found => self.host.coordination.found(&mut self.machine, now),
             Request::Rebuild => self.host.coordination.rebuild(&mut self.machine, now),
             Request::Vitals => Response::Vitals(vitals(&self.machine, &mut self.host, now)),
+            Request::Staging(_) => unreachable!("answered off the event loop"),
             Request::Propose(decree) => {
                 self.machine.propose(decree);
                 Response::Done
@@ -248,6 +254,7 @@ impl Agent {
                     self.host.coordination.tend(&mut self.machine, now);
                 }
             }
+            News::Answered(id, response) => self.host.transport.links.reply(id, encode(&response)),
             News::Pulled(pulled) => self.host.handle_pulled(pulled),
             News::Synced(synced) => self.host.handle_synced(synced),
             News::Job(job, news) => self.host.handle_job_news(job, news),
@@ -270,6 +277,9 @@ impl Agent {
         }
         self.tidied_at = now;
         self.host.tidy();
+        if self.standing == Standing::Member {
+            self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id);
+        }
         if self.terminated.load(Relaxed) || self.standing == Standing::Left {
             self.machine.drain();
             self.terminated_at.get_or_insert(now);

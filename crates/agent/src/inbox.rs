@@ -1,8 +1,8 @@
 //! How other threads report to the event loop.
 
-use holdfast_net::{Pulled, Synced};
+use holdfast_net::{Pulled, RequestId, Synced};
 use holdfast_protocol::{Era, JobId};
-use holdfast_wire::Survey;
+use holdfast_wire::{Response, Survey};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
@@ -11,6 +11,7 @@ use crate::job::JobNews;
 pub(crate) enum News {
     Ledger(Era, holdfast_coordinators::Event),
     Surveyed(String, Result<Survey, holdfast_wire::Error>),
+    Answered(RequestId, Response),
     Pulled(Pulled),
     Synced(Synced),
     Job(JobId, JobNews),

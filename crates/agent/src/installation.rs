@@ -37,7 +37,7 @@ impl Installation {
     }
 }
 
-fn prepend(environment: &mut Environment, name: &str, path: &Path) {
+pub(crate) fn prepend(environment: &mut Environment, name: &str, path: &Path) {
     let mut value = OsString::from(path);
     if let Some(old) = environment.get(OsStr::new(name)).filter(|old| !old.is_empty()) {
         value.extend([OsStr::new(":"), old]);

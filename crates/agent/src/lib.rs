@@ -11,6 +11,7 @@ mod installation;
 mod job;
 mod runnable;
 mod spawner;
+mod staging;
 mod vitals;
 
 pub use installation::Installation;

@@ -4,19 +4,26 @@ use holdfast_platform::Processor;
 use holdfast_wire::Program;
 use std::sync::{Arc, OnceLock};
 
-use crate::installation::Installation;
+use crate::installation::{Installation, prepend};
+use crate::staging::Stock;
 
 pub(crate) struct Runnable {
     pub program: Program,
     installation: Arc<Installation>,
+    stock: Arc<Stock>,
     verdict: OnceLock<Result<(), String>>,
 }
 
 impl Runnable {
     /// Starts checking at once, so that a spare does not first read the files while a job waits for it. Only a pass is
     /// remembered from that: a newcomer's files may yet arrive.
-    pub fn new(program: Program, installation: Arc<Installation>) -> Arc<Runnable> {
-        let runnable = Arc::new(Runnable { program, installation, verdict: OnceLock::new() });
+    pub fn new(mut program: Program, installation: Arc<Installation>, stock: Arc<Stock>) -> Arc<Runnable> {
+        if let Some(executable) = program.staged.first() {
+            let folder = stock.folder_of(executable.job);
+            prepend(&mut program.environment, "LD_LIBRARY_PATH", &folder);
+            program.path = folder.join(&executable.name);
+        }
+        let runnable = Arc::new(Runnable { program, installation, stock, verdict: OnceLock::new() });
         let early = runnable.clone();
         std::thread::spawn(move || early.check().map(|()| early.verdict.set(Ok(()))));
         runnable
@@ -28,6 +35,7 @@ impl Runnable {
     }
 
     fn check(&self) -> Result<(), String> {
+        self.stock.fetch(&self.program.staged)?;
         let Some(needs) = &self.program.needs else { return Ok(()) };
         let mut environment = self.program.environment.clone();
         self.installation.add_library(&mut environment);

@@ -16,6 +16,7 @@ use crate::inbox::{News, Post};
 use crate::installation::Installation;
 use crate::job::JobNews;
 use crate::runnable::Runnable;
+use crate::staging::Stock;
 
 /// One process to start.
 pub(crate) struct Spawn {
@@ -36,13 +37,14 @@ pub(crate) struct Spawn {
 pub(crate) struct Spawner {
     queue: Sender<Spawn>,
     installation: Arc<Installation>,
+    stock: Arc<Stock>,
 }
 
 impl Spawner {
     /// Ranks run with `niceness`. The thread must last, since they are killed when it ends.
-    pub fn start(installation: Installation, niceness: i32, post: Post) -> Spawner {
+    pub fn start(installation: Installation, stock: Arc<Stock>, niceness: i32, post: Post) -> Spawner {
         let (sender, receiver) = channel::<Spawn>();
-        let spawner = Spawner { queue: sender, installation: Arc::new(installation.clone()) };
+        let spawner = Spawner { queue: sender, installation: Arc::new(installation.clone()), stock };
         std::thread::spawn(move || {
             for spawn in receiver {
                 let (job, serial) = (spawn.job, spawn.serial);
@@ -53,7 +55,7 @@ impl Spawner {
     }
 
     pub fn runnable(&self, program: Program) -> Arc<Runnable> {
-        Runnable::new(program, self.installation.clone())
+        Runnable::new(program, self.installation.clone(), self.stock.clone())
     }
 
     pub fn spawn(&self, spawn: Spawn) {
@@ -84,6 +86,7 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Ch
     if spawn.restored {
         command = Command::new(&installation.restorer);
         command.arg(descriptors::SNAPSHOT.to_string()).env_clear();
+        command.args(program.path.parent().filter(|_| !program.staged.is_empty()));
     }
     let [stdout, stderr] = spawn.output;
     command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).process_group(0);

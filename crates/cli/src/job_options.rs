@@ -9,7 +9,7 @@ use holdfast_launcher::Task;
 use holdfast_platform::{Level, Processor};
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{JobSpec, MAX_RANKS, Protect};
-use holdfast_wire::Program;
+use holdfast_wire::{Program, random_id};
 
 use crate::console::say;
 use crate::launch::{Launch, Output};
@@ -71,14 +71,14 @@ impl JobOptions {
     }
 
     /// The job, for a pool of these machines.
-    pub fn spec(&self, mut program: Program, machines: &[Processor]) -> Result<JobSpec> {
+    pub fn spec(&self, submitter: MachineId, mut program: Program, machines: &[Processor]) -> Result<JobSpec> {
         program.needs = Some(program::needs(&program, machines, self.cpu_features, self.any_processor)?);
         if machines.len() < MACHINES_TO_SAVE && self.protect != Protection::None {
             let machines = count(machines.len(), "machine");
             say(format!("with only {machines} nothing can be saved; a checkpoint needs two machines besides its own"));
         }
         Ok(JobSpec {
-            submitter: MachineId(holdfast_wire::random_id()),
+            submitter,
             size: self.ranks,
             protect: match self.protect {
                 Protection::Log => Protect::Log,
@@ -102,7 +102,7 @@ impl JobOptions {
         let machines = count(shapes.len(), "machine");
         ensure!(self.min_machines as usize <= shapes.len(), "--min-machines is above the local pool's {machines}");
         let mut pool = LocalPool::start(&shapes)?;
-        let task = Task::Submit(self.spec(program, &vec![Processor::here(); shapes.len()])?);
+        let task = Task::Submit(self.spec(MachineId(random_id()), program, &vec![Processor::here(); shapes.len()])?);
         let (contact, history) = pool.assemble()?;
         Ok((pool, Launch { contact, history, task, output, progress }))
     }

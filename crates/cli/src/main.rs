@@ -17,6 +17,7 @@ mod program;
 mod progress;
 mod report;
 mod spool;
+mod stage;
 mod tally;
 mod trial;
 mod units;

@@ -20,6 +20,7 @@ pub fn describe(command: &[OsString]) -> Result<Program> {
         launched: unix_time(),
         log_budget: None,
         needs: None,
+        staged: Vec::new(),
     })
 }
 

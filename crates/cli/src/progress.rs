@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use holdfast_launcher::event::{Event, Record, unix_time};
 use holdfast_protocol::Rank;
 use holdfast_protocol::pool::name_ranks;
-use indicatif::HumanBytes;
+use indicatif::DecimalBytes;
 
 use crate::console::{self, say};
 use crate::detach::Foreground;
@@ -163,7 +163,7 @@ impl Progress {
             count(tally.losses, "machine"),
             count(tally.restorations, "rank"),
             seconds(tally.stalled(now)),
-            HumanBytes(tally.logged_bytes()),
+            DecimalBytes(tally.logged_bytes()),
         )
     }
 }

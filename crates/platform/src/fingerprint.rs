@@ -76,8 +76,8 @@ fn interpreter(script: &[u8], environment: &Environment) -> Option<PathBuf> {
     first.ends_with("env").then(through_env).flatten().or(Some(first.into()))
 }
 
-/// Asks the loader, since only it knows every rule of the search. A static program has none.
-fn libraries(executable: &Path, environment: &Environment) -> Result<Vec<PathBuf>, Unfit> {
+/// What is loaded with a program. This asks the loader, since only it knows every rule of the search.
+pub fn libraries(executable: &Path, environment: &Environment) -> Result<Vec<PathBuf>, Unfit> {
     // The loader takes `$ORIGIN` from the path that it is given, but from the real one when the kernel starts it.
     let real = executable.canonicalize().map_err(|cause| Unfit::Unreadable { path: executable.into(), cause })?;
     let mut loader = Command::new(LOADER);

@@ -13,6 +13,6 @@ mod needs;
 mod processor;
 
 pub use environment::Environment;
-pub use fingerprint::Fingerprint;
+pub use fingerprint::{Fingerprint, libraries};
 pub use needs::{Needs, Unfit};
 pub use processor::{Level, Processor, Vendor};

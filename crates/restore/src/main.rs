@@ -1,4 +1,5 @@
-//! `holdfast-restore FD`: becomes the process whose image is readable at descriptor `FD`.
+//! `holdfast-restore FD [FOLDER]`: becomes the process whose image is readable at descriptor `FD`. A program or library
+//! that is not where the process had it is sought in `FOLDER`.
 //!
 //! It must unmap everything but itself, so it has no C library and no heap, and is linked inside the checkpointer's
 //! reserved addresses. It puts back descriptors and memory and jumps into the image, whose own code does the rest and
@@ -29,7 +30,8 @@ use crate::system::Fd;
 extern "C" fn restore(arguments: *const usize) -> ! {
     system::block_signals();
     system::raise_descriptor_limit();
-    let given = image_descriptor(arguments).unwrap_or_else(|| fail!("usage: holdfast-restore FD"));
+    let given = argument(arguments, 1).and_then(|text| text.to_str().ok()?.parse::<Fd>().ok());
+    let given = given.unwrap_or_else(|| fail!("usage: holdfast-restore FD [FOLDER]"));
     let bytes = system::view(given, IMAGES).or_fail(format_args!("cannot read an image at descriptor {given}"));
     let image = Image::decode(bytes).unwrap_or_else(|malformed| fail!("the image is damaged: {}", malformed.0));
 
@@ -41,7 +43,7 @@ extern "C" fn restore(arguments: *const usize) -> ! {
         system::close(given);
     }
 
-    let sources = Sources::open(&image, floor);
+    let sources = Sources::open(&image, floor, argument(arguments, 2));
     memory::restore(&image, file, &sources);
     descriptors::restore(&image, &sources, &streams);
     sources.close();
@@ -50,10 +52,10 @@ extern "C" fn restore(arguments: *const usize) -> ! {
     resume(image.header.resume)
 }
 
-fn image_descriptor(arguments: *const usize) -> Option<Fd> {
+/// It lasts until the original stack is unmapped.
+fn argument(arguments: *const usize, index: usize) -> Option<&'static CStr> {
     // SAFETY: the kernel put there the number of arguments, followed by that many pointers to strings.
-    let text = unsafe { (*arguments == 2).then(|| CStr::from_ptr(*arguments.add(2) as *const c_char)) }?;
-    text.to_str().ok()?.parse().ok()
+    unsafe { (index < *arguments).then(|| CStr::from_ptr(*arguments.add(1 + index) as *const c_char)) }
 }
 
 fn resume(at: Resume) -> ! {

@@ -17,14 +17,14 @@ pub struct Sources {
 
 impl Sources {
     /// Opens and checks every source, at descriptors from `floor` up.
-    pub fn open(image: &Image, floor: Fd) -> Sources {
+    pub fn open(image: &Image, floor: Fd, staged: Option<&CStr>) -> Sources {
         let descriptors = table(image.source_count() as usize);
         for (descriptor, source) in descriptors.iter_mut().zip(image.sources()) {
             let name = image.name(source);
             let opened = match source.kind {
                 SourceKind::Path => continue,
                 SourceKind::Input => checked(source, name),
-                SourceKind::Installed => installed(source, name),
+                SourceKind::Installed => installed(source, name, staged),
                 SourceKind::Nameless => nameless(image, source).map(Some),
                 SourceKind::Pipe => pipe(image, source).map(Some),
             };
@@ -91,12 +91,15 @@ fn checked(source: Source, path: &CStr) -> Result<Option<Fd>, Errno> {
 }
 
 /// Holdfast may be installed at another path on each machine, so its libraries are also sought beside this program.
-fn installed(source: Source, name: &CStr) -> Result<Option<Fd>, Errno> {
+/// So may a `staged` program.
+fn installed(source: Source, name: &CStr, staged: Option<&CStr>) -> Result<Option<Fd>, Errno> {
     let at_own_path = checked(source, name);
     if matches!(at_own_path, Ok(Some(_))) {
         return at_own_path;
     }
-    match beside_us(name).and_then(|path| checked(source, path.path()).ok()?) {
+    let found = |path: Text| checked(source, path.path()).ok()?;
+    match staged.and_then(|folder| found(within(&[folder.to_bytes(), b"/"], name)?)).or_else(|| found(beside_us(name)?))
+    {
         Some(descriptor) => Ok(Some(descriptor)),
         None => at_own_path,
     }
@@ -107,9 +110,13 @@ fn beside_us(name: &CStr) -> Option<Text> {
     // SAFETY: the kernel writes at most the length given.
     let length = unsafe { syscall!(libc::SYS_readlink, c"/proc/self/exe".as_ptr(), own.as_mut_ptr(), own.len()) };
     let folder_length = own[..length.ok()? as usize].iter().rposition(|&byte| byte == b'/')?;
+    within(&[&own[..folder_length], b"/../lib/"], name)
+}
+
+/// The file of the same name in another folder.
+fn within(folder: &[&[u8]], name: &CStr) -> Option<Text> {
     let mut path = Text::new();
-    path.push(&own[..folder_length]);
-    path.push(b"/../lib/");
+    folder.iter().for_each(|part| path.push(part));
     path.push(name.to_bytes().rsplit(|&byte| byte == b'/').next()?);
     Some(path)
 }

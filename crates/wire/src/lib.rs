@@ -3,11 +3,13 @@
 mod program;
 mod request;
 mod scout;
+mod staging;
 mod transport;
 
 pub use program::Program;
 pub use request::{Error, Request, Response, Survey, Vitals, request, survey};
 pub use scout::Scout;
+pub use staging::{PIECE, StagedFile, Staging};
 pub use transport::{Incoming, Transport};
 
 use serde::Serialize;

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::path::PathBuf;
 
+use crate::StagedFile;
+
 /// The contents of `JobSpec::program`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
@@ -20,4 +22,6 @@ pub struct Program {
     /// Memory for this job's logs on each machine, in place of the agent's own setting.
     pub log_budget: Option<u64>,
     pub needs: Option<Needs>,
+    /// If any, the program and then its libraries, which agents fetch and run in place of `path`.
+    pub staged: Vec<StagedFile>,
 }

@@ -6,13 +6,15 @@ use holdfast_protocol::{Lineage, View};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-use crate::{decode, encode};
+use crate::{Staging, decode, encode};
 
 /// What a command, or an agent outside the pool, may ask.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// What the agent knows of the ledger, from a little before this index on.
-    Survey { from: View },
+    Survey {
+        from: View,
+    },
     /// Begin a new pool here, unless this agent knows of one.
     Found,
     /// Begin new coordinators here with all that this agent knows, unless it is in touch with a majority of the old.
@@ -21,6 +23,7 @@ pub enum Request {
     Propose(Decree),
     /// How the machine is doing.
     Vitals,
+    Staging(Staging),
 }
 
 /// One agent's knowledge.
@@ -69,6 +72,7 @@ pub enum Response {
     Done,
     Refused(String),
     Vitals(Vitals),
+    Piece(bytes::Bytes),
 }
 
 /// Why a request had no useful answer.

@@ -4,9 +4,8 @@ use std::fs;
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::job::{Job, Outcome};
-use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::pool::Pool;
 use holdfast_testbed::process::Signal;
-use holdfast_testbed::site::Site;
 use holdfast_testbed::{programs, wait};
 
 const RANKS: usize = 6;
@@ -19,8 +18,7 @@ struct Logbook {
 impl Logbook {
     fn new() -> Logbook {
         let lane = Lane::take();
-        let hardware = Hardware { cores: lane.cores().into(), agent_options: "--slots 2".into(), disk_size: None };
-        let pool = Pool::found(Site::open(lane.cores()), &vec![hardware; 5]);
+        let pool = crate::pool(&lane, 5, "--slots 2");
         programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
         Logbook { pool, _lane: lane }
     }

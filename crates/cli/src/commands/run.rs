@@ -3,6 +3,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use holdfast_launcher::Task;
+use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::Pool;
 
 use crate::console::Outlet;
@@ -11,6 +12,7 @@ use crate::detach::{self, Side};
 use crate::job_folder::JobFolder;
 use crate::job_options::{JobOptions, MACHINES_TO_SAVE};
 use crate::launch::{Launch, Output, Telling, exit_code};
+use crate::stage::stage;
 
 /// A pool that has had no newcomer for this long is taken to be complete.
 const SETTLING_TIME: Duration = Duration::from_millis(700);
@@ -24,7 +26,7 @@ Examples:
 /// Run an MPI program, print its output, and exit with its code
 ///
 /// The program is any executable built for MPICH, or a script that starts one. It must be at the same path on every
-/// machine. Its output files appear in the current directory.
+/// machine, unless --stage is given. Its output files appear in the current directory.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Run {
@@ -42,6 +44,9 @@ pub struct Run {
     /// Print the job's number and return; `holdfast logs` and `holdfast attach` give its output
     #[arg(short, long, requires = "pool")]
     detach: bool,
+    /// Ship the program and its own libraries to machines that share no file system with this one
+    #[arg(long, requires = "pool")]
+    stage: bool,
     #[command(flatten)]
     telling: Telling,
     #[command(flatten)]
@@ -50,7 +55,7 @@ pub struct Run {
 
 impl Run {
     pub fn run(self) -> Result<ExitCode> {
-        let (program, mut progress) = (self.job.program()?, self.telling.progress()?);
+        let (mut program, mut progress) = (self.job.program()?, self.telling.progress()?);
         if self.pool.is_empty() {
             let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
             let (_pool, launch) = self.job.launch_locally(program, output, progress)?;
@@ -67,8 +72,12 @@ impl Run {
         self.wait_for_newcomers(&mut sight)?;
         let members = sight.pool.members.live.values();
         let processors: Vec<_> = members.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
-        let spec = self.job.spec(program, &processors)?;
-        let output = Output::spooled(JobFolder::create(spec.submitter)?, !self.detach)?;
+        let submitter = MachineId(holdfast_wire::random_id());
+        if self.stage {
+            program.staged = stage(&program, submitter, &sight.pool, &contact.secret)?;
+        }
+        let spec = self.job.spec(submitter, program, &processors)?;
+        let output = Output::spooled(JobFolder::create(submitter)?, !self.detach)?;
         Launch { contact, history: sight.history, task: Task::Submit(spec), output, progress }.run().map(exit_code)
     }
 

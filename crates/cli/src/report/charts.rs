@@ -105,7 +105,8 @@ impl<'a> Charts<'a> {
         let label = &|row: &f64| name(row).unwrap_or_default();
         let axis = Axis { range: 0.5 - names.len() as f64..0.5, labels: names.len() + 1, label };
         self.draw(17 * names.len().max(3) as u32, axis, |chart| {
-            for stay in stays {
+            // Backwards, so that a machine's return does not hide its loss.
+            for stay in stays.iter().rev() {
                 let row = -(names.iter().position(|name| *name == stay.machine).expect("listed") as f64);
                 let end = self.columns(&(stay.time.end..stay.time.end));
                 let loss =

@@ -17,7 +17,7 @@ use charts::{Charts, IMAGES, LOGS, LOST, MOVED, PRESENT, colour};
 pub use story::Story;
 use story::{Stall, Wait};
 
-const STALLS_LISTED: usize = 25;
+const STALLS_LISTED: usize = 12;
 const WARNINGS_LISTED: usize = 25;
 const WAITS: [(Wait, &str); 4] =
     [(Wait::Fence, "fencing"), (Wait::Restore, "restoring"), (Wait::Replay, "replaying"), (Wait::Pause, "paused")];
@@ -74,6 +74,11 @@ fn outcome(story: &Story) -> String {
     }
 }
 
+fn clock(seconds: f64) -> String {
+    let seconds = seconds as u64;
+    format!("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)
+}
+
 fn figure(value: impl std::fmt::Display, meaning: &str) -> Markup {
     html! { div { b { (value.to_string()) } span { (meaning) } } }
 }
@@ -104,7 +109,7 @@ fn lost_time(story: &Story) -> Markup {
             tr { th { "at" } th { "stalled" } @for (_, name) in WAITS { th { (name) } } th { "cause" } }
             @for stall in longest {
                 tr {
-                    td { (seconds(stall.time.start)) }
+                    td { (clock(stall.time.start)) }
                     td { (seconds(length(stall))) }
                     @for (wait, _) in WAITS { td { (stall.waits.get(&wait).map_or("".into(), |time| seconds(*time))) } }
                     td { (cause(stall)) }

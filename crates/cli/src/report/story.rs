@@ -191,6 +191,7 @@ impl Story {
             log_bytes: self.sum.log_bytes + new.log_bytes - old.log_bytes,
         };
         match self.samples.last_mut() {
+            _ if self.saves.len() < self.tally.ranks as usize => {}
             Some(last) if self.duration < last.time + self.sample_every => {
                 *last = Sample { time: last.time, ..self.sum }
             }

@@ -1,0 +1,67 @@
+//! `check`, `chaos` and `doctor` tell the truth.
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::job::Outcome;
+use holdfast_testbed::programs;
+use holdfast_testbed::site::Site;
+
+use crate::pool;
+
+fn check(arguments: &str) -> Outcome {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    programs::compile("tests/programs/fickle.c", &site.path("work"));
+    let outcome = site.holdfast("check", &format!("-n 2 {arguments}")).finish();
+    assert!(!site.path("work/result").exists(), "the user's directory was written to");
+    assert_eq!(site.leftovers(), [""; 0]);
+    outcome
+}
+
+#[test]
+fn check_names_the_rank_that_does_not_replay() {
+    let outcome = check("./fickle counter");
+    assert!(outcome.code == Some(1) && outcome.stdout.starts_with("Not safe"), "{}", outcome.stdout);
+    assert!(outcome.stderr.contains("rank 0") && outcome.stderr.contains("deterministic"), "{}", outcome.stderr);
+}
+
+#[test]
+fn check_names_the_file_and_line_that_differ_from_run_to_run() {
+    let outcome = check("./fickle timer");
+    assert!(outcome.code == Some(3) && outcome.stdout.contains("the file result: line 2"), "{}", outcome.stdout);
+}
+
+#[test]
+fn check_passes_a_program_whose_timers_are_ignored() {
+    let outcome = check("--ignore finished ./fickle timer").succeeded();
+    assert!(outcome.stdout.starts_with("Safe") && outcome.stdout.contains("2 of 2 ranks"), "{}", outcome.stdout);
+}
+
+#[test]
+fn every_fault_of_chaos_strikes_and_changes_no_byte() {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    let ocean = format!("{} --profile small --grid-for 8 --steps 400", programs::shipped("ocean"));
+    let expected = programs::oracle(2, lane.cores(), &ocean);
+    let signs =
+        [("kill", "restored"), ("destroy", "lost"), ("reboot", "lost"), ("freeze", "fenced"), ("drain", "moved")];
+    for (fault, sign) in signs {
+        let options = format!("-n 8 --faults {fault} --every 500ms --seed 1 --checkpoint-every 500ms --events {fault}");
+        let outcome = site.holdfast("chaos", &format!("{options} {ocean}")).finish().succeeded();
+        assert!(outcome.stdout == expected, "{fault} changed the output");
+        let events = std::fs::read_to_string(site.path("work").join(fault)).unwrap();
+        assert!(events.contains(&format!(r#""event":"{sign}""#)), "{fault} left no sign:\n{}", outcome.stderr);
+        assert_eq!(site.leftovers(), [""; 0]);
+    }
+}
+
+#[test]
+fn doctor_passes_a_sound_pool_and_names_a_machine_that_cannot_be_reached() {
+    let lane = Lane::take();
+    let pool = pool(&lane, 4, "--slots 2");
+    pool.until_status("every machine has a seat", |status| status.coordinators().len() == 4);
+    let sound = pool.holdfast("doctor", "").finish();
+    assert!(sound.code == Some(0) && sound.stdout.contains("ok      trial run"), "{}", sound.stdout);
+    pool.site.desk.drop_from(holdfast_testbed::pool::address_of("m4"), 100);
+    let unsound = pool.holdfast("doctor", "--quick").finish();
+    assert!(unsound.code == Some(1) && unsound.stdout.contains("FAILED  machine m4"), "{}", unsound.stdout);
+}

@@ -1,0 +1,79 @@
+//! What agents tell their operators, and what they hear from their clouds.
+
+use std::fs;
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::event::Kind;
+use holdfast_testbed::pool::Pool;
+use holdfast_testbed::site::Site;
+use holdfast_testbed::{programs, wait};
+
+use crate::{hardware, pool};
+
+#[test]
+fn metrics_and_logs_can_be_read_by_programs() {
+    let lane = Lane::take();
+    let pool = pool(&lane, 3, "--slots 2 --metrics 127.0.0.1:7409 --log-json");
+    programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
+    let mut job = pool.holdfast("run", "-n 6 --checkpoint-every 500ms ./logbook");
+    job.until_all_saved(6);
+    let mut scrape = pool.site.command(pool.host("m1"), "/usr/bin/python3");
+    scrape.args(["-c", "import http.client as h; c = h.HTTPConnection('127.0.0.1:7409'); c.request('GET', '/metrics'); print(c.getresponse().read().decode())"]);
+    let metrics = pool.site.start("scrape", &mut scrape).finish().succeeded().stdout;
+    for line in [
+        "holdfast_ranks 2",
+        "holdfast_copies 4",
+        "holdfast_pool_machines 3",
+        "# TYPE holdfast_pool_losses_total counter",
+    ] {
+        assert!(metrics.lines().any(|found| found == line), "no `{line}` in:\n{metrics}");
+    }
+    let log = fs::read_to_string(pool.site.path("logs/m1.log")).unwrap();
+    let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(lines.iter().any(|line| line["message"] == "listening" && line["name"] == "m1"), "{log}");
+}
+
+#[test]
+fn each_clouds_notice_moves_the_ranks_and_ends_the_agent() {
+    let (lane, clouds) = (Lane::take(), ["aws", "gcp", "azure"]);
+    let watching =
+        |cloud| hardware(&lane, &format!("--slots 2 --notices {cloud} --metadata-url http://127.0.0.1:8080"));
+    let machines: Vec<_> = clouds.map(watching).into_iter().chain(vec![hardware(&lane, "--slots 2"); 3]).collect();
+    let mut pool = Pool::found(Site::open(lane.cores()), &machines);
+    programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
+    let mut job = pool.holdfast("run", "-n 6 ./logbook");
+    job.until_printed(60);
+    for (machine, cloud) in ["m1", "m2", "m3"].into_iter().zip(clouds) {
+        let mut service = pool.site.command(pool.host(machine), "/usr/bin/python3");
+        service.arg(programs::repository().join("tests/programs/metadata.py")).arg("8080");
+        let mut service = pool.site.start(cloud, &mut service);
+        service.until("the agent asked again and again", |service| service.stderr().matches("GET").count() >= 3);
+        assert!(!job.history().ranks_on(machine).is_empty(), "{cloud}: it drained without notice");
+        fs::write(pool.site.path("work/notice"), "").unwrap();
+        assert!(wait::within(wait::PATIENCE, "the agent to end", || pool.agent_exit(machine)).success());
+        fs::remove_file(pool.site.path("work/notice")).unwrap();
+        job.until_recovered_from(&[machine]);
+    }
+    fs::write(pool.site.path("work/stop"), "").unwrap();
+    let history = job.finish().succeeded().history;
+    assert_eq!(history.kinds().find(|kind| matches!(kind, Kind::Restored { .. } | Kind::Lost { .. })), None);
+}
+
+#[test]
+fn a_terminal_gets_the_live_line_and_top() {
+    let lane = Lane::take();
+    let pool = pool(&lane, 3, "--slots 2");
+    programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
+    let at_terminal = |arguments: &str| {
+        let line = format!("stty rows 24 cols 120; {} {arguments}", programs::shipped("holdfast"));
+        let mut script = pool.site.command(&pool.site.desk, "script");
+        script.args(["--quiet", "--return", "--command", &line, "/dev/null"]);
+        pool.site.start("terminal", script.env("TERM", "xterm").env("HOLDFAST_POOL", pool.contacts()))
+    };
+    let mut job = at_terminal("run -n 4 --checkpoint-every 500ms ./logbook > output");
+    job.until("the live line", |job| job.stdout().contains("3 machines | 0 ranks recovering | oldest checkpoint"));
+    at_terminal("top")
+        .until("the job and machines", |top| ["./logbook", "m3", "2/2"].iter().all(|it| top.stdout().contains(it)));
+    fs::write(pool.site.path("work/stop"), "").unwrap();
+    assert!(job.finish().succeeded().stdout.contains("0 machines lost"));
+}
