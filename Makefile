@@ -6,11 +6,20 @@ CFLAGS = -std=c11 -O2 -g -ffp-contract=off -fno-math-errno -Wall -Wextra -Werror
 
 SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi
 
-.PHONY: dist test simulate lint demo packages clean
+PREFIX = /usr/local
+
+.PHONY: dist install tarball test simulate lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
 	@scripts/fill-dist.sh
+
+install: dist
+	scripts/install.sh dist "$(DESTDIR)$(PREFIX)"
+
+# Unpacks to a folder `holdfast` that works from any path.
+tarball: dist
+	tar --create --gzip --owner=0 --group=0 --transform 's,^dist,holdfast,S' --file build/holdfast.tar.gz dist
 
 test: lint dist build/python/ready
 	cargo test --workspace --no-fail-fast

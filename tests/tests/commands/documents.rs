@@ -25,7 +25,7 @@ fn the_tutorial_works_from_start_to_end() {
 
     let mut shell = site.command(&site.desk, "bash");
     shell.args(["-eux", "-o", "pipefail", "-c", &code("docs/tutorial.md", "sh")]).env_remove("HOLDFAST_TOKEN_FILE");
-    shell.env("PATH", format!("{}:/usr/bin:/bin", site.path("prefix/bin").display()));
+    shell.env("PATH", format!("{0}/bin:{0}/lib/holdfast/bin:/usr/bin:/bin", site.path("prefix").display()));
     let outcome = site.start("tutorial", &mut shell).finish().succeeded();
     assert!(outcome.stdout.contains("Safe to run") && outcome.stderr.contains("is lost, with rank"));
     assert!(fs::read_to_string(site.path("work/holdfast-report.html")).unwrap().contains("<svg"));
