@@ -3,10 +3,10 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-ranks=32
+ranks=16
 cores=$(nproc)
-steps=$((cores < 8 ? 600 * cores : 4800))
-ocean=(dist/bin/ocean --profile small --grid-for $ranks --steps "$steps" --report-every $((steps / 24)))
+steps=$((cores < 4 ? 144 * cores : 576))
+ocean=(dist/bin/ocean --grid 224x224 --steps "$steps" --report-every $((steps / 24)))
 
 folder=$(mktemp -d)
 launcher=
@@ -39,18 +39,18 @@ destroy() {
 }
 
 say "Undisturbed, on stock MPICH"
-mpiexec.mpich -n $((cores < 8 ? cores : 8)) "${ocean[@]}" >"$folder/expected" 2>/dev/null
+mpiexec.mpich -n $((cores < 4 ? cores : 4)) "${ocean[@]}" >"$folder/expected" 2>/dev/null
 tail -n 1 "$folder/expected"
 
 say "The same binary on Holdfast: $ranks ranks on 8 machines, three of which will be destroyed"
 touch "$folder/output"
-dist/bin/holdfast run -n $ranks --machines 8 --checkpoint-every 2s --events "$folder/events" "${ocean[@]}" \
+dist/bin/holdfast run -n $ranks --machines 8 --checkpoint-every 1s --events "$folder/events" "${ocean[@]}" \
   >"$folder/output" &
 launcher=$!
 tail --pid=$launcher -s 0.1 -n +1 -f "$folder/output" &
 
 lines=5
-for rank in 20 0 9; do
+for rank in 10 0 5; do
   await has_printed $lines
   machine=$(machine_of $rank)
   say "Destroying $machine, with its disk and rank $rank"
