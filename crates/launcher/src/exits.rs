@@ -46,9 +46,9 @@ impl Exits {
         }
     }
 
-    /// How the job ends, if it is time. `files_done` says that every file request so far has been carried out.
-    pub fn ending(&self, size: u32, files_done: bool, now: Instant) -> Option<Ending> {
-        let all = self.done == size && files_done;
+    /// How the job ends, if it is time. `served` says that no file request and no stderr is outstanding.
+    pub fn ending(&self, size: u32, served: bool, now: Instant) -> Option<Ending> {
+        let all = self.done == size && served;
         match &self.aborted {
             Some((ending, due)) => (all || now >= *due).then(|| ending.clone()),
             None => all.then(|| Ending { code: self.failed.map_or(0, |(_, code)| code), reason: None }),

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 /// How long the start of a line of rank 0 waits for its end. It may be a prompt, or a row of progress dots.
 const PROMPT_DELAY: Duration = Duration::from_millis(200);
+/// How long other ranks wait for the end of a line whose start has been printed.
+const COURTESY: Duration = Duration::from_secs(5);
 /// A longer line goes out in pieces. This is well below a stream's window, or the end of the line could never come.
 const LINE_MAX: usize = 1 << 20;
 
@@ -22,11 +24,18 @@ pub struct Chunk {
 pub(crate) struct Lines {
     unfinished: BTreeMap<u32, Vec<u8>>,
     prompt_due: Option<Instant>,
+    /// The rank in the middle of whose line the output stands.
+    speaker: Option<u32>,
+    /// Other ranks' chunks, which wait for the speaker.
+    withheld: Vec<Chunk>,
+    withheld_due: Option<Instant>,
     ready: Vec<Chunk>,
+    /// By rank, the bytes that are ready or taken, and not printed yet.
+    unprinted: BTreeMap<u32, usize>,
 }
 
 impl Lines {
-    pub fn push(&mut self, rank: u32, bytes: &[u8], now: Instant) {
+    pub fn push(&mut self, rank: u32, bytes: &[u8]) {
         let whole = bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
         if whole > 0 {
             self.unfinished.entry(rank).or_default().extend_from_slice(&bytes[..whole]);
@@ -37,8 +46,6 @@ impl Lines {
             line.extend_from_slice(&bytes[whole..]);
             if line.len() >= LINE_MAX {
                 self.release(rank);
-            } else if rank == 0 {
-                self.prompt_due.get_or_insert(now + PROMPT_DELAY);
             }
         }
     }
@@ -48,26 +55,79 @@ impl Lines {
         self.unfinished.get(&rank).map_or(0, Vec::len)
     }
 
-    /// Lets the rank's last line go out as it is.
-    pub fn release(&mut self, rank: u32) {
-        self.ready.extend(self.unfinished.remove(&rank).map(|bytes| Chunk { rank, bytes }));
-        self.prompt_due.take_if(|_| rank == 0);
-    }
-
-    pub fn release_all(&mut self) {
-        while let Some(&rank) = self.unfinished.keys().next() {
-            self.release(rank);
+    /// The rank has ended, so its last line goes out as it is.
+    pub fn finish(&mut self, rank: u32) {
+        self.release(rank);
+        if self.speaker == Some(rank) {
+            self.give_way();
         }
     }
 
+    pub fn finish_all(&mut self) {
+        self.speaker.into_iter().for_each(|speaker| self.finish(speaker));
+        while let Some(&rank) = self.unfinished.keys().next() {
+            self.release(rank);
+        }
+        self.ready.append(&mut self.withheld);
+    }
+
+    fn release(&mut self, rank: u32) {
+        self.prompt_due.take_if(|_| rank == 0);
+        if let Some(bytes) = self.unfinished.remove(&rank) {
+            self.emit(Chunk { rank, bytes });
+        }
+    }
+
+    fn emit(&mut self, chunk: Chunk) {
+        if self.speaker.is_some_and(|speaker| speaker != chunk.rank) {
+            return self.withheld.push(chunk);
+        }
+        self.speaker = (chunk.bytes.last() != Some(&b'\n')).then_some(chunk.rank);
+        *self.unprinted.entry(chunk.rank).or_default() += chunk.bytes.len();
+        self.ready.push(chunk);
+        if self.speaker.is_none() {
+            self.give_way();
+        }
+    }
+
+    fn give_way(&mut self) {
+        (self.speaker, self.withheld_due) = (None, None);
+        std::mem::take(&mut self.withheld).into_iter().for_each(|chunk| self.emit(chunk));
+    }
+
+    /// Some of what was taken has been printed.
+    pub fn printed(&mut self, rank: u32, length: usize) {
+        let unprinted = self.unprinted.get_mut(&rank).expect("it was taken");
+        *unprinted -= length;
+        if *unprinted == 0 {
+            self.unprinted.remove(&rank);
+        }
+    }
+
+    /// Whether all whole lines are printed.
+    pub fn is_idle(&self) -> bool {
+        self.unprinted.is_empty() && self.withheld.is_empty()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
-        self.prompt_due
+        self.prompt_due.into_iter().chain(self.withheld_due).min()
     }
 
     /// All that can be printed now.
     pub fn take(&mut self, now: Instant) -> Vec<Chunk> {
+        // While a rank's output waits for the reader, the end of its line may be waiting for room in the window.
+        let is_its_turn = |lines: &Lines, rank| !lines.unprinted.contains_key(&rank);
+        let prompting = self.unfinished.contains_key(&0) && is_its_turn(self, 0);
+        self.prompt_due = prompting.then(|| self.prompt_due.unwrap_or(now + PROMPT_DELAY));
         if self.prompt_due.is_some_and(|due| now >= due) {
             self.release(0);
+        }
+        if let Some(speaker) = self.speaker.filter(|_| !self.withheld.is_empty()) {
+            let is_blocked = self.unprinted.get(&speaker).is_some_and(|bytes| *bytes >= LINE_MAX);
+            self.withheld_due = (!is_blocked).then(|| self.withheld_due.unwrap_or(now + COURTESY));
+        }
+        if self.withheld_due.is_some_and(|due| now >= due) {
+            self.give_way();
         }
         std::mem::take(&mut self.ready)
     }
@@ -77,34 +137,65 @@ impl Lines {
 mod tests {
     use super::*;
 
-    fn text(chunks: Vec<Chunk>) -> String {
+    /// Takes what is ready, and prints it.
+    fn print(lines: &mut Lines, now: Instant) -> String {
+        let chunks = lines.take(now);
+        chunks.iter().for_each(|chunk| lines.printed(chunk.rank, chunk.bytes.len()));
         String::from_utf8(chunks.into_iter().flat_map(|chunk| chunk.bytes).collect()).unwrap()
+    }
+
+    /// The start of a line of rank 0 is printed.
+    fn prompted(now: Instant) -> Lines {
+        let mut lines = Lines::default();
+        lines.push(0, b"how many? ");
+        assert_eq!(print(&mut lines, now), "");
+        assert_eq!(print(&mut lines, now + PROMPT_DELAY), "how many? ");
+        lines
     }
 
     #[test]
     fn ranks_do_not_print_into_each_others_lines() {
         let (mut lines, now) = (Lines::default(), Instant::now());
-        lines.push(1, b"one\ntw", now);
-        lines.push(2, b"eins\nzw", now);
-        lines.push(1, b"o\nthr", now);
-        assert_eq!(text(lines.take(now + Duration::from_secs(60))), "one\neins\ntwo\n");
-        lines.release_all();
-        assert_eq!(text(lines.take(now)), "thrzw");
+        lines.push(1, b"one\ntw");
+        lines.push(2, b"eins\nzw");
+        lines.push(1, b"o\nthr");
+        assert_eq!(print(&mut lines, now), "one\neins\ntwo\n");
+        assert_eq!(lines.deadline(), None);
+        lines.finish_all();
+        assert_eq!(lines.take(now).into_iter().flat_map(|chunk| chunk.bytes).collect::<Vec<_>>(), b"thrzw");
     }
 
     #[test]
-    fn a_prompt_of_rank_0_appears_after_a_moment() {
+    fn other_ranks_wait_for_the_end_of_a_prompt() {
+        let now = Instant::now();
+        let mut lines = prompted(now);
+        lines.push(1, b"one\n");
+        assert_eq!(print(&mut lines, now), "");
+        lines.push(0, b"three\n");
+        assert_eq!(print(&mut lines, now), "three\none\n");
+    }
+
+    #[test]
+    fn other_ranks_do_not_wait_for_ever() {
+        let now = Instant::now();
+        let mut lines = prompted(now);
+        lines.push(1, b"one\n");
+        assert_eq!(print(&mut lines, now), "");
+        assert_eq!(print(&mut lines, now + COURTESY), "one\n");
+    }
+
+    #[test]
+    fn a_line_that_a_slow_reader_has_cut_short_is_no_prompt() {
         let (mut lines, now) = (Lines::default(), Instant::now());
-        lines.push(0, b"how many? ", now);
-        assert_eq!(text(lines.take(now)), "");
-        assert_eq!(text(lines.take(lines.deadline().unwrap())), "how many? ");
-        assert_eq!(lines.deadline(), None);
+        lines.push(0, b"one\ntw");
+        assert_eq!(lines.take(now).len(), 1);
+        assert_eq!(lines.take(now + COURTESY), []);
     }
 
     #[test]
     fn output_without_line_ends_does_not_fill_the_window() {
-        let (mut lines, now) = (Lines::default(), Instant::now());
-        lines.push(3, &vec![b'x'; LINE_MAX], now);
-        assert_eq!(text(lines.take(now)).len(), LINE_MAX);
+        let mut lines = Lines::default();
+        lines.push(3, &vec![b'x'; LINE_MAX]);
+        assert_eq!(print(&mut lines, Instant::now()).len(), LINE_MAX);
     }
 }

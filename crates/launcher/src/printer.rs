@@ -3,12 +3,17 @@
 use std::io;
 use std::sync::mpsc::{Sender, channel};
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use holdfast_protocol::{Lane, Rank, Stream};
 
 use crate::lines::{Chunk, Lines};
 use crate::mailbox::{Mail, Remote};
+
+/// Less than this cannot have filled a stream's window.
+const FLOOD: usize = 1 << 20;
+/// Ample time for a sender to use a window that has opened.
+const LULL: Duration = Duration::from_secs(1);
 
 /// Where the job's stdout or stderr goes.
 pub trait Sink: Send {
@@ -21,6 +26,8 @@ pub(crate) struct Printer {
     /// Bounded by the streams' windows, which open only as chunks are printed.
     queue: Sender<Vec<Chunk>>,
     thread: JoinHandle<()>,
+    arrived: usize,
+    stirred: Instant,
 }
 
 impl Printer {
@@ -36,7 +43,23 @@ impl Printer {
                 session.post(Mail::Printed(chunks.iter().map(|it| (stream(it), it.bytes.len() as u64)).collect()));
             }
         });
-        Printer { lines: Lines::default(), queue, thread }
+        Printer { lines: Lines::default(), queue, thread, arrived: 0, stirred: Instant::now() }
+    }
+
+    pub fn push(&mut self, rank: u32, bytes: &[u8], now: Instant) {
+        self.lines.push(rank, bytes);
+        (self.arrived, self.stirred) = (self.arrived + bytes.len(), now);
+    }
+
+    pub fn printed(&mut self, rank: u32, length: usize, now: Instant) {
+        self.lines.printed(rank, length);
+        self.stirred = now;
+    }
+
+    /// Whether ranks that have exited have no more to send, for a lane whose end they do not tell. Their last bytes
+    /// travel ahead of their exits, unless the window held those back.
+    pub fn has_run_dry(&self, now: Instant) -> bool {
+        self.arrived < FLOOD || self.lines.is_idle() && now >= self.stirred + LULL
     }
 
     /// Hands over the lines that are ready.

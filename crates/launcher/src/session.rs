@@ -179,7 +179,7 @@ impl Session {
         };
         for mut printer in [self.stdout, self.stderr] {
             if matches!(parting, Parting::Ended(_)) {
-                printer.lines.release_all();
+                printer.lines.finish_all();
             }
             printer.finish();
         }
@@ -252,7 +252,13 @@ impl Session {
     fn read_mail(&mut self) {
         while let Ok(mail) = self.mail.try_recv() {
             match mail {
-                Mail::Printed(lengths) => lengths.into_iter().for_each(|(stream, length)| self.publish(stream, length)),
+                Mail::Printed(lengths) => {
+                    for (stream, length) in lengths {
+                        let printer = if stream.lane == Lane::Stdout { &mut self.stdout } else { &mut self.stderr };
+                        printer.printed(stream.from.0, length as usize, Instant::now());
+                        self.publish(stream, length);
+                    }
+                }
                 Mail::CannotPrint(error) if error.kind() == ErrorKind::BrokenPipe => {
                     self.end(Ending { code: BROKEN_PIPE, reason: Some("the reader of stdout has gone".into()) });
                 }
@@ -285,8 +291,8 @@ impl Session {
         let now = Instant::now();
         for (stream, bytes) in std::mem::take(&mut self.tapes.arrivals) {
             match stream.lane {
-                Lane::Stdout => self.stdout.lines.push(stream.from.0, &bytes, now),
-                Lane::Stderr => self.stderr.lines.push(stream.from.0, &bytes, now),
+                Lane::Stdout => self.stdout.push(stream.from.0, &bytes, now),
+                Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
                 Lane::Files => {
                     self.files.feed(stream.from.0, &bytes);
                     self.publish(stream, bytes.len() as u64);
@@ -339,13 +345,13 @@ impl Session {
                 };
                 // The rank's last line has no end.
                 if published(rank, lane) + lines.held(rank.0) as u64 >= end {
-                    lines.release(rank.0);
+                    lines.finish(rank.0);
                 }
             }
         }
         let now = Instant::now();
         self.exits.settle(published, now);
-        if let Some(ending) = self.exits.ending(size, self.files.is_idle(), now) {
+        if let Some(ending) = self.exits.ending(size, self.files.is_idle() && self.stderr.has_run_dry(now), now) {
             self.end(ending);
         }
     }

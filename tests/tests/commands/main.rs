@@ -4,6 +4,7 @@ mod checking;
 mod documents;
 mod launchers;
 mod monitoring;
+mod pipes;
 mod staging;
 
 use holdfast_testbed::cores::Lane;
