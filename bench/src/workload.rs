@@ -9,7 +9,6 @@ use holdfast_testbed::{cores, programs};
 
 #[derive(clap::Args)]
 #[group(skip)]
-#[group(skip)]
 pub struct Options {
     /// The solver's profile
     #[arg(long, default_value = "main", value_parser = ["main", "fine", "heavy", "small"])]

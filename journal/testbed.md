@@ -1,0 +1,42 @@
+# The solver and the testbed
+
+## One output for any number of ranks
+
+Stock MPICH spins, so it cannot run 16 ranks a core; yet it has to be both the oracle and the yardstick for a
+job that does. So `ocean` prints the same bytes for any rank count on one grid (checked at 1, 3, 7, 8 and 12
+ranks). That chose Jacobi sweeps, tiles made of whole 8 x 8 blocks so that every multigrid level splits at the
+same places, fixed-point sums, and a hash that adds over cells. The price is that `ocean` cannot see a changed
+reduction order or a forgotten wildcard, which `tests/programs/sums.c` and `tickets.c` are for.
+
+The coarsest level is not gathered: at 16,000 ranks that would measure one gather. The free-surface term makes
+the operator diagonally dominant there, so two sweeps do.
+
+Land is computed too, cheaply. Zeros on land would have made a fifth of the state compressible.
+
+A wrong guess: `heavy` with the tile of `main` and more fields sent 101 MB/s for 8 ranks, not 200. A core gets
+through state at a fixed rate, so the halo rate depends on the tile's side alone; 48 cells gave 236 MB/s.
+"5 MB/s sent a machine" may count all halos or only those that leave the machine. `main` sends 20 MB/s, of which
+5.0 leave an inner 4 x 4 patch, on a 2.3 GHz Xeon; on a slower core only the first reading holds.
+
+## Machines are anonymous namespaces
+
+`ip netns add` needs root, unique names and a clean-up that a killed test never runs. Here a machine is a
+shell that is process 1 of its own process, network and mount namespaces and reads a pipe from the test. When the
+pipe closes, for whatever reason, the kernel kills all that the machine ran. The switch is in a namespace too, so
+every pool can use the same addresses, and inside a user namespace none of it needs root.
+
+A silent loss takes the port off the bridge and leaves the link up. Taking the link down would tell the machine.
+
+Tests run on lanes of four cores, one test to a lane, so that a large host runs eight at once and a small one
+runs them in turn. A loss during replay is not left to luck: the test stops the replacement's process, and checks
+that it had not caught up.
+
+## What the first runs found
+
+45 of 47 tests passed at first. The other two were mended in the system, with the tests unchanged.
+
+- Three seats drained one after another, each destroyed as soon as `drain` returned, cost the majority: `drain`
+  returned while etcd still counted the machine's vote.
+- On four machines one used 408 MiB of disk. That is etcd's 122 MiB and two generations of 12 ranks' images, where
+  an even share is 8 ranks: the machine left over from the triples burdened two others and held nothing. Such
+  machines now relieve the others at launch, at the cost of a few more sets of holders.
