@@ -82,6 +82,8 @@ pub struct Gauges {
 /// One line of a holder's file for a job. Applied in order, the records give back what it held.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
+    /// Its place in the file. After one that was not written, the rest do not count.
+    pub line: usize,
     pub rank: Rank,
     pub journal: Option<Piece>,
     pub checkpoints: Option<Box<Checkpoints>>,

@@ -81,6 +81,7 @@ pub(crate) struct Keep {
     /// More has changed than journals growing, so the records must be written afresh.
     reshaped: bool,
     appends: u32,
+    lines: usize,
     /// The last write to be issued, the last to be answered, and the last that replaced the records.
     issued: u64,
     answered: u64,
@@ -92,7 +93,7 @@ impl Keep {
     /// What an earlier life of this machine left on its disk.
     pub fn load(records: Vec<Record>, parcels: Vec<Parcel>) -> Keep {
         let mut keep = Keep { stored: parcels.into_iter().collect(), reshaped: true, ..Keep::default() };
-        for record in records {
+        for (_, record) in records.into_iter().enumerate().take_while(|(line, record)| record.line == *line) {
             let estate = keep.estates.entry(record.rank).or_default();
             record.journal.into_iter().for_each(|piece| estate.journal.extend(piece));
             record.checkpoints.into_iter().for_each(|checkpoints| estate.checkpoints = *checkpoints);
@@ -283,13 +284,14 @@ impl Keep {
 
     fn persist(&mut self, storage: &mut dyn Storage) {
         let replace = std::mem::take(&mut self.reshaped) || self.appends >= APPENDS;
-        let mut records = Vec::new();
+        let (mut records, first) = (Vec::new(), if replace { 0 } else { self.lines });
         for (&rank, estate) in &mut self.estates {
             let written = estate.written.replace((estate.journal.tip(), estate.settled)).filter(|_| !replace);
             let journal = estate.journal.piece_after(written.map(|(tip, _)| tip));
             if journal.is_some() || written.is_none_or(|(_, settled)| settled != estate.settled) {
                 let checkpoints = replace.then(|| Box::new(estate.checkpoints.clone()));
                 records.push(Record {
+                    line: first + records.len(),
                     rank,
                     journal,
                     checkpoints,
@@ -299,7 +301,7 @@ impl Keep {
             }
         }
         if replace || !records.is_empty() {
-            self.issued += 1;
+            (self.issued, self.lines) = (self.issued + 1, first + records.len());
             (self.appends, self.replacing) =
                 if replace { (0, self.issued) } else { (self.appends + 1, self.replacing) };
             storage.persist(records, replace, self.issued);
