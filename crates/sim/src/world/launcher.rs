@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use holdfast_protocol::pool::{Ending, JobSpec};
-use holdfast_protocol::{Errand, JobId, Lane, Launcher, Millis, Offset, Rank, Stamp, Stream};
+use holdfast_protocol::{Epoch, Errand, JobId, Lane, Launcher, Millis, Offset, Rank, Stamp, Stream};
 use std::collections::BTreeMap;
 
 use super::{Event, Local, Node, Role, SiteId, World};
-use crate::check::Sight;
+use crate::check::{Promise, Sight};
 use crate::host::Body;
 use crate::host::tapes::{Memory, Tape};
 use crate::program::file_reply;
@@ -20,6 +20,10 @@ pub(super) struct Console {
     published: BTreeMap<Stream, Vec<u8>>,
     /// The ranks that have exited, and whose output is all in.
     complete: u32,
+    /// For each rank that is being flushed: whose request waits for that, and what it had written by then.
+    flushing: BTreeMap<Rank, (Rank, Option<(Epoch, Offset)>)>,
+    flushed: Vec<Rank>,
+    attached: bool,
 }
 
 /// What a launcher keeps on disk for the next.
@@ -74,7 +78,16 @@ impl World<'_> {
             published = legacy.published;
         }
         let launcher = Launcher::new(id, errand, Vec::new(), self.clock(site));
-        let role = Role::Launcher(Box::new(Console { launcher, job, memory, published, complete: 0 }));
+        let role = Role::Launcher(Box::new(Console {
+            launcher,
+            job,
+            memory,
+            published,
+            complete: 0,
+            flushing: BTreeMap::new(),
+            flushed: Vec::new(),
+            attached: false,
+        }));
         self.sites[site].node = Some(Node { id, role, body: Body::default(), poll_at: None, scout_at: 0 });
         self.trace(site, || format!("LAUNCHES as {id}"));
         self.schedule_at(site, 0, Local::Publish);
@@ -108,7 +121,11 @@ impl World<'_> {
             return self.scout(site);
         };
         let ending = console.launcher.pool().jobs.get(&job).and_then(|job| job.ending.clone());
-        if !delivered.is_empty() {
+        let known = console.flushed.len();
+        console.flushed.extend(std::iter::from_fn(|| console.launcher.next_flushed()));
+        // A launcher that has just attached may have requests left from the last.
+        let attached = console.launcher.job().is_some() && !std::mem::replace(&mut console.attached, true);
+        if !delivered.is_empty() || console.flushed.len() > known || attached {
             let delay = self.up_to(self.scenario.delays.disk);
             self.schedule_at(site, delay, Local::Publish);
         }
@@ -143,11 +160,7 @@ impl World<'_> {
             published.extend(&bytes);
             let end = published.len() as Offset;
             console.memory.has_read(stream, end);
-            if stream.lane == Lane::Files {
-                let back = Stream { from: Rank::LAUNCHER, to: stream.from, lane: Lane::Files };
-                console.memory.write(back, at, &bytes.chunks(8).flat_map(file_reply).collect::<Vec<_>>());
-                console.launcher.handle_wrote(back, now);
-            }
+
             // A rank keeps its exit for any later launcher.
             if stream.lane != Lane::Exit {
                 console.launcher.handle_published(&[(stream, end)], now, &mut console.memory);
@@ -163,7 +176,54 @@ impl World<'_> {
         }
         if let Some(job) = console.job {
             news.iter().for_each(|(stream, bytes)| self.see(Sight::Published { job, stream: *stream, bytes }));
+            self.serve_files(site, job);
         }
         self.poll(site);
+    }
+
+    /// Each request waits for all that the next rank has written, as if that rank had the same file open.
+    fn serve_files(&mut self, site: SiteId, job: JobId) {
+        let (now, size) = (self.clock(site), self.scenario.jobs[site].program.size);
+        let requests = |rank| Stream { from: rank, to: Rank::LAUNCHER, lane: Lane::Files };
+        let replies = |rank| Stream { from: Rank::LAUNCHER, to: rank, lane: Lane::Files };
+        let answered =
+            |console: &Console, rank| console.memory.logs.get(&replies(rank)).map_or(0, |log| log.tape.end());
+        while let Some(writer) = self.console(site).flushed.pop() {
+            let current = self.ledger.pool.jobs[&job].locate(writer).map(|(epoch, _)| epoch);
+            let console = self.console(site);
+            let (asker, written) = console.flushing.remove(&writer).expect("only what was asked for is flushed");
+            let at = answered(console, asker);
+            let unanswered = &console.published[&requests(asker)][at as usize..];
+            console.memory.write(replies(asker), at, &unanswered.chunks(8).flat_map(file_reply).collect::<Vec<_>>());
+            console.launcher.handle_wrote(replies(asker), now);
+            let arrived = console.published.get(&requests(writer)).map_or(0, Vec::len) as Offset;
+            if written.is_some_and(|(epoch, end)| Some(epoch) == current && arrived < end) {
+                self.violate(
+                    Promise::Output,
+                    format!("rank {writer} is called flushed at {arrived}, but wrote {written:?}"),
+                );
+            }
+            self.mark(site, "a rank's files are flushed");
+        }
+        for asker in (0..size).map(Rank) {
+            let (writer, console) = (Rank((asker.0 + 1) % size), self.console(site));
+            let waits = console
+                .published
+                .get(&requests(asker))
+                .is_some_and(|all| all.len() as Offset > answered(console, asker));
+            if waits && console.launcher.job().is_some() && !console.flushing.contains_key(&writer) {
+                console.launcher.flush(writer);
+                let written = self.written_by(job, requests(writer));
+                self.console(site).flushing.insert(writer, (asker, written));
+            }
+        }
+    }
+
+    /// How much the current process of a stream's sender has written, and its agent has been told of.
+    fn written_by(&mut self, job: JobId, stream: Stream) -> Option<(Epoch, Offset)> {
+        let (epoch, host) = self.ledger.pool.jobs[&job].locate(stream.from)?;
+        let wing = self.wing(self.directory[&host], job)?;
+        wing.processes.get(&stream.from).filter(|process| process.epoch == epoch)?;
+        Some((epoch, wing.memory.logs.get(&stream).filter(|log| log.reported)?.tape.end()))
     }
 }
