@@ -72,6 +72,18 @@ impl Copysets<'_> {
         post.wanted_holders().filter(suits).take(COPIES).collect()
     }
 
+    /// Nothing is saved in so small a pool, but a local copy still lets logs be trimmed. If there is no room for that
+    /// either, the present holders stay: one of them has on disk all that has been relied on.
+    fn make_do(&self, post: &Post, home: MachineId, chosen: &mut Vec<MachineId>) {
+        let is_full = |machine: &MachineId| self.members.live.get(machine).is_some_and(|member| member.disk_full);
+        if is_full(&home) && chosen.is_empty() {
+            chosen.extend(post.wanted_holders().filter(is_full));
+        }
+        if !is_full(&home) || chosen.is_empty() {
+            chosen.push(home);
+        }
+    }
+
     fn best_addition(&self, post: &Post, home: MachineId, chosen: &[MachineId], ranks: u32) -> Option<MachineId> {
         let set = || chosen.iter().chain([&home]);
         let strangers = self.by_partners.iter().take(SHORTLIST).map(|(_, _, machine)| machine);
@@ -151,8 +163,7 @@ impl Job {
             let mut chosen = sets.kept(&group[0], home);
             while chosen.len() < COPIES {
                 let Some(holder) = sets.best_addition(&group[0], home, &chosen, group.len() as u32) else {
-                    // Nothing is saved in so small a pool, but a local copy still lets logs be trimmed.
-                    chosen.push(home);
+                    sets.make_do(&group[0], home, &mut chosen);
                     break;
                 };
                 chosen.push(holder);
