@@ -110,3 +110,24 @@ fn a_burst_that_takes_a_rank_and_both_holders_stops_the_job_and_names_it() {
     assert_eq!(outcome.violation, None);
     assert!(outcome.endings[0].reason.as_ref().unwrap().contains("every sound copy of rank 0 is lost"));
 }
+
+#[test]
+fn disks_fill_one_after_another_before_a_power_cut() {
+    let scenario = |seed: u64| {
+        let fill = |turn: u64| (At(4_000 + 800 * turn), FillDisk(Any((seed + turn * (1 + seed % 2)) as usize), 4_000));
+        let faults = (0..3).map(fill).chain([(At(7_000), PowerCut(3_000))]).collect();
+        let mut scenario = Scenario { faults, ..Scenario::plain(seed, 3, 4) };
+        scenario.jobs[0].checkpoint_every = Some(60_000);
+        scenario
+    };
+    assert_completes(scenario, &["records do not fit on the disk", "decree Revive"]);
+}
+
+#[test]
+fn a_seats_clock_jumps_while_a_job_waits_for_its_copies() {
+    let away = |target| Restart(target, DiskFate::Same, 6_000);
+    let burst = Burst(vec![away(HostOf(0)), away(HolderOf(0, 0)), away(HolderOf(0, 1))]);
+    let jumps = Burst((0..9).map(|turn| ClockJump(Any(turn), 200_000)).collect());
+    let scenario = |seed| Scenario::plain(seed, 12, 1).with(At(5_000), burst.clone()).with(At(9_000), jumps.clone());
+    assert_completes(scenario, &["an agent has overslept", "decree Revive"]);
+}
