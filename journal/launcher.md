@@ -1,0 +1,61 @@
+# The launcher and the command
+
+## A job outlives its launcher
+
+Ranks trim their output once the launcher says that it is published, and the launcher alone has the job's files open and
+the replies that a replay will ask for again. So a second launcher needs the first one's state, and the first may die at
+any instruction.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep the state in the pool, as one more rank with holders | It would outlive the launcher's computer, but the files that it describes would not. Every file call would wait for two machines. |
+| Record offsets after each write to stdout | A kill between the two doubles a batch, and a write to a full pipe can stop anywhere for any time. |
+| **A spool and a diary on the launcher's disk** | Chosen. It also gives `logs`, `--detach` and `report` for nothing. It costs a second copy of stdout and of each input that is read. |
+
+Output is *published* when it is in the spool, whose length for each rank is the offset to ask for; nothing else has to
+agree with it. *Shown* is a separate cursor. For a file, the cursor notes where the write begins, and the successor reads
+the file to see how far it got. For a pipe, writes are at most `PIPE_BUF`, so only the instant after one is in doubt.
+
+The diary is written before any reply leaves, and the successor repeats the requests after its last entry. Most can be
+repeated. An append cannot, so the file's size is noted first and the successor cuts it back. For a rename or a command
+there is no such trick, and `attach` refuses rather than guess. Neither file is synced: that would be worth nothing
+unless the job's own files were synced with them. A test kills twelve launchers of one job in a row.
+
+## Whole lines
+
+Rank 0's unfinished line is printed after 200 ms, since it may be a prompt. The first version stopped there, and a test
+with a slow reader broke lines in two ways: the stream's window closed in the middle of a line, which looked like a
+prompt, and on a loaded host the end of an ordinary line came late. Now the delay runs only while rank 0 has nothing
+waiting for the reader, and other ranks wait up to 5 s for a line that has been begun.
+
+A rank's exit record cannot say where its stderr ends, because a replay may print more or less there. Its last bytes
+travel ahead of the record unless the window holds them back, so after a megabyte of stderr the launcher also waits for a
+second of silence. That is a guess about time, but only stderr rests on it.
+
+## A local pool
+
+Its agents are real processes, so that `run`, `chaos` and `check` exercise what a cluster does. They die with the launcher
+by the parent-death signal. A shell that blocks on a pipe, which the launcher and the agents hold open, deletes their
+folder, so that happens after SIGKILL too.
+
+`holdfast run -n 8` of an empty program first took 0.47 to 0.70 s. `strace` showed 0.4 s with nothing happening: each
+agent proposed its own joining before it had reached the store, and then waited out the interval between proposals.
+With that fixed the median of 11 runs was 0.18 s (0.10 to 0.37), on a host with a load of 200 on 32 cores.
+
+## Staging
+
+The ledger takes entries of about a megabyte, and a launcher listens on no port and may be gone when a latecomer joins.
+So the launcher gives the files to the seats, and every machine fetches them from a random peer as soon as it hears of the
+job. They lie in each agent's own folder, at different paths, and the restorer is told where to look. Inputs need no
+staging, since they are read through the launcher.
+
+## Tried by hand
+
+These need daemons that `make test` should not install on anybody's machine.
+
+- `promtool check metrics` from Debian 12 passes on a working agent's metrics.
+- Debian 12's Slurm, on one host, ran `deploy/slurm/agent.sbatch` as an array of three under `ocean`. `scontrol requeue`
+  of one signalled its ranks too, which were restored; the element later rejoined and took ranks back. SIGTERM to the
+  batch shell alone moved ranks with no replay. The output equalled an undisturbed run's.
+- The report was read in Chromium for a real run with 62 losses, and for made-up events of 16,000 ranks and 3,338 losses
+  in 72 hours. Those were 187 MB, and gave a page of 389 kB in 1.6 s.
