@@ -56,6 +56,7 @@ fn start(thread_level: i32) -> Result {
     datatype::predefined::install();
     reduction::install();
     group::install();
+    super::topologies::install_fortran_markers();
     info::install();
     communicator::install(world.rank, world.size);
     STARTED.get_or_init(|| Started { thread_level, main_thread: this_thread(), rank: world.rank });

@@ -19,6 +19,21 @@ static MPI_UNWEIGHTED: &i32 = &NO_WEIGHTS[0];
 #[unsafe(no_mangle)]
 static MPI_WEIGHTS_EMPTY: &i32 = &NO_WEIGHTS[1];
 
+#[unsafe(no_mangle)]
+static mut MPIR_C_MPI_UNWEIGHTED: Option<&i32> = None;
+#[unsafe(no_mangle)]
+static mut MPIR_C_MPI_WEIGHTS_EMPTY: Option<&i32> = None;
+
+/// `mpi_f08` reads its copies of the two markers from variables that its own library defines too, and leaves null.
+/// The loader binds these writes to whichever definition won.
+pub fn install_fortran_markers() {
+    // SAFETY: this runs once, in `MPI_Init`, before anything reads them.
+    unsafe {
+        (&raw mut MPIR_C_MPI_UNWEIGHTED).write_volatile(Some(MPI_UNWEIGHTED));
+        (&raw mut MPIR_C_MPI_WEIGHTS_EMPTY).write_volatile(Some(MPI_WEIGHTS_EMPTY));
+    }
+}
+
 fn is_weighted(weights: Array<i32>) -> bool {
     weights.address() != NO_WEIGHTS.as_ptr() as usize
 }
