@@ -1,0 +1,72 @@
+# The MPI library
+
+Timings are from one 32-core Xeon shared with other heavy work (load average 50 to 200), so trust only the ratios.
+
+## One definition a call
+
+MPICH exports about 1,290 MPI functions: plain and profiled, blocking and immediate, `int` and large-count. A
+`macro_rules` table would repeat every signature, and a code generator would hide the code from the compiler's tools.
+Each call is instead one safe Rust function with typed arguments, and an attribute (`crates/mpi-bindings`) derives up
+to eight symbols from it. Argument checks live in the argument types, so no call can forget them.
+
+The large-count forms work although they are MPI-4. Once the symbols exist, mpi4py's wheel calls them by preference.
+
+## Pulling messages lazily
+
+A library that drains every port whenever it is called has state that depends on timing, and would have to record each
+arrival. Here a message stays in its port until a wait needs it. A named receive, and every blocking collective, then
+reads one port and records nothing. Only wildcards, tests, waits for any, and waits beside a non-blocking collective
+make recorded choices. The price is that a wildcard may take a later message from one sender before an earlier one
+from another, which the standard allows and MPICH seldom does.
+
+**Wrong guess:** that a synchronous send could be served when the receiver's wait for another port went to sleep. A ring
+of `Irecv`, `Ssend`, `Wait` on 4 ranks took 2,056 µs a step on one machine (MPICH: 3.3), since every rank first spun out
+its time. A rank that has ever used a synchronous send now watches its other posted ports as it waits: 1.7 µs on one
+machine, and 285 instead of 3,103 across four.
+
+**Wrong guess:** that clocks were cheap enough to record every time. MPICH's test `bsendpending` spins on `MPI_Wtime`
+for two seconds, which swamped the agents until they were declared lost, over and over. A clock in a tight loop now ticks
+every 20 µs, and repeats leave no record (`rank/src/readings.rs`). The test that guards this lost the job without it.
+
+## Communicators without agreement
+
+The usual context is a small number found by a reduction over masks, which needs great care when several `MPI_Comm_idup`
+overlap. Ours is 64 bits: the world rank that minted it and that rank's serial number. It costs one broadcast and never
+runs out. The envelope needs no source, since the port gives it.
+
+## Collectives
+
+Each is an `async fn`, run on the stack by the blocking call and boxed by the non-blocking one. Sends are eager, so a
+collective only ever waits for one named message, and the executor is a loop.
+
+Recursive doubling takes log p steps, but every rank sends across the network in most of them: with 16,000 ranks on
+1,000 machines, 160,000 messages between machines an allreduce. A binomial tree over aligned blocks of ranks sends about
+2,000, in 2 log p steps. We use the tree, and let its top four leaders tell each other directly, which saves three of the
+slowest hops. Those figures are arithmetic, not measurements. Large vectors are halved among neighbours first. All
+variants bracket their operands alike, so the threshold between them cannot change a bit; `tests/programs/promised.c`
+checks that against the formula.
+
+## Small messages
+
+Round trip of 8 bytes between two ranks of one machine, in µs. Each figure is the median of 15 interleaved runs, of each
+run's best batch of 500.
+
+| | Ping-pong | Allreduce |
+| --- | --- | --- |
+| MPICH 4.0.2 (two series) | 0.81, 0.74 | 0.62, 0.56 |
+| First version, logging on | 0.98 | 0.67 |
+| Now | 0.76, 0.75 | 0.64, 0.65 |
+
+That is level with MPICH, not clearly ahead. Half of the time is two cache misses, one for the tape's end and one for
+the bytes. What helped, together: prefetching the bytes while spinning on the end, not posting a blocking receive that
+has no rival, and keeping the reader's and writer's words in separate pairs of cache lines. Prefetching ahead of the
+writer did nothing. Putting small payloads in the line that holds the end is untried.
+
+## Conformance
+
+The results are in [docs/supported-mpi.md](../docs/supported-mpi.md). The outside suites found where programs can tell
+MPICH's reading of the standard from ours, and we follow MPICH in each: how `MPI_Dims_create` breaks ties, who gets a
+zero-dimensional `MPI_Cart_sub`, freeing a key twice, and what a C++ error handler returns.
+
+With the recording of blocking choices switched off on purpose, the master and worker example and
+`tests/programs/modes.c` both fail. The runtime's comparison of replayed sends stops the job before their own audits do.
