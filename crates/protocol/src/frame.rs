@@ -125,6 +125,8 @@ pub enum StreamFrame {
         credit: Offset,
         digests: Vec<Digest>,
     },
+    /// From the sender: it knows now how far it has to come to catch up.
+    Resumed,
     /// `replayable` is where the sender's saved checkpoint stands; digests before that are of no use.
     Data {
         start: Offset,
@@ -203,7 +205,7 @@ pub struct Call {
     pub relied_on: Stamp,
     /// Every outcome stamped below this is on its holders' disks.
     pub durable: Stamp,
-    /// At the last call, no rank was replaying.
+    /// At the last two calls, no rank was replaying.
     pub all_caught_up: bool,
     pub order: Option<Order>,
     pub interval: Millis,

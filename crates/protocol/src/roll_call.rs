@@ -15,7 +15,7 @@ use crate::schedule;
 const FAN_OUT: usize = 8;
 /// The pauses between calls: when somebody waits for them, while a checkpoint or replay is under way, and otherwise.
 const HURRIED: Millis = 4;
-const BUSY: Millis = 80;
+const BUSY: Millis = 60;
 const IDLE: Millis = 300;
 
 /// A call that this machine has yet to answer.
@@ -33,6 +33,8 @@ struct Chair {
     /// When the next call is due; none while one is out, or while none may be made.
     due: Option<Millis>,
     commit: Option<JobDecree>,
+    /// What the last call found.
+    none_replaying: bool,
 }
 
 #[derive(Default)]
@@ -73,7 +75,7 @@ impl RollCall {
         self.call = Call { number: first_stamp(context.job.layout), interval: self.call.interval, ..Call::default() };
         (self.open, self.hurried) = (None, false);
         let due = (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
-        let chair = Chair { next: self.call, closed: 0, due, commit: None };
+        let chair = Chair { next: self.call, closed: 0, due, commit: None, none_replaying: false };
         self.chair = (position == Some(0) && context.job.spec.protect != Protect::None).then_some(chair);
         if self.began_at.is_none() && !roster.is_empty() {
             (self.began_at, self.ordered_at) = (Some(context.now), context.now);
@@ -155,8 +157,16 @@ impl RollCall {
                 Some(Order { pack: order.pack || !tally.unpledged, ..order })
             }
         };
+        // One call is not enough: a sender may have answered it just before it heard that it is behind.
+        let all_caught_up = std::mem::replace(&mut chair.none_replaying, !tally.replaying) && !tally.replaying;
         let pause = match () {
-            _ if tally.hurry || order != chair.next.order => HURRIED,
+            _ if tally.hurry
+                || all_caught_up != chair.next.all_caught_up
+                || all_caught_up == tally.replaying
+                || order != chair.next.order =>
+            {
+                HURRIED
+            }
             _ if order.is_some() || tally.replaying => BUSY,
             _ => IDLE.min(interval),
         };
@@ -166,7 +176,7 @@ impl RollCall {
             settled: number.min(tally.outcomes_below),
             relied_on: self.call.settled,
             durable: chair.closed,
-            all_caught_up: !tally.replaying,
+            all_caught_up,
             order,
             interval,
         };

@@ -432,7 +432,7 @@ impl Share {
         self.at_save.log_bytes = log_floor;
         let mut tally = Tally {
             outcomes_below: self.keep.outcomes_below(),
-            replaying: !self.restores.is_empty(),
+            replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             wants_generation: gauges.log_bytes > (gauges.log_budget / 2).max(log_floor + gauges.log_budget / 4),
             hurry: self.gate.is_awaited(),
             cost: self.cost,

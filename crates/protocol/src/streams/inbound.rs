@@ -19,6 +19,8 @@ pub(super) struct Inbound {
     pub open: bool,
     /// Whether the sender of the present epoch has been told where to resume.
     pub resumed: bool,
+    /// It may not have heard yet that it is behind.
+    pub unconfirmed: bool,
     /// Where the inbox ends.
     pub delivered: Offset,
     pub saved: Offset,
@@ -30,7 +32,7 @@ pub(super) struct Inbound {
 impl Inbound {
     pub fn resume(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
         if self.open && !self.resumed && self.end.peer.is_some() {
-            self.resumed = true;
+            (self.resumed, self.unconfirmed) = (true, self.delivered > 0);
             let credit = tapes.consumed(stream, REPORT_EVERY) + WINDOW;
             let digests = self.digests.0.iter().copied().collect();
             let frame = StreamFrame::Resume { from: self.delivered, saved: self.saved, credit, digests };

@@ -91,6 +91,11 @@ impl Streams {
         ends.filter_map(|end| end.peer).map(|(_, machine)| machine)
     }
 
+    /// Whether some sender may be behind a receiver here without knowing it.
+    pub fn has_unconfirmed(&self) -> bool {
+        self.inbound.iter().any(|(stream, inbound)| inbound.unconfirmed && stream.from != Rank::LAUNCHER)
+    }
+
     /// A rank has been started here, with logs that hold `sent` and having read up to `received`.
     pub fn open_rank(
         &mut self,
@@ -192,7 +197,7 @@ impl Streams {
         (stream, epochs): (Stream, (Epoch, Epoch)),
         frame: StreamFrame,
     ) {
-        let forward = matches!(frame, StreamFrame::Ask | StreamFrame::Data { .. });
+        let forward = matches!(frame, StreamFrame::Ask | StreamFrame::Resumed | StreamFrame::Data { .. });
         let (sender, receiver) = if forward { (from, context.me) } else { (context.me, from) };
         if !context.is_current(stream.from, epochs.0, sender) || !context.is_current(stream.to, epochs.1, receiver) {
             mark("a stream frame is fenced");
@@ -229,10 +234,14 @@ impl Streams {
             StreamFrame::Resume { from, saved, credit, digests } => {
                 let out = self.outbound(context, stream);
                 out.saved = out.saved.max(saved);
+                if from > 0 {
+                    out.end.send_forward(context, stream, StreamFrame::Resumed);
+                }
                 let resumed = out.resume(stream, from, credit, digests);
                 self.failure = self.failure.take().or(resumed.err());
                 self.written.push(stream);
             }
+            StreamFrame::Resumed => self.inbound(context, stream).unconfirmed = false,
             StreamFrame::Credit(credit) => {
                 mark("credit is extended");
                 let stamp = self.stamp_for(stream);

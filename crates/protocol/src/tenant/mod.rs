@@ -24,8 +24,6 @@ use copies::Copies;
 use moving::Move;
 use save::Packed;
 
-/// How long after its restore a rank has surely heard from its receivers how far it must replay.
-const HEARD_FROM_PEERS: Millis = 100;
 const SNAPSHOT_RETRY: Millis = 1_000;
 
 /// The parts of a machine that its ranks share.
@@ -72,7 +70,6 @@ pub(crate) struct Tenant {
     rank: Rank,
     pub epoch: Epoch,
     life: Life,
-    running_since: Millis,
     caught_up: bool,
     pub journal: Journal,
     /// The last saved checkpoint, or a later one that a holder has.
@@ -106,7 +103,6 @@ impl Tenant {
             rank,
             epoch,
             life: Life::Starting(origin, manifest.id),
-            running_since: context.now,
             caught_up: matches!(origin, Origin::Launch | Origin::Move),
             copies: Copies::new(context, rank, epoch, &journal),
             journal,
@@ -168,7 +164,7 @@ impl Tenant {
 
     pub fn handle_running(&mut self, context: &mut Context, pid: u32) {
         let Life::Starting(origin, checkpoint) = self.life else { return };
-        (self.life, self.running_since) = (Life::Running, context.now);
+        self.life = Life::Running;
         let event = match origin {
             Origin::Launch => RankEvent::Started { pid },
             Origin::Move => RankEvent::Moved { pid },
@@ -298,12 +294,11 @@ impl Tenant {
     pub fn tally(&self, context: &Context, around: &mut Surroundings) -> Tally {
         let post = context.post(self.rank);
         let starting = matches!(self.life, Life::Starting(..));
-        let unheard = starting || context.now < self.running_since + HEARD_FROM_PEERS;
         let pledge = self.pledge.filter(|(of, _)| around.call.order.is_some_and(|order| order.generation == *of));
         let stamp = self.journal.tip().stamp;
         Tally {
             outcomes_below: if stamp > 0 { stamp + 1 } else { 0 },
-            replaying: !self.caught_up && (unheard || around.streams.lagging(around.host, self.rank).is_some()),
+            replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
             unsettled: starting
                 || self.has_crashed()
                 || !post.is_secure()
