@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball test simulate lint demo packages clean
+.PHONY: dist install tarball test independent-check simulate lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
@@ -23,6 +23,18 @@ tarball: dist
 
 test: lint dist build/python/ready
 	cargo test --workspace --no-fail-fast
+
+# Faults from a fresh seed. tests/independent/README.md has the options for CHECK, such as a named pool.
+independent-check: dist build/witness build/witness-fortran
+	PATH="$(CURDIR)/dist/bin:$$PATH" tests/independent/run.py --doubt $(CHECK)
+
+build/witness: tests/independent/witness.c tests/independent/tap.h | packages
+	@mkdir -p build
+	$(MPICC) $(CFLAGS) -fopenmp -o $@ $< -lm
+
+build/witness-fortran: tests/independent/witness.f90 | packages
+	@mkdir -p build
+	mpifort.mpich -O2 -ffp-contract=off -Wall -Werror -o $@ $<
 
 SEEDS = 1000000
 simulate: | packages

@@ -1,0 +1,247 @@
+#!/usr/bin/env python3
+"""Holds what a witness left in FOLDER against the promises. Usage: check.py FOLDER [UNDISTURBED]
+
+It knows the runtime only from the documents. README.md describes the folder.
+"""
+
+import bisect
+import hashlib
+import json
+import struct
+import sys
+import zlib
+from collections import Counter, defaultdict
+from pathlib import Path
+
+PAUSE_WITHIN = 15
+
+
+def lines(path):
+    if path.exists():
+        with open(path, errors="replace") as file:
+            yield from (line.rstrip("\n") for line in file)
+
+
+def as_float(word):
+    return struct.unpack("<d", struct.pack("<Q", int(word, 16)))[0]
+
+
+def documented_sum(terms):
+    """Pairs, then pairs of pairs, as docs/supported-mpi.md has it."""
+    while len(terms) > 1:
+        terms = [terms[i] + terms[i + 1] if i + 1 < len(terms) else terms[i] for i in range(0, len(terms), 2)]
+    return terms[0]
+
+
+class Record:
+    """One rank's account of itself."""
+
+    def __init__(self, path, complain):
+        self.channels = {kind: defaultdict(hashlib.sha1) for kind in "SR"}
+        self.counts = {kind: Counter() for kind in "SR"}
+        self.said = {"P": [], "F": []}
+        self.rounds, self.sums, self.ranks, self.ended = [], [], 0, None
+        chain, clocks, identities = 0, None, set()
+        for number, line in enumerate(lines(path), 1):
+            mark, _, text = line.partition(" ")
+            if f"{zlib.crc32(text.encode(), chain):08x}" != mark.lower():
+                complain("history", f"{path.name}:{number} does not follow from the line before")
+                return
+            chain = int(mark, 16)
+            kind, *words = text.split()
+            if kind in "SR":
+                channel = int(words[0]), int(words[1])
+                self.channels[kind][channel].update(f"{words[2]} {words[3]}\n".encode())
+                self.counts[kind][channel] += 1
+            elif kind == "N":
+                self.rounds.append(chain)
+            elif kind == "A":
+                self.sums.append(tuple(map(as_float, words)))
+            elif kind in "PF":
+                self.said[kind].append(f"{words[0]} {chain:08x}")
+            elif kind == "T":
+                now = list(map(int, words))
+                if clocks and any(new < old for new, old in zip(now, clocks)):
+                    complain("clocks", f"{path.name}:{number}: a clock went back from {clocks} to {now}")
+                clocks = now
+            elif kind == "I":
+                identities.add((words[0], words[1]))
+            elif kind == "B":
+                self.ranks = int(words[0])
+            elif kind == "E":
+                self.ended = int(words[0])
+        if len(identities) > 1:
+            complain("identity", f"{path.name} has several: {identities}")
+        if self.ended != len(self.rounds):
+            complain("history", f"{path.name} has {len(self.rounds)} rounds and ends at {self.ended}")
+
+
+class Check:
+    """`broken` lists (promise, what happened); `seen` says how much was put to the test."""
+
+    def __init__(self, folder, undisturbed=None):
+        self.folder, self.broken, self.seen = folder, [], Counter()
+        self.events = [json.loads(line) for line in lines(folder / "events")]
+        self.seen.update(event["event"] for event in self.events)
+        self.processes = defaultdict(dict)
+        for line in lines(folder / "tap"):
+            time, address, rank, pid, round, chain = line.split()
+            steps = self.processes[int(rank)].setdefault((address, int(pid)), [])
+            steps.append((float(time), int(round), int(chain, 16)))
+        self.saved_is_saved()
+        self.no_work_is_repeated_without_cause()
+        self.pauses_are_real()
+        if list(lines(folder / "code")) != ["0"] or not self.seen["finished"]:
+            self.complain("completion", f"the job ended with {list(lines(folder / 'code'))}")
+            return
+        first = Record(folder / "record.0", self.complain)
+        self.records = [first] + [Record(folder / f"record.{r}", self.complain) for r in range(1, first.ranks)]
+        self.each_message_once()
+        self.sums_have_one_order()
+        self.said_once("stdout", "P")
+        self.said_once("shared", "F")
+        self.the_record_is_the_last_process()
+        if undisturbed:
+            self.same_bytes(undisturbed)
+
+    def complain(self, promise, what):
+        self.broken.append((promise, what))
+
+    def same_bytes(self, undisturbed):
+        def output(folder):
+            files = [*folder.glob("field.*"), *folder.glob("draft.*")]
+            results = [line for line in lines(folder / "stdout") if not line.startswith("say ")]
+            return {"stdout": results} | {file.name: file.read_bytes() for file in files}
+
+        ours, theirs = output(self.folder), output(undisturbed)
+        self.seen["outputs compared"] = len(theirs)
+        for name in ours.keys() | theirs.keys():
+            if ours.get(name) != theirs.get(name):
+                self.complain("1 same bytes", f"{name} differs from the undisturbed run's")
+
+    def sums_have_one_order(self):
+        for number, pairs in enumerate(zip(*(record.sums for record in self.records))):
+            self.seen["sums"] += 1
+            if {total for _, total in pairs} != {documented_sum([term for term, _ in pairs])}:
+                self.complain("1 sums", f"reduction {number} is not the documented sum of its terms")
+
+    def said_once(self, name, kind):
+        said = defaultdict(list)
+        for line in lines(self.folder / name):
+            if line.startswith("say "):
+                _, rank, rest = line.lower().split(" ", 2)
+                said[int(rank)].append(rest)
+        for rank, record in enumerate(self.records):
+            if said[rank] != record.said[kind]:
+                self.complain(f"1 {name}", f"rank {rank}'s lines in {name} are not those of its record")
+
+    def each_message_once(self):
+        sent, got = {}, {}
+        for rank, record in enumerate(self.records):
+            for (peer, tag), digest in record.channels["S"].items():
+                sent[rank, peer, tag] = record.counts["S"][peer, tag], digest.hexdigest()
+            for (peer, tag), digest in record.channels["R"].items():
+                got[peer, rank, tag] = record.counts["R"][peer, tag], digest.hexdigest()
+        self.seen["messages"] = sum(count for count, _ in sent.values())
+        for key in sent.keys() | got.keys():
+            if sent.get(key) != got.get(key):
+                self.complain("2 messages", f"(from, to, tag) {key}: sent {sent.get(key)}, received {got.get(key)}")
+
+    def saved_is_saved(self):
+        """Promises 3 and 4, as far as the events tell."""
+        home, saved, fence, excused = {}, Counter(), Counter(), set()
+        for event in self.events:
+            kind, rank = event["event"], event.get("rank")
+            if kind in ("saved", "moved", "restored", "caught_up") and event["epoch"] < fence[rank]:
+                self.complain("4 fenced", f"{event} comes after epoch {fence[rank]}")
+            if kind == "lost":
+                excused |= {rank for rank, machine in home.items() if machine == event["machine"]}
+            elif kind == "paused" and "copy" in event["reason"]:
+                # The one documented case in which survivors go back.
+                excused |= home.keys()
+            elif kind == "saved":
+                if len(set(event["holders"]) - {home.get(rank)}) < 2:
+                    self.complain("3 holders", f"{event} while the rank is on {home.get(rank)}")
+                if event["checkpoint"] < saved[rank]:
+                    self.complain("3 numbers", f"{event} follows checkpoint {saved[rank]}")
+                saved[rank] = event["checkpoint"]
+            elif kind == "restored":
+                if event["checkpoint"] < saved[rank]:
+                    self.complain("3 too far back", f"{event}, but {saved[rank]} was saved")
+                if rank in home and rank not in excused:
+                    self.complain("3 survivor", f"{event}, but {home[rank]} was not lost")
+            if kind in ("started", "restored", "moved"):
+                home[rank] = event["machine"]
+                excused.discard(rank)
+            if kind in ("replaced", "restored", "moved"):
+                fence[rank] = max(fence[rank], event["epoch"])
+
+    def no_work_is_repeated_without_cause(self):
+        """Promise 3, as the processes themselves tell it."""
+        for rank, processes in self.processes.items():
+            events = [event for event in self.events if event.get("rank") == rank and "epoch" in event]
+            if len(processes) > 1 + max((event["epoch"] for event in events), default=0):
+                self.complain("3 unannounced", f"rank {rank} had more processes than epochs")
+            by_pid = {pid: steps for (_, pid), steps in processes.items()}
+            for steps in processes.values():
+                if len({round for _, round, _ in steps}) < len(steps):
+                    self.complain("3 rollback", f"one process of rank {rank} did a round twice")
+            if len(by_pid) < len(processes):
+                continue  # The events name no address, so equal ids on two machines cannot be told apart.
+            # Checkpoint k is taken after k - 1 is saved, so it holds the rounds begun by then.
+            steps, epoch, reached = [], 0, {}
+            for event in events:
+                if event["event"] == "saved" and event["epoch"] == epoch and steps:
+                    early = [round for time, round, _ in steps if time < event["time"] - 1]
+                    reached.setdefault(event["checkpoint"] + 1, max(early, default=0))
+                if event["event"] not in ("started", "restored", "moved"):
+                    continue
+                before, steps = steps, by_pid.get(event["pid"], [])
+                directly, epoch = event["epoch"] == epoch + 1, event["epoch"]
+                if event["event"] == "restored":
+                    reached = {k: round for k, round in reached.items() if k <= event["checkpoint"]}
+                if not steps or not before:
+                    continue
+                first, last = min(step[1] for step in steps), max(step[1] for step in before)
+                self.seen["rounds replayed"] += max(0, last + 1 - first)
+                if event["event"] == "moved" and directly and first <= last:
+                    self.complain("3 move", f"{event} repeats rounds {first} to {last}")
+                if event["event"] == "restored" and first < reached.get(event["checkpoint"], 0):
+                    self.complain("3 stale image", f"{event} begins with round {first}")
+
+    def the_record_is_the_last_process(self):
+        """Promise 4: where a rank's processes disagree, the last one's history was published."""
+        for rank, processes in self.processes.items():
+            published = self.records[rank].rounds
+            last = max(processes.values(), key=lambda steps: (steps[-1][1], steps[0][0]))
+            for steps in processes.values():
+                if any(round >= len(published) or published[round] != chain for _, round, chain in steps):
+                    self.seen["histories discarded"] += 1
+                    if steps is last:
+                        self.complain("4 history", f"record.{rank} is not what its last process did")
+
+    def pauses_are_real(self):
+        times = sorted(step[0] for each in self.processes.values() for steps in each.values() for step in steps)
+        self.seen["longest stall, s"] = round(max((b - a for a, b in zip(times, times[1:])), default=0))
+        changes = [event for event in self.events if event["event"] in ("paused", "resumed")]
+        for line in lines(self.folder / "outages"):
+            begin, end = map(float, line.split())
+            self.seen["outages"] += 1
+            said = [event["event"] for event in changes if event["time"] <= begin + PAUSE_WITHIN]
+            if said[-1:] != ["paused"]:
+                self.complain("5 says so", f"not paused {PAUSE_WITHIN} s into the outage of {begin}")
+            if bisect.bisect(times, end) > bisect.bisect(times, begin + PAUSE_WITHIN):
+                self.complain("5 stands still", f"ranks advanced during the outage of {begin}")
+
+    def report(self):
+        print(self.folder, "BROKEN" if self.broken else "holds", dict(+self.seen))
+        shown = Counter()
+        for promise, what in self.broken:
+            shown[promise] += 1
+            if shown[promise] <= 3:
+                print(f"  {promise}: {what}")
+        return not self.broken
+
+
+if __name__ == "__main__":
+    sys.exit(0 if Check(*map(Path, sys.argv[1:3])).report() else 1)

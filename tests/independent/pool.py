@@ -1,0 +1,122 @@
+"""A pool on this host, with a network namespace for each machine, and the harm done to it.
+
+It must be made inside a network and a process namespace of its own, which run.py sees to.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+LAUNCHER = "198.18.0.250"
+
+
+def shell(command):
+    subprocess.run(command, shell=True, check=True)
+
+
+class Machine:
+    def __init__(self, pool, number):
+        self.pool, self.number, self.lives = pool, number, 0
+        self.address = f"198.18.0.{number}"
+        self.disk = pool.folder / f"disk{number}"
+        self.old_disk = pool.folder / f"disk{number}.old"
+        self.anchor = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
+        while self.network(self.anchor) == self.network("self"):
+            time.sleep(0.01)
+        self.inside = f"nsenter -t {self.anchor} -n"
+        shell(f"ip link add m{number} type veth peer name eth0 netns {self.anchor}")
+        shell(f"ip link set m{number} master lan up")
+        shell(f"{self.inside} sh -c 'ip link set lo up; ip address add {self.address}/24 dev eth0; ip link set eth0 up'")
+
+    @staticmethod
+    def network(pid):
+        with suppress(OSError):
+            return os.readlink(f"/proc/{pid}/ns/net")
+
+    @property
+    def name(self):
+        return f"m{self.number}-{self.lives}"
+
+    def start(self):
+        command = (
+            f"{self.inside} holdfast agent --name {self.name} --listen {self.address}:7400"
+            f" --join {self.pool.addresses} --data-dir {self.disk} --slots 2"
+        )
+        with open(self.pool.folder / f"m{self.number}.log", "a") as log:
+            self.agent = subprocess.Popen(command.split(), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def signal(self, which):
+        ours = self.network(self.anchor)
+        # Twice, for a process that was being started the first time.
+        for _ in range(2):
+            for pid in (int(path.name) for path in Path("/proc").glob("[0-9]*")):
+                if pid != self.anchor and self.network(pid) == ours:
+                    with suppress(ProcessLookupError):
+                        os.kill(pid, which)
+
+    def unplug(self):
+        shell(f"ip link set m{self.number} nomaster")
+
+    def plug(self):
+        shell(f"ip link set m{self.number} master lan")
+
+    def mute(self, address):
+        """What it sends there is lost without a word."""
+        shell(f"{self.inside} ip neighbour replace {address} lladdr 02:00:00:00:00:01 dev eth0")
+
+    def unmute(self):
+        shell(f"{self.inside} ip neighbour flush dev eth0 nud permanent")
+
+    def power_off(self):
+        self.unplug()
+        self.signal(signal.SIGKILL)
+        self.agent.wait()
+
+    def power_on(self, disk="own"):
+        if disk != "own":
+            shutil.rmtree(self.disk)
+        if disk == "old" and self.old_disk.exists():
+            shell(f"cp -a --sparse=always {self.old_disk} {self.disk}")
+        self.lives += disk == "new"
+        self.plug()
+        self.start()
+
+    def back_up(self):
+        shutil.rmtree(self.old_disk, ignore_errors=True)
+        # Files come and go while they are copied, as in any backup of a live machine.
+        shell(f"cp -a --sparse=always {self.disk} {self.old_disk} 2> /dev/null || true")
+
+
+class Pool:
+    def __init__(self, folder, size):
+        self.folder = folder
+        token = folder / "token"
+        token.write_text(os.urandom(16).hex())
+        token.chmod(0o600)
+        os.environ["HOLDFAST_TOKEN_FILE"] = str(token)
+        shell("ip link set lo up; ip link add lan address 02:00:00:00:00:fa type bridge")
+        shell(f"ip address add {LAUNCHER}/24 dev lan; ip link set lan up")
+        self.machines = [Machine(self, number) for number in range(1, size + 1)]
+        self.addresses = ",".join(f"{machine.address}:7400" for machine in self.machines)
+        for machine in self.machines:
+            machine.start()
+        while not all(self.listens(machine) for machine in self.machines):
+            time.sleep(0.1)
+        shell(f"holdfast init --pool {self.addresses} > /dev/null 2>&1")
+
+    @staticmethod
+    def listens(machine):
+        assert machine.agent.poll() is None, f"{machine.name} did not start"
+        return subprocess.check_output(f"{machine.inside} ss -Htln sport = 7400", shell=True)
+
+    def status(self):
+        """What the pool says of each live machine, by name."""
+        answer = subprocess.run(["holdfast", "status", "--json", "--pool", self.addresses], capture_output=True)
+        with suppress(ValueError):
+            return {machine["name"]: machine for machine in json.loads(answer.stdout)["machines"]}
+        return {}

@@ -1,0 +1,149 @@
+#!/usr/bin/env python3
+"""Runs both witnesses while their pool is harmed, and checks what they leave. See README.md."""
+
+import argparse
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from check import Check, lines
+from doubt import doubt
+from faults import Faults
+from pool import LAUNCHER, Pool
+
+HERE = Path(__file__).resolve().parent
+# A job that takes no checkpoint for this long after a fault has ended is hanging.
+PATIENCE = 90
+MACHINES, MINIMUM = 7, 5
+
+
+class Job:
+    """A witness that runs until it is told to stop."""
+
+    def __init__(self, folder, ranks, program, arguments):
+        self.folder, self.ranks, self.program, self.arguments = folder, ranks, program, arguments
+        folder.mkdir()
+
+    def launch(self, *words):
+        with open(self.folder / "stdout", "a") as out, open(self.folder / "stderr", "a") as errors:
+            self.launcher = subprocess.Popen(
+                ["holdfast", *map(str, words)], cwd=self.folder, stdin=subprocess.DEVNULL, stdout=out, stderr=errors
+            )
+
+    def start(self, options, rounds, pause, tap=()):
+        self.launch("run", "--events", "events", "-n", self.ranks, *options,
+                    self.program, rounds, pause, *self.arguments, *tap)  # fmt: skip
+
+    def events(self):
+        return [json.loads(line) for line in lines(self.folder / "events") if line.endswith("}")]
+
+    def take_over(self):
+        number = self.events()[0]["job"]
+        self.launcher.kill()
+        self.launcher.wait()
+        self.launch("attach", "--events", "events", "--pool", self.pool, number)
+
+    def saved_twice_since(self, moment):
+        assert self.launcher.poll() is None, f"{self.folder} ended with {self.launcher.returncode}"
+        saves = [event["rank"] for event in self.events() if event["event"] == "saved" and event["time"] > moment]
+        return all(saves.count(rank) >= 2 for rank in range(self.ranks))
+
+    def finish(self):
+        (self.folder / "code").write_text(f"{self.launcher.wait(PATIENCE * 4)}\n")
+
+    def undisturbed(self):
+        again = Job(self.folder.with_suffix(".undisturbed"), self.ranks, self.program, self.arguments)
+        rounds = sum(line[9] == "N" for line in lines(self.folder / "record.0"))
+        again.start([], rounds, 0)
+        again.finish()
+        return again.folder
+
+
+def recover(jobs, pool):
+    moment = time.time()
+    while not all(job.saved_twice_since(moment) for job in jobs) or len(pool.status()) < MACHINES:
+        assert time.time() < moment + PATIENCE, "a job hangs, or a machine has not rejoined"
+        time.sleep(0.3)
+    for machine in pool.machines:
+        assert machine.agent.poll() is None, f"the agent of {machine.name} has ended by itself"
+
+
+def harm(pool, jobs, options):
+    draw = random.Random(options.seed)
+    faults = Faults(pool, jobs, draw, MINIMUM)
+    kinds = [fault for fault in faults.all if not options.only or fault.__name__ in options.only]
+    recover(jobs, pool)
+    for machine in pool.machines:
+        machine.back_up()
+    for _ in range(options.times):
+        for fault in draw.sample(kinds, len(kinds)):
+            faults.say(fault.__name__)
+            fault()
+            recover(jobs, pool)
+            draw.choice(pool.machines).back_up()
+
+
+def witness(folder, options):
+    pool = None if options.pool else Pool(folder, MACHINES)
+    jobs = [
+        Job(folder / "c", options.ranks, options.programs / "witness", [2, 2]),
+        Job(folder / "fortran", max(3, options.ranks // 2), options.programs / "witness-fortran", []),
+    ]
+    with open(jobs[0].folder / "tap", "w") as file:
+        tap = subprocess.Popen([sys.executable, HERE / "tap.py", "7999"], stdout=file)
+    try:
+        for job in jobs:
+            job.pool = options.pool or pool.addresses
+            flags = ["--pool", job.pool, "--min-machines", MINIMUM, "--checkpoint-every", "1s"]
+            job.start(flags, 10**9, options.pause, [options.address, 7999] if job is jobs[0] else [])
+        harm(pool, jobs, options) if pool else time.sleep(options.seconds)
+        for job in jobs:
+            (job.folder / "stop").touch()
+        for job in jobs:
+            job.finish()
+    finally:
+        tap.kill()
+    for machine in pool.machines if pool else []:
+        machine.power_off()
+    held = all([Check(job.folder, job.undisturbed()).report() for job in jobs])
+    return held and (not options.doubt or doubt(jobs[0].folder))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--programs", type=lambda path: Path(path).resolve(), default=HERE / "../../build")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a fresh one")
+    parser.add_argument("--times", type=int, default=1, help="how often each fault comes")
+    parser.add_argument("--only", nargs="+", metavar="FAULT", help="names from faults.py")
+    parser.add_argument("--ranks", type=int, default=6)
+    parser.add_argument("--pause", type=int, default=2, help="milliseconds of sleep in each round")
+    parser.add_argument("--doubt", action="store_true", help="then see that the checker notices forged records")
+    parser.add_argument("--pool", help="use this pool, which you harm yourself")
+    parser.add_argument("--address", default=LAUNCHER, help="with --pool: this computer's IPv4 address")
+    parser.add_argument("--seconds", type=int, default=1200, help="with --pool: how long to run")
+    options = parser.parse_args()
+    if not options.pool and os.getpid() != 1:
+        apart = "unshare --user --map-root-user --net --pid --fork --kill-child --mount-proc".split()
+        os.execvp("unshare", [*apart, sys.executable, *sys.argv, "--seed", str(options.seed)])
+
+    folder = Path(tempfile.mkdtemp(prefix=f"independent-{options.seed}-"))
+    print(f"seed {options.seed}, in {folder}", flush=True)
+    os.environ.update(OMP_WAIT_POLICY="passive", HOLDFAST_STATE_DIR=str(folder / "state"))
+    os.environ.pop("HOLDFAST_POOL", None)
+    try:
+        if not witness(folder, options):
+            sys.exit(1)
+    finally:
+        for disk in folder.glob("disk*.old"):
+            shutil.rmtree(disk, ignore_errors=True)
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()
