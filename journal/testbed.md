@@ -26,6 +26,8 @@ pipe closes, for whatever reason, the kernel kills all that the machine ran. The
 every pool can use the same addresses, and inside a user namespace none of it needs root.
 
 A silent loss takes the port off the bridge and leaves the link up. Taking the link down would tell the machine.
+That was not silent enough: the testbed's own test once found a healed host still unreachable, because a failed
+ARP lookup turns into "no route to host". Hosts now have fixed neighbour entries.
 
 Tests run on lanes of four cores, one test to a lane, so that a large host runs eight at once and a small one
 runs them in turn. A loss during replay is not left to luck: the test stops the replacement's process, and checks

@@ -39,6 +39,7 @@ impl Host {
             _keeper: keeper,
         };
         host.script(&format!("ip link set dev lo up; ip address add {address}/16 dev eth0; ip link set dev eth0 up"));
+        host.script(&network::introductions());
         host
     }
 

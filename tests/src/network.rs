@@ -59,6 +59,17 @@ pub fn address(number: usize) -> Ipv4Addr {
     Ipv4Addr::new(198, 18, (number / 250) as u8, (number % 250 + 1) as u8)
 }
 
+fn hardware_address(address: Ipv4Addr) -> String {
+    format!("02:00:{}", address.octets().map(|octet| format!("{octet:02x}")).join(":"))
+}
+
+/// A script that tells a host where the first few hundred others are. If it had to ask, it would learn from the
+/// lack of an answer that one is gone, and be slow to find it again. A cloud's network always answers.
+pub(crate) fn introductions() -> String {
+    let entry = |to| format!("neigh add {to} lladdr {} dev eth0 nud permanent\n", hardware_address(to));
+    format!("ip -batch - <<END\n{}END", (0..500).map(address).map(entry).collect::<String>())
+}
+
 /// The switch's end of a host's cable.
 #[derive(Clone, Copy)]
 pub(crate) struct Port(u32);
@@ -88,8 +99,7 @@ impl Network {
     /// address, so that a restarted machine is found again at once.
     pub(crate) fn add_cable(&self, target: u32, address: Ipv4Addr) -> Port {
         let port = self.ports.fetch_add(1, Ordering::Relaxed);
-        let hardware = address.octets().map(|octet| format!("{octet:02x}")).join(":");
-        let peer = format!("name eth0 address 02:00:{hardware} netns {target}");
+        let peer = format!("name eth0 address {} netns {target}", hardware_address(address));
         script(self.enter(), &format!("ip link add name port{port} up master switch type veth peer {peer}"));
         Port(port)
     }
