@@ -76,7 +76,7 @@ int main(int argc, char **argv) {
     int disputes = heard != theirs[1];
     MPI_Allreduce(MPI_IN_PLACE, &disputes, 1, MPI_INT, MPI_SUM, WORLD);
     if (round % ROUNDS_A_LINE) continue;
-    if (rank == 0) printf("%d disputes\n", disputes), fflush(stdout), enough = access("enough", F_OK) == 0;
+    if (rank == 0) printf("%d: %d disputes\n", round / ROUNDS_A_LINE, disputes), fflush(stdout), enough = access("enough", F_OK) == 0;
     MPI_Bcast(&enough, 1, MPI_INT, 0, WORLD);
   }
   MPI_Finalize();

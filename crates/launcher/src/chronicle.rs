@@ -1,10 +1,10 @@
 //! Turns what the protocol reports into the events that the user sees.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::mpsc::Sender;
 
 use holdfast_protocol::event::{self as protocol, RankEvent};
-use holdfast_protocol::pool::{Members, Place};
+use holdfast_protocol::pool::Members;
 use holdfast_protocol::{Epoch, Launcher, MachineId, Rank, View};
 
 use crate::event::{Event, Record};
@@ -14,13 +14,11 @@ pub(crate) struct Chronicle {
     /// The view that `live` and `places` are of, once the job is this launcher's.
     view: Option<View>,
     live: BTreeSet<MachineId>,
-    /// The ranks that each machine had when last seen, until its loss is concluded.
-    places: BTreeMap<MachineId, Vec<Rank>>,
 }
 
 impl Chronicle {
     pub fn new(records: Sender<Record>) -> Chronicle {
-        Chronicle { records, view: None, live: BTreeSet::new(), places: BTreeMap::new() }
+        Chronicle { records, view: None, live: BTreeSet::new() }
     }
 
     pub fn note(&self, event: Event) {
@@ -46,15 +44,8 @@ impl Chronicle {
             self.translate(event, launcher);
         }
         let pool = launcher.pool();
-        let Some((_, job)) = launcher.job().filter(|_| self.view != Some(pool.view)) else { return };
-        self.view = Some(pool.view);
-        self.follow_members(&pool.members);
-        self.places.retain(|machine, _| job.posts.iter().any(|post| post.place == Place::Lost(*machine)));
-        self.places.values_mut().for_each(Vec::clear);
-        for (rank, post) in job.ranks() {
-            if let Place::On(machine) | Place::Lost(machine) = post.place {
-                self.places.entry(machine).or_default().push(rank);
-            }
+        if launcher.job().is_some() && self.view.replace(pool.view) != Some(pool.view) {
+            self.follow_members(&pool.members);
         }
     }
 
@@ -75,13 +66,6 @@ impl Chronicle {
                 self.live.remove(&machine);
                 self.note(Event::Lost { machine: members.name(machine) });
             }
-            protocol::Event::Concluded(machine) => {
-                for rank in self.places.remove(&machine).unwrap_or_default() {
-                    if let Some(post) = launcher.job().and_then(|(_, job)| job.post(rank)) {
-                        self.note(Event::Replaced { rank: rank.0, epoch: post.epoch.0 });
-                    }
-                }
-            }
             protocol::Event::PassedOver(machine, reason) => {
                 // When no machine is fit, the job ends with the same words.
                 if launcher.job().is_some_and(|(_, job)| job.ending.is_none()) {
@@ -101,6 +85,7 @@ fn of_rank(Rank(rank): Rank, Epoch(epoch): Epoch, machine: String, what: RankEve
             let holders = holders.into_iter().map(|holder| members.name(holder)).collect();
             Event::Saved { rank, epoch, checkpoint: checkpoint.0, holders, image_bytes, logged_bytes }
         }
+        RankEvent::Replaced => Event::Replaced { rank, epoch },
         RankEvent::Restored { pid, checkpoint } => {
             Event::Restored { rank, epoch, machine, pid, checkpoint: checkpoint.0 }
         }

@@ -17,7 +17,7 @@ const FEATURES: [(Level, &str, &str); 4] = [
 ];
 
 /// Features that belong to no level. With RTM, even `strlen` uses an instruction that no AMD processor has.
-const GLIBC_EXTRAS: &str = "RTM FMA4 AVX512ER AVX512PF";
+const GLIBC_EXTRAS: &str = "RTM FMA4 AVX512ER AVX512PF Prefer_No_VZEROUPPER";
 const NUMPY_EXTRAS: &str = "AVX512_KNL AVX512_KNM AVX512_CLX AVX512_CNL AVX512_ICL AVX512_SPR";
 /// Older numpy warns of each name that it or the processor does not know.
 const NUMPY_QUIET: &str = "ignore:During parsing environment variable";

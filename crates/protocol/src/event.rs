@@ -7,11 +7,25 @@ use crate::ids::*;
 /// What happened to one of a rank's processes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RankEvent {
-    Started { pid: u32 },
-    Saved { checkpoint: CheckpointId, holders: Vec<MachineId>, image_bytes: u64, logged_bytes: u64 },
-    Restored { pid: u32, checkpoint: CheckpointId },
+    Started {
+        pid: u32,
+    },
+    Saved {
+        checkpoint: CheckpointId,
+        holders: Vec<MachineId>,
+        image_bytes: u64,
+        logged_bytes: u64,
+    },
+    /// The holders have fenced the epochs before this one, and agreed on their outcomes.
+    Replaced,
+    Restored {
+        pid: u32,
+        checkpoint: CheckpointId,
+    },
     CaughtUp,
-    Moved { pid: u32 },
+    Moved {
+        pid: u32,
+    },
     Fenced,
     Warning(String),
 }
@@ -19,15 +33,8 @@ pub enum RankEvent {
 /// What happened to a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
-    Rank {
-        rank: Rank,
-        epoch: Epoch,
-        machine: MachineId,
-        what: RankEvent,
-    },
+    Rank { rank: Rank, epoch: Epoch, machine: MachineId, what: RankEvent },
     Lost(MachineId),
-    /// The holders have fenced the lost machine and agreed on its outcomes.
-    Concluded(MachineId),
     PassedOver(MachineId, String),
     Paused(String),
     Resumed,

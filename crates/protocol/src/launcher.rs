@@ -1,6 +1,6 @@
 //! The protocol of a launcher: one more end of a job's streams, and the user's view of it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use crate::host::{Network, Tapes};
 use crate::ids::*;
 use crate::lineage::{Kinship, Lineage};
 use crate::marks::mark;
+use crate::news::News;
 use crate::node::Node;
 use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, Pool};
 use crate::soundings::Soundings;
@@ -40,7 +41,7 @@ pub struct Launcher {
     job: Option<JobId>,
     streams: Streams,
     soundings: Soundings,
-    events: VecDeque<Event>,
+    news: News,
     ending: Option<Ending>,
     pause: Option<String>,
     passed_over: BTreeSet<MachineId>,
@@ -64,7 +65,7 @@ impl Launcher {
             job: None,
             streams,
             soundings: Soundings::default(),
-            events: VecDeque::new(),
+            news: News::default(),
             ending: None,
             pause: None,
             passed_over: BTreeSet::new(),
@@ -93,7 +94,7 @@ impl Launcher {
     }
 
     pub fn next_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+        self.news.ready.pop_front()
     }
 
     /// Asks the pool to end the job. The first call decides how.
@@ -155,7 +156,7 @@ impl Launcher {
                     // News from a process that has since been replaced would come out of order.
                     let superseded = context.job.post(rank).is_none_or(|post| post.epoch > epoch);
                     if !matches!(what, RankEvent::Saved { .. }) || !superseded && context.members.is_live(from) {
-                        self.events.push_back(Event::Rank { rank, epoch, machine, what });
+                        self.news.report(rank, epoch, machine, what, now);
                     }
                 }
                 (JobFrame::Sounded { rank, epoch, serial, end }, _) => {
@@ -184,11 +185,11 @@ impl Launcher {
                 Change::Departed { machine, lost } => {
                     network.forget(machine);
                     self.pinged.remove(&machine);
-                    self.events.extend(lost.then_some(Event::Lost(machine)));
+                    if lost {
+                        self.news.lost(machine, now);
+                    }
                 }
-                Change::InquestConcluded { job, lost, .. } if self.job == Some(job) => {
-                    self.events.push_back(Event::Concluded(lost))
-                }
+                Change::InquestConcluded { job, lost, .. } if self.job == Some(job) => self.news.concluded(lost),
                 _ => {}
             }
         }
@@ -203,6 +204,7 @@ impl Launcher {
             }
             None => self.streams.follow_layout(&mut context, tapes),
         }
+        self.news.follow_layout(context.job);
         // If every disk that is left is an old one, only the launcher can know.
         if context.job.has_voided(self.streams.relied_on) {
             mark("output has relied on outcomes that no disk has");
@@ -210,10 +212,11 @@ impl Launcher {
             self.ending.get_or_insert(Ending::failure(reason.into()));
         }
         let unfit = context.job.unfit.iter().filter(|(machine, _)| self.passed_over.insert(**machine));
-        self.events.extend(unfit.map(|(machine, reason)| Event::PassedOver(*machine, reason.clone())));
+        self.news.ready.extend(unfit.map(|(machine, reason)| Event::PassedOver(*machine, reason.clone())));
     }
 
     fn tick(&mut self, now: Millis) {
+        self.news.release(now);
         let (pool, me) = (&self.node.pool, self.node.me);
         let job = self.job.map(|id| &pool.jobs[&id]);
         let ending = self.ending.clone().or(self.streams.failure.clone().map(Ending::failure));
@@ -232,7 +235,7 @@ impl Launcher {
             false => job.and_then(|job| job.pause(&pool.members)),
         };
         if pause != self.pause {
-            self.events.push_back(pause.clone().map_or(Event::Resumed, Event::Paused));
+            self.news.ready.push_back(pause.clone().map_or(Event::Resumed, Event::Paused));
             self.pause = pause;
         }
         // A machine that was given up and came back is in no roster, but has news of the processes that it ended.

@@ -21,6 +21,7 @@ mod keep;
 mod launcher;
 mod lineage;
 mod machine;
+mod news;
 mod node;
 mod roll_call;
 mod schedule;

@@ -59,7 +59,7 @@ fn synchronous_sends_probes_tests_and_cancels_replay_as_they_first_happened() {
     job.until_printed(3);
     fs::write(stage.pool.site.path("work/enough"), "").expect("the folder is ours");
     let report = stage.finish(job).stdout;
-    assert!(report.lines().all(|line| line == "0 disputes"), "{report}");
+    assert!(report.lines().zip(1..).all(|(line, number)| line == format!("{number}: 0 disputes")), "{report}");
 }
 
 fn symbols(library: &Path, which: &str) -> BTreeSet<String> {

@@ -106,7 +106,7 @@ fn after_a_power_cut_to_the_whole_pool_the_job_goes_on() {
     trial.pool.power_off(&names(&machines));
     machines.iter().for_each(|machine| trial.pool.power_on(machine));
     until_whole(&trial.pool);
-    trial.finish();
+    assert!(trial.finish().restorations().count() > 0, "the job ended before the power cut");
 }
 
 #[test]
@@ -282,5 +282,7 @@ fn all_five_seats_drain_at_once_and_can_vanish_when_the_command_returns() {
     trial.pool.holdfast("drain", &seats.join(" ")).finish().succeeded();
     trial.pool.destroy(&names(&seats));
     until_whole(&trial.pool);
-    assert_eq!(trial.finish().restorations().count(), 0);
+    let history = trial.finish();
+    assert!(history.incarnations().any(|process| process.epoch > 0), "the job ended before any rank moved");
+    assert_eq!(history.restorations().count(), 0);
 }

@@ -217,25 +217,29 @@ fn a_cancelled_or_removed_pull_leaves_no_report_and_no_file() {
 #[test]
 fn removed_files_are_reused_unless_someone_reads_them_and_go_with_the_last_parcel() {
     let holder = Machine::new();
-    holder.store("kept", &noise(0, 4 * MB));
-    holder.store("lent", &noise(1, MB));
+    holder.store("kept", &noise(0, 40 * MB));
+    holder.store("lent", &noise(1, 32 * MB));
     holder.store("old", &noise(2, MB + 5000));
     // While this is open, a new file cannot be given the same inode.
     let old = File::open(holder.path("old")).unwrap();
-    // As a transfer that is reading it does.
+    let (reader, (proxy, origin)) = (Machine::new(), holder.behind_proxy());
+    proxy.faults().hold_at = Some(20_000);
+    reader.depot.pull("lent", origin, Place::Memory, false);
+    wait_until(|| proxy.faults().forwarded >= 20_000);
     let lent = File::open(holder.path("lent")).unwrap();
-    lent.lock_shared().unwrap();
     for name in ["old", "lent"] {
         holder.depot.remove(name);
         wait_until(|| !holder.path(name).exists());
     }
     holder.store("new", &noise(3, MB));
-    holder.store("newer", &noise(4, MB));
+    holder.store("newer", &noise(4, 32 * MB));
+    proxy.faults().hold_at = None;
+    assert!(reader.next().result.is_ok());
     assert_eq!(holder.path("new").metadata().unwrap().ino(), old.metadata().unwrap().ino());
     assert!(holder.pull("new", Origin::Local, Place::Memory).unwrap() == noise(3, MB));
-    let mut bytes = vec![0; MB];
+    let mut bytes = vec![0; 32 * MB];
     lent.read_exact_at(&mut bytes, 0).unwrap();
-    assert!(bytes == noise(1, MB));
+    assert!(bytes == noise(1, 32 * MB));
 
     holder.depot.stored().iter().for_each(|name| holder.depot.remove(name));
     wait_until(|| holder.files() == 0);

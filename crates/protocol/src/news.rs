@@ -1,0 +1,113 @@
+//! Putting what a launcher hears into an order that makes sense.
+//!
+//! Decrees and agents' reports come by different ways, and after a cut they come all at once. A rank's later epochs are
+//! therefore held back until the start of its earlier ones has been told.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::event::{Event, RankEvent};
+use crate::ids::*;
+use crate::pool::{Job, Origin};
+
+/// A process that died before it ran is never reported, so it is not waited for longer than this.
+const PATIENCE: Millis = 3_000;
+
+#[derive(Default)]
+pub(crate) struct News {
+    pub ready: VecDeque<Event>,
+    /// Where each rank last was.
+    places: Vec<Option<(Epoch, MachineId)>>,
+    /// Processes whose start has been decreed and not told.
+    unstarted: BTreeMap<(Rank, Epoch), (MachineId, Origin)>,
+    held: BTreeMap<(Rank, Epoch), (Millis, MachineId, Vec<RankEvent>)>,
+}
+
+impl News {
+    /// The first call only looks, since an attaching launcher has missed the starts so far.
+    pub fn follow_layout(&mut self, job: &Job) {
+        let first = self.places.is_empty();
+        self.places.resize(job.posts.len(), None);
+        for ((rank, post), known) in job.ranks().zip(&mut self.places) {
+            if let Some(place) = job.locate(rank).filter(|place| known.replace(*place) != Some(*place) && !first) {
+                self.unstarted.insert((rank, place.0), (place.1, post.origin));
+            }
+        }
+    }
+
+    pub fn lost(&mut self, lost: MachineId, now: Millis) {
+        let never_told: Vec<_> = self
+            .unstarted
+            .iter()
+            .filter(|(_, (machine, _))| *machine == lost)
+            .map(|(key, (_, origin))| (*key, *origin))
+            .collect();
+        for ((rank, epoch), origin) in never_told {
+            if origin == Origin::Move {
+                // The rank had moved there, and is lost with it, though its process was never heard of.
+                self.report(rank, epoch, lost, RankEvent::Moved { pid: 0 }, now);
+            } else {
+                self.unstarted.remove(&(rank, epoch));
+            }
+        }
+        self.release(now);
+        self.ready.push_back(Event::Lost(lost));
+    }
+
+    /// This comes before the ranks' new places are followed.
+    pub fn concluded(&mut self, lost: MachineId) {
+        for (rank, place) in (0..).map(Rank).zip(&self.places) {
+            if let Some((Epoch(old), machine)) = place.filter(|(_, machine)| *machine == lost) {
+                self.ready.push_back(Event::Rank { rank, epoch: Epoch(old + 1), machine, what: RankEvent::Replaced });
+            }
+        }
+    }
+
+    pub fn report(&mut self, rank: Rank, epoch: Epoch, machine: MachineId, what: RankEvent, now: Millis) {
+        self.held.entry((rank, epoch)).or_insert((now, machine, Vec::new())).2.push(what);
+        self.release(now);
+    }
+
+    pub fn release(&mut self, now: Millis) {
+        self.held.retain(|&(rank, epoch), (since, machine, events)| {
+            let earlier = (rank, Epoch(0))..(rank, epoch);
+            if now < *since + PATIENCE && self.unstarted.range(earlier.clone()).next().is_some() {
+                return true;
+            }
+            self.unstarted.extract_if(earlier.start..=earlier.end, |_, _| true).for_each(drop);
+            self.ready.extend(events.drain(..).map(|what| Event::Rank { rank, epoch, machine: *machine, what }));
+            false
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn told(news: &mut News) -> Vec<String> {
+        let brief = |event| match event {
+            Event::Rank { epoch, what, .. } => format!("{epoch} {what:?}"),
+            other => format!("{other:?}"),
+        };
+        news.ready.drain(..).map(brief).collect()
+    }
+
+    #[test]
+    fn a_move_is_told_after_the_restore_before_it_and_before_the_loss_after_it() {
+        let mut news = News::default();
+        for (epoch, origin) in [(1, Origin::Failure), (2, Origin::Move), (3, Origin::Move)] {
+            news.unstarted.insert((Rank(0), Epoch(epoch)), (MachineId(epoch.into()), origin));
+        }
+        news.report(Rank(0), Epoch(2), MachineId(2), RankEvent::Moved { pid: 8 }, 0);
+        assert!(told(&mut news).is_empty());
+        news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::Restored { pid: 7, checkpoint: CheckpointId(4) }, 1);
+        news.lost(MachineId(3), 2);
+        let expected = [
+            "1 Restored { pid: 7, checkpoint: CheckpointId(4) }",
+            "2 Moved { pid: 8 }",
+            "3 Moved { pid: 0 }",
+            "Lost(MachineId(3))",
+        ];
+        assert_eq!(told(&mut news), expected);
+    }
+}
