@@ -150,6 +150,7 @@ class Check:
     def saved_is_saved(self):
         """Promises 3 and 4, as far as the events tell."""
         home, saved, fence, excused = {}, Counter(), Counter(), set()
+        killed = set(lines(self.folder / "killed"))
         for event in self.events:
             kind, rank = event["event"], event.get("rank")
             if kind in ("saved", "moved", "restored", "caught_up") and event["epoch"] < fence[rank]:
@@ -173,6 +174,8 @@ class Check:
             if kind in ("started", "restored", "moved"):
                 home[rank] = event["machine"]
                 excused.discard(rank)
+                if f"{rank} {event['epoch']}" in killed:
+                    excused.add(rank)
             if kind in ("replaced", "restored", "moved"):
                 fence[rank] = max(fence[rank], event["epoch"])
 

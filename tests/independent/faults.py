@@ -1,7 +1,9 @@
 """The faults. None destroys more than two machines' copies, so a job must outlive each of them."""
 
+import os
 import signal
 import time
+from contextlib import suppress
 
 from pool import LAUNCHER
 
@@ -16,6 +18,7 @@ class Faults:
             self.kill_one, self.kill_two, self.freeze, self.cut, self.cut_one_way, self.cut_a_pair, self.flap,
             self.kill_beside_a_zombie, self.drain, self.drain_and_kill, self.cut_the_launcher, self.kill_the_launcher,
             self.power_cut, self.power_cut_with_stale_disks, self.too_few_machines, self.no_majority,
+            self.kill_a_rank, self.kill_beside_a_rotten_disk, self.strand_the_launcher,
         ]  # fmt: skip
 
     def say(self, what):
@@ -51,6 +54,24 @@ class Faults:
 
     def kill_two(self):
         self.kill(self.pick(2))
+
+    def kill_a_rank(self):
+        job = self.random.choice(self.jobs)
+        event = [event for event in job.events() if "pid" in event][-1]
+        with open(job.folder / "killed", "a") as file:
+            print(event["rank"], event["epoch"], file=file)
+        with suppress(ProcessLookupError):
+            os.kill(event["pid"], signal.SIGKILL)
+
+    def kill_beside_a_rotten_disk(self):
+        machine, rotten = self.pick(2)
+        for path in rotten.disk.rglob("*"):
+            with suppress(OSError):
+                if "seats" not in path.parts and path.is_file() and (size := path.stat().st_size) > 100_000:
+                    with open(path, "r+b") as file:
+                        file.seek(size // 2)
+                        file.write(b"rot")
+        self.kill([machine])
 
     def freeze(self):
         (machine,) = self.pick(1)
@@ -94,6 +115,17 @@ class Faults:
         for machine in self.pool.machines:
             machine.mute(LAUNCHER)
         self.heal_after(6)
+
+    def strand_the_launcher(self):
+        """It is left with one machine, and hears all that the rest have done at once."""
+        (machine,) = self.pick(1)
+        for other in self.pool.machines:
+            if other is not machine:
+                other.mute(LAUNCHER)
+                other.mute(machine.address)
+                machine.mute(other.address)
+        time.sleep(5)
+        self.heal_after(10)
 
     def heal_after(self, longest):
         self.linger(longest)

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from check import Check, lines
@@ -54,14 +55,14 @@ class Job:
         saves = [event["rank"] for event in self.events() if event["event"] == "saved" and event["time"] > moment]
         return all(saves.count(rank) >= 2 for rank in range(self.ranks))
 
-    def finish(self):
-        (self.folder / "code").write_text(f"{self.launcher.wait(PATIENCE * 4)}\n")
+    def finish(self, patience=PATIENCE):
+        (self.folder / "code").write_text(f"{self.launcher.wait(patience)}\n")
 
     def undisturbed(self):
         again = Job(self.folder.with_suffix(".undisturbed"), self.ranks, self.program, self.arguments)
         rounds = sum(line[9] == "N" for line in lines(self.folder / "record.0"))
         again.start([], rounds, 0)
-        again.finish()
+        again.finish(patience=None)
         return again.folder
 
 
@@ -89,6 +90,22 @@ def harm(pool, jobs, options):
             draw.choice(pool.machines).back_up()
 
 
+def short_jobs(folder, addresses, options):
+    """One after another, so that faults also meet launches, first checkpoints and endings."""
+    jobs = []
+    while not (folder / "c/stop").exists():
+        job = Job(folder / f"short{len(jobs)}", 4, options.programs / "witness", [1, 1])
+        job.start(["--pool", addresses, "--checkpoint-every", "1s"], 60, options.pause)
+        job.finish()
+        if job.events():
+            jobs.append(job)
+        else:
+            # A pool that is down may refuse a job.
+            shutil.rmtree(job.folder)
+            time.sleep(0.5)
+    return jobs
+
+
 def witness(folder, options):
     pool = None if options.pool else Pool(folder, MACHINES)
     jobs = [
@@ -102,9 +119,13 @@ def witness(folder, options):
             job.pool = options.pool or pool.addresses
             flags = ["--pool", job.pool, "--min-machines", MINIMUM, "--checkpoint-every", "1s"]
             job.start(flags, 10**9, options.pause, [options.address, 7999] if job is jobs[0] else [])
-        harm(pool, jobs, options) if pool else time.sleep(options.seconds)
-        for job in jobs:
-            (job.folder / "stop").touch()
+        with ThreadPoolExecutor() as background:
+            short = background.submit(short_jobs, folder, job.pool, options)
+            try:
+                harm(pool, jobs, options) if pool else time.sleep(options.seconds)
+            finally:
+                for job in jobs:
+                    (job.folder / "stop").touch()
         for job in jobs:
             job.finish()
     finally:
@@ -112,6 +133,10 @@ def witness(folder, options):
     for machine in pool.machines if pool else []:
         machine.power_off()
     held = all([Check(job.folder, job.undisturbed()).report() for job in jobs])
+    calm = short.result()[0].undisturbed()
+    checks = [Check(job.folder, calm) for job in short.result()]
+    print(len(checks), "short jobs, with", sum(check.seen["restored"] for check in checks), "ranks restored")
+    held &= all([check.report() for check in checks if check.broken])
     return held and (not options.doubt or doubt(jobs[0].folder))
 
 
