@@ -66,7 +66,7 @@ fn hardware_address(address: Ipv4Addr) -> String {
 /// A script that tells a host where the first few hundred others are. If it had to ask, it would learn from the
 /// lack of an answer that one is gone, and be slow to find it again. A cloud's network always answers.
 pub(crate) fn introductions() -> String {
-    let entry = |to| format!("neigh add {to} lladdr {} dev eth0 nud permanent\n", hardware_address(to));
+    let entry = |to| format!("neigh replace {to} lladdr {} dev eth0 nud permanent\n", hardware_address(to));
     format!("ip -batch - <<END\n{}END", (0..500).map(address).map(entry).collect::<String>())
 }
 
