@@ -54,8 +54,8 @@ pub(crate) struct Memory {
     pub reports: Vec<Report>,
     /// Ranks that have something new to read.
     pub woken: Vec<Rank>,
-    /// The addresses of the bytes that were delivered, which tell the frames that they came in.
-    pub delivered: Vec<*const u8>,
+    /// What was delivered, with the address of the bytes, which tells the frame that they came in.
+    pub delivered: Vec<(Stream, *const u8)>,
 }
 
 impl Memory {
@@ -143,7 +143,7 @@ impl Tapes for Memory {
         assert!(!inbox.shared, "{stream:?} is read in place");
         inbox.tape.bytes.extend_from_slice(bytes);
         self.woken.push(stream.to);
-        self.delivered.push(bytes.as_ptr());
+        self.delivered.push((stream, bytes.as_ptr()));
     }
 
     fn share(&mut self, stream: Stream) {

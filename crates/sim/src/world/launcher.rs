@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use holdfast_protocol::pool::{Ending, JobSpec};
 use holdfast_protocol::{Epoch, Errand, JobId, Lane, Launcher, Millis, Offset, Rank, Stamp, Stream};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Event, Local, Node, Role, SiteId, World};
 use crate::check::{Promise, Sight};
@@ -24,6 +24,7 @@ pub(super) struct Console {
     flushing: BTreeMap<Rank, (Rank, Option<(Epoch, Offset)>)>,
     flushed: Vec<Rank>,
     attached: bool,
+unpublished: BTreeSet<Stream>,
 }
 
 /// What a launcher keeps on disk for the next.
@@ -86,8 +87,7 @@ impl World<'_> {
             complete: 0,
             flushing: BTreeMap::new(),
             flushed: Vec::new(),
-            attached: false,
-        }));
+            attached: false, unpublished: BTreeSet::new() }));
         self.sites[site].node = Some(Node { id, role, body: Body::default(), poll_at: None, scout_at: 0 });
         self.trace(site, || format!("LAUNCHES as {id}"));
         self.schedule_at(site, 0, Local::Publish);
@@ -121,7 +121,8 @@ impl World<'_> {
             return self.scout(site);
         };
         let ending = console.launcher.pool().jobs.get(&job).and_then(|job| job.ending.clone());
-        let known = console.flushed.len();
+        console.unpublished.extend(delivered.iter().map(|(stream, _)| *stream));
+let known = console.flushed.len();
         console.flushed.extend(std::iter::from_fn(|| console.launcher.next_flushed()));
         // A launcher that has just attached may have requests left from the last.
         let attached = console.launcher.job().is_some() && !std::mem::replace(&mut console.attached, true);
@@ -129,7 +130,7 @@ impl World<'_> {
             let delay = self.up_to(self.scenario.delays.disk);
             self.schedule_at(site, delay, Local::Publish);
         }
-        delivered.into_iter().for_each(|bytes| self.see(Sight::Delivered { site, view, bytes }));
+        delivered.into_iter().for_each(|(_, bytes)| self.see(Sight::Delivered { site, view, bytes }));
         while let Some(event) = self.console(site).launcher.next_event() {
             self.trace(site, || format!("TELLS {event:?}"));
             self.see(Sight::Told { job, event: &event });
@@ -150,7 +151,7 @@ impl World<'_> {
         let console = self.console(site);
         console.memory.woken.clear();
         let mut news = Vec::new();
-        for stream in console.memory.inboxes.keys().copied().collect::<Vec<_>>() {
+        for stream in std::mem::take(&mut console.unpublished) {
             let published = console.published.entry(stream).or_default();
             let at = published.len() as Offset;
             let bytes = console.memory.unread(stream, at).to_vec();
@@ -176,7 +177,7 @@ impl World<'_> {
         }
         if let Some(job) = console.job {
             news.iter().for_each(|(stream, bytes)| self.see(Sight::Published { job, stream: *stream, bytes }));
-            self.serve_files(site, job);
+            if self.scenario.jobs[site].program.file_rate > 0 { self.serve_files(site, job); }
         }
         self.poll(site);
     }

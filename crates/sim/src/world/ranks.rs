@@ -42,7 +42,7 @@ impl World<'_> {
                 let delay = self.up_to(1);
                 self.schedule_at(site, delay, Local::Step { job, rank, epoch, timer: false });
             }
-            delivered.into_iter().for_each(|bytes| self.see(Sight::Delivered { site, view: view_before, bytes }));
+            delivered.into_iter().for_each(|(_, bytes)| self.see(Sight::Delivered { site, view: view_before, bytes }));
             for chore in chores {
                 match chore {
                     Chore::Started { rank, epoch, progress } => {

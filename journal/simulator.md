@@ -1,0 +1,104 @@
+# The simulator
+
+The protocol was written in one piece and had never run. Its races need three or four coincidences, which tests with
+real processes meet once in weeks. `crates/sim` drives the same `Machine` and `Launcher` through a fake clock, links,
+ledger, disks and ranks, at about 7 ms of a core for a run of 17 simulated seconds.
+
+    make simulate SEEDS=100000
+    cargo run --profile simulate -p holdfast-sim -- trace SEED
+    cargo run --profile simulate -p holdfast-sim -- attrition MACHINES LOSSES
+
+A seed reproduces its run on one commit. Any change to what the protocol sends changes every run, so a bug that a seed
+has found is kept as a script in `tests/simulator/races.rs`, or left to the 10,000 seeds, and never as a seed.
+
+## Choices
+
+- **What is the right output of a program that reads clocks and polls?** Any that a run without failures could give.
+  Each toy rank remembers the outcomes that it saw. When a job completes, the program is run again on plain queues with
+  the outcomes of the last processes, and must print the bytes that were published.
+- **Faults are aimed.** Half of them wait for a mark, such as the third seal to be sent, and may strike the machine that
+  reached it. Each seed uses one to five of the kinds of fault, so that rare mixtures get their turn.
+- **Bugs are planted by tampering with frames**, not by hooks. The protocol has only `mark("…")`, which other builds
+  compile away. The test of 10,000 seeds reads the names from the source and demands that each is reached; three are too
+  rare for that, and are listed.
+- **A job may fail only for a reason.** It is excused only if a disk came to harm and a rank that it names has no current
+  copy left. This checker found more than the six promises together.
+
+| Planted bug | Seeds of 2,000 that caught it | By |
+| --- | --- | --- |
+| trimming on delivery | 625 | liveness, assertions |
+| no fence | 24 | promise 4, assertions |
+| no duplicate suppression | 507 | promises 2 and 1, liveness, assertions |
+| a checkpoint without its owed log | 160 | liveness |
+| no gate for outcomes | 1 | liveness |
+| saved before the holders answer | 1,190 | promise 3, liveness |
+| no pause without a majority | 137 | promise 5 |
+| an old disk passes for current | 1 | promise 3 (promise 6 in its script) |
+
+One in 2,000 for the gate showed a hole in the mix: a machine that died did so for all of its peers at once. `Fade`, in
+which it first loses only some links, was added after these counts. Each bug has a script that catches it.
+
+## Bugs found in the protocol
+
+Of the first 20,000 seeds, 258 failed.
+
+Revival, where most were:
+
+1. A holder that lost power before its first write made no claim, so a job was given up with all of its disks sound.
+2. Roll calls went on while a rank was lost or stranded, and called outcomes durable that were on no disk, or on only
+   some. Now none is held until every rank's outcomes are agreed on.
+3. A new holder claimed a journal whole below stamp 0 until the next roll call, and was taken for an old disk.
+4. A disk one generation old passed for current, and a rank went back past its saved checkpoint. Manifests now carry
+   their generation.
+5. The same for checkpoints saved alone, of which the ledger knew nothing. These now cost a decree.
+6. A rank that outlived both holders had its checkpoint on the old ones and its journal on the new, and was given up
+   after nothing worse than pauses. Holders that are not ready now testify, and lend their journals.
+7. **Wrong output.** With only old disks left and a launcher that had attached since, a job completed with bytes that
+   no run could give. The launcher now notes what its output has relied on, and stops the job if a revival cuts below it.
+8. That check then showed that journals were cut at the *least* that any disk had, which could be below published
+   output. They are cut at the most that every rank has.
+9. A holder's records were read past a gap, and its journal claimed to be whole.
+10. By reading, not by a seed: a second power cut before a revival's cut was on disk could bring discarded outcomes back.
+
+Elsewhere:
+
+11. A seat that woke from a pause believed in its majority, and ran ranks for another 8 s.
+12. A ping that a cut had held up made old news of a majority fresh, and the launcher said "resumed". Only an answer
+    counts now, from the time of its question.
+13. A machine waited for ever for an acknowledgement of outcomes from one that had ceased to be a holder and then left.
+14. A drained machine's `Left` could follow a late move to it, which rolled a survivor back.
+15. When the last seat that was not draining was lost, there were no seats, and nobody could join.
+16. A job that had run failed with "no machine can run the program" when its fit machines were lost. It now waits.
+17. A full disk was excused from roll calls even when it was a rank's only holder.
+18. A rank's last current copy could be struck off in favour of one on a full disk.
+19. A seat whose clock jumped gave a job up at once.
+20. By reading: a rank did not vouch for its choices before a snapshot, so a replay from an earlier checkpoint could
+    record others than those in a later one that a holder kept.
+
+## Where the checkers were wrong
+
+Each of these made a checker accept something that it had refused, so each deserves a second look.
+
+- Promise 5 was demanded of jobs that had ended, and of launchers younger than 15 s. It also gave a machine no time
+  after waking (it has 5 ms now), and a returning majority none to count the machines (it has the usual 15 s).
+- A machine that a newcomer at its address displaces has been declared lost, so its ranks are no survivors.
+- A holder that keeps a checkpoint of an earlier epoch that had come *further* counts as a copy of the saved one.
+- A copy is not current if its holder was given up, or its disk was full, while the rank went on. A job that is revived
+  from old or damaged disks alone may fail afterwards; it may never complete with other bytes.
+- A job may fail if its pool has no machine that can run it, and it never ran.
+
+## Results
+
+RESULTS
+
+## What it does not show
+
+- etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
+  vote. Rebuilt coordinators continue the whole ledger; two that fork it are not simulated.
+- The toy ranks have no synchronous sends, stderr or aborts. Suspending a job is not simulated.
+- A revival takes *every* rank back, survivors included. The checker accepts that, since the decree declares them lost.
+  Pauses and cuts alone can lead to one, if a rank's machine and both of its holders are given up within moments.
+- A newcomer folds the whole ledger, and nothing compacts it. At about 20 decrees a loss, joining gets slower for as long
+  as the pool lives.
+- Every change of layout breaks off a generation. When losses come faster than ranks catch up, ranks save alone, at a
+  decree for every one or two: 32 machines with a loss every 8 s made 501 such decrees in 111 s.
