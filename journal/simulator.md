@@ -89,7 +89,17 @@ Each of these made a checker accept something that it had refused, so each deser
 
 ## Results
 
-RESULTS
+| Run | Commit | Result |
+| --- | --- | --- |
+| Seeds 0 to 724,999: 3,349 simulated hours | c4c5fcb | None failed, and every mark was reached, the rarest in 49 seeds. Stopped for time, short of 1,000,000. It precedes the fix of bug 18, which an earlier commit's seeds had found. |
+| The model: 3 messages, 2 losses at each end | | 2,180,661 states, none bad. It fails without any one of its six rules. |
+| 256 machines, 2,048 ranks, 40 losses, one in 15 s | about c01a467 | Completed with no promise broken, in 766 simulated seconds and 11 minutes of a core. |
+| 8 machines, 64 ranks, 200 losses, one in 5 s | about c01a467 | Completed with no promise broken. |
+| 2,000 machines, 16,000 ranks, 4 losses | about c01a467 | **Not finished** after 26 minutes of a core and 9 GB. No checker had objected; how far it had come is not known. |
+| 12 machines, 96 ranks, 3,600 losses | about c01a467 | **Not finished** after 26 minutes of a core. Likewise. |
+
+2,000 machines through 3,600 losses is out of this simulator's reach: every simulated machine folds every decree for
+itself, at a cost that grows with the number of ranks. Sharing one fold among them is the first thing to try.
 
 ## What it does not show
 
@@ -101,4 +111,5 @@ RESULTS
 - A newcomer folds the whole ledger, and nothing compacts it. At about 20 decrees a loss, joining gets slower for as long
   as the pool lives.
 - Every change of layout breaks off a generation. When losses come faster than ranks catch up, ranks save alone, at a
-  decree for every one or two: 32 machines with a loss every 8 s made 501 such decrees in 111 s.
+  decree each: 256 machines with a loss every 15 s committed 19 generations, and made 21,932 such
+  decrees, 29 a second.
