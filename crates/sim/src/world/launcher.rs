@@ -24,7 +24,7 @@ pub(super) struct Console {
     flushing: BTreeMap<Rank, (Rank, Option<(Epoch, Offset)>)>,
     flushed: Vec<Rank>,
     attached: bool,
-unpublished: BTreeSet<Stream>,
+    unpublished: BTreeSet<Stream>,
 }
 
 /// What a launcher keeps on disk for the next.
@@ -87,7 +87,9 @@ impl World<'_> {
             complete: 0,
             flushing: BTreeMap::new(),
             flushed: Vec::new(),
-            attached: false, unpublished: BTreeSet::new() }));
+            attached: false,
+            unpublished: BTreeSet::new(),
+        }));
         self.sites[site].node = Some(Node { id, role, body: Body::default(), poll_at: None, scout_at: 0 });
         self.trace(site, || format!("LAUNCHES as {id}"));
         self.schedule_at(site, 0, Local::Publish);
@@ -122,7 +124,7 @@ impl World<'_> {
         };
         let ending = console.launcher.pool().jobs.get(&job).and_then(|job| job.ending.clone());
         console.unpublished.extend(delivered.iter().map(|(stream, _)| *stream));
-let known = console.flushed.len();
+        let known = console.flushed.len();
         console.flushed.extend(std::iter::from_fn(|| console.launcher.next_flushed()));
         // A launcher that has just attached may have requests left from the last.
         let attached = console.launcher.job().is_some() && !std::mem::replace(&mut console.attached, true);
@@ -177,7 +179,9 @@ let known = console.flushed.len();
         }
         if let Some(job) = console.job {
             news.iter().for_each(|(stream, bytes)| self.see(Sight::Published { job, stream: *stream, bytes }));
-            if self.scenario.jobs[site].program.file_rate > 0 { self.serve_files(site, job); }
+            if self.scenario.jobs[site].program.file_rate > 0 {
+                self.serve_files(site, job);
+            }
         }
         self.poll(site);
     }
