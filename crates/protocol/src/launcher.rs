@@ -234,7 +234,7 @@ impl Launcher {
             true => Some("no majority of the coordinators can be reached".into()),
             false => job.and_then(|job| job.pause(&pool.members)),
         };
-        if pause != self.pause {
+        if pause != self.pause && job.is_none_or(|job| job.ending.is_none()) {
             self.news.ready.push_back(pause.clone().map_or(Event::Resumed, Event::Paused));
             self.pause = pause;
         }

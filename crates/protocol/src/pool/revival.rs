@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Change, Claim, Holder, Job, Members, Origin, Place, Post};
+use super::{Change, Claim, Holder, Job, Members, Origin, Place, Post, Protect};
 use crate::ids::*;
 use crate::marks::mark;
 
@@ -105,6 +105,8 @@ impl Job {
             let whole = claims.iter().filter(|(_, claim)| claim.settled >= below);
             post.holders = whole.map(|&(machine, _)| Holder { machine, ready: true, wanted: true }).collect();
             post.renew(Place::Waiting, Origin::Revival);
+            // As a pool goes down and comes back, homes are handed round at random. Start with neighbours together.
+            post.home = post.home.filter(|_| self.spec.protect == Protect::Global);
         }
         self.revival = None;
         changes.push(Change::Revived { job: id, below });
