@@ -1,6 +1,8 @@
-/* Prints the one-way time between ranks 0 and 1 in microseconds, for each message size. */
+/* Prints the one-way time between ranks 0 and 1 in microseconds, for each message size. An argument is the number of
+ * GiB to bounce beforehand. */
 #include <mpi.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 
 static char buffer[1 << 20];
@@ -23,6 +25,8 @@ int main(int argc, char **argv)
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     memset(buffer, 1, sizeof buffer);
+    if (argc > 1)
+        bounce(rank, 1 << 20, 512 * atoi(argv[1]));
     for (int i = 0; i < 3; i++) {
         bounce(rank, sizes[i].bytes, sizes[i].trips / 10);
         double microseconds = bounce(rank, sizes[i].bytes, sizes[i].trips);

@@ -20,8 +20,20 @@ pub struct Options {
     repeats: u32,
 }
 
+#[derive(clap::Args)]
+pub struct PingPong {
+    #[command(flatten)]
+    runs: Options,
+    /// Measure only one of the two paths
+    #[arg(long, value_parser = ["inside", "between"])]
+    only: Option<String>,
+    /// GiB to bounce first, so that the log's memory is being reused, as in a long job
+    #[arg(long, default_value_t = 0)]
+    warm_up: u32,
+}
+
 /// Runs the ping-pong on a pool and by a rival command in turn, and prints both.
-fn compare(options: &Options, pool: &Pool, rival: &mut Command) {
+fn compare(options: &PingPong, pool: &Pool, rival: &mut Command) {
     let ours = programs::compile(SOURCE, &pool.site.path("work"));
     let mut times: BTreeMap<u64, [Vec<f64>; 2]> = BTreeMap::new();
     let mut record = |who: usize, job: Job| {
@@ -31,9 +43,10 @@ fn compare(options: &Options, pool: &Pool, rival: &mut Command) {
             times.entry(bytes).or_default()[who].push(time);
         }
     };
-    for _ in 0..options.repeats {
+    rival.arg(options.warm_up.to_string());
+    for _ in 0..options.runs.repeats {
         record(0, pool.site.start("rival", rival));
-        record(1, pool.holdfast("run", &format!("-n 2 {ours}")));
+        record(1, pool.holdfast("run", &format!("-n 2 {ours} {}", options.warm_up)));
     }
     for (bytes, [theirs, ours]) in times {
         let ratio = median(&ours) / median(&theirs);
@@ -41,13 +54,24 @@ fn compare(options: &Options, pool: &Pool, rival: &mut Command) {
     }
 }
 
-pub fn pingpong(options: &Options) -> Result<(), String> {
-    println!("{}\n\nInside a machine of 2 cores, logging on, against MPICH:", describe_host());
+pub fn pingpong(options: &PingPong) -> Result<(), String> {
+    println!("{}", describe_host());
+    match options.only.as_deref() {
+        Some("inside") => inside(options),
+        Some(_) => between(options),
+        None => inside(options).and_then(|()| between(options)),
+    }
+}
+
+fn inside(options: &PingPong) -> Result<(), String> {
+    println!("\nInside a machine of 2 cores, logging on, against MPICH:");
     let pool = pinned_pool(3, 2, 2)?;
     let mut mpich = pool.site.command(pool.host("m1"), "mpiexec.mpich");
     compare(options, &pool, mpich.args(["-n", "2", "./pingpong"]));
-    drop(pool);
+    Ok(())
+}
 
+fn between(options: &PingPong) -> Result<(), String> {
     println!("\nBetween machines of 2 cores on a bridge, against Open MPI over loopback TCP:");
     let pool = pinned_pool(3, 2, 1)?;
     programs::compile_with("mpicc.openmpi", SOURCE, &pool.site.path("work/open"))

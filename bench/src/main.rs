@@ -24,7 +24,7 @@ enum Benchmark {
     /// The solver, protected but undisturbed, against stock MPICH
     Undisturbed(undisturbed::Options),
     /// One-way times inside a machine against MPICH, and between machines against Open MPI over TCP
-    Pingpong(latency::Options),
+    Pingpong(latency::PingPong),
     /// The time that `holdfast run -n 8` takes for an empty program
     Launch(latency::Options),
 }

@@ -5,6 +5,23 @@ use holdfast_testbed::event::Kind;
 use crate::statistics::{median, with_all};
 use crate::workload::{self, Workload};
 
+/// A way to run the solver.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum Contender {
+    /// Stock MPICH, all through shared memory
+    Stock,
+    /// Stock MPICH with TCP between the machines' shares of the ranks
+    StockTcp,
+    /// Holdfast as it comes
+    Log,
+    /// The same, with a solver that does not read the clock around its exchanges
+    LogUntimed,
+    /// --protect none
+    None,
+    /// --protect global
+    Global,
+}
+
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
@@ -12,35 +29,55 @@ pub struct Options {
     /// About how long each run takes
     #[arg(long, default_value_t = 60.0)]
     seconds: f64,
+    /// The length of each run, in place of --seconds
+    #[arg(long)]
+    steps: Option<u64>,
     /// Runs of each, taken alternately
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     repeats: u32,
-    #[arg(long, default_value = "log", value_parser = ["log", "none", "global"])]
-    protect: String,
+    /// What to run; each is compared with the first
+    #[arg(long, value_delimiter = ',', default_value = "stock,log")]
+    compare: Vec<Contender>,
+}
+
+/// Returns the solver's output, and the seconds from its launch to its end.
+fn run(workload: &Workload, contender: Contender, steps: u64) -> (String, f64) {
+    let stock = |timing: workload::Timing| (timing.stdout, timing.seconds);
+    let job = match contender {
+        Contender::Stock => return stock(workload.time_stock(steps)),
+        Contender::StockTcp => return stock(workload.time_stock_over_tcp(steps)),
+        Contender::Log => workload.launch("log", steps),
+        Contender::LogUntimed => workload.launch_command("log", &format!("{} --timers off", workload.ocean(steps))),
+        Contender::None => workload.launch("none", steps),
+        Contender::Global => workload.launch("global", steps),
+    };
+    let outcome = job.finish().succeeded();
+    let saved = outcome.history.kinds().filter(|kind| matches!(kind, Kind::Saved { .. })).count();
+    println!(
+        "{contender:?}, {steps} steps: {:.2} s, {:.1} checkpoints saved a rank, {} false alarms",
+        outcome.elapsed.as_secs_f64(),
+        saved as f64 / workload.ranks as f64,
+        outcome.history.lost().count()
+    );
+    (outcome.stdout.clone(), outcome.elapsed.as_secs_f64())
 }
 
 pub fn measure(options: &Options) -> Result<(), String> {
     let workload = Workload::start(&options.workload, 0)?;
-    let steps = workload.steps_for(options.seconds);
-    let (mut stock, mut ours) = (Vec::new(), Vec::new());
+    let steps = options.steps.unwrap_or_else(|| workload.steps_for(options.seconds));
+    let (mut expected, mut times) = (None, vec![Vec::new(); options.compare.len()]);
     for _ in 0..options.repeats {
-        let reference = workload.time_stock(steps);
-        let outcome = workload.launch(&options.protect, steps).finish().succeeded();
-        if outcome.stdout != reference.stdout {
-            return Err("the output differs from stock MPICH's".to_owned());
+        for (&contender, times) in options.compare.iter().zip(&mut times) {
+            let (output, seconds) = run(&workload, contender, steps);
+            if *expected.get_or_insert_with(|| output.clone()) != output {
+                return Err(format!("the output of {contender:?} differs from that of {:?}", options.compare[0]));
+            }
+            times.push(seconds);
         }
-        let saved = outcome.history.kinds().filter(|kind| matches!(kind, Kind::Saved { .. })).count();
-        println!(
-            "--protect {}, {steps} steps: {:.2} s, {:.1} checkpoints saved a rank, {} false alarms",
-            options.protect,
-            outcome.elapsed.as_secs_f64(),
-            saved as f64 / workload.ranks as f64,
-            outcome.history.lost().count()
-        );
-        stock.push(reference.seconds);
-        ours.push(outcome.elapsed.as_secs_f64());
     }
-    println!("\nstock MPICH {} s\nHoldfast    {} s", with_all(&stock), with_all(&ours));
-    println!("ratio of medians {:.3}", median(&ours) / median(&stock));
+    println!();
+    for (contender, own) in options.compare.iter().zip(&times) {
+        println!("{:<10} {} s, {:.3}x", format!("{contender:?}"), with_all(own), median(own) / median(&times[0]));
+    }
     Ok(())
 }

@@ -94,11 +94,13 @@ fn busy_ticks() -> Vec<f64> {
 }
 
 impl Workload {
+    /// A pool of fewer than three machines gets further spares, so that there are two holders.
     pub fn start(options: &Options, spares: usize) -> Result<Workload, String> {
         let (ranks_per_core, usual_cores) =
             if matches!(&*options.profile, "fine" | "heavy") { (1, 8) } else { (16, 1) };
         let cores_each = options.cores_each.unwrap_or(usual_cores);
         let machines = options.machines.unwrap_or(24 / cores_each);
+        let spares = spares.max(3usize.saturating_sub(machines));
         let slots = ranks_per_core * cores_each;
         println!("{}", describe_host());
         println!(
@@ -118,22 +120,41 @@ impl Workload {
         })
     }
 
-    fn ocean(&self, steps: u64) -> String {
+    /// The solver's command line.
+    pub fn ocean(&self, steps: u64) -> String {
         format!("{} --profile {} --grid-for {} --steps {steps}", programs::shipped("ocean"), self.profile, self.ranks)
     }
 
     /// Launches the solver on the pool.
     pub fn launch(&self, protect: &str, steps: u64) -> Job {
+        self.launch_command(protect, &self.ocean(steps))
+    }
+
+    /// Launches any command line on the pool.
+    pub fn launch_command(&self, protect: &str, command: &str) -> Job {
         let (ranks, options) = (self.ranks, &self.run_options);
-        self.pool.holdfast("run", &format!("-n {ranks} --protect {protect} {options} {}", self.ocean(steps)))
+        self.pool.holdfast("run", &format!("-n {ranks} --protect {protect} {options} {command}"))
     }
 
     /// Times stock MPICH on the same grid and cores, with one rank a core since it spins.
     pub fn time_stock(&self, steps: u64) -> Timing {
+        self.time_mpich("stock MPICH", &[], steps)
+    }
+
+    /// Likewise, but with shared memory only within each machine's share of the ranks, and TCP between those.
+    pub fn time_stock_over_tcp(&self, steps: u64) -> Timing {
+        let machines = self.machines.to_string();
+        let cliques = [("MPIR_CVAR_NUM_CLIQUES", &*machines), ("MPIR_CVAR_CLIQUES_BY_BLOCK", "1")];
+        let network = [("UCX_TLS", "tcp,self"), ("UCX_NET_DEVICES", "lo")];
+        self.time_mpich("stock MPICH over TCP", &[cliques, network].concat(), steps)
+    }
+
+    fn time_mpich(&self, name: &str, environment: &[(&str, &str)], steps: u64) -> Timing {
         let mut command = std::process::Command::new("mpiexec.mpich");
+        command.envs(environment.iter().copied());
         command.args(["-n", &self.cores.len().to_string(), "-bind-to", &format!("user:{}", cores::list(&self.cores))]);
         let outcome = self.pool.site.start("stock", command.args(self.ocean(steps).split(' '))).finish().succeeded();
-        println!("stock MPICH, {steps} steps: {:.2} s", outcome.elapsed.as_secs_f64());
+        println!("{name}, {steps} steps: {:.2} s", outcome.elapsed.as_secs_f64());
         Timing::of(&outcome)
     }
 

@@ -9,7 +9,7 @@
 
 const char options_usage[] =
     "usage: ocean [--profile main|fine|heavy|small] [--steps N] [--seed N] [--report-every N]\n"
-    "             [--grid WIDTHxHEIGHT | --grid-for RANKS]\n"
+    "             [--grid WIDTHxHEIGHT | --grid-for RANKS] [--timers on|off]\n"
     "The grid grows with the number of ranks unless it is given. On one grid, any number of ranks\n"
     "prints the same bytes.\n";
 
@@ -79,6 +79,8 @@ const char *options_parse(struct options *options, int argc, char **argv, int ra
             good = read_grid(value, &options->width, &options->height);
         else if (strcmp(name, "--grid-for") == 0)
             good = read_count(value, &ranks);
+        else if (strcmp(name, "--timers") == 0)
+            options->time_exchanges = strcmp(value, "off") != 0;
         else if (strcmp(name, "--profile") != 0)
             return "no such option";
         if (!good)
