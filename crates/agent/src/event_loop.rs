@@ -93,6 +93,15 @@ fn take_precedence() -> i32 {
     if rustix::process::setpriority_process(None, own - 10).is_ok() { own } else { own + 5 }
 }
 
+/// Frames come and go by the megabyte. Left alone, malloc gives that memory back each time and faults it in again.
+fn keep_freed_memory() {
+    // SAFETY: these only set thresholds.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 16 << 20);
+    }
+}
+
 impl Agent {
     pub fn start(config: Config) -> Result<Agent, Error> {
         let installation = Installation::find()?;
@@ -102,6 +111,7 @@ impl Agent {
         let files = rustix::process::getrlimit(Resource::Nofile);
         let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
         let niceness = take_precedence();
+        keep_freed_memory();
         let terminated = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(signal_hook::consts::SIGTERM, terminated.clone())?;
 

@@ -83,7 +83,7 @@ impl RealHost {
 
 impl Network for RealHost {
     fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
-        self.transport.send(to, address, &packet);
+        self.transport.send(to, address, packet);
     }
 
     fn forget(&mut self, node: MachineId) {

@@ -75,7 +75,7 @@ struct Uplink(Transport);
 
 impl Network for Uplink {
     fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
-        self.0.send(to, address, &packet);
+        self.0.send(to, address, packet);
     }
 
     fn forget(&mut self, node: MachineId) {

@@ -75,7 +75,7 @@ pub fn framing(input: &[u8]) {
             0..=2 => {
                 let length = usize::from(size) << (action / 8 % 9);
                 let frame: Bytes = (0..length).map(|index| (index / 3 + sent.len()) as u8).collect();
-                sender.outbox.push(frame.clone());
+                sender.outbox.push(&[], frame.clone());
                 sent.push(frame);
             }
             3 | 4 => _ = pipe.writer.write(&mut pipe.near, &mut sender).unwrap(),

@@ -18,6 +18,16 @@ pub struct Packet {
     pub frame: Frame,
 }
 
+impl Packet {
+    /// The bytes of a stream that this carries, which a transport need not copy with the rest.
+    pub fn payload(&mut self) -> Option<&mut Bytes> {
+        match &mut self.frame {
+            Frame::Job(_, JobFrame::Stream { frame: StreamFrame::Data { bytes, .. }, .. }) => Some(bytes),
+            _ => None,
+        }
+    }
+}
+
 /// Only `Job` frames need the receiver to have caught up with the sender's view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Frame {

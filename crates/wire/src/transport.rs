@@ -8,8 +8,11 @@ use std::time::Instant;
 
 use crate::{Request, decode, encode};
 
-/// A packet is cut into frames of this size. Each ends in a byte that says whether another follows.
+/// A packet is cut into frames of this size. Each starts with a byte that says whether another follows. A stream's
+/// payload comes after its packet in the last frame, so that neither end copies it.
 const PART: usize = 8 << 20;
+const LAST: u8 = 0;
+const MORE: u8 = 1;
 
 /// What has come in.
 pub enum Incoming {
@@ -33,18 +36,22 @@ impl Transport {
     }
 
     /// Queues a packet; `links.flush` writes it.
-    pub fn send(&mut self, to: MachineId, address: Option<&str>, packet: &Packet) {
+    pub fn send(&mut self, to: MachineId, address: Option<&str>, mut packet: Packet) {
         if let Some(address) = address.filter(|_| self.addressed.insert(to)) {
             self.links.set_address(to.0, address);
         }
-        let mut bytes = encode(packet);
-        let whole_parts = bytes.len() / PART * PART;
-        for part in bytes[..whole_parts].chunks(PART) {
-            self.links.send(to.0, [part, &[1]].concat());
+        let payload = packet.payload().map(std::mem::take).unwrap_or_default();
+        let mut room = [LAST; 256];
+        if let Ok(length) = postcard::to_slice(&packet, &mut room[1..]).map(|bytes| bytes.len()) {
+            return self.links.send_joined(to.0, &room[..=length], payload);
         }
-        bytes.drain(..whole_parts);
-        bytes.push(0);
-        self.links.send(to.0, bytes);
+        let mut bytes = encode(&packet);
+        bytes.extend_from_slice(&payload);
+        let mut bytes = Bytes::from(bytes);
+        while bytes.len() > PART {
+            self.links.send_joined(to.0, &[MORE], bytes.split_to(PART));
+        }
+        self.links.send_joined(to.0, &[LAST], bytes);
     }
 
     pub fn forget(&mut self, node: MachineId) {
@@ -63,7 +70,7 @@ impl Transport {
     pub fn handle_event(&mut self, event: &mio::event::Event, now: Instant, incoming: &mut Vec<Incoming>) {
         self.links.handle_event(event, now, &mut |event| {
             incoming.extend(match event {
-                LinkEvent::Frame(peer, frame) => assemble(&mut self.partial, MachineId(peer), &frame),
+                LinkEvent::Frame(peer, frame) => assemble(&mut self.partial, MachineId(peer), frame),
                 LinkEvent::Heard(peer) => Some(Incoming::Heard(MachineId(peer))),
                 LinkEvent::Refused(peer) => Some(Incoming::Refused(MachineId(peer))),
                 LinkEvent::Bulk(stream) => Some(Incoming::Bulk(stream)),
@@ -73,15 +80,18 @@ impl Transport {
     }
 }
 
-fn assemble(partial: &mut HashMap<MachineId, Vec<u8>>, peer: MachineId, frame: &Bytes) -> Option<Incoming> {
-    let (&more, part) = frame.split_last()?;
-    if more != 0 {
-        partial.entry(peer).or_default().extend_from_slice(part);
+fn assemble(partial: &mut HashMap<MachineId, Vec<u8>>, peer: MachineId, mut frame: Bytes) -> Option<Incoming> {
+    if *frame.first()? == MORE {
+        partial.entry(peer).or_default().extend_from_slice(&frame[1..]);
         return None;
     }
-    let packet = match partial.remove(&peer) {
-        Some(earlier) => decode(&[&earlier, part].concat()),
-        None => decode(part),
-    };
-    Some(Incoming::Packet(peer, packet?))
+    let mut start = 1;
+    if let Some(earlier) = partial.remove(&peer) {
+        (frame, start) = ([&earlier, &frame[1..]].concat().into(), 0);
+    }
+    let (mut packet, rest) = postcard::take_from_bytes::<Packet>(&frame[start..]).ok()?;
+    if let Some(payload) = packet.payload() {
+        *payload = frame.slice_ref(rest);
+    }
+    Some(Incoming::Packet(peer, packet))
 }

@@ -156,11 +156,16 @@ impl Links {
 
     /// Queues a frame of at most [`FRAME_MAX`] bytes for another node. Nothing is written before [`Self::flush`].
     pub fn send(&mut self, peer: u64, frame: impl Into<Bytes>) {
-        let frame = frame.into();
-        assert!(frame.len() <= FRAME_MAX, "a frame of {} bytes is too large", frame.len());
+        self.send_joined(peer, &[], frame.into());
+    }
+
+    /// As [`Self::send`], for one frame that is given in two parts. Only `start` is copied.
+    pub fn send_joined(&mut self, peer: u64, start: &[u8], rest: Bytes) {
+        let length = start.len() + rest.len();
+        assert!(length <= FRAME_MAX, "a frame of {length} bytes is too large");
         assert_ne!(peer, self.node.id, "a node has no link to itself");
         let link = self.links.entry(peer).or_insert_with(|| Link::new(&mut self.node, peer));
-        link.streams.outbox.push(frame);
+        link.streams.outbox.push(start, rest);
         self.agenda.update(&self.node, peer, link);
     }
 

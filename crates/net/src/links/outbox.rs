@@ -14,7 +14,7 @@ const HEAD_MAX: usize = 64 << 10;
 struct Chunk {
     /// The stream offset of the first byte.
     start: u64,
-    /// Small frames with their prefixes, then the prefix of `body` if there is one.
+    /// Small frames with their prefixes, then the prefix and start of `body`'s frame if there is one.
     head: Vec<u8>,
     body: Bytes,
 }
@@ -36,18 +36,20 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, frame: Bytes) {
+    /// Adds the frame that `start` and `rest` make up. A large `rest` is not copied.
+    pub fn push(&mut self, start: &[u8], rest: Bytes) {
         let open = |chunk: &Chunk| chunk.start >= self.sent && chunk.body.is_empty() && chunk.head.len() < HEAD_MAX;
         if !self.chunks.back().is_some_and(open) {
-            let copied = if frame.len() < COPY_BELOW { frame.len() } else { 0 };
+            let copied = start.len() + if rest.len() < COPY_BELOW { rest.len() } else { 0 };
             self.chunks.push_back(Chunk { start: self.end, head: Vec::with_capacity(4 + copied), body: Bytes::new() });
         }
         let chunk = self.chunks.back_mut().expect("a chunk is open");
-        chunk.head.extend_from_slice(&(frame.len() as u32).to_le_bytes());
-        if frame.len() < COPY_BELOW {
-            chunk.head.extend_from_slice(&frame);
+        chunk.head.extend_from_slice(&((start.len() + rest.len()) as u32).to_le_bytes());
+        chunk.head.extend_from_slice(start);
+        if rest.len() < COPY_BELOW {
+            chunk.head.extend_from_slice(&rest);
         } else {
-            chunk.body = frame;
+            chunk.body = rest;
         }
         self.end = chunk.end();
     }
