@@ -24,10 +24,11 @@ use crate::data_dir::DataDir;
 use crate::host::{RealHost, Services};
 use crate::inbox::{News, Post};
 use crate::installation::Installation;
-use crate::job::{ProcessToken, parse_parcel};
+use crate::job::{Job, ProcessToken, parse_parcel};
 use crate::spawner::Spawner;
 use crate::staging::Stockkeeper;
 use crate::vitals::vitals;
+use crate::vigil::{self, Vigil};
 use crate::{Config, Error};
 
 /// Other threads and ranks only need to end the wait, so they share a token.
@@ -45,6 +46,8 @@ pub(crate) struct Agent {
     host: RealHost,
     stockkeeper: Stockkeeper,
     poll: Poll,
+    vigil: Vigil,
+    prompt: bool,
     news: Receiver<News>,
     started: Instant,
     tidied_at: Millis,
@@ -164,6 +167,8 @@ impl Agent {
             host,
             stockkeeper,
             poll,
+            vigil: Vigil::default(),
+            prompt: false,
             news,
             started,
             tidied_at: 0,
@@ -207,11 +212,38 @@ impl Agent {
 
     fn wait(&mut self, events: &mut Events, due: Instant) -> Result<(), Error> {
         let due = self.host.transport.links.deadline().map_or(due, |deadline| deadline.min(due));
+        if self.stay_awake(events, due) {
+            return Ok(());
+        }
         let busy = self.host.jobs.values().fold(false, |busy, job| busy | !job.prepare_to_sleep());
         let timeout = if busy { Duration::ZERO } else { due.saturating_duration_since(Instant::now()) };
         match self.poll.poll(events, Some(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
             _ => Ok(()),
+        }
+    }
+
+    /// Looks for work without sleeping, for as long as the core is not missed. True if it found some.
+    fn stay_awake(&mut self, events: &mut Events, due: Instant) -> bool {
+        if !self.host.core_is_idle() || !self.vigil.is_worth_trying() {
+            return false;
+        }
+        let until = due.min(Instant::now() + vigil::WINDOW);
+        loop {
+            if self.poll.poll(events, Some(Duration::ZERO)).is_err() {
+                return false;
+            }
+            if !events.is_empty() || self.host.jobs.values().any(Job::has_news) {
+                self.vigil.paid();
+                return true;
+            }
+            if Instant::now() >= until {
+                self.vigil.was_in_vain();
+                return false;
+            }
+            if !self.host.core_is_idle() {
+                return false;
+            }
         }
     }
 
@@ -289,6 +321,10 @@ impl Agent {
         self.host.tidy();
         if self.standing == Standing::Member {
             self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id);
+        }
+        let prompt = vigil::knob('p') && self.host.ranks_have_cores();
+        if std::mem::replace(&mut self.prompt, prompt) != prompt {
+            vigil::set_prompt(prompt);
         }
         if self.terminated.load(Relaxed) || self.standing == Standing::Left {
             self.machine.drain();

@@ -76,8 +76,29 @@ impl RealHost {
     /// What is done about ten times a second.
     pub fn tidy(&mut self) {
         self.services.dying.borrow_mut().retain_mut(|process| !process.is_gone());
-        let processes: usize = self.jobs.values().map(Job::processes).sum();
-        self.jobs.values_mut().for_each(|job| job.tidy(processes <= self.services.cores as usize));
+        let ranks_have_cores = self.ranks_have_cores();
+        self.jobs.values_mut().for_each(|job| job.tidy(ranks_have_cores));
+    }
+
+    fn processes(&self) -> usize {
+        self.jobs.values().map(Job::processes).sum()
+    }
+
+    /// Whether there are ranks, and each has a core to itself.
+    pub fn ranks_have_cores(&self) -> bool {
+        (1..=self.services.cores as usize).contains(&self.processes())
+    }
+
+    /// Whether no rank would miss the core that the agent is on: there is one to spare, or its rank only waits.
+    pub fn core_is_idle(&self) -> bool {
+        if !self.ranks_have_cores() {
+            return false;
+        }
+        if self.processes() < self.services.cores as usize {
+            return crate::vigil::knob('f');
+        }
+        let core = rustix::thread::sched_getcpu() as u32;
+        crate::vigil::knob('b') && self.jobs.values().any(|job| job.only_waits_on(core))
     }
 }
 

@@ -12,6 +12,7 @@ mod job;
 mod runnable;
 mod spawner;
 mod staging;
+mod vigil;
 mod vitals;
 
 pub use installation::Installation;

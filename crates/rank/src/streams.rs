@@ -59,6 +59,15 @@ pub(crate) struct Ports {
     turn: usize,
     /// Whether this rank has ever sent or answered a synchronous send.
     synchronous: bool,
+    empty_polls: u64,
+}
+
+/// Asks the kernel, since libc's shortcuts lead to memory that a restore leaves behind.
+fn this_core() -> u32 {
+    let mut core = 0;
+    // SAFETY: the call writes one `u32` through its first argument, and ignores the others when they are null.
+    unsafe { libc::syscall(libc::SYS_getcpu, &raw mut core, 0usize, 0usize) };
+    core
 }
 
 impl Runtime {
@@ -185,7 +194,7 @@ impl Runtime {
                 runtime.available(source) > 0
                     || (watchful && others.any(|other| runtime.is_ready(other, posted) && urgent(runtime, other)))
             };
-            if self.spin(stirred) && (self.available(source) > 0 || self.link.has_mail()) {
+            if self.spin(Some(source), stirred) && (self.available(source) > 0 || self.link.has_mail()) {
                 self.safe_point();
                 continue;
             }
@@ -216,7 +225,9 @@ impl Runtime {
                 return Some(port);
             }
             if !block {
-                if self.link.arena.spin_micros().load(Relaxed) == 0 {
+                // Even a core of its own may be shared with ranks that the agent does not know of.
+                self.ports.empty_polls += 1;
+                if self.link.arena.spin_micros().load(Relaxed) == 0 || self.ports.empty_polls.is_multiple_of(64) {
                     rustix::thread::sched_yield();
                 }
                 break;
@@ -253,7 +264,7 @@ impl Runtime {
 
     /// Waits until `ready` may hold, or for at most `timeout`. This is a safe point.
     pub fn wait(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
-        if self.spin(&ready) {
+        if self.spin(source, &ready) {
             self.safe_point();
         } else {
             self.sleep(source, timeout, ready);
@@ -262,27 +273,31 @@ impl Runtime {
 
     /// Spins while the rank has a core to itself. True if `ready` holds or there is mail.
     #[inline]
-    fn spin(&self, ready: impl Fn(&Self) -> bool) -> bool {
-        let micros = self.link.arena.spin_micros().load(Relaxed);
-        let mut until = None;
+    fn spin(&self, source: Option<usize>, ready: impl Fn(&Self) -> bool) -> bool {
+        let (arena, berth) = (&self.link.arena, self.link.berth());
+        let micros = arena.spin_micros().load(Relaxed);
         if micros == 0 {
             return false;
         }
-        loop {
+        let (cursor, mut until) = (source.and_then(|at| self.ports.sources.all[at].cursor), None);
+        berth.set_spinning(cursor);
+        let found = 'spinning: loop {
             for _ in 0..128 {
                 if ready(self) || self.link.has_mail() {
-                    return true;
+                    break 'spinning true;
                 }
                 std::hint::spin_loop();
             }
             let now = seconds(ClockId::Monotonic);
             if now > *until.get_or_insert(now + f64::from(micros) * 1e-6) {
-                break;
+                break false;
             }
             // The agent may need this core to deliver what the rank is waiting for.
             rustix::thread::sched_yield();
-        }
-        false
+            berth.core.store(this_core(), Relaxed);
+        };
+        berth.set_spinning(None);
+        found
     }
 
     fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {

@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
 use std::time::Duration;
 
-use crate::tape::{TapeHeader, TapeId};
+use crate::tape::{Cursor, TapeHeader, TapeId};
 
 /// Tapes grow and shrink by this many bytes.
 pub const BLOCK: usize = 16 << 10;
@@ -80,10 +80,16 @@ struct Header {
 pub struct BerthId(pub u32);
 
 /// What one rank's process shows to the others.
-#[repr(C, align(64))]
+#[repr(C, align(128))]
 pub struct Berth {
     /// A futex: the tape that the rank sleeps on, [`Berth::ANY`], or zero while it is awake.
     asleep_on: Line,
+    _apart: Line,
+    /// The tape that the rank spins on or zero, and its place there. Like `core`, only ever a hint.
+    spins_on: AtomicU32,
+    spins_at: AtomicU64,
+    /// Where the rank last spun for long.
+    pub core: AtomicU32,
     /// Every choice before this one was made; those without a record came out empty.
     pub polled: AtomicU64,
     /// The process that took the berth.
@@ -92,6 +98,19 @@ pub struct Berth {
 
 impl Berth {
     const ANY: u32 = u32::MAX;
+
+    /// Says where the rank spins until there is more to read, or that it has stopped.
+    #[inline]
+    pub fn set_spinning(&self, on: Option<Cursor>) {
+        self.spins_at.store(on.map_or(0, |cursor| cursor.offset), Relaxed);
+        self.spins_on.store(on.map_or(0, |cursor| cursor.tape.0), Relaxed);
+    }
+
+    /// Whether the rank has no better use for its core than to spin.
+    pub fn spins_in_vain(&self, arena: &Arena) -> bool {
+        let tape = self.spins_on.load(Relaxed);
+        tape != 0 && TapeId(tape).end(arena) == self.spins_at.load(Relaxed)
+    }
 
     /// Sleeps until `tape` (or any, for `None`) grows, mail comes or `timeout` passes; not at all if `ready`.
     pub fn sleep(&self, tape: Option<TapeId>, timeout: Duration, ready: impl FnOnce() -> bool) {

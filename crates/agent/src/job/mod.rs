@@ -118,11 +118,20 @@ impl Job {
 
     /// Has ranks ring the doorbell from now on. False if there is work already.
     pub fn prepare_to_sleep(&self) -> bool {
-        let waiting = |arena: &Arc<Arena>| {
-            arena.set_agent_asleep(true);
-            self.processes.values().any(|process| process.has_news(arena))
-        };
-        !self.arena.as_ref().is_some_and(waiting) && self.reports.is_empty()
+        self.arena.iter().for_each(|arena| arena.set_agent_asleep(true));
+        !self.has_news()
+    }
+
+    pub fn has_news(&self) -> bool {
+        let from_ranks = |arena: &Arc<Arena>| self.processes.values().any(|process| process.has_news(arena));
+        self.arena.as_ref().is_some_and(from_ranks) || !self.reports.is_empty()
+    }
+
+    /// Whether this core is that of a rank which waits for a message.
+    pub fn only_waits_on(&self, core: u32) -> bool {
+        let Some(arena) = &self.arena else { return false };
+        let mut berths = self.processes.values().map(|process| arena.berth(process.berth));
+        berths.any(|berth| berth.core.load(Relaxed) == core && berth.spins_in_vain(arena))
     }
 
     /// Frees memory that is no longer used.
