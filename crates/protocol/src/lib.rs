@@ -12,6 +12,7 @@ pub mod manifest;
 pub mod marks;
 pub mod pool;
 
+mod causal;
 mod context;
 mod detector;
 mod door;
