@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use crate::binding::Binding;
 use crate::coordination::Coordination;
 use crate::data_dir::DataDir;
 use crate::host::{RealHost, Services};
@@ -144,6 +145,7 @@ impl Agent {
             transport: Transport::new(Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?),
             coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &post),
             jobs: BTreeMap::new(),
+            binding: Binding::new(spec.cores),
             services: Rc::new(Services {
                 address: spec.address.clone(),
                 scratch: data.path.join("scratch"),

@@ -12,6 +12,7 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::rc::Rc;
 
+use crate::binding::Binding;
 use crate::coordination::Coordination;
 use crate::data_dir::records_file;
 use crate::inbox::Post;
@@ -50,6 +51,7 @@ pub(crate) struct RealHost {
     pub coordination: Coordination,
     pub jobs: BTreeMap<JobId, Job>,
     pub services: Rc<Services>,
+    pub binding: Binding,
 }
 
 impl RealHost {
@@ -78,6 +80,9 @@ impl RealHost {
         self.services.dying.borrow_mut().retain_mut(|process| !process.is_gone());
         let ranks_have_cores = self.ranks_have_cores();
         self.jobs.values_mut().for_each(|job| job.tidy(ranks_have_cores));
+        if crate::vigil::knob('n') {
+            self.binding.follow(self.jobs.values().flat_map(Job::pids).collect());
+        }
     }
 
     fn processes(&self) -> usize {

@@ -24,7 +24,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::host::Services;
 use crate::runnable::Runnable;
-use process::Process;
+use process::{Process, State};
 use storage::Fetch;
 use tapes::{Inbox, Log};
 
@@ -107,6 +107,12 @@ impl Job {
 
     pub fn processes(&self) -> usize {
         self.processes.len()
+    }
+
+    /// The processes of the ranks that are running.
+    pub fn pids(&self) -> impl Iterator<Item = u32> + '_ {
+        let alive = self.processes.values().filter(|process| matches!(process.state, State::Alive { .. }));
+        alive.filter_map(|process| process.pid)
     }
 
     pub fn handle_news(&mut self, news: JobNews) {

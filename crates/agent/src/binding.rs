@@ -1,0 +1,43 @@
+//! Keeps each rank of a full machine on a core of its own.
+//!
+//! Left to itself, the kernel sees a busy agent of high priority and clears a core for it, so that two ranks share
+//! another, and the whole job runs at half speed.
+
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+pub(crate) struct Binding {
+    allowed: CpuSet,
+    /// Empty if the agent was told to use fewer cores than it may run on, since it then cannot know which are its own.
+    cores: Vec<usize>,
+    /// The process on each core, or nothing.
+    bound: Vec<u32>,
+}
+
+fn confine(pid: u32, cores: &CpuSet) {
+    // A refusal costs only speed.
+    Pid::from_raw(pid as i32).into_iter().for_each(|pid| _ = sched_setaffinity(Some(pid), cores));
+}
+
+impl Binding {
+    pub fn new(cores: u32) -> Binding {
+        let allowed = sched_getaffinity(None).unwrap_or_default();
+        let is_ours = cores > 1 && allowed.count() == cores;
+        let cores = (0..CpuSet::MAX_CPU).filter(|core| is_ours && allowed.is_set(*core)).collect();
+        Binding { allowed, cores, bound: Vec::new() }
+    }
+
+    /// Binds these processes, which are all of the machine's ranks, if they are as many as its cores; else frees them.
+    pub fn follow(&mut self, pids: Vec<u32>) {
+        if pids.len() != self.cores.len() {
+            self.bound.drain(..).filter(|pid| pids.contains(pid)).for_each(|pid| confine(pid, &self.allowed));
+        } else if pids != self.bound {
+            for (&pid, &core) in pids.iter().zip(&self.cores) {
+                let mut alone = CpuSet::new();
+                alone.set(core);
+                confine(pid, &alone);
+            }
+            self.bound = pids;
+        }
+    }
+}
