@@ -3,7 +3,6 @@
 //! Whatever is built on these functions alone is deterministic, and so survives a restore without knowing of it.
 //! One thread calls them at a time.
 
-mod direct;
 mod heap;
 mod hooks;
 mod journal;

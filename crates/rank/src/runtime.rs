@@ -22,7 +22,6 @@ pub struct World {
 pub(crate) struct Runtime {
     pub link: Link,
     pub ports: Ports,
-    pub direct: Option<crate::direct::Direct>,
     pub journal: Journal,
     pub readings: Readings,
     pub snapshot_wanted: bool,
@@ -76,7 +75,6 @@ pub fn attach() -> World {
         let world = World { rank: link.ticket.rank, size: link.ticket.size };
         let runtime = Runtime {
             link,
-            direct: crate::direct::Direct::open(world.rank),
             ports: Ports::default(),
             journal: Journal::default(),
             readings: Readings::default(),

@@ -93,9 +93,6 @@ impl Runtime {
 
     #[inline]
     pub fn write(&mut self, port: Port, header: &[u8], mut payload: &[u8]) {
-        if let Some(direct) = self.direct.as_mut().filter(|direct| direct.serves(port)) {
-            return direct.write(port.peer, header, payload);
-        }
         let index = self.ports.logs.index(port);
         if self.ports.logs.all[index].cursor.is_none() {
             self.open_log(index);
@@ -152,9 +149,6 @@ impl Runtime {
 
     #[inline]
     pub fn read(&mut self, port: Port, mut into: &mut [u8]) {
-        if let Some(direct) = self.direct.as_mut().filter(|direct| direct.serves(port)) {
-            return direct.read(port.peer, into);
-        }
         let source = self.ports.sources.index(port);
         while !into.is_empty() {
             let available = self.available(source);
@@ -180,9 +174,6 @@ impl Runtime {
 
     #[inline]
     pub fn wait_for(&mut self, port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
-        if self.direct.as_ref().is_some_and(|direct| direct.serves(port)) {
-            return port;
-        }
         self.safe_point();
         let source = self.ports.sources.index(port);
         let mut patience_ends = None;
