@@ -86,10 +86,6 @@ pub enum JobFrame {
         pieces: Vec<(Rank, Epoch, Piece)>,
     },
     OutcomesHeld(Batch),
-    Rumours {
-        rumours: Vec<Rumour>,
-        held: Vec<(MachineId, Batch)>,
-    },
     /// Between the holders of a rank that a revival finds stranded: a journal that is whole below `settled`.
     Lend {
         revival: View,
@@ -117,15 +113,6 @@ pub enum JobFrame {
     /// Up the tree: somebody waits for roll calls.
     Hurry,
     Event(Event),
-}
-
-/// Outcomes that are not known to be held yet.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Rumour {
-    pub origin: MachineId,
-    pub serial: u64,
-    pub batch: Batch,
-    pub outcomes: Bytes,
 }
 
 /// The checksum of a stretch of a stream, as it was first sent.

@@ -12,7 +12,6 @@ pub mod manifest;
 pub mod marks;
 pub mod pool;
 
-mod causal;
 mod context;
 mod detector;
 mod door;

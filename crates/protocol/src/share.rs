@@ -27,8 +27,6 @@ pub(crate) struct Share {
     door: Door,
     streams: Streams,
     gate: Gate,
-    rumours: crate::causal::Rumours,
-    unspread: Vec<u8>,
     roll_call: RollCall,
     layout: View,
     generation: Generation,
@@ -216,10 +214,8 @@ impl Share {
     }
 
     pub fn handle_frame(&mut self, context: &mut Context, host: &mut dyn JobHost, from: MachineId, frame: JobFrame) {
-        let is_traffic = matches!(
-            frame,
-            JobFrame::Stream { .. } | JobFrame::Outcomes { .. } | JobFrame::OutcomesHeld(_) | JobFrame::Rumours { .. }
-        );
+        let is_traffic =
+            matches!(frame, JobFrame::Stream { .. } | JobFrame::Outcomes { .. } | JobFrame::OutcomesHeld(_));
         self.stirred |= !is_traffic || self.roll_call.open.is_some();
         match frame {
             JobFrame::Stream { stream, epochs, frame } => {
@@ -245,13 +241,7 @@ impl Share {
                     pieces,
                 );
             }
-            JobFrame::OutcomesHeld(batch) => {
-                self.gate.acknowledged(from, batch);
-                if crate::causal::enabled() && self.gate.has_passed(batch) {
-                    self.rumours.held(context.me, batch);
-                }
-            }
-            JobFrame::Rumours { rumours, held } => self.rumours.hear(from, rumours, held),
+            JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
             JobFrame::Lend { revival, rank, settled, journal } => {
                 self.keep.handle_loan(context, revival, rank, settled, journal)
             }
@@ -362,9 +352,6 @@ impl Share {
         host.collect_outcomes(&mut |rank, bytes, polled| {
             let tenant = self.tenants.get_mut(&rank).expect("only started ranks have outcomes");
             if tenant.journal.record(self.streams.stamp, bytes, polled) {
-                if crate::causal::enabled() {
-                    self.unspread.extend([&rank.0.to_le_bytes()[..], &polled.to_le_bytes(), bytes].concat());
-                }
                 (self.gate.unsent, self.streams.exposed) = (true, self.streams.stamp);
             }
         });
@@ -379,26 +366,13 @@ impl Share {
         if !leaving.is_empty() {
             self.collect_outcomes(host);
         }
-        if !self.unspread.is_empty() {
-            self.rumours.start(context.me, self.gate.barrier(), std::mem::take(&mut self.unspread));
-        }
         for (stream, end) in leaving {
-            if let Some((_, peer)) = context.job.locate(stream.to).filter(|_| crate::causal::enabled())
-                && stream.to != Rank::LAUNCHER
-            {
-                self.rumours.tell(context, peer);
-                self.streams.clear(context, host, stream, end);
-                continue;
-            }
             self.gate.hold(stream, end);
             if stream.lane == Lane::Exit {
                 self.gate.urge(stream, end);
             }
         }
-        // No message waits for a batch, so they can be few.
-        let lazy = crate::causal::enabled() && context.now < self.rumours.batch_sent_at + 5;
-        if self.gate.can_send() && !lazy {
-            self.rumours.batch_sent_at = context.now;
+        if self.gate.can_send() {
             let (batch, mut pieces) = (self.gate.barrier(), BTreeMap::new());
             self.tenants.values_mut().for_each(|tenant| tenant.fill_batch(batch, &mut pieces));
             self.gate.send(context, self.streams.stamp, pieces);
