@@ -10,8 +10,6 @@ use crate::workload::{self, Workload};
 enum Contender {
     /// Stock MPICH, all through shared memory
     Stock,
-    /// Stock MPICH with TCP between the machines' shares of the ranks
-    StockTcp,
     /// Holdfast as it comes
     Log,
     /// The same, with a solver that does not read the clock around its exchanges
@@ -42,10 +40,11 @@ pub struct Options {
 
 /// Returns the solver's output, and the seconds from its launch to its end.
 fn run(workload: &Workload, contender: Contender, steps: u64) -> (String, f64) {
-    let stock = |timing: workload::Timing| (timing.stdout, timing.seconds);
     let job = match contender {
-        Contender::Stock => return stock(workload.time_stock(steps)),
-        Contender::StockTcp => return stock(workload.time_stock_over_tcp(steps)),
+        Contender::Stock => {
+            let timing = workload.time_stock(steps);
+            return (timing.stdout, timing.seconds);
+        }
         Contender::Log => workload.launch("log", steps),
         Contender::LogUntimed => workload.launch_command("log", &format!("{} --timers off", workload.ocean(steps))),
         Contender::None => workload.launch("none", steps),

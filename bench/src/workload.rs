@@ -19,6 +19,9 @@ pub struct Options {
     /// Cores of each machine [default: 8 for fine and heavy, otherwise 1]
     #[arg(long)]
     cores_each: Option<usize>,
+    /// Further cores of each machine, which get no ranks
+    #[arg(long, default_value_t = 0)]
+    idle_cores: usize,
     /// Further options for `holdfast run`, in one argument; a headline figure has none
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     run_options: String,
@@ -107,11 +110,14 @@ impl Workload {
             "ocean {}: {machines} machines and {spares} spares, each of {cores_each} cores and {slots} ranks",
             options.profile
         );
+        if options.idle_cores > 0 {
+            println!("each machine has {} more cores, for its agent", options.idle_cores);
+        }
         if !options.run_options.is_empty() {
             println!("not the default settings: {}", options.run_options);
         }
         Ok(Workload {
-            pool: pinned_pool(machines + spares, cores_each, slots)?,
+            pool: pinned_pool(machines + spares, cores_each + options.idle_cores, slots)?,
             machines,
             ranks: machines * slots,
             profile: options.profile.clone(),
@@ -138,23 +144,10 @@ impl Workload {
 
     /// Times stock MPICH on the same grid and cores, with one rank a core since it spins.
     pub fn time_stock(&self, steps: u64) -> Timing {
-        self.time_mpich("stock MPICH", &[], steps)
-    }
-
-    /// Likewise, but with shared memory only within each machine's share of the ranks, and TCP between those.
-    pub fn time_stock_over_tcp(&self, steps: u64) -> Timing {
-        let machines = self.machines.to_string();
-        let cliques = [("MPIR_CVAR_NUM_CLIQUES", &*machines), ("MPIR_CVAR_CLIQUES_BY_BLOCK", "1")];
-        let network = [("UCX_TLS", "tcp,self"), ("UCX_NET_DEVICES", "lo")];
-        self.time_mpich("stock MPICH over TCP", &[cliques, network].concat(), steps)
-    }
-
-    fn time_mpich(&self, name: &str, environment: &[(&str, &str)], steps: u64) -> Timing {
         let mut command = std::process::Command::new("mpiexec.mpich");
-        command.envs(environment.iter().copied());
         command.args(["-n", &self.cores.len().to_string(), "-bind-to", &format!("user:{}", cores::list(&self.cores))]);
         let outcome = self.pool.site.start("stock", command.args(self.ocean(steps).split(' '))).finish().succeeded();
-        println!("{name}, {steps} steps: {:.2} s", outcome.elapsed.as_secs_f64());
+        println!("stock MPICH, {steps} steps: {:.2} s", outcome.elapsed.as_secs_f64());
         Timing::of(&outcome)
     }
 

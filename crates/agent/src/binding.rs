@@ -1,7 +1,7 @@
 //! Keeps each rank of a full machine on a core of its own.
 //!
-//! Left to itself, the kernel sees a busy agent of high priority and clears a core for it, so that two ranks share
-//! another, and the whole job runs at half speed.
+//! The agent is one runnable thread too many there, and a kernel that balances loads may then put two ranks on one
+//! core. journal/message-path.md has the figures.
 
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};

@@ -28,8 +28,8 @@ use crate::installation::Installation;
 use crate::job::{Job, ProcessToken, parse_parcel};
 use crate::spawner::Spawner;
 use crate::staging::Stockkeeper;
-use crate::vitals::vitals;
 use crate::vigil::{self, Vigil};
+use crate::vitals::vitals;
 use crate::{Config, Error};
 
 /// Other threads and ranks only need to end the wait, so they share a token.
@@ -324,7 +324,7 @@ impl Agent {
         if self.standing == Standing::Member {
             self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id);
         }
-        let prompt = vigil::knob('p') && self.host.ranks_have_cores();
+        let prompt = self.host.ranks_have_cores();
         if std::mem::replace(&mut self.prompt, prompt) != prompt {
             vigil::set_prompt(prompt);
         }

@@ -80,9 +80,7 @@ impl RealHost {
         self.services.dying.borrow_mut().retain_mut(|process| !process.is_gone());
         let ranks_have_cores = self.ranks_have_cores();
         self.jobs.values_mut().for_each(|job| job.tidy(ranks_have_cores));
-        if crate::vigil::knob('n') {
-            self.binding.follow(self.jobs.values().flat_map(Job::pids).collect());
-        }
+        self.binding.follow(self.jobs.values().flat_map(Job::pids).collect());
     }
 
     fn processes(&self) -> usize {
@@ -100,10 +98,10 @@ impl RealHost {
             return false;
         }
         if self.processes() < self.services.cores as usize {
-            return crate::vigil::knob('f');
+            return true;
         }
         let core = rustix::thread::sched_getcpu() as u32;
-        crate::vigil::knob('b') && self.jobs.values().any(|job| job.only_waits_on(core))
+        self.jobs.values().any(|job| job.only_waits_on(core))
     }
 }
 

@@ -50,7 +50,18 @@ pub(crate) fn set_prompt(prompt: bool) {
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }
 
-pub(crate) fn knob(name: char) -> bool {
-    static KNOBS: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("KNOBS").unwrap_or_default());
-    KNOBS.contains(name)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tries(vigil: &mut Vigil, outcome: fn(&mut Vigil)) -> usize {
+        (0..1000).filter(|_| vigil.is_worth_trying().then(|| outcome(vigil)).is_some()).count()
+    }
+
+    #[test]
+    fn staying_awake_is_rare_while_it_fails_and_comes_back_when_it_pays() {
+        let mut vigil = Vigil::default();
+        assert!(tries(&mut vigil, Vigil::was_in_vain) < 25);
+        assert!(tries(&mut vigil, Vigil::paid) > 900);
+    }
 }

@@ -24,7 +24,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::host::Services;
 use crate::runnable::Runnable;
-use process::{Process, State};
+use process::Process;
 use storage::Fetch;
 use tapes::{Inbox, Log};
 
@@ -111,8 +111,7 @@ impl Job {
 
     /// The processes of the ranks that are running.
     pub fn pids(&self) -> impl Iterator<Item = u32> + '_ {
-        let alive = self.processes.values().filter(|process| matches!(process.state, State::Alive { .. }));
-        alive.filter_map(|process| process.pid)
+        self.processes.values().filter_map(Process::running_as)
     }
 
     pub fn handle_news(&mut self, news: JobNews) {

@@ -111,6 +111,13 @@ impl Process {
         }
     }
 
+    /// The process that attached, if the number that it gave means the same here: a wrapper may start a namespace.
+    pub fn running_as(&self) -> Option<u32> {
+        let State::Alive { child, .. } = &self.state else { return None };
+        let is_ours = |pid: u32| rustix::process::getpgid(Pid::from_raw(pid as i32)) == Ok(Pid::from_child(child));
+        self.pid.filter(|pid| *pid == child.id() || is_ours(*pid))
+    }
+
     pub fn has_news(&self, arena: &Arena) -> bool {
         self.has_output || self.notes.cursor.available(arena) > 0
     }
