@@ -41,3 +41,23 @@ impl Binding {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::process::{Child, Command, Stdio};
+
+    #[test]
+    fn ranks_are_bound_only_while_they_fill_the_machine_exactly() {
+        let cores = sched_getaffinity(None).unwrap().count();
+        let start = |_| Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let mut ranks: Vec<Child> = (0..=cores).map(start).collect();
+        let mut binding = Binding::new(cores);
+        let mut cores_of_first = |count: u32| {
+            binding.follow(ranks.iter().take(count as usize).map(Child::id).collect());
+            sched_getaffinity(Some(Pid::from_child(&ranks[0]))).unwrap().count()
+        };
+        assert_eq!([cores - 1, cores, cores + 1].map(&mut cores_of_first), [cores, 1, cores]);
+        ranks.iter_mut().for_each(|rank| _ = rank.wait());
+    }
+}
