@@ -1,0 +1,97 @@
+# The independent check
+
+Somebody who wrote none of the system listed its promises from the documents, wrote programs that record what each rank
+sends and receives, and held the records against the promises while machines failed. The programs, the checker and how
+to repeat the check are in [`tests/independent`](../tests/independent/README.md).
+
+## What is promised, and how it is checked
+
+| Promise | Stated in | The checker's rule |
+| --- | --- | --- |
+| 1. The same bytes | `docs/promises.md` | Results and files equal an undisturbed run's. The ocean solver's output equals MPICH's. |
+| 2. Each message once, in order | same | For each sender, receiver and tag, the lists of lengths and digests sent and received are equal. |
+| 3. Saved is on two other machines | same | Each `saved` names two holders besides the rank's machine, and numbers never fall. |
+| 3. Never back past it | same | `restored` names that checkpoint or a later one, and the new process begins at a round that fits it. |
+| 3. Survivors never roll back | same | A rank is restored only if its machine was lost, it was killed, or the job waited for a last copy. No process does a round twice, and none runs without an epoch. |
+| 4. Replaced is fenced | same | No event of an older epoch follows. Where processes disagree, the published record is the last one's. |
+| 5. Pauses and says so | same | `paused` comes within 15 s of an outage, and from then on no rank begins a round. |
+| 6. No stale votes | same | Only by its effects: old and empty disks return, and all the other rules still hold. |
+| Outcomes replay | same, `docs/files.md` | Each line of a record extends a checksum of the rank's history, and each payload is drawn from that checksum. |
+| Each rank's lines once, in order | same | Its lines in stdout, and in a file to which all ranks append, are those of its record. |
+| Each change to a file once | `docs/files.md` | Files that are renamed over, or read and patched in place, equal an undisturbed run's. |
+| Clocks go on, identity stays | same | Monotonic clocks never fall. A rank has one process id and host name. |
+| Sums have one order | `docs/supported-mpi.md` | The checker adds the recorded terms in the documented order, and compares bits. |
+| A move loses no work | `docs/events.md` | The new process begins after the old one's last round. |
+| A job outlives its launcher | `docs/operating.md` | The launcher is killed and `attach` goes on, under all the rules above. |
+| It outlives its founders, and a power cut | `docs/coordinators.md` | The job ends with code 0. On one host, 90 s without a checkpoint is a failure. |
+| With every copy gone it names the ranks and stops | `docs/promises.md` | Tried by hand, once with old disks and once with empty ones. It did. |
+
+A published record cannot show a rollback, since the runtime hides replays from it. So each round also sends a datagram
+by raw system calls, which says what the real process did. "Histories discarded" below counts processes that were seen to
+take a path which was never published, which shows that fencing had work to do.
+
+The checker has been seen to fail: on 23 forged runs, at least one for each rule, and on the three defects below.
+
+**Not checked:** security, zones, full disks, `rebuild`, a site's etcd, the log budget, Python, netCDF, the detection of
+programs that are not deterministic, and a restore on another make of processor (the real machines were all AMD). The
+stale seats of promise 6 are not watched as they vote.
+
+## Real machines
+
+Virtual machines of one core each, with the launchers on another. Power losses dropped what was not synced.
+
+| | First run | Second run |
+| --- | --- | --- |
+| Commit | c785660 | 6b06f28 |
+| Machines | 18 founders and 5 latecomers | 20 |
+| Length | 20 min 12 s | 9 min 20 s |
+| Long jobs | C with OpenMP on 32 ranks, Fortran on 8 | the same on 20 and 10 |
+| Other jobs meanwhile | 6 of ocean, 6 witnesses without pauses | 5 of ocean, 203 short witnesses |
+| Power cuts to the whole pool | 3, two of them 20 s apart | 5 |
+| `lost` events | 113 | 160 |
+| Ranks restored, moved (long jobs) | 232, 93 | 228, 51 |
+| Messages compared (long jobs) | 984,448 | 491,824 |
+| Histories discarded (C) | 38 | 81 |
+| Wrong bytes, wrong messages, hangs | none | none |
+| Other rules broken | defect 2 | defect 3 |
+
+The first run replaced every founder: three were destroyed, one was drained, and fourteen came back empty under new names,
+most after a silent cut. It also had four pauses of 30 s; one-way, partial, two-sided and three-sided cuts; a cut-off
+launcher; old and empty disks; 10% packet loss; and clocks set hours ahead and back. The second drew a fault about every 7 s.
+
+## One host
+
+Thirteen runs on seven machines in namespaces, most on a host that other tests kept far beyond its cores. Five had every
+fault that there then was, and the rest repeated a few faults up to twelve times. No run gave a wrong byte or message, or
+hung. One showed defect 1. The last two (seeds 213312 and 271274) came after the fix, had all 19 faults, and held.
+
+## Defects
+
+1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
+   just after the handover: round 695 became round 620, with no event for the move. Since 6c458ea the move is announced,
+   so the rank counts as lost with its destination. It still pays a replay.
+2. **Events came out of order** after a launcher had been cut off: a `restored` from checkpoint 165 followed a `saved`
+   174 of a later epoch, and the launcher said that a rank had failed. Nothing had gone back. Fixed in 6c458ea, and not
+   seen in the second run, which cut the launcher off six times.
+3. **`caught_up` can still follow a later epoch's `moved`** after such a cut, in 2 of 203 short jobs at 6b06f28.
+
+Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
+and 15); and `resumed` is announced just before a job stops for want of copies.
+
+The checker itself was wrong twice. It objected to the restoring of ranks that it had killed on purpose, and is now told
+which. And it was once given, by hand, an outage for a job that had no minimum of machines.
+
+## Changed tests
+
+| Change | As strict as before? |
+| --- | --- |
+| `after_one_end_forgets_in_the_middle_of_frames…` waits for 400,000 forwarded bytes | The earlier trigger was never committed. This one is sound: it asserts that no frame has arrived yet, and demands the exact frames. |
+| The depot's tests lose `Place::Readable` (0d431b6) | Yes, where that place is simply gone. **No** for `removed_files_are_reused…`, which took the lock itself and passed with the depot's lock removed. Since 6c458ea it fails without it. |
+| ScaLAPACK's count of `PASSED` | Yes: 80 result lines, and the summary. |
+| `modes.c` stops on a file | **No**: its lines were alike and uncounted. Since 6c458ea they are numbered. |
+| The step counts in `coordinators.rs` | Earlier values were never committed. Two tests would have passed had the job ended before the fault; since 6c458ea they fail. |
+| Fixed neighbour entries (cbc25a7) | Cuts are harder, as no error betrays them. Healing is easier, as no address must be found again; this check's own pool still has to find them. |
+| Bursts of captures in `sleep.c`; an uptime for each host | Stricter. |
+| The log budget's test | Unchanged since its first commit. |
+
+The other changes to tests up to 5448ca6 add cases or move code.
