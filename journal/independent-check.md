@@ -61,7 +61,7 @@ launcher; old and empty disks; 10% packet loss; and clocks set hours ahead and b
 
 ## One host
 
-Thirteen runs on seven machines in namespaces, most on a host that other tests kept far beyond its cores. Five had every
+Fourteen runs on seven machines in namespaces, most on a host that other tests kept far beyond its cores. Five had every
 fault that there then was, and the rest repeated a few faults up to twelve times. No run gave a wrong byte or message, or
 hung. One showed defect 1. The last two (seeds 213312 and 271274) came after the fix, had all 19 faults, and held.
 
