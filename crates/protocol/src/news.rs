@@ -3,7 +3,7 @@
 //! Decrees and agents' reports come by different ways, and after a cut they come all at once. A rank's later epochs are
 //! therefore held back until the start of its earlier ones has been told.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::event::{Event, RankEvent};
 use crate::ids::*;
@@ -19,6 +19,8 @@ pub(crate) struct News {
     places: Vec<Option<(Epoch, MachineId)>>,
     /// Processes whose start has been decreed and not told.
     unstarted: BTreeMap<(Rank, Epoch), (MachineId, Origin)>,
+    /// Moves that were told without their machine's word, which may still come.
+    presumed: BTreeSet<(Rank, Epoch)>,
     held: BTreeMap<(Rank, Epoch), (Millis, MachineId, Vec<RankEvent>)>,
 }
 
@@ -45,6 +47,7 @@ impl News {
             if origin == Origin::Move {
                 // The rank had moved there, and is lost with it, though its process was never heard of.
                 self.report(rank, epoch, lost, RankEvent::Moved { pid: 0 }, now);
+                self.presumed.insert((rank, epoch));
             } else {
                 self.unstarted.remove(&(rank, epoch));
             }
@@ -63,6 +66,9 @@ impl News {
     }
 
     pub fn report(&mut self, rank: Rank, epoch: Epoch, machine: MachineId, what: RankEvent, now: Millis) {
+        if matches!(what, RankEvent::Moved { .. }) && self.presumed.remove(&(rank, epoch)) {
+            return;
+        }
         self.held.entry((rank, epoch)).or_insert((now, machine, Vec::new())).2.push(what);
         self.release(now);
     }
@@ -102,6 +108,8 @@ mod tests {
         assert!(told(&mut news).is_empty());
         news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::Restored { pid: 7, checkpoint: CheckpointId(4) }, 1);
         news.lost(MachineId(3), 2);
+        // The lost machine's own report was already on its way.
+        news.report(Rank(0), Epoch(3), MachineId(3), RankEvent::Moved { pid: 9 }, 2);
         let expected = [
             "1 Restored { pid: 7, checkpoint: CheckpointId(4) }",
             "2 Moved { pid: 8 }",
