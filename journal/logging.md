@@ -34,6 +34,8 @@ ranks' outcomes to the memory of both holders (`protocol/src/gate.rs`). Three th
    non-blocking collectives are deterministic code above it, so the MPI layer knows nothing of faults.
 3. **An empty poll is a counter**, not a record. The agent reads it with each batch.
 
+`causal-logging.md` has what it costs a solver that does read the clock, and what causal logging would.
+
 ## What this made necessary
 
 - *A consistent cut across a machine's ranks.* They talk without waiting, so B's "I matched A" must never be stored
