@@ -21,6 +21,8 @@ pub(crate) struct News {
     unstarted: BTreeMap<(Rank, Epoch), (MachineId, Origin)>,
     /// Moves that were told without their machine's word, which may still come.
     presumed: BTreeSet<(Rank, Epoch)>,
+    /// Restored processes that have not been said to have caught up.
+    replaying: BTreeMap<Rank, (Epoch, MachineId)>,
     held: BTreeMap<(Rank, Epoch), (Millis, MachineId, Vec<RankEvent>)>,
 }
 
@@ -80,7 +82,23 @@ impl News {
                 return true;
             }
             self.unstarted.extract_if(earlier.start..=earlier.end, |_, _| true).for_each(drop);
-            self.ready.extend(events.drain(..).map(|what| Event::Rank { rank, epoch, machine: *machine, what }));
+            for what in events.drain(..) {
+                match what {
+                    RankEvent::Restored { .. } => _ = self.replaying.insert(rank, (epoch, *machine)),
+                    // A rank moves when it has caught up, and the news of that may have been overtaken.
+                    RankEvent::Moved { .. } => {
+                        let caught_up =
+                            |(epoch, machine)| Event::Rank { rank, epoch, machine, what: RankEvent::CaughtUp };
+                        self.ready.extend(self.replaying.remove(&rank).map(caught_up));
+                    }
+                    RankEvent::CaughtUp if self.replaying.get(&rank) == Some(&(epoch, *machine)) => {
+                        _ = self.replaying.remove(&rank)
+                    }
+                    RankEvent::CaughtUp => continue,
+                    _ => {}
+                }
+                self.ready.push_back(Event::Rank { rank, epoch, machine: *machine, what });
+            }
             false
         });
     }
@@ -107,11 +125,13 @@ mod tests {
         news.report(Rank(0), Epoch(2), MachineId(2), RankEvent::Moved { pid: 8 }, 0);
         assert!(told(&mut news).is_empty());
         news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::Restored { pid: 7, checkpoint: CheckpointId(4) }, 1);
+        news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::CaughtUp, 1);
         news.lost(MachineId(3), 2);
         // The lost machine's own report was already on its way.
         news.report(Rank(0), Epoch(3), MachineId(3), RankEvent::Moved { pid: 9 }, 2);
         let expected = [
             "1 Restored { pid: 7, checkpoint: CheckpointId(4) }",
+            "1 CaughtUp",
             "2 Moved { pid: 8 }",
             "3 Moved { pid: 0 }",
             "Lost(MachineId(3))",
