@@ -42,3 +42,7 @@ that it had not caught up.
 - On four machines one used 408 MiB of disk. That is etcd's 122 MiB and two generations of 12 ranks' images, where
   an even share is 8 ranks: the machine left over from the triples burdened two others and held nothing. Such
   machines now relieve the others at launch, at the cost of a few more sets of holders.
+
+With thousands of other processes on the host, the test of a loss during recovery once missed its replay, which
+lasted 0.4 s. Finding a rank's process meant reading all of `/proc`; the search now starts at the newest process.
+The test still has to win that race, and fails rather than passes if it does not.

@@ -68,14 +68,12 @@ impl Host {
 
     /// All that has been started here and still runs.
     pub fn processes(&self) -> Vec<Process> {
-        let mut processes = process::in_namespace(&self.namespace);
-        processes.retain(|process| process.id != self.init.id);
-        processes
+        process::in_namespace(&self.namespace).filter(|process| process.id != self.init.id).collect()
     }
 
     /// The process that goes by this id here.
     pub fn process(&self, own_id: u32) -> Option<Process> {
-        self.processes().into_iter().find(|process| process.own_id == own_id)
+        process::in_namespace(&self.namespace).find(|process| process.own_id == own_id)
     }
 
     /// Bytes of private and shared memory in use.

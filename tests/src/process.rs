@@ -55,11 +55,14 @@ fn value<'a>(table: &'a str, key: &str) -> Option<&'a str> {
     table.lines().find_map(|line| line.strip_prefix(key)).map(str::trim)
 }
 
+/// Newest first, so that a process which has just started is found at once among thousands.
 fn all_ids() -> impl Iterator<Item = u32> {
-    fs::read_dir("/proc")
-        .expect("/proc is mounted")
-        .flatten()
-        .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+    let entries = fs::read_dir("/proc").expect("/proc is mounted").flatten();
+    let mut ids: Vec<u32> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+    let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    let latest: u32 = load.split_whitespace().last().and_then(|id| id.parse().ok()).unwrap_or(u32::MAX);
+    ids.sort_by_key(|id| latest.wrapping_sub(*id));
+    ids.into_iter()
 }
 
 /// Some child of the process with this id.
@@ -73,8 +76,8 @@ pub(crate) fn namespace_of(id: u32) -> Option<PathBuf> {
 }
 
 /// The processes in one process-id namespace.
-pub(crate) fn in_namespace(namespace: &PathBuf) -> Vec<Process> {
-    all_ids().filter(|&id| namespace_of(id).as_ref() == Some(namespace)).filter_map(Process::with_id).collect()
+pub(crate) fn in_namespace(namespace: &PathBuf) -> impl Iterator<Item = Process> {
+    all_ids().filter(move |&id| namespace_of(id).as_ref() == Some(namespace)).filter_map(Process::with_id)
 }
 
 /// Bytes of private and shared memory that these processes hold together, without the page cache.
