@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -106,14 +106,22 @@ fn keep_freed_memory() {
     }
 }
 
+/// Grows the table of descriptors now, while nobody waits for an answer. Once a process has threads, each doubling
+/// waits for every processor of the host to pass through the scheduler, which on a busy one can take seconds.
+fn reserve_descriptors(any: impl AsFd) {
+    const RESERVED: u64 = 16_384;
+    let files = rustix::process::getrlimit(Resource::Nofile);
+    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    let _ = rustix::io::fcntl_dupfd_cloexec(any, files.maximum.map_or(RESERVED, |most| most.min(RESERVED)) as i32 - 1);
+}
+
 impl Agent {
     pub fn start(config: Config) -> Result<Agent, Error> {
         let installation = Installation::find()?;
         let (listener, bound) = listen(&config)?;
         let data = DataDir::open(&config.data_dir, &config.name)?;
         let spec = describe_machine(&config, bound, &data);
-        let files = rustix::process::getrlimit(Resource::Nofile);
-        let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+        reserve_descriptors(&listener);
         let niceness = take_precedence();
         keep_freed_memory();
         let terminated = Arc::new(AtomicBool::new(false));
