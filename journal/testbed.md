@@ -46,3 +46,18 @@ that it had not caught up.
 With thousands of other processes on the host, the test of a loss during recovery once missed its replay, which
 lasted 0.4 s. Finding a rank's process meant reading all of `/proc`; the search now starts at the newest process.
 The test still has to win that race, and fails rather than passes if it does not.
+
+## Two ways in which a healthy agent fell silent
+
+The tests count it a failure if the pool gives up a machine that nothing was done to. On a badly overloaded host,
+agents twice went silent while their neighbours on the same cores ran on. Neither was caught in the act, so both
+causes are inferred from where the silence began, and shown only in a few lines outside the agent.
+
+- **9 s, as a new machine started its fifth rank.** When a process with threads outgrows its table of descriptors,
+  the kernel waits for every processor to pass through the scheduler: 18 and 36 ms for two doublings in a probe, and
+  without bound on a saturated host. The agent now grows the table before it has anybody to answer.
+- **3.7 s, in mid-run.** A transfer's thread ended while still in the idle class. Ending unmaps its stacks under the
+  lock on the address space, which the event loop needs to start a thread. A model of that, beside 16 busy
+  processes, had not finished its 15 s loop after 60 s; with the thread leaving the idle class first, its worst
+  wait was 44 ms. A thread can still lose the processor while holding a lock in mid-transfer, but there it is
+  lifted within 0.8 s.

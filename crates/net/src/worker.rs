@@ -54,6 +54,10 @@ pub(crate) fn repeat<E: Send>(
                         set_class(0, libc::SCHED_IDLE);
                     }
                 }
+                // Ending a thread takes locks that the whole process needs, and by then nobody watches over this one.
+                if can_lift {
+                    set_class(0, libc::SCHED_OTHER);
+                }
             });
             while can_lift && ended.recv_timeout(STARVED) == Err(RecvTimeoutError::Timeout) {
                 if !stepped.swap(false, Relaxed) && thread.load(Relaxed) != 0 {
