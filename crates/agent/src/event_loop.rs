@@ -25,6 +25,7 @@ use crate::data_dir::DataDir;
 use crate::host::{RealHost, Services};
 use crate::inbox::{News, Post};
 use crate::installation::Installation;
+use crate::janitor::Janitor;
 use crate::job::{Job, ProcessToken, parse_parcel};
 use crate::spawner::Spawner;
 use crate::staging::Stockkeeper;
@@ -164,6 +165,7 @@ impl Agent {
                 depot,
                 scribe: Scribe::new(&data.path, move |synced| for_scribe.send(News::Synced(synced))),
                 syncing: Default::default(),
+                janitor: Janitor::start(data.path.join("scratch")),
                 spawner: Spawner::start(installation, stockkeeper.stock.clone(), niceness, post.clone()),
                 post,
                 dying: Default::default(),

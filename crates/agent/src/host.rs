@@ -16,6 +16,7 @@ use crate::binding::Binding;
 use crate::coordination::Coordination;
 use crate::data_dir::records_file;
 use crate::inbox::Post;
+use crate::janitor::Janitor;
 use crate::job::{Dying, Job, JobNews, parse_parcel};
 use crate::spawner::Spawner;
 
@@ -33,6 +34,7 @@ pub(crate) struct Services {
     /// Whose writes the scribe has yet to report, in order.
     pub syncing: RefCell<VecDeque<JobId>>,
     pub spawner: Spawner,
+    pub janitor: Janitor,
     pub post: Post,
     /// Killed processes that have not gone yet.
     pub dying: RefCell<Vec<Dying>>,

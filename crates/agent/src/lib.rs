@@ -9,6 +9,7 @@ mod history;
 mod host;
 mod inbox;
 mod installation;
+mod janitor;
 mod job;
 mod runnable;
 mod spawner;

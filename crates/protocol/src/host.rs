@@ -67,6 +67,8 @@ pub trait Processes {
     /// Hands over each rank's new outcomes and its `polled`, at a cut that is consistent across the ranks and includes
     /// all that came before any log end that has been read.
     fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64));
+    /// A hint that ranks may come whose logs take this much. Fresh pages cost them more than the writing does.
+    fn warm(&mut self, _bytes: u64) {}
     fn gauges(&mut self) -> Gauges;
 }
 

@@ -19,6 +19,9 @@ use crate::tenant::{Restore, Surroundings, Tenant};
 /// Ranks that are secured one soon after another share a decree.
 const SECURE_EVERY: Millis = 80;
 
+/// A spare keeps memory ready for logs of this many times the size of the images.
+const LOG_TO_IMAGE: u64 = 3;
+
 #[derive(Default)]
 pub(crate) struct Share {
     pub keep: Keep,
@@ -99,6 +102,10 @@ impl Share {
         let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.roll_call.committed();
+            if !context.job.roster.contains(&context.me) {
+                let slots = context.members.live[&context.me].spec.slots.min(context.job.spec.size);
+                host.warm(LOG_TO_IMAGE * context.job.image_bytes * u64::from(slots));
+            }
             self.with_tenants(context, host, |tenants, context, around| {
                 tenants.values_mut().for_each(|tenant| tenant.committed(context, around, generation));
             });

@@ -1,7 +1,7 @@
 //! The mapping, its blocks, and the bells that wake ranks and the agent.
 
 use rustix::fs::{FallocateFlags, MemfdFlags};
-use rustix::mm::{MapFlags, ProtFlags};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::thread::futex;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -272,6 +272,15 @@ impl Arena {
         let header = self.header();
         let supply = if block < header.memory_blocks.load(Relaxed) { &header.memory } else { &header.spill };
         supply.give_back(self.block_links(), block);
+    }
+
+    /// Has the first `bytes` of memory for tapes backed by pages, without changing them. This takes a while.
+    pub fn warm(&self, bytes: u64) {
+        let blocks = self.header().memory_blocks.load(Relaxed).min((bytes / BLOCK as u64) as u32);
+        for block in (1..blocks.saturating_sub(64)).step_by(64) {
+            // SAFETY: the blocks are mapped, and the advice changes no byte.
+            let _ = unsafe { rustix::mm::madvise(self.block(block).cast(), 64 * BLOCK, Advice::LinuxPopulateWrite) };
+        }
     }
 
     /// Bytes that tapes hold, spilled ones included.

@@ -14,7 +14,6 @@ use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Rank, Stream};
 use holdfast_shm::{Arena, BerthId, Cursor, TapeId};
 use holdfast_wire::decode;
-use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::process::Child;
@@ -98,8 +97,7 @@ impl Job {
 
     fn make_arena(&mut self) -> io::Result<Arc<Arena>> {
         if self.arena.is_none() {
-            let unnamed = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
-            let spill = rustix::fs::open(&self.services.scratch, unnamed, Mode::RUSR | Mode::WUSR)?;
+            let spill = self.services.janitor.spill_file()?;
             self.arena = Some(Arc::new(Arena::create(self.log_budget(), spill, self.services.doorbell.try_clone()?)?));
         }
         Ok(self.arena.clone().expect("made above"))
@@ -156,5 +154,7 @@ impl Drop for Job {
     fn drop(&mut self) {
         std::mem::take(&mut self.processes).into_values().for_each(|process| _ = process.kill(&self.services));
         self.drop_transfers();
+        let memory = (self.arena.take(), std::mem::take(&mut self.fetches));
+        self.services.janitor.see_to(|| drop(memory));
     }
 }

@@ -151,7 +151,8 @@ impl Process {
         if let State::Alive { child, .. } = self.state {
             services.dying.borrow_mut().push(Dying::kill(child));
         }
-        let _ = std::fs::remove_dir_all(&self.scratch);
+        let (scratch, snapshot) = (self.scratch, self.snapshot);
+        services.janitor.see_to(|| drop((std::fs::remove_dir_all(scratch), snapshot)));
         [self.mail.head, self.notes.head, self.journal, self.replay]
     }
 

@@ -304,6 +304,12 @@ impl Processes for Job {
         }
     }
 
+    fn warm(&mut self, bytes: u64) {
+        if let Ok(arena) = self.make_arena() {
+            self.services.janitor.see_to(move || arena.warm(bytes));
+        }
+    }
+
     fn gauges(&mut self) -> Gauges {
         let millis = |clock| {
             let time = clock_gettime(clock);
