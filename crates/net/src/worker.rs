@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 /// About a ninth of a rank's weight: under 1% of a core beside 16 busy ranks. At 19 it would be 0.1%, or a 3 ms turn
 /// every 3 s, which is all the patience that a puller has (journal/bulk-transfer.md).
 const POLITE_NICENESS: i32 = 10;
-/// A thread in the idle class that has not run for this long is let take one step, so that its peer keeps waiting.
-const STARVED: Duration = Duration::from_millis(400);
+/// A thread in the idle class that has not run for this long is let take one step, so that its peer keeps waiting, and
+/// so that no lock that it holds stops the event loop for long.
+const STARVED: Duration = Duration::from_millis(100);
 
 /// Starts a detached thread.
 pub(crate) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
