@@ -1,9 +1,11 @@
 //! The benchmarks. Each prints its report on stdout and its progress on stderr.
 
 mod churn;
+mod crowd;
 mod goodput;
 mod latency;
 mod report;
+mod scale;
 mod stall;
 mod statistics;
 mod undisturbed;
@@ -27,6 +29,8 @@ enum Benchmark {
     Pingpong(latency::PingPong),
     /// The time that `holdfast run -n 8` takes for an empty program
     Launch(latency::Options),
+    /// Start-up, memory, connections, coordinator load and stalls, on pools of up to a thousand machines
+    Scale(scale::Options),
 }
 
 fn main() -> ExitCode {
@@ -36,6 +40,7 @@ fn main() -> ExitCode {
         Benchmark::Undisturbed(options) => undisturbed::measure(&options),
         Benchmark::Pingpong(options) => latency::pingpong(&options),
         Benchmark::Launch(options) => latency::launch(&options),
+        Benchmark::Scale(options) => scale::measure(&options),
     };
     verdict.map_or_else(
         |problem| {

@@ -38,6 +38,8 @@ pub struct Status {
     pub machines: Vec<MachineStatus>,
     pub jobs: Vec<JobStatus>,
     pub majority: bool,
+    #[serde(default)]
+    pub decrees: u64,
 }
 
 /// A live machine in [`Status`].

@@ -19,6 +19,8 @@ pub struct Overview {
     pub jobs: Vec<JobRow>,
     /// If false, the rest is what one agent last heard.
     pub majority: bool,
+    /// The length of the ledger.
+    pub decrees: u64,
 }
 
 #[derive(Serialize)]
@@ -85,7 +87,7 @@ impl Overview {
             }
         });
         let jobs = sight.pool.jobs.iter().map(|(id, job)| JobRow::of(*id, job, sight)).collect();
-        Overview { machines: machines.collect(), jobs, majority: sight.in_touch }
+        Overview { machines: machines.collect(), jobs, majority: sight.in_touch, decrees: sight.pool.view }
     }
 
     /// The machines, and the jobs that have not ended.

@@ -13,6 +13,8 @@ use crate::pool::{Change, Decree, Pool};
 const PROPOSE_AGAIN: Millis = 400;
 /// With no news of a majority for this long, a node looks for decrees by other ways: it may have been given up.
 const ADRIFT_AFTER: Millis = 3_000;
+/// The news comes by more hops in a larger pool, so this is added for each doubling beyond 32 machines.
+const ADRIFT_A_DOUBLING: Millis = 500;
 /// With none for this long, jobs pause.
 const PAUSE_AFTER: Millis = 8_000;
 /// News of a majority ages by this much at each hop, or two nodes whose clocks differ could keep it fresh.
@@ -112,7 +114,8 @@ impl Node {
     }
 
     pub fn is_adrift(&self, now: Millis) -> bool {
-        self.majority_age(now) > ADRIFT_AFTER || self.contradicted && !self.serving
+        let doublings = Millis::from((self.pool.members.live.len() / 32).max(1).ilog2());
+        self.majority_age(now) > ADRIFT_AFTER + doublings * ADRIFT_A_DOUBLING || self.contradicted && !self.serving
     }
 
     pub fn lacks_majority(&self, now: Millis) -> bool {

@@ -74,9 +74,9 @@ impl RollCall {
         self.children = children.copied().collect();
         self.call = Call { number: first_stamp(context.job.layout), interval: self.call.interval, ..Call::default() };
         (self.open, self.hurried) = (None, false);
-        let due = (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
-        let chair = Chair { next: self.call, closed: 0, due, commit: None, none_replaying: false };
-        self.chair = (position == Some(0) && context.job.spec.protect != Protect::None).then_some(chair);
+        let due = || (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
+        let chair = || Chair { next: self.call, closed: 0, due: due(), commit: None, none_replaying: false };
+        self.chair = (position == Some(0) && context.job.spec.protect != Protect::None).then(chair);
         if self.began_at.is_none() && !roster.is_empty() {
             (self.began_at, self.ordered_at) = (Some(context.now), context.now);
         }

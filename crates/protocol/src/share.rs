@@ -34,7 +34,8 @@ pub(crate) struct Share {
     layout: View,
     generation: Generation,
     frozen: bool,
-    secure_after: Millis,
+    /// When ranks were last proposed as secured.
+    secured_at: Option<Millis>,
     /// The gauges when a checkpoint was last saved, and what the last generation cost a core.
     at_save: Gauges,
     /// None unless a generation is under way undisturbed: repairs and moves would count as its work.
@@ -90,8 +91,11 @@ impl Share {
         if saved {
             self.at_save = self.gauges(host);
         }
-        if !secured.is_empty() && context.now >= self.secure_after {
-            self.secure_after = context.now + SECURE_EVERY;
+        // Repairs are few and pressing. Checkpoints that go alone may come from every machine at once.
+        let repairs = secured.iter().any(|(rank, ..)| !context.post(*rank).is_secure());
+        let pause = if repairs { SECURE_EVERY } else { SECURE_EVERY.max(context.job.turn_at_ledger()) };
+        if !secured.is_empty() && self.secured_at.is_none_or(|at| context.now >= at + pause) {
+            self.secured_at = Some(context.now);
             context.propose(JobDecree::Secured(secured));
         }
     }

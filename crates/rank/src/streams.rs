@@ -176,7 +176,7 @@ impl Runtime {
     pub fn wait_for(&mut self, port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
         self.safe_point();
         let source = self.ports.sources.index(port);
-        let mut patience_ends = None;
+        let mut began = None;
         loop {
             // The journal is asked again after each wait, since the process may have been restored during it.
             match self.past_choice() {
@@ -199,13 +199,15 @@ impl Runtime {
                 continue;
             }
             let now = seconds(ClockId::Monotonic);
-            let impatient = now >= *patience_ends.get_or_insert(now + PATIENCE.as_secs_f64());
+            let waited = Duration::from_secs_f64((now - *began.get_or_insert(now)).max(0.0));
+            let impatient = waited >= PATIENCE;
             let overdue = |runtime: &Self, other| urgent(runtime, other) || (impatient && other != source);
             if let Some(other) = self.ready_source(posted, overdue) {
                 self.record_choice(other);
                 return other;
             }
-            self.sleep((!watchful).then_some(source), PATIENCE / 4, stirred);
+            // Thousands of ranks wait out every recovery, and should leave the cores to those that replay.
+            self.sleep((!watchful).then_some(source), (waited / 4).clamp(PATIENCE / 4, 8 * PATIENCE), stirred);
         }
         self.chose_as_usual();
         port

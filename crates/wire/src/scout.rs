@@ -10,6 +10,8 @@ use crate::{Error, Survey, survey};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(150);
+/// Added for each of the pool's machines, which may all be searching at once.
+const PAUSE_A_MACHINE: Duration = Duration::from_millis(2);
 /// Dead addresses answer only with the timeout, so several are asked at a time.
 const AT_ONCE: usize = 6;
 
@@ -59,6 +61,7 @@ impl Scout {
             (given, _) => &self.given[self.turn / 2 % given],
         };
         self.ask(address.clone(), from);
+        self.next += PAUSE_A_MACHINE * known.len() as u32;
     }
 
     /// Asks one address now.

@@ -68,7 +68,7 @@ impl Top {
 impl Picture {
     /// Only the machines that fit on the screen are asked for their figures.
     fn take(sight: &Sight, secret: &[u8], first: usize, height: usize) -> Picture {
-        let Overview { machines, mut jobs, majority } = Overview::of(sight);
+        let Overview { machines, mut jobs, majority, .. } = Overview::of(sight);
         jobs.retain(|job| job.exit_code.is_none());
         let shown: Vec<_> = machines.iter().skip(first).take(height).collect();
         let addresses: Vec<_> = shown.iter().map(|machine| &*machine.address).collect();

@@ -10,6 +10,8 @@ use rustix::net::sockopt;
 /// competes with the ranks, so that checkpoints are saved on a core that is never idle.
 const POLITE_FOR: Duration = Duration::from_secs(8);
 const POLITE_RATE: f64 = 32e6;
+/// A parcel below this size is over in about a millisecond, which is not worth a thread of its own at each end.
+const TRIFLE: u64 = 1 << 20;
 /// Bytes in flight: what a round trip holds at `WINDOW_RATE`, and at least a few of the largest packets.
 const WINDOW_MIN: usize = 256 << 10;
 const WINDOW_RATE: f64 = 128e6;
@@ -19,7 +21,7 @@ const BULK_SERVICE: u8 = 0x08;
 /// Until when a transfer runs at low priority.
 pub(super) fn polite_until(urgent: bool, age: Duration, length: u64) -> Instant {
     let allowance = POLITE_FOR + Duration::from_secs_f64(length as f64 / POLITE_RATE);
-    Instant::now() + if urgent { Duration::ZERO } else { allowance.saturating_sub(age) }
+    Instant::now() + if urgent || length < TRIFLE { Duration::ZERO } else { allowance.saturating_sub(age) }
 }
 
 /// Caps the bytes in flight, since TCP would otherwise fill the narrowest queue on the path. Both are only hints.

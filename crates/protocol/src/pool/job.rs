@@ -10,6 +10,8 @@ use super::{Crash, Ending, JobDecree, JobSpec, Members, Protect};
 use crate::ids::*;
 
 const SIGKILL: i32 = 9;
+/// What a job may ask of the ledger when all of its ranks are saved alone.
+const DECREES_A_SECOND: u64 = 40;
 
 /// Where a rank is.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -184,6 +186,11 @@ impl Job {
         }
     }
 
+    /// The time in which each of the job's machines can enter one decree without burdening the coordinators.
+    pub(crate) fn turn_at_ledger(&self) -> Millis {
+        self.roster.len() as Millis * 1000 / DECREES_A_SECOND
+    }
+
     pub fn is_suspended(&self) -> bool {
         self.switches % 2 == 1
     }
@@ -348,13 +355,14 @@ impl Job {
 
     /// Keeps every machine's position where it can, so that a loss changes few links of the tree.
     pub(super) fn update_roster(&mut self, members: &Members) {
-        let mut involved = BTreeSet::new();
+        let mut involved = Vec::new();
         for alike in self.posts.chunk_by(|a, b| a.place == b.place && a.holders == b.holders) {
             involved.extend(alike[0].live_holders(members).map(|holder| holder.machine));
             if let Place::On(machine) = alike[0].place {
-                involved.insert(machine);
+                involved.push(machine);
             }
         }
+        let mut involved = BTreeSet::from_iter(involved);
         let gone: Vec<usize> = (0..self.roster.len()).filter(|&at| !involved.remove(&self.roster[at])).collect();
         self.roster.extend(involved);
         for at in gone.into_iter().rev() {

@@ -71,6 +71,8 @@ impl Pool {
     pub fn apply(&mut self, decree: &Decree) -> Vec<Change> {
         self.view += 1;
         let mut changes = Vec::new();
+        // Dozens of these follow every loss, and none bears on where a rank should live.
+        let aftermath = matches!(decree, Decree::Job(_, JobDecree::Secured(_) | JobDecree::Moved { .. }));
         match decree {
             Decree::Found { founder, .. } => {
                 if self.members.spec(founder.id).is_none() {
@@ -92,7 +94,7 @@ impl Pool {
                 let Some(job) = self.jobs.get_mut(id).filter(|job| job.ending.is_none()) else { return changes };
                 if job.apply(decree, &self.members, self.view) {
                     job.layout = self.view;
-                } else if matches!(decree, JobDecree::Secured(_) | JobDecree::Moved { .. }) {
+                } else if aftermath {
                     // These come by the thousand in a large job, and settling looks at every rank.
                     return changes;
                 }
@@ -101,7 +103,7 @@ impl Pool {
         }
         self.members.fill_seats();
         for id in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
-            self.settle(id, &mut changes);
+            self.settle(id, !aftermath, &mut changes);
         }
         changes
     }
@@ -130,7 +132,7 @@ impl Pool {
     }
 
     /// Draws the consequences for one job.
-    fn settle(&mut self, id: JobId, changes: &mut Vec<Change>) {
+    fn settle(&mut self, id: JobId, rehome: bool, changes: &mut Vec<Change>) {
         let mut loads = placement::Loads::new();
         self.running().filter(|(other, _)| *other != id).for_each(|(_, job)| placement::count_homes(job, &mut loads));
         let (job, members) = (self.jobs.get_mut(&id).expect("running"), &self.members);
@@ -154,7 +156,7 @@ impl Pool {
         let started = !job.roster.is_empty() || job.losses > 0;
         // Ranks of an unprotected job cannot move, having no snapshots.
         let can_move = job.spec.protect != Protect::None || job.posts.iter().any(|post| post.place == Place::Waiting);
-        if (enough || started) && can_move {
+        if rehome && (enough || started) && can_move {
             changed |= job.choose_homes(members, loads);
         }
         if enough {

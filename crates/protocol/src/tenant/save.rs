@@ -53,7 +53,9 @@ impl Tenant {
         let order = around.call.order;
         let ordered = order.is_some_and(|order| self.pledge.is_none_or(|(of, _)| of != order.generation));
         let interval = around.call.interval;
-        let overdue = interval > 0 && context.now >= self.saved_at + 3 * interval + 2_000 && self.caught_up;
+        // Going alone takes a decree, which every machine must hear, so the ranks of a large job wait longer.
+        let grace = context.job.turn_at_ledger();
+        let overdue = interval > 0 && context.now >= self.saved_at + 3 * interval + 2_000 + grace && self.caught_up;
         // A global rollback must find every rank in the same generation.
         let overdue = overdue && context.job.spec.protect != Protect::Global;
         let Some(draft) = &mut self.draft else {
@@ -75,7 +77,7 @@ impl Tenant {
             around.hurry = true;
             return;
         }
-        let waited = context.now - draft.waiting_since;
+        let waited = (context.now - draft.waiting_since).saturating_sub(grace);
         let impatient = match &draft.packed {
             None => waited >= interval.max(2_000) || overdue && order.is_none(),
             Some(_) => draft.sealed && waited >= (2 * interval).max(10_000),

@@ -1,0 +1,202 @@
+//! What grows with the size of a job: one pool after another, of up to a thousand machines on this host.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use holdfast_testbed::event::{History, Kind};
+use holdfast_testbed::job::Job;
+use holdfast_testbed::programs;
+use holdfast_testbed::wait::unix_time;
+
+use crate::crowd::{self, Crowd};
+use crate::stall::{Loss, stall};
+use crate::statistics::median;
+use crate::workload::describe_host;
+
+const SLOTS: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The sizes of the pools, without their spares
+    #[arg(long, value_delimiter = ',', default_value = "16,64,256,1000")]
+    machines: Vec<usize>,
+    /// The agents' patience, which must cover the wait for a core on so crowded a host
+    #[arg(long, default_value = "5s")]
+    patience: String,
+    /// Machines to lose one at a time
+    #[arg(long, default_value_t = 2)]
+    singles: usize,
+    /// Machines to lose at once after that, but at most an eighth of the pool
+    #[arg(long, default_value_t = 20)]
+    burst: usize,
+    /// The solver's steps times the number of machines; the job must outlast the losses
+    #[arg(long, default_value_t = 20_000)]
+    work: usize,
+    /// Picks the machines that are lost
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Further options for `holdfast run`, in one argument
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    run_options: String,
+    /// Where the logs, the figures and the plots go. Figures that are there for other sizes are plotted too
+    #[arg(long, default_value = "build/scale")]
+    folder: PathBuf,
+}
+
+/// One size's figures, which are printed and written down as they come.
+struct Figures {
+    path: PathBuf,
+    lines: String,
+}
+
+impl Figures {
+    fn note(&mut self, name: &str, value: f64) {
+        println!("    {name}: {value:.2}");
+        self.lines += &format!("{name}\t{value:.3}\n");
+        std::fs::write(&self.path, &self.lines).expect("the folder is ours");
+    }
+
+    fn note_spread(&mut self, name: &str, values: &[f64]) {
+        self.note(&format!("{name}, median"), median(values));
+        self.note(&format!("{name}, most"), values.iter().copied().fold(0.0, f64::max));
+    }
+}
+
+pub fn measure(options: &Options) -> Result<(), String> {
+    crowd::enter_namespaces()?;
+    crowd::guard_host();
+    println!("{}; --patience {} {}", describe_host(), options.patience, options.run_options);
+    options.machines.iter().try_for_each(|&machines| measure_size(options, machines))
+}
+
+/// Waits until `count` events have passed `counts`, and returns the time of the last. Each is looked at once.
+fn until(job: &mut Job, from: usize, count: usize, mut counts: impl FnMut(&Kind) -> bool) -> Result<f64, String> {
+    let (mut seen, mut left) = (from, count);
+    loop {
+        let ended = job.ended();
+        for event in &job.history().0[seen..] {
+            (seen, left) = (seen + 1, left - usize::from(counts(&event.kind)));
+            if left == 0 {
+                return Ok(event.time);
+            }
+        }
+        if ended {
+            return Err(format!("the job ended early; if it succeeded, raise --work:\n{}", job.stderr()));
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Machines with ranks, chosen at random among those whose loss together leaves every rank a copy.
+fn choose_victims(history: &History, count: usize, random: &mut fastrand::Rng) -> Vec<String> {
+    let (placement, saved) = (history.placement(), history.last_saved());
+    let gone: BTreeSet<_> = history.lost().collect();
+    let set = |rank| saved[rank].1.iter().chain([&placement[rank].machine]).map(String::as_str).collect::<Vec<_>>();
+    let sets: BTreeSet<_> = placement.keys().map(set).collect();
+    let mut hosts = Vec::from_iter(placement.values().map(|rank| &*rank.machine).collect::<BTreeSet<_>>());
+    random.shuffle(&mut hosts);
+    let mut victims = Vec::new();
+    for host in hosts {
+        let is_dead = |machine: &&str| *machine == host || victims.contains(machine) || gone.contains(machine);
+        if victims.len() < count && !sets.iter().any(|set| set.iter().all(is_dead)) {
+            victims.push(host);
+        }
+    }
+    victims.into_iter().map(str::to_owned).collect()
+}
+
+/// Silences machines, and waits until their ranks have caught up. Returns the longest stall, and its detection.
+fn lose(crowd: &mut Crowd, job: &mut Job, victims: &[String]) -> Result<(f64, f64), String> {
+    let (from, time) = (job.history().0.len(), unix_time());
+    let placement = job.history().placement().into_values();
+    let mut ranks: BTreeSet<_> = placement.filter(|rank| victims.contains(&rank.machine)).map(|at| at.rank).collect();
+    crowd.silence(victims);
+    until(job, from, ranks.len(), |kind| matches!(kind, Kind::CaughtUp { rank, .. } if ranks.remove(rank)))?;
+    crowd.bury();
+    let stalls = victims.iter().filter_map(|machine| stall(job.history(), &Loss { time, machine: machine.clone() }));
+    let longest = stalls.max_by(|a, b| a.total().total_cmp(&b.total())).ok_or("no rank was restored")?;
+    println!("    {} lost: {longest:.2?}", victims.len());
+    Ok((longest.total(), longest.detect))
+}
+
+/// The percentage of a core that each agent uses over a few seconds.
+fn processor_use(crowd: &Crowd) -> Vec<f64> {
+    let read = |agent: &std::process::Child| (crowd::processor_time(agent.id()), Instant::now());
+    let before: Vec<_> = crowd.agents.values().map(read).collect();
+    std::thread::sleep(Duration::from_secs(3));
+    let after = crowd.agents.values().map(read);
+    after.zip(before).map(|(end, start)| 100.0 * (end.0 - start.0) / (end.1 - start.1).as_secs_f64()).collect()
+}
+
+fn note_sizes(crowd: &Crowd, figures: &mut Figures) {
+    let agents: Vec<_> = crowd.agents.values().map(|agent| agent.id()).collect();
+    let private = |process: u32| crowd::number_in(&format!("/proc/{process}/status"), "RssAnon:") / 1000.0;
+    let ranks = agents.iter().flat_map(|agent| crowd::children(*agent)).filter(|child| child.name != "etcd");
+    figures.note_spread("private MB a rank", &ranks.map(|rank| private(rank.id)).collect::<Vec<_>>());
+    figures.note_spread("private MB an agent", &agents.iter().map(|agent| private(*agent)).collect::<Vec<_>>());
+    let sockets: Vec<_> = agents.iter().map(|agent| crowd::sockets(*agent) as f64).collect();
+    figures.note_spread("sockets an agent", &sockets);
+}
+
+fn measure_size(options: &Options, machines: usize) -> Result<(), String> {
+    let (ranks, burst) = (machines * SLOTS, options.burst.min(machines / 8));
+    let (spares, steps) = (options.singles + burst, options.work.div_ceil(machines));
+    println!("{machines} machines and {spares} spares, {ranks} ranks, {steps} steps");
+    let folder = std::path::absolute(options.folder.join(machines.to_string())).map_err(|error| error.to_string())?;
+    let mut figures = Figures { path: folder.join("figures.tsv"), lines: String::new() };
+    // A quarter of the small profile's cells a rank.
+    let ocean = programs::shipped("ocean");
+    let arguments = format!("--profile small --grid-for {} --steps {steps} --report-every 1", ranks / 4);
+
+    let began = unix_time();
+    let agent_options = format!("--slots {SLOTS} --cores 1 --memory 4G --patience {}", options.patience);
+    let mut crowd = Crowd::found(machines + spares, &agent_options, &folder)?;
+    figures.note("seconds to form the pool", unix_time() - began);
+    std::thread::sleep(Duration::from_secs(2));
+    figures.note_spread("% of a core an idle agent", &processor_use(&crowd));
+
+    let launched = unix_time();
+    let mut job = crowd.holdfast("run", &format!("-n {ranks} {} {ocean} {arguments}", options.run_options));
+    let started = until(&mut job, 0, ranks, |kind| matches!(kind, Kind::Started(_)))?;
+    figures.note("seconds to start the ranks", started - launched);
+    let decrees = |crowd: &Crowd| crowd.status().map(|status| (status.decrees, unix_time())).ok_or("no status");
+    let before = decrees(&crowd)?;
+    let mut saved = BTreeSet::new();
+    let all_saved = until(&mut job, 0, ranks, |kind| matches!(kind, Kind::Saved { rank, .. } if saved.insert(*rank)))?;
+    figures.note("seconds until all are saved", all_saved - launched);
+    note_sizes(&crowd, &mut figures);
+    let steady = decrees(&crowd)?;
+    figures.note("decrees a second, steady", (steady.0 - before.0) as f64 / (steady.1 - before.1));
+
+    let mut random = fastrand::Rng::with_seed(options.seed);
+    for (count, rounds, name) in [(1, options.singles, "one loss"), (burst, usize::from(burst > 0), "a burst")] {
+        let (mut stalls, mut rests) = (Vec::new(), Vec::new());
+        for _ in 0..rounds {
+            let victims = choose_victims(job.history(), count, &mut random);
+            let (stall, detect) = lose(&mut crowd, &mut job, &victims)?;
+            stalls.push(stall);
+            rests.push(stall - detect);
+        }
+        if rounds > 0 {
+            figures.note(&format!("seconds of stall, {name}"), median(&stalls));
+            figures.note(&format!("seconds of that after detection, {name}"), median(&rests));
+        }
+    }
+    let churned = decrees(&crowd)?;
+    figures.note("decrees a second, under losses", (churned.0 - steady.0) as f64 / (churned.1 - steady.1));
+
+    until(&mut job, 0, 1, |kind| matches!(kind, Kind::Finished { .. }))?;
+    let outcome = job.finish().succeeded();
+    figures.note("seconds in all", outcome.elapsed.as_secs_f64());
+    figures.note("false alarms", (outcome.history.lost().count() - spares) as f64);
+    drop(crowd);
+    let stock = Command::new("mpiexec.mpich").args(["-n", "1", &ocean]).args(arguments.split(' ')).output();
+    let expected = stock.map_err(|error| format!("cannot run stock MPICH: {error}"))?.stdout;
+    if expected != outcome.stdout.as_bytes() {
+        return Err(format!("the output differs from stock MPICH's; it is in {}", folder.display()));
+    }
+    println!("    the output is right");
+    Ok(())
+}
