@@ -39,7 +39,10 @@ pub fn guard_host() {
             let threads: f64 = load.split(['/', ' ']).nth(4).and_then(|count| count.parse().ok()).unwrap_or(0.0);
             let free = number_in("/proc/meminfo", "MemAvailable:") / number_in("/proc/meminfo", "MemTotal:");
             if threads > most_threads || free < 0.12 {
-                eprintln!("bench: the host has {threads} threads and {:.0}% of its memory left; stopping", free * 100.0);
+                eprintln!(
+                    "bench: the host has {threads} threads and {:.0}% of its memory left; stopping",
+                    free * 100.0
+                );
                 std::process::exit(1);
             }
             std::thread::sleep(Duration::from_millis(100));

@@ -26,6 +26,9 @@ pub enum Kind {
         checkpoint: u64,
         holders: Vec<String>,
     },
+    Archived {
+        generation: u64,
+    },
     Lost {
         machine: String,
     },

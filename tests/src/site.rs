@@ -75,7 +75,7 @@ impl Site {
         let stem = self.next_stem(verb);
         let mut command = self.command(&self.desk, &programs::shipped("holdfast"));
         command.arg(verb);
-        if verb == "run" {
+        if verb == "run" || verb == "restart" {
             command.arg("--events").arg(stem.with_extension("events"));
         }
         Job::start(command.args(arguments.split_whitespace()), &stem)

@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use crate::archiving::Archiving;
 use crate::binding::Binding;
 use crate::coordination::Coordination;
 use crate::data_dir::DataDir;
@@ -46,6 +47,7 @@ const IDLE_DRAIN_LIMIT: Millis = 2_000;
 pub(crate) struct Agent {
     machine: Machine,
     host: RealHost,
+    archiving: Archiving,
     stockkeeper: Stockkeeper,
     poll: Poll,
     vigil: Vigil,
@@ -177,6 +179,7 @@ impl Agent {
         Ok(Agent {
             machine,
             host,
+            archiving: Archiving::default(),
             stockkeeper,
             poll,
             vigil: Vigil::default(),
@@ -326,6 +329,7 @@ impl Agent {
             self.host.transport.set_identity(id);
         }
         self.host.coordination.tend(&mut self.machine, now);
+        self.archiving.follow(&self.machine, &self.host.services.depot);
         if now < self.tidied_at + TIDY_EVERY / 2 {
             return false;
         }

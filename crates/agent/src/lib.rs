@@ -1,6 +1,7 @@
 //! One machine of a pool. A single event loop drives the protocol with real sockets, a real disk and real processes;
 //! all that could block is done by other threads, which report back through one queue.
 
+mod archiving;
 mod binding;
 mod coordination;
 mod data_dir;

@@ -88,6 +88,7 @@ impl JobOptions {
             min_machines: self.min_machines,
             checkpoint_every: self.checkpoint_every.map(|interval| interval.as_millis() as u64),
             wait_for_copies: self.wait_for_copies.as_millis() as u64,
+            seeded: false,
             program: holdfast_wire::encode(&program).into(),
         })
     }

@@ -21,6 +21,7 @@ pub fn describe(command: &[OsString]) -> Result<Program> {
         log_budget: None,
         needs: None,
         staged: Vec::new(),
+        archive: None,
     })
 }
 

@@ -15,6 +15,7 @@ use holdfast_protocol::{Lane, Offset, Stamp, Stream};
 use holdfast_wire::encode;
 use serde::{Deserialize, Serialize};
 
+use crate::echoes::Echoes;
 use crate::tapes::{MemoryTapes, Stretch};
 
 /// The diary is written afresh once it has grown by this much more than its size.
@@ -41,6 +42,8 @@ pub enum TakeoverError {
     Unreadable(PathBuf, io::Error),
     #[error("its last launcher stopped while {0}; undo that if it happened, and attach with --force to repeat it")]
     InDoubt(String),
+    #[error("the launcher's record of its output is incomplete; run the job from its start")]
+    Incomplete,
     #[error("{0}")]
     Files(String),
 }
@@ -49,6 +52,7 @@ pub enum TakeoverError {
 #[derive(Default)]
 pub struct Legacy {
     pub(crate) tapes: MemoryTapes,
+    pub(crate) echoes: Echoes,
     files: Option<bytes::Bytes>,
     doubts: Vec<Doubt>,
     pub(crate) sound_length: u64,

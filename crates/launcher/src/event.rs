@@ -39,6 +39,10 @@ pub enum Event {
         image_bytes: u64,
         logged_bytes: u64,
     },
+    /// The job can be restarted from this generation of its archive.
+    Archived {
+        generation: u64,
+    },
     Joined {
         machine: String,
     },

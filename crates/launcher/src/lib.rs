@@ -5,8 +5,10 @@
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
+mod archivist;
 mod chronicle;
 mod diary;
+mod echoes;
 pub mod event;
 mod exits;
 mod lines;
@@ -14,8 +16,10 @@ mod mailbox;
 mod printer;
 mod session;
 mod tapes;
+mod transcript;
 
 pub use diary::{Legacy, TakeoverError};
+pub use echoes::unconfirmed;
 pub use lines::Chunk;
 pub use mailbox::Remote;
 pub use printer::Sink;

@@ -14,6 +14,8 @@ pub(crate) enum Mail {
     Printed(Vec<(Stream, Offset)>),
     CannotPrint(io::Error),
     Survey(Survey),
+    /// The number of a generation that is now in the archive.
+    Archived(io::Result<u64>),
     End(Ending),
     Leave,
 }

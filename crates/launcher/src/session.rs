@@ -10,14 +10,16 @@ use std::time::{Duration, Instant};
 use holdfast_files::{Action, FileService};
 use holdfast_net::Links;
 use holdfast_protocol::frame::Packet;
-use holdfast_protocol::host::Network;
+use holdfast_protocol::host::{Network, Tapes};
 use holdfast_protocol::pool::{Decree, Ending, JobSpec};
 use holdfast_protocol::{Errand, JobId, Kinship, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
 use holdfast_wire::{Incoming, Scout, Transport, random_id};
 use mio::{Events, Poll, Token, Waker};
 
+use crate::archivist::Archivist;
 use crate::chronicle::Chronicle;
 use crate::diary::{Diary, Legacy};
+use crate::echoes::{Echoes, unconfirmed};
 use crate::event::{Event, Record};
 use crate::exits::Exits;
 use crate::mailbox::{Mail, Remote};
@@ -34,6 +36,8 @@ pub enum Task {
     Submit(JobSpec),
     /// A job that had another launcher.
     Attach(JobId, Legacy),
+    /// A new job that goes on from another's archive and output, after [`Legacy::rewind`].
+    Restart(JobSpec, Legacy),
 }
 
 /// What a session needs.
@@ -104,6 +108,12 @@ pub struct Session {
     stderr: Printer,
     files: FileService,
     diary: Option<Diary>,
+    /// The diary's path, until the job is known and so whether it has an archive.
+    unexamined: Option<PathBuf>,
+    archivist: Option<Archivist>,
+    echoes: Echoes,
+    /// The file that is removed when the echoes are over.
+    unconfirmed: Option<PathBuf>,
     exits: Exits,
     chronicle: Chronicle,
     /// Streams whose senders have yet to hear how far they are published.
@@ -121,6 +131,11 @@ impl Session {
         let poll = Poll::new()?;
         let (me, wanted, errand, legacy) = match settings.task {
             Task::Submit(spec) => (spec.submitter, None, Errand::Submit(spec), Legacy::default()),
+            Task::Restart(spec, legacy) => {
+                let resumes = |(stream, published)| (stream, legacy.echoes.resumes(stream).unwrap_or(published));
+                let (sent, received) = (legacy.tapes.log_ranges(), legacy.tapes.all_published().map(resumes).collect());
+                (spec.submitter, None, Errand::Restart { spec, sent, received }, legacy)
+            }
             Task::Attach(job, legacy) => {
                 let (sent, received) = (legacy.tapes.log_ranges(), legacy.tapes.all_published().collect());
                 let errand = Errand::Attach { job, sent, received, relied_on: legacy.relied_on };
@@ -135,7 +150,9 @@ impl Session {
             answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(survey)));
         });
         let mut files = FileService::new(move || for_files.wake());
-        let diary = settings.diary.map(|path| Diary::open(path, legacy.sound_length, &mut files));
+        let unconfirmed = settings.diary.as_deref().map(unconfirmed);
+        unconfirmed.iter().filter(|_| !legacy.echoes.is_empty()).try_for_each(|path| std::fs::write(path, ""))?;
+        let diary = settings.diary.clone().map(|path| Diary::open(path, legacy.sound_length, &mut files));
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
         Ok(Session {
             me,
@@ -152,6 +169,10 @@ impl Session {
             remote,
             files,
             diary,
+            unexamined: settings.diary,
+            archivist: None,
+            echoes: legacy.echoes,
+            unconfirmed,
             exits: Exits::default(),
             chronicle: Chronicle::new(settings.records),
             newly_published: BTreeMap::new(),
@@ -231,6 +252,7 @@ impl Session {
         self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
         self.chronicle.follow(&mut self.launcher);
         self.diary.iter_mut().for_each(|diary| diary.note_relied_on(self.launcher.relied_on()));
+        self.follow_archive();
         self.take_arrivals();
         self.serve_files();
         self.look_for_the_end();
@@ -270,6 +292,8 @@ impl Session {
                     self.outdated |=
                         kinship == Kinship::Supersedes || kinship == Kinship::Contradicts && survey.serving;
                 }
+                Mail::Archived(Ok(generation)) => self.chronicle.note(Event::Archived { generation }),
+                Mail::Archived(Err(error)) => self.chronicle.warn(format!("a generation was not archived: {error}")),
                 Mail::End(ending) => self.end(ending),
                 Mail::Leave => self.leaving = true,
             }
@@ -287,13 +311,31 @@ impl Session {
         self.newly_published.insert(stream, self.tapes.publish(stream, length));
     }
 
+    fn follow_archive(&mut self) {
+        let Some((_, job)) = self.launcher.job() else { return };
+        if let Some(diary) = self.unexamined.take() {
+            self.archivist = Archivist::start(job, &diary, self.remote.clone());
+        }
+        // A run that may yet be refused must not replace the generation that it began from.
+        self.archivist.iter_mut().for_each(|archivist| archivist.follow(job, self.echoes.is_empty()));
+        self.unconfirmed.take_if(|_| self.echoes.is_empty()).map(std::fs::remove_file);
+    }
+
+    fn transcribe(&mut self, stream: Stream, start: Offset, bytes: &[u8]) {
+        if let Some(Err(error)) = self.archivist.as_mut().map(|it| it.transcript.note(stream, start, bytes)) {
+            self.chronicle.warn(format!("the archived generation is of no use: cannot note file requests: {error}"));
+        }
+    }
+
     fn take_arrivals(&mut self) {
         let now = Instant::now();
-        for (stream, bytes) in std::mem::take(&mut self.tapes.arrivals) {
+        let arrivals = self.echoes.sift(std::mem::take(&mut self.tapes.arrivals));
+        for (stream, bytes) in arrivals.map_err(|reason| self.end(Ending::failure(reason))).unwrap_or_default() {
             match stream.lane {
                 Lane::Stdout => self.stdout.push(stream.from.0, &bytes, now),
                 Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
                 Lane::Files => {
+                    self.transcribe(stream, self.tapes.published(stream), &bytes);
                     self.files.feed(stream.from.0, &bytes);
                     self.publish(stream, bytes.len() as u64);
                     self.diary.iter_mut().for_each(|diary| diary.note_served(stream, self.tapes.published(stream)));
@@ -317,6 +359,8 @@ impl Session {
             match action {
                 Action::Reply { rank, bytes } => {
                     let stream = Stream { from: Rank::LAUNCHER, to: Rank(rank), lane: Lane::Files };
+                    let start = self.tapes.log_end(stream);
+                    self.transcribe(stream, start, &bytes);
                     let stretch = self.tapes.append(stream, bytes.into());
                     if let Some(diary) = &mut self.diary {
                         diary.note_reply(stretch);
@@ -335,6 +379,11 @@ impl Session {
 
     fn look_for_the_end(&mut self) {
         let Some(size) = self.launcher.job().map(|(_, job)| job.spec.size) else { return };
+        if let Err(reason) =
+            self.exits.unpublished.iter().try_for_each(|(rank, it)| self.echoes.check_ends(*rank, &it.ends))
+        {
+            return self.end(Ending::failure(reason));
+        }
         let published = |from, lane| self.tapes.published(Stream { from, to: Rank::LAUNCHER, lane });
         for (&rank, exit) in &self.exits.unpublished {
             for &(lane, end) in &exit.ends {
@@ -351,7 +400,8 @@ impl Session {
         }
         let now = Instant::now();
         self.exits.settle(published, now);
-        if let Some(ending) = self.exits.ending(size, self.files.is_idle() && self.stderr.has_run_dry(now), now) {
+        let served = self.files.is_idle() && self.echoes.is_empty() && self.stderr.has_run_dry(now);
+        if let Some(ending) = self.exits.ending(size, served, now) {
             self.end(ending);
         }
     }

@@ -25,7 +25,7 @@ mod worker;
 pub use bytes::Bytes;
 pub use channel::BulkStream;
 pub use client::{AskError, ask};
-pub use depot::{Delivery, Depot, Origin, Place, PullError, Pulled, Source};
+pub use depot::{Delivery, Depot, Lender, Loan, Origin, Place, PullError, Pulled, Source};
 pub use links::{LinkEvent, Links, RequestId};
 pub use scribe::{Scribe, Synced};
 

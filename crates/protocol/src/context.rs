@@ -3,6 +3,7 @@
 use crate::event::{Event, RankEvent};
 use crate::frame::{Frame, JobFrame};
 use crate::ids::*;
+use crate::manifest::Manifest;
 use crate::node::{Node, Outbox};
 use crate::pool::{Decree, Ending, Job, JobDecree, Members, Post};
 
@@ -29,6 +30,11 @@ impl<'a> Context<'a> {
     /// The fence: whether `machine` may speak for `rank` under `epoch`.
     pub fn is_current(&self, rank: Rank, epoch: Epoch, machine: MachineId) -> bool {
         self.job.locate(rank) == Some((epoch, machine))
+    }
+
+    /// Whether a holder's manifest stands for what the archive has.
+    pub fn is_seed(&self, manifest: &Manifest) -> bool {
+        self.job.spec.seeded && manifest.id == CheckpointId(0)
     }
 
     pub fn send(&mut self, to: MachineId, frame: JobFrame) {

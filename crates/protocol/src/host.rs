@@ -7,7 +7,7 @@ use std::ops::Range;
 use crate::frame::Packet;
 use crate::ids::*;
 use crate::journal::Piece;
-use crate::manifest::{Manifest, Parcel, Snapshot};
+use crate::manifest::{Manifest, Parcel, Seed, Snapshot};
 use crate::pool::{Crash, Decree, JobSpec, MachineSpec};
 
 /// Links to other nodes, and the ledger.
@@ -115,6 +115,10 @@ pub trait Storage {
     /// Gets a manifest's parcels into memory for `start`. If an earlier fetch for this rank has succeeded and not been
     /// discarded, the logs go on from its. Answered by [`Report::Fetched`].
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec);
+    /// Like `fetch`, from the archive that the job was restarted from.
+    fn fetch_seed(&mut self, rank: Rank);
+    /// What that got, once it has succeeded.
+    fn take_seed(&mut self, rank: Rank) -> Seed;
     /// Drops what `fetch` got, or stops it without a report.
     fn discard(&mut self, rank: Rank);
     /// Appends to the job's records, or replaces them all at once. Answered, in order, by [`Report::Persisted`].

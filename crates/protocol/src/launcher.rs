@@ -24,6 +24,12 @@ const PING: Millis = 1_000;
 /// What a launcher is there for.
 pub enum Errand {
     Submit(JobSpec),
+    /// Submit a job that goes on from an archive. The driver's logs hold `sent`, and it wants what follows `received`.
+    Restart {
+        spec: JobSpec,
+        sent: Vec<(Stream, Range<Offset>)>,
+        received: Vec<(Stream, Offset)>,
+    },
     /// Take over a running job. The driver's logs hold `sent`, and it has published up to `received`.
     Attach {
         job: JobId,
@@ -199,7 +205,7 @@ impl Launcher {
         let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) else { return };
         match self.errand.take() {
             Some(Errand::Submit(_)) => self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &[], &[]),
-            Some(Errand::Attach { sent, received, .. }) => {
+            Some(Errand::Attach { sent, received, .. } | Errand::Restart { sent, received, .. }) => {
                 self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &sent, &received)
             }
             None => self.streams.follow_layout(&mut context, tapes),
@@ -221,7 +227,7 @@ impl Launcher {
         let job = self.job.map(|id| &pool.jobs[&id]);
         let ending = self.ending.clone().or(self.streams.failure.clone().map(Ending::failure));
         let wish = match (&self.errand, self.job) {
-            (Some(Errand::Submit(spec)), None) => {
+            (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {
                 Some(Decree::Submit(Arc::new(JobSpec { submitter: me, ..spec.clone() })))
             }
             (Some(Errand::Attach { job, .. }), None) => {

@@ -11,7 +11,7 @@ use crate::host::{Host, JobHost, Record, Report};
 use crate::ids::*;
 use crate::keep::Keep;
 use crate::lineage::{Kinship, Lineage};
-use crate::manifest::Parcel;
+use crate::manifest::{Holding, Parcel};
 use crate::marks::mark;
 use crate::node::Node;
 use crate::pool::{Change, Decree, JobDecree, MachineSpec, Pool};
@@ -88,6 +88,15 @@ impl Machine {
 
     pub fn pool(&self) -> &Pool {
         &self.node.pool
+    }
+
+    /// This machine's part of an archived generation, if the job has just committed one.
+    pub fn holdings(&self, id: JobId) -> Vec<Holding> {
+        let Pool { jobs, members, .. } = &self.node.pool;
+        self.shares
+            .get(&id)
+            .zip(jobs.get(&id))
+            .map_or(Vec::new(), |(share, job)| share.keep.holdings(job, members, self.spec.id))
     }
 
     /// Every decree so far.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 use crate::ids::*;
+use crate::journal::Journal;
 
 /// Names an immutable blob of one job: a process image, or the pieces of a log one after another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -54,4 +55,24 @@ impl Manifest {
     pub fn parcels(&self) -> impl Iterator<Item = Parcel> + use<> {
         self.image.into_iter().chain(self.owed)
     }
+}
+
+/// What a holder has of a rank, for an archive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub rank: Rank,
+    pub manifest: Manifest,
+    pub journal: Journal,
+    /// The journal has every outcome stamped below this.
+    pub settled: Stamp,
+    /// Journals from before and after a revival do not fit together.
+    pub revivals: usize,
+}
+
+/// A rank as an archive has it. For a job that is restarted from there, this is checkpoint 0.
+pub struct Seed {
+    pub manifest: Manifest,
+    /// What the other ranks' seeds may depend on.
+    pub outcomes: Vec<u8>,
+    pub polled: u64,
 }

@@ -8,8 +8,9 @@ use crate::frame::{Handover, HostFrame, JobFrame, Reply, Tally};
 use crate::gate::Gate;
 use crate::host::{Gauges, JobHost, Report, Start, TransferError};
 use crate::ids::*;
+use crate::journal::Journal;
 use crate::keep::Keep;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Seed};
 use crate::pool::{JobDecree, Origin, Place, Protect, Testimony};
 use crate::roll_call::RollCall;
 use crate::soundings::files_of;
@@ -177,6 +178,9 @@ impl Share {
 
     fn admit(&mut self, context: &mut Context, host: &mut dyn JobHost, rank: Rank, epoch: Epoch, origin: Origin) {
         match (origin, self.door.admit(rank)) {
+            (Origin::Launch, _) if context.job.spec.seeded => {
+                self.restores.insert(rank, Restore::from_seed(context, host, rank, epoch));
+            }
             (Origin::Launch, _) => self.start(context, host, rank, None, Handover::default()),
             (Origin::Move, Some((log, handover))) => self.start(context, host, rank, Some(&log), handover),
             (origin, _) => {
@@ -355,7 +359,22 @@ impl Share {
             && let Some((manifest, journal)) = restore.handle_fetched(result, context.now)
         {
             self.restores.remove(&rank);
+            if context.is_seed(&manifest) {
+                return self.sow(context, host, rank, manifest, journal);
+            }
             self.start(context, host, rank, None, Handover { number: 0, base: manifest.clone(), manifest, journal });
+        }
+    }
+
+    /// Starts a rank from the archive. The outcomes that come with it are the first of its journal, and under one stamp,
+    /// so a holder has either all of them or an empty journal.
+    fn sow(&mut self, context: &mut Context, host: &mut dyn JobHost, rank: Rank, base: Manifest, mut journal: Journal) {
+        let Seed { manifest, outcomes, polled } = host.take_seed(rank);
+        let is_empty = journal.end() == 0 && journal.tip().polled == 0;
+        let untold = is_empty && journal.record(self.streams.stamp, &outcomes, polled);
+        self.start(context, host, rank, None, Handover { number: 0, base, manifest, journal });
+        if let Some(tenant) = self.tenants.get_mut(&rank).filter(|_| untold) {
+            tenant.retell_journal(context, &mut self.gate);
         }
     }
 

@@ -91,7 +91,7 @@ impl Runtime {
         });
         // The old link's mapping and descriptors belonged to the captured process; the new one has their numbers.
         std::mem::forget(std::mem::replace(&mut self.link, link));
-        self.journal.paced = Default::default();
+        (self.journal.offset, self.journal.paced) = (self.link.ticket.replay_at, Default::default());
         for end in self.ports.logs.all.iter_mut().chain(&mut self.ports.sources.all) {
             end.cursor = None;
         }

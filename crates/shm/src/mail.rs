@@ -40,6 +40,8 @@ pub struct Ticket {
     pub journal: Option<Cursor>,
     /// The outcomes to replay first.
     pub replay: Cursor,
+    /// Where they are in the journal, which begins anew when a job is restarted from an archive.
+    pub replay_at: Offset,
     /// Choices before this one that have no record came out empty.
     pub polled: u64,
     /// The job's start in Unix seconds, which `MPI_Wtime` counts from.

@@ -6,7 +6,7 @@ mod scout;
 mod staging;
 mod transport;
 
-pub use program::Program;
+pub use program::{ArchiveTerms, Program};
 pub use request::{Error, Request, Response, Survey, Vitals, request, survey};
 pub use scout::Scout;
 pub use staging::{PIECE, StagedFile, Staging};

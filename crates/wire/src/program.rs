@@ -4,6 +4,7 @@ use holdfast_platform::{Environment, Needs};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use crate::StagedFile;
 
@@ -24,4 +25,15 @@ pub struct Program {
     pub needs: Option<Needs>,
     /// If any, the program and then its libraries, which agents fetch and run in place of `path`.
     pub staged: Vec<StagedFile>,
+    pub archive: Option<ArchiveTerms>,
+}
+
+/// Where whole generations of a job go.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiveTerms {
+    /// Absolute, and the same on every machine.
+    pub folder: PathBuf,
+    pub every: Duration,
+    /// The generation there that the job was restarted from.
+    pub seed: Option<u64>,
 }

@@ -1,5 +1,6 @@
 //! The whole system, as `make dist` leaves it: real agents, etcd and ranks, with faults from outside.
 
+mod archive;
 mod budget;
 mod coordinators;
 mod copies;

@@ -6,7 +6,7 @@ mod storage;
 mod tapes;
 
 pub(crate) use process::{Dying, ProcessToken};
-pub(crate) use storage::parse_parcel;
+pub(crate) use storage::{name as parcel_name, parse_parcel};
 
 use holdfast_protocol::host::{Report, TransferError};
 use holdfast_protocol::manifest::Parcel;
@@ -33,6 +33,7 @@ const SPIN_MICROS: u32 = 2_000;
 /// What other threads have done for a job. Each carries the serial that it was asked with.
 pub(crate) enum JobNews {
     Spawned(u64, Result<Child, String>),
+    Unarchived(u64, io::Result<holdfast_archive::Unpacked>),
     Unpacked(u64, Vec<(Stream, Log)>, Result<(), TransferError>),
 }
 
@@ -115,6 +116,7 @@ impl Job {
     pub fn handle_news(&mut self, news: JobNews) {
         match news {
             JobNews::Spawned(serial, result) => self.handle_spawned(serial, result),
+            JobNews::Unarchived(serial, result) => self.handle_unarchived(serial, result),
             JobNews::Unpacked(serial, logs, result) => self.handle_unpacked(serial, logs, result),
         }
     }

@@ -93,6 +93,7 @@ impl Job {
                 notes: process.notes.head,
                 journal: self.protected.then_some(process.journal),
                 replay,
+                replay_at: start.manifest.journal,
                 polled: start.polled,
                 launched: runnable.program.launched,
                 scratch: process.scratch.clone(),

@@ -1,11 +1,13 @@
 //! A job's parcels in the depot, and its records on disk.
 
+use holdfast_archive::{Archive, Unpacked};
 use holdfast_net::{Origin, Place, PullError, Pulled, Source};
 use holdfast_protocol::host::{Record, Report, Storage, TransferError};
-use holdfast_protocol::manifest::{Manifest, Parcel};
+use holdfast_protocol::manifest::{Manifest, Parcel, Seed};
 use holdfast_protocol::pool::MachineSpec;
 use holdfast_protocol::{Epoch, JobId, Offset, Rank, Stream};
 use holdfast_shm::{Arena, Cursor};
+use rustix::fs::{MemfdFlags, memfd_create};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
@@ -22,6 +24,7 @@ use crate::inbox::News;
 pub(super) struct Fetch {
     serial: u64,
     manifest: Manifest,
+    seed: Option<Seed>,
     image: Option<OwnedFd>,
     logs: Option<Vec<(Stream, Log)>>,
     /// What an earlier fetch got of the same logs, until it is handed to the thread that unpacks.
@@ -34,7 +37,7 @@ impl Fetch {
     }
 }
 
-fn name(job: JobId, Parcel { rank, epoch, serial }: Parcel) -> String {
+pub(crate) fn name(job: JobId, Parcel { rank, epoch, serial }: Parcel) -> String {
     format!("{job}-{rank}-{epoch}-{serial}")
 }
 
@@ -113,6 +116,19 @@ impl Job {
             }
             Ok(_) => {}
             Err(error) => self.fail_fetch(rank, error),
+        }
+    }
+
+    pub(super) fn handle_unarchived(&mut self, serial: u64, result: io::Result<Unpacked>) {
+        let Some((&rank, fetch)) = self.fetches.iter_mut().find(|(_, fetch)| fetch.serial == serial) else { return };
+        match result {
+            Ok(Unpacked { seed, image, owed }) => {
+                (fetch.manifest, fetch.image) = (seed.manifest.clone(), image.map(OwnedFd::from));
+                fetch.seed = Some(seed);
+                self.begin_unpacking(rank, owed.map(OwnedFd::from));
+            }
+            // Another machine may be able to read it. If none is, the job ends with this reason.
+            Err(error) => self.fail_fetch(rank, TransferError::Unfit(format!("the archive is of no use: {error}"))),
         }
     }
 
@@ -203,13 +219,32 @@ impl Storage for Job {
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec) {
         let (_, earlier) = self.fetches.remove(&rank).map(Fetch::into_parts).unwrap_or_default();
         let serial = self.services.serial();
-        self.fetches.insert(rank, Fetch { serial, manifest: manifest.clone(), image: None, logs: None, earlier });
+        self.fetches
+            .insert(rank, Fetch { serial, manifest: manifest.clone(), seed: None, image: None, logs: None, earlier });
         manifest.parcels().for_each(|parcel| {
             self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Memory, true)
         });
         if manifest.owed.is_none() {
             self.begin_unpacking(rank, None);
         }
+    }
+
+    fn fetch_seed(&mut self, rank: Rank) {
+        self.discard(rank);
+        let (job, post, serial) = (self.id, self.services.post.clone(), self.services.serial());
+        let (manifest, earlier) = Default::default();
+        self.fetches.insert(rank, Fetch { serial, manifest, seed: None, image: None, logs: None, earlier });
+        let terms = self.runnable.as_ref().and_then(|runnable| runnable.program.archive.clone());
+        std::thread::spawn(move || {
+            let create = || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC)?.into());
+            let unpacked = terms.and_then(|terms| Some(Archive(terms.folder).unpack(terms.seed?, rank, create)));
+            let result = unpacked.unwrap_or_else(|| Err(io::Error::other("the job names none")));
+            post.send(News::Job(job, JobNews::Unarchived(serial, result)))
+        });
+    }
+
+    fn take_seed(&mut self, rank: Rank) -> Seed {
+        self.fetches.get_mut(&rank).and_then(|fetch| fetch.seed.take()).expect("it has been fetched")
     }
 
     fn discard(&mut self, rank: Rank) {

@@ -11,6 +11,7 @@ mod jobs;
 mod logs;
 mod rebuild;
 mod report;
+mod restart;
 mod run;
 mod status;
 mod top;
@@ -26,6 +27,7 @@ use crate::launch::exit_code;
 pub enum Command {
     Run(run::Run),
     Attach(attach::Attach),
+    Restart(restart::Restart),
     Logs(logs::Logs),
     Jobs(jobs::Jobs),
     /// End jobs, and delete their checkpoints
@@ -56,6 +58,7 @@ impl Command {
         match self {
             Command::Run(command) => return command.run(),
             Command::Attach(command) => return command.run().map(exit_code),
+            Command::Restart(command) => return command.run().map(exit_code),
             Command::Logs(command) => command.run()?,
             Command::Jobs(command) => command.run()?,
             Command::Cancel(jobs) => jobs.cancel()?,

@@ -1,10 +1,13 @@
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use holdfast_archive::{Archive, Charter};
 use holdfast_launcher::Task;
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::Pool;
+use holdfast_protocol::pool::{JobSpec, Pool, Protect};
+use holdfast_wire::ArchiveTerms;
 
 use crate::console::Outlet;
 use crate::contact::{Contact, Sight, Token};
@@ -13,6 +16,7 @@ use crate::job_folder::JobFolder;
 use crate::job_options::{JobOptions, MACHINES_TO_SAVE};
 use crate::launch::{Launch, Output, Telling, exit_code};
 use crate::stage::stage;
+use crate::units::parse_duration;
 
 /// A pool that has had no newcomer for this long is taken to be complete.
 const SETTLING_TIME: Duration = Duration::from_millis(700);
@@ -47,6 +51,12 @@ pub struct Run {
     /// Ship the program and its own libraries to machines that share no file system with this one
     #[arg(long, requires = "pool")]
     stage: bool,
+    /// Keep a whole generation of checkpoints in this folder, which all machines share, for `holdfast restart`
+    #[arg(long, value_name = "DIR", requires = "pool", conflicts_with = "stage")]
+    archive: Option<PathBuf>,
+    /// The least time between archived generations
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "600s", requires = "archive")]
+    archive_every: Duration,
     #[command(flatten)]
     telling: Telling,
     #[command(flatten)]
@@ -76,7 +86,10 @@ impl Run {
         if self.stage {
             program.staged = stage(&program, submitter, &sight.pool, &contact.secret)?;
         }
+        let archive = self.archive.as_ref().map(std::path::absolute).transpose()?;
+        program.archive = archive.clone().map(|folder| ArchiveTerms { folder, every: self.archive_every, seed: None });
         let spec = self.job.spec(submitter, program, &processors)?;
+        archive.into_iter().try_for_each(|folder| begin_archive(&Archive(folder), &spec))?;
         let output = Output::spooled(JobFolder::create(submitter)?, !self.detach)?;
         Launch { contact, history: sight.history, task: Task::Submit(spec), output, progress }.run().map(exit_code)
     }
@@ -94,4 +107,15 @@ impl Run {
         };
         sight.wait(10 * SETTLING_TIME, settled).map(drop)
     }
+}
+
+fn begin_archive(archive: &Archive, spec: &JobSpec) -> Result<()> {
+    let folder = archive.0.display();
+    ensure!(spec.protect != Protect::None, "under --protect none there are no checkpoints to archive");
+    ensure!(
+        archive.charter().is_err() && archive.latest().is_none(),
+        "{folder} is another job's archive; go on with that by `holdfast restart`, or delete the folder"
+    );
+    let charter = Charter { spec: spec.clone(), submitters: vec![spec.submitter] };
+    archive.write_charter(&charter).with_context(|| format!("cannot write {folder}"))
 }

@@ -1,6 +1,7 @@
 //! Parcels: large immutable blobs with a name, which the machine that wants one pulls from a machine that has it.
 
 mod direct;
+mod loan;
 mod outcome;
 mod pace;
 mod parcel;
@@ -19,6 +20,7 @@ use std::time::Instant;
 
 use rustix::fs::MemfdFlags;
 
+pub use self::loan::{Lender, Loan};
 pub use self::outcome::{Delivery, Origin, Place, PullError, Pulled};
 use self::parcel::Parcel;
 pub use self::parcel::Source;
@@ -150,6 +152,11 @@ impl Depot {
         let mut names: Vec<_> = lock(&self.0.state).stored.keys().cloned().collect();
         names.sort();
         names
+    }
+
+    /// A handle for reading stored parcels on another thread.
+    pub fn lender(&self) -> Lender {
+        Lender(self.0.clone())
     }
 
     /// Serves the connection of a [`LinkEvent::Bulk`](crate::LinkEvent::Bulk).

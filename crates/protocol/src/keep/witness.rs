@@ -1,12 +1,13 @@
-//! What a holder tells the pool at an inquest or a revival.
+//! What a holder tells the pool at an inquest or a revival, and gives to an archive.
 
 use super::{Estate, Keep};
 use crate::context::Context;
 use crate::frame::JobFrame;
 use crate::ids::*;
 use crate::journal::Journal;
+use crate::manifest::Holding;
 use crate::marks::mark;
-use crate::pool::{Claim, JobDecree};
+use crate::pool::{Claim, Job, JobDecree, Members};
 
 impl Keep {
     pub(super) fn testify(&mut self, context: &mut Context) {
@@ -25,6 +26,21 @@ impl Keep {
             context.propose(JobDecree::Inventory { revival, witness, claims });
         }
         self.lend_journals(context, revival);
+    }
+
+    /// The ranks whose first holder this is.
+    pub fn holdings(&self, job: &Job, members: &Members, me: MachineId) -> Vec<Holding> {
+        let is_first = |rank| job.post(rank).and_then(|post| post.sources(members).next()) == Some(me);
+        let held =
+            self.estates.iter().filter(|(rank, estate)| is_first(**rank) && estate.following && estate.is_sound());
+        let holding = |(&rank, estate): (&Rank, &Estate)| Holding {
+            rank,
+            manifest: estate.checkpoints.usable.clone(),
+            journal: estate.journal.clone(),
+            settled: estate.settled,
+            revivals: job.revivals(),
+        };
+        held.map(holding).collect()
     }
 
     fn claim(&self, rank: Rank) -> Claim {

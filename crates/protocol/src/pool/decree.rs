@@ -47,6 +47,8 @@ pub struct JobSpec {
     pub checkpoint_every: Option<Millis>,
     /// How long to wait for a machine to return when it has the last copy of a rank.
     pub wait_for_copies: Millis,
+    /// Its ranks begin from an archive, not from the program's start.
+    pub seeded: bool,
     /// What to run, which only agents look into.
     pub program: bytes::Bytes,
 }

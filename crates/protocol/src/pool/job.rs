@@ -191,6 +191,10 @@ impl Job {
         self.roster.len() as Millis * 1000 / DECREES_A_SECOND
     }
 
+    pub(crate) fn revivals(&self) -> usize {
+        self.void.len()
+    }
+
     pub fn is_suspended(&self) -> bool {
         self.switches % 2 == 1
     }

@@ -124,6 +124,13 @@ impl Tenant {
         tenant
     }
 
+    /// The holders lack the journal that this rank was started with.
+    pub fn retell_journal(&mut self, context: &Context, gate: &mut Gate) {
+        self.copies = Copies::new(context, self.rank, self.epoch, &Journal::default());
+        self.copies.follow_layout(context, gate);
+        gate.unsent = true;
+    }
+
     /// The machines that this rank needs, beside its peers.
     pub fn needs(&self) -> impl Iterator<Item = MachineId> + '_ {
         self.copies.holders().chain(self.moving.as_ref().map(|moving| moving.to))

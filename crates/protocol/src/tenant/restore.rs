@@ -34,6 +34,12 @@ impl Restore {
         Restore { rank, epoch, step: Step::Choosing { after: 0 }, failures: BTreeMap::new() }
     }
 
+    /// A rank of a job that is restarted from an archive, for the first time.
+    pub fn from_seed(context: &Context, storage: &mut dyn Storage, rank: Rank, epoch: Epoch) -> Restore {
+        storage.fetch_seed(rank);
+        Restore { step: Step::Fetching(context.me, Box::default()), ..Restore::new(rank, epoch) }
+    }
+
     /// This machine cannot run the rank, and has it placed elsewhere.
     pub fn unfit(rank: Rank, epoch: Epoch, reason: String) -> Restore {
         Restore { step: Step::Unfit(reason), ..Restore::new(rank, epoch) }
@@ -56,7 +62,10 @@ impl Restore {
         match (&self.step, estate) {
             (Step::Asking(asked), Some(estate)) if *asked == from => {
                 storage.discard(self.rank);
-                storage.fetch(self.rank, &estate.0, &context.members.live[&from].spec);
+                match context.is_seed(&estate.0) {
+                    true => storage.fetch_seed(self.rank),
+                    false => storage.fetch(self.rank, &estate.0, &context.members.live[&from].spec),
+                }
                 self.step = Step::Fetching(from, estate);
             }
             (Step::Asking(asked), None) if *asked == from => self.failed(from, true, context.now),

@@ -246,6 +246,14 @@ impl Storage for Wing {
         });
     }
 
+    fn fetch_seed(&mut self, _: Rank) {
+        unreachable!("no simulated job is restarted from an archive");
+    }
+
+    fn take_seed(&mut self, _: Rank) -> holdfast_protocol::manifest::Seed {
+        unreachable!("none was fetched");
+    }
+
     fn discard(&mut self, rank: Rank) {
         self.fetching.remove(&rank);
         self.fetched.remove(&rank);

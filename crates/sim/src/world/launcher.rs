@@ -66,6 +66,7 @@ impl World<'_> {
             min_machines: plan.min_machines,
             checkpoint_every: plan.checkpoint_every,
             wait_for_copies: WAIT_FOR_COPIES,
+            seeded: false,
             program: Bytes::from(vec![site as u8]),
         };
         let (mut errand, mut job) = (Errand::Submit(spec), None);

@@ -1,0 +1,159 @@
+//! Output that ranks write a second time, after a restart from an archive.
+//!
+//! The outcomes after an archived generation are gone, so the ranks may take another course than before. That is as good
+//! a run as any, if it writes all that is published already, byte for byte. Otherwise the job must stop.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use bytes::{Buf, Bytes};
+use holdfast_archive::Index;
+use holdfast_protocol::{Lane, Offset, Rank, Stream};
+
+use crate::diary::{Legacy, TakeoverError};
+use crate::lines::Chunk;
+use crate::transcript;
+
+/// The file that exists beside a job's diary while published output has yet to be written again. Only the launcher that
+/// restarted the job knows how much, so no other may take over.
+pub fn unconfirmed(diary: &Path) -> PathBuf {
+    diary.with_file_name("unconfirmed")
+}
+
+#[derive(Default)]
+pub(crate) struct Echoes {
+    /// Where each stream stands, and what must come next.
+    awaited: BTreeMap<Stream, (Offset, Bytes)>,
+    /// New stdout, which is printed only once the old is confirmed.
+    withheld: Vec<(Stream, Vec<u8>)>,
+    /// The stream that has differed. Nothing is taken from any rank after that.
+    refused: Option<Stream>,
+}
+
+fn differs(stream: Stream) -> String {
+    let what = if stream.lane == Lane::Stdout { "printed" } else { "did with files" };
+    format!(
+        "rank {} does not repeat what it {what} after the archived generation, which must have depended on a clock, a \
+         wildcard or the like; the job must be run from its start",
+        stream.from
+    )
+}
+
+impl Echoes {
+    pub fn is_empty(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    /// From where the sender must write a stream again.
+    pub fn resumes(&self, stream: Stream) -> Option<Offset> {
+        self.awaited.get(&stream).map(|(at, _)| *at)
+    }
+
+    /// Returns what is new among the arrivals.
+    pub fn sift(&mut self, arrivals: Vec<(Stream, Vec<u8>)>) -> Result<Vec<(Stream, Vec<u8>)>, String> {
+        self.refused.map_or(Ok(()), |stream| Err(differs(stream)))?;
+        let mut new = Vec::new();
+        for (stream, mut bytes) in arrivals {
+            if let Some((at, expected)) = self.awaited.get_mut(&stream) {
+                let length = expected.len().min(bytes.len());
+                if !bytes.drain(..length).eq(expected[..length].iter().copied()) {
+                    return Err(differs(*self.refused.insert(stream)));
+                }
+                *at += length as u64;
+                expected.advance(length);
+                if expected.is_empty() {
+                    self.awaited.remove(&stream);
+                }
+            }
+            if !bytes.is_empty() {
+                if stream.lane == Lane::Stdout { &mut self.withheld } else { &mut new }.push((stream, bytes));
+            }
+        }
+        if self.is_empty() {
+            new.append(&mut self.withheld);
+        }
+        Ok(new)
+    }
+
+    /// Fails if a rank has ended its streams short of what is published.
+    pub fn check_ends(&self, from: Rank, ends: &[(Lane, Offset)]) -> Result<(), String> {
+        for lane in [Lane::Stdout, Lane::Files] {
+            let stream = Stream { from, to: Rank::LAUNCHER, lane };
+            let end = ends.iter().find(|(of, _)| *of == lane).map_or(0, |(_, end)| *end);
+            if self.awaited.get(&stream).is_some_and(|(at, expected)| end < at + expected.len() as u64) {
+                return Err(differs(stream));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Legacy {
+    /// Prepares for ranks that go back to an archived generation. `printed` is all of the job's stdout so far.
+    pub fn rewind(
+        &mut self,
+        index: &Index,
+        diary: &Path,
+        printed: impl Iterator<Item = Chunk>,
+    ) -> Result<(), TakeoverError> {
+        let since_archive = |(stream, end)| (stream, index.resumes.get(&stream).copied().unwrap_or(0)..end);
+        let published = self.tapes.all_published().filter(|(stream, _)| stream.lane != Lane::Stderr);
+        let trimmed = self.tapes.log_ranges().into_iter().map(|(stream, kept)| (stream, kept.start));
+        let wanted: BTreeMap<Stream, Range<Offset>> =
+            published.chain(trimmed).map(since_archive).filter(|(_, range)| !range.is_empty()).collect();
+
+        let folder = transcript::beside(diary);
+        let mut found = transcript::read(&folder, &wanted).map_err(|error| TakeoverError::Unreadable(folder, error))?;
+        let mut lengths = BTreeMap::new();
+        for Chunk { rank, bytes } in printed {
+            let stream = Stream { from: Rank(rank), to: Rank::LAUNCHER, lane: Lane::Stdout };
+            let length = lengths.entry(rank).or_insert(0);
+            if let Some(range) = wanted.get(&stream) {
+                transcript::overlay(found.entry(stream).or_default(), range, *length, &bytes);
+            }
+            *length += bytes.len() as u64;
+        }
+        for (stream, range) in wanted {
+            let bytes = found.remove(&stream).filter(|bytes| bytes.len() as u64 == range.end - range.start);
+            let bytes = bytes.ok_or(TakeoverError::Incomplete)?;
+            match stream.from {
+                Rank::LAUNCHER => self.tapes.prepend(stream, &bytes),
+                _ => _ = self.echoes.awaited.insert(stream, (range.start, bytes.into())),
+            }
+        }
+        // A launcher's records are not synced, so a power cut may have left them behind the archive.
+        let logs: BTreeMap<_, _> = self.tapes.log_ranges().into_iter().collect();
+        let end = |stream: &Stream| logs.get(stream).map_or_else(|| self.tapes.published(*stream), |log| log.end);
+        let is_abreast = index.resumes.iter().all(|(stream, resumes)| end(stream) >= *resumes);
+        is_abreast.then_some(()).ok_or(TakeoverError::Incomplete)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stdout(rank: u32) -> Stream {
+        Stream { from: Rank(rank), to: Rank::LAUNCHER, lane: Lane::Stdout }
+    }
+
+    fn awaiting(text: &'static str) -> Echoes {
+        Echoes { awaited: [(stdout(0), (10, text.into()))].into(), ..Echoes::default() }
+    }
+
+    #[test]
+    fn new_output_waits_until_all_the_old_has_been_repeated() {
+        let mut echoes = awaiting("one\n");
+        assert_eq!(echoes.sift(vec![(stdout(1), b"new\n".into()), (stdout(0), b"on".into())]), Ok(Vec::new()));
+        let new = echoes.sift(vec![(stdout(0), b"e\ntwo\n".into())]);
+        assert_eq!(new, Ok(vec![(stdout(1), b"new\n".into()), (stdout(0), b"two\n".into())]));
+    }
+
+    #[test]
+    fn other_bytes_or_fewer_are_refused() {
+        assert!(awaiting("one\n").sift(vec![(stdout(0), b"onf".into())]).is_err());
+        assert!(awaiting("one\n").check_ends(Rank(0), &[(Lane::Stdout, 13)]).is_err());
+        assert!(awaiting("one\n").check_ends(Rank(0), &[(Lane::Stdout, 14)]).is_ok());
+    }
+}
