@@ -4,6 +4,7 @@ mod commands;
 mod console;
 mod contact;
 mod detach;
+mod forecast;
 mod job_folder;
 mod job_options;
 mod launch;

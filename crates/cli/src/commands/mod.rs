@@ -9,6 +9,7 @@ mod drain;
 mod init;
 mod jobs;
 mod logs;
+mod plan;
 mod rebuild;
 mod report;
 mod restart;
@@ -39,6 +40,7 @@ pub enum Command {
     Status(status::Status),
     Top(top::Top),
     Report(report::Report),
+    Plan(plan::Plan),
     Check(check::Check),
     Chaos(chaos::Chaos),
     Doctor(doctor::Doctor),
@@ -67,6 +69,7 @@ impl Command {
             Command::Status(command) => command.run()?,
             Command::Top(command) => command.run()?,
             Command::Report(command) => command.run()?,
+            Command::Plan(command) => command.run()?,
             Command::Check(command) => return command.run(),
             Command::Chaos(command) => return command.run().map(exit_code),
             Command::Doctor(command) => return command.run(),

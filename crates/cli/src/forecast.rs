@@ -1,0 +1,187 @@
+//! A model of a job under churn. journal/projection.md has its calibration, and what it leaves out.
+//!
+//! Times are in seconds and sizes in bytes. The rates are a core's, measured on 12 one-core machines with TLS.
+
+/// A checkpoint takes from the job as long as one pass over the state at this rate.
+const CHECKPOINT_RATE: f64 = 38.6e6;
+/// It is saved this many times as long after its snapshot.
+const SAVING_FACTOR: f64 = 1.76;
+const DETECTION: f64 = 1.0;
+/// A holder serves a restore, or a machine hands a rank over, at this rate.
+const SERVING_RATE: f64 = 68e6;
+/// Moving guests home and repairing copies take from the job as long as one pass at this rate.
+const AFTERMATH_RATE: f64 = 55e6;
+/// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
+const SPREAD_EFFICIENCY: f64 = 0.5;
+const HOLDERS: f64 = 2.0;
+/// The share of the time for which there should be a spare.
+const SPARE_CONFIDENCE: f64 = 0.99;
+
+/// A job and its pool. State, halos and network are those of one machine.
+#[derive(Clone, Copy)]
+pub struct Setting {
+    pub machines: f64,
+    pub cores: f64,
+    pub ranks_a_core: f64,
+    pub state: f64,
+    pub halo_rate: f64,
+    pub network_rate: f64,
+    /// The mean time between losses in the whole pool.
+    pub loss_gap: f64,
+    pub notice: f64,
+    /// The share of losses that come without that notice.
+    pub unannounced: f64,
+    pub replace_after: f64,
+}
+
+impl Setting {
+    pub fn checkpoint_cost(&self) -> f64 {
+        self.state / (self.cores * CHECKPOINT_RATE)
+    }
+
+    /// From a snapshot until it is saved. The copies get what the halos leave of the network.
+    pub fn saving_time(&self) -> f64 {
+        (SAVING_FACTOR * self.checkpoint_cost()).max(HOLDERS * self.state / (self.network_rate - self.halo_rate))
+    }
+
+    /// Ranks that own their cores have nothing to gain from more machines, and replay no faster than they ran.
+    pub fn replay_speed(&self) -> f64 {
+        let spread = SPREAD_EFFICIENCY * self.ranks_a_core.min(self.machines);
+        spread.min(self.network_rate / self.halo_rate).max(1.0)
+    }
+
+    /// To get a machine's state from so many others. Ranks that share cores go to many machines, the rest to one spare.
+    fn transfer_time(&self, sources: f64) -> f64 {
+        let links = if self.ranks_a_core > 1.0 { sources } else { 1.0 };
+        self.state / (sources * self.cores * SERVING_RATE).min(links * self.network_rate)
+    }
+
+    pub fn drain_time(&self) -> f64 {
+        self.transfer_time(1.0)
+    }
+
+    /// Silent losses a second. A notice that is too short to empty a machine is as good as none.
+    fn silent_rate(&self) -> f64 {
+        (if self.drain_time() <= self.notice { self.unannounced } else { 1.0 }) / self.loss_gap
+    }
+
+    fn aftermath(&self) -> f64 {
+        self.state / (self.cores * AFTERMATH_RATE)
+    }
+
+    /// The share of the time that drains leave to the job.
+    fn undrained(&self) -> f64 {
+        (-(self.drain_time() + self.aftermath()) * (1.0 / self.loss_gap - self.silent_rate())).exp()
+    }
+
+    /// What a silent loss takes from a job that has this goodput: less work has to be replayed if less was done.
+    pub fn stall(&self, interval: f64, goodput: f64) -> f64 {
+        let replay = goodput * (interval / 2.0 + self.saving_time()) / self.replay_speed();
+        DETECTION + self.transfer_time(HOLDERS) + replay + self.aftermath()
+    }
+
+    /// Losses come at Poisson times and their recoveries overlap, so none is under way with chance `exp(-stall * rate)`.
+    pub fn goodput(&self, interval: f64) -> f64 {
+        let undisturbed = (1.0 - self.checkpoint_cost() / interval).max(0.0) * self.undrained();
+        let implied = |goodput| undisturbed * (-self.stall(interval, goodput) * self.silent_rate()).exp();
+        let halve = |(low, high): (f64, f64), _| match (low + high) / 2.0 {
+            middle if implied(middle) > middle => (middle, high),
+            middle => (low, middle),
+        };
+        (0..40).fold((0.0, 1.0), halve).0
+    }
+
+    /// Daly's formula, for the same checkpoints if every loss took all ranks back to them.
+    pub fn coordinated_goodput(&self, interval: f64) -> f64 {
+        let (cost, rate) = (self.checkpoint_cost(), self.silent_rate());
+        let restart = DETECTION + self.transfer_time(HOLDERS) + (self.saving_time() - cost);
+        (interval - cost).max(0.0) * rate / ((restart * rate).exp() * (interval * rate).exp_m1()) * self.undrained()
+    }
+
+    /// The interval with the best `goodput`. One generation is saved before the next begins.
+    pub fn best_interval(&self, goodput: impl Fn(&Setting, f64) -> f64) -> f64 {
+        let intervals = std::iter::successors(Some(self.saving_time().max(1.0)), |interval| Some(interval * 1.01));
+        intervals.take(1000).max_by(|a, b| goodput(self, *a).total_cmp(&goodput(self, *b))).expect("there are some")
+    }
+
+    /// A machine's log just before it is trimmed, after an interval without losses.
+    pub fn log_bytes(&self, interval: f64) -> f64 {
+        self.halo_rate * (interval + self.saving_time())
+    }
+
+    /// The machines that are awaited at any time are a Poisson count.
+    pub fn spares(&self) -> u32 {
+        let mean = self.replace_after / self.loss_gap;
+        let (mut spares, mut log_chance, mut covered) = (0, -mean, (-mean).exp());
+        while covered < SPARE_CONFIDENCE {
+            spares += 1;
+            log_chance += (mean / f64::from(spares)).ln();
+            covered += log_chance.exp();
+        }
+        spares
+    }
+
+    /// The chance that so many machines, at random, include an owner and both holders. Each machine is taken to have a
+    /// set of its own; a fresh pool has a third as many.
+    pub fn burst_risk(&self, burst: f64) -> f64 {
+        let one_set: f64 =
+            [0.0, 1.0, 2.0].map(|at| ((burst - at) / (self.machines - at)).clamp(0.0, 1.0)).iter().product();
+        1.0 - (1.0 - one_set).powf(self.machines)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CALIBRATION: Setting = Setting {
+        machines: 13.0,
+        cores: 1.0,
+        ranks_a_core: 16.0,
+        state: 16.0 * 20.5e6,
+        halo_rate: 20e6,
+        network_rate: 1.25e9,
+        loss_gap: 70.0,
+        notice: 0.0,
+        unannounced: 0.1,
+        replace_after: 180.0,
+    };
+
+    #[test]
+    fn the_model_gives_back_what_it_was_calibrated_on() {
+        let it = CALIBRATION;
+        let modelled =
+            [it.checkpoint_cost(), it.saving_time(), it.transfer_time(HOLDERS), it.replay_speed(), it.aftermath()];
+        for (modelled, measured) in modelled.into_iter().zip([8.5, 15.0, 2.4, 6.5, 6.0]) {
+            assert!((modelled / measured - 1.0).abs() < 0.01, "{modelled} for {measured}");
+        }
+    }
+
+    #[test]
+    fn a_rank_that_owns_its_core_replays_no_faster_than_it_ran() {
+        assert_eq!(Setting { ranks_a_core: 1.0, machines: 2000.0, ..CALIBRATION }.replay_speed(), 1.0);
+    }
+
+    #[test]
+    fn rare_losses_give_youngs_interval() {
+        let calm = Setting { loss_gap: 1e6, ..CALIBRATION };
+        for (goodput, speed) in
+            [(Setting::goodput as fn(&Setting, f64) -> f64, 6.5), (Setting::coordinated_goodput, 1.0)]
+        {
+            let young = f64::sqrt(2.0 * 8.5 * 1e6 * speed);
+            assert!((calm.best_interval(goodput) / young - 1.0).abs() < 0.02);
+        }
+    }
+
+    #[test]
+    fn only_a_notice_that_is_long_enough_helps() {
+        let with_notice = |notice| Setting { notice, ..CALIBRATION }.goodput(100.0);
+        assert!(with_notice(2.0) == with_notice(0.0) && with_notice(30.0) > with_notice(0.0));
+    }
+
+    #[test]
+    fn spares_and_bursts_follow_their_distributions() {
+        assert_eq!(CALIBRATION.spares(), 7);
+        assert_eq!([2.0, 13.0].map(|burst| CALIBRATION.burst_risk(burst)), [0.0, 1.0]);
+    }
+}
