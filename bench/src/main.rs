@@ -4,6 +4,7 @@ mod churn;
 mod crowd;
 mod goodput;
 mod latency;
+mod plot;
 mod report;
 mod scale;
 mod stall;

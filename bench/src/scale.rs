@@ -11,6 +11,7 @@ use holdfast_testbed::programs;
 use holdfast_testbed::wait::unix_time;
 
 use crate::crowd::{self, Crowd};
+use crate::plot;
 use crate::stall::{Loss, stall};
 use crate::statistics::median;
 use crate::workload::describe_host;
@@ -19,11 +20,11 @@ const SLOTS: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The sizes of the pools, without their spares
-    #[arg(long, value_delimiter = ',', default_value = "16,64,256,1000")]
+    /// The sizes of the pools, without their spares; with none, only the plots are drawn
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "16,64,256,1000")]
     machines: Vec<usize>,
     /// The agents' patience, which must cover the wait for a core on so crowded a host
-    #[arg(long, default_value = "5s")]
+    #[arg(long, default_value = "15s")]
     patience: String,
     /// Machines to lose one at a time
     #[arg(long, default_value_t = 2)]
@@ -68,7 +69,8 @@ pub fn measure(options: &Options) -> Result<(), String> {
     crowd::enter_namespaces()?;
     crowd::guard_host();
     println!("{}; --patience {} {}", describe_host(), options.patience, options.run_options);
-    options.machines.iter().try_for_each(|&machines| measure_size(options, machines))
+    let verdict = options.machines.iter().try_for_each(|&machines| measure_size(options, machines));
+    plot::draw(&options.folder).map_err(|error| format!("cannot plot: {error}")).and(verdict)
 }
 
 /// Waits until `count` events have passed `counts`, and returns the time of the last. Each is looked at once.
@@ -181,7 +183,7 @@ fn measure_size(options: &Options, machines: usize) -> Result<(), String> {
         }
         if rounds > 0 {
             figures.note(&format!("seconds of stall, {name}"), median(&stalls));
-            figures.note(&format!("seconds of that after detection, {name}"), median(&rests));
+            figures.note(&format!("stall after detection in seconds, {name}"), median(&rests));
         }
     }
     let churned = decrees(&crowd)?;

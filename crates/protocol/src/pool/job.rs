@@ -310,7 +310,7 @@ impl Job {
             JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {
                 let ranks = name_ranks(&self.stranded);
                 self.end(Ending::failure(format!(
-                    "every sound copy of {ranks} is lost, so the job cannot go on; start it again"
+                    "every sound copy of {ranks} is lost, so the job cannot go on; start it again, or from its archive"
                 )));
                 true
             }

@@ -1,0 +1,29 @@
+# The archive
+
+**The problem.** A generation is a place to go back to, but output has been published beyond it, and the outcomes behind
+that output died with the rank's holders.
+
+| Option | Cost |
+| --- | --- |
+| Publish nothing until it is archived | Always right, but a file read would wait for the next archive: minutes. |
+| Stream every journal to the archive too | Always right, but output would wait for a shared file system at every roll call. |
+| Make the outcomes afresh, and compare the output | No cost while running. Programs that print their clocks are refused. |
+
+I chose the third. A run that repeats all that was published is a run that could have happened.
+
+**The archived rank is checkpoint 0.** My first plan was a revival with the archive as one more disk. That needs the old
+job's stamps, epochs and ledger, and so the old pool. Instead a restart is a new job, in which "the program's start" is
+read from the archive. Holders, repairs and inquests already treat checkpoint 0 as something that anybody can restore, and
+did not change. The protocol gained one flag, one way to start a rank (`Share::sow`), and a read-only view of a holder.
+
+**Snapshots do not line up,** so a rank may have received what its sender's image has yet to send. The journals from the
+snapshots to the commit are therefore archived, and cut by a revival's rule. They become the head of the new journal, so a
+rank that is lost again replays them from its holders.
+
+**Holders write, not owners.** An owner's image is overwritten by its next snapshot, while a holder's parcel stays
+readable for as long as it is open. The archive may thus be slower than the checkpoints.
+
+**Compared at the launcher, not by the replay check.** The senders' check would have needed no new code, but it keeps
+checksums of stretches that need not begin at a snapshot, and the launcher would never learn that it is over.
+
+**Not measured:** a real shared file system, or any job beyond 16 ranks. The simulator does not restart from archives.
