@@ -147,7 +147,8 @@ impl RollCall {
         let order = match chair.next.order {
             None => {
                 let due = tally.wants_generation || context.now >= self.ordered_at + interval;
-                (due && !tally.replaying && !tally.unsettled).then_some(Order { generation: number + 1, pack: false })
+                (crate::variant() != "scattered" && due && !tally.replaying && !tally.unsettled)
+                    .then_some(Order { generation: number + 1, pack: false })
             }
             Some(order) => {
                 if order.pack && !tally.unsealed {
