@@ -34,9 +34,3 @@ pub use ids::*;
 pub use launcher::{Errand, Launcher};
 pub use lineage::{Era, Kinship, Lineage};
 pub use machine::{Machine, Standing};
-
-/// An experiment: `HOLDFAST_VARIANT` is `alone`, `scattered` or `together` for every node of a pool.
-fn variant() -> &'static str {
-    static VARIANT: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    VARIANT.get_or_init(|| std::env::var("HOLDFAST_VARIANT").unwrap_or_default())
-}

@@ -147,8 +147,7 @@ impl RollCall {
         let order = match chair.next.order {
             None => {
                 let due = tally.wants_generation || context.now >= self.ordered_at + interval;
-                (crate::variant() != "scattered" && due && !tally.replaying && !tally.unsettled)
-                    .then_some(Order { generation: number + 1, pack: false })
+                (due && !tally.replaying && !tally.unsettled).then_some(Order { generation: number + 1, pack: false })
             }
             Some(order) => {
                 if order.pack && !tally.unsealed {

@@ -24,7 +24,6 @@ pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally) -> Millis 
     }
     let gap = (running_for + PRIOR_GAP) as f64 / f64::from(job.losses + 1);
     let spread = if job.spec.protect == crate::pool::Protect::Global { 1 } else { job.roster.len().saturating_sub(2) };
-    let spread = if crate::variant() == "together" { 1 } else { spread };
     let speed_up = (f64::from(tally.ranks_a_core.min(spread as u32)) * SPREAD_EFFICIENCY).max(1.0);
     ((2.0 * tally.cost as f64 * gap * speed_up).sqrt() as Millis).clamp(SHORTEST, LONGEST)
 }

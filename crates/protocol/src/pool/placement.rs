@@ -110,7 +110,7 @@ impl Job {
         let limits: Vec<_> = self.hosts(members).into_iter().map(|host| (host, self.memory_limit(host))).collect();
         for post in self.posts.iter_mut().filter(|post| is_due(post)) {
             let mut machine = post.home.expect("filtered");
-            if post.origin == Origin::Failure && crate::variant() != "together" {
+            if post.origin == Origin::Failure {
                 let can_take = |(host, limit): &&(&Member, u32)| {
                     let holds = post.wanted_holders().any(|holder| holder == host.spec.id);
                     host.spec.id == machine || !holds && load(&residents, host) + load(&replaying, host) < *limit

@@ -58,10 +58,6 @@ impl Tenant {
         let overdue = interval > 0 && context.now >= self.saved_at + 3 * interval + 2_000 + grace && self.caught_up;
         // A global rollback must find every rank in the same generation.
         let overdue = overdue && context.job.spec.protect != Protect::Global;
-        // Each machine keeps to its own phase of the interval.
-        let slot = |time: Millis| (time + context.me.0 % interval.max(1)) / interval.max(1);
-        let its_turn = interval > 0 && self.caught_up && slot(context.now) > slot(self.saved_at);
-        let overdue = overdue || crate::variant() == "scattered" && its_turn;
         let Some(draft) = &mut self.draft else {
             if ordered || overdue || exposed {
                 self.request_snapshot(context, around);
@@ -83,7 +79,6 @@ impl Tenant {
         }
         let waited = (context.now - draft.waiting_since).saturating_sub(grace);
         let impatient = match &draft.packed {
-            None if matches!(crate::variant(), "alone" | "scattered") => true,
             None => waited >= interval.max(2_000) || overdue && order.is_none(),
             Some(_) => draft.sealed && waited >= (2 * interval).max(10_000),
         };
