@@ -19,6 +19,14 @@ const CASE_EXPIRES: Millis = 1_000;
 /// Two machines that need each other, and that only each other cannot reach, are given this many times the patience.
 const QUARREL_FACTOR: Millis = 5;
 
+/// After a seat has been on the wrong side of a cut, its links get this long to come back before it judges again.
+const RECESS: Millis = 2_500;
+/// A seat that still serves after so long without most other seats has a store that does not depend on them.
+const OUTNUMBERED_LIMIT: Millis = 4_000;
+/// A machine is accused only after this many times the longest that any has lately taken to answer, up to a limit.
+const SLUGGISH_FACTOR: Millis = 4;
+const SLUGGISH_LIMIT: Millis = 750;
+
 /// The machines that `me` gossips to: its successors, and fingers that reach the whole ring in few hops.
 pub(crate) fn overlay(me: MachineId, members: &Members) -> Vec<MachineId> {
     let from =
@@ -40,6 +48,8 @@ struct Watch {
     pinged_at: Millis,
     /// When the oldest ping went out that nothing has come back after.
     unanswered_since: Option<Millis>,
+    /// How long that was at the last tick.
+    silence: Millis,
     accused_at: Millis,
 }
 
@@ -60,6 +70,12 @@ pub(crate) struct Detector {
     /// Seats that were pinged because they gave no verdict, and since when they have not answered.
     mute_judges: BTreeMap<MachineId, Millis>,
     ticked_at: Millis,
+    /// The longest recent wait for an answer that did come. It fades by a millisecond a tick.
+    sluggishness: Millis,
+    has_served: bool,
+    /// Since when this seat has served without hearing from most seats.
+    outnumbered_since: Option<Millis>,
+    recess_until: Millis,
 }
 
 impl Detector {
@@ -70,6 +86,10 @@ impl Detector {
             cases: BTreeMap::new(),
             mute_judges: BTreeMap::new(),
             ticked_at: now,
+            sluggishness: 0,
+            has_served: false,
+            outnumbered_since: None,
+            recess_until: 0,
         }
     }
 
@@ -77,25 +97,32 @@ impl Detector {
         (self.watches, self.cases, self.mute_judges) = Default::default();
     }
 
-    /// Watches the overlay, and the machines that jobs need, from now on.
-    pub fn watch(&mut self, overlay: &[MachineId], needed: &BTreeSet<MachineId>) {
-        self.watches.retain(|peer, _| overlay.contains(peer) || needed.contains(peer));
-        for peer in overlay.iter().chain(needed) {
+    /// Watches the overlay, the machines that jobs need, and a seat's fellows from now on.
+    pub fn watch(&mut self, node: &Node, overlay: &[MachineId], needed: &BTreeSet<MachineId>) {
+        let seats = &node.pool.members.seats;
+        let fellows: Vec<_> = seats.iter().filter(|seat| **seat != node.me && seats.contains(&node.me)).collect();
+        self.watches.retain(|peer, _| overlay.contains(peer) || needed.contains(peer) || fellows.contains(&peer));
+        for peer in overlay.iter().chain(needed).chain(fellows.iter().copied()) {
             let watch = self.watches.entry(*peer).or_default();
-            watch.often = overlay.iter().take(2).any(|successor| successor == peer);
+            watch.often = fellows.contains(&peer) || overlay.iter().take(2).any(|successor| successor == peer);
             watch.needed = needed.contains(peer);
         }
     }
 
     pub fn heard(&mut self, peer: MachineId) {
         self.mute_judges.remove(&peer);
-        self.watches.entry(peer).and_modify(|watch| watch.unanswered_since = None);
+        if let Some(watch) = self.watches.get_mut(&peer) {
+            // A longer silence was a cut or a pause, and says nothing of how busy the machines are.
+            let waited = Some(std::mem::take(&mut watch.silence)).filter(|waited| *waited <= 2 * SLUGGISH_LIMIT);
+            self.sluggishness = self.sluggishness.max(waited.unwrap_or(0).min(SLUGGISH_LIMIT));
+            watch.unanswered_since = None;
+        }
         self.cases.entry(peer).and_modify(|case| case.probed_at = None);
     }
 
     /// Nobody of that id is at the peer's address, so there is no use in waiting.
     pub fn refused(&mut self, peer: MachineId, now: Millis) {
-        let long_ago = Some(now.saturating_sub(self.patience));
+        let long_ago = Some(now.saturating_sub(self.patience.max(SLUGGISH_FACTOR * self.sluggishness)));
         self.watches.entry(peer).and_modify(|watch| watch.unanswered_since = long_ago);
         self.cases.entry(peer).and_modify(|case| case.probed_at = long_ago);
     }
@@ -118,6 +145,8 @@ impl Detector {
     pub fn tick(&mut self, node: &mut Node, now: Millis) {
         // Time in which this machine did not run itself is not held against anybody.
         let overslept = (now - self.ticked_at).saturating_sub(2 * PING_OFTEN);
+        let faded = (now / PING_OFTEN - self.ticked_at / PING_OFTEN).min(2);
+        self.sluggishness = self.sluggishness.saturating_sub(faded).max(overslept.min(SLUGGISH_LIMIT));
         self.ticked_at = now;
         let waits = self.watches.values_mut().map(|watch| &mut watch.unanswered_since);
         for since in waits.chain(self.cases.values_mut().map(|case| &mut case.probed_at)).flatten() {
@@ -131,13 +160,16 @@ impl Detector {
         let mut accusations = Vec::new();
         for (&peer, watch) in &mut self.watches {
             let silence = watch.unanswered_since.map_or(0, |since| now.saturating_sub(since));
+            watch.silence = silence;
             let period = if watch.often && silence < self.patience { PING_OFTEN } else { PING_SELDOM };
             if now + PING_OFTEN / 4 >= watch.pinged_at + period {
                 watch.pinged_at = now;
                 watch.unanswered_since.get_or_insert(now);
                 node.ping(peer, now);
             }
-            if silence >= self.patience / 2 && now >= watch.accused_at + ACCUSE_AGAIN {
+            if silence >= (self.patience / 2).max(SLUGGISH_FACTOR * self.sluggishness)
+                && now >= watch.accused_at + ACCUSE_AGAIN
+            {
                 watch.accused_at = now;
                 accusations.push((peer, watch.needed, silence));
             }
@@ -168,7 +200,10 @@ impl Detector {
         for case in self.cases.values_mut() {
             case.quarrels.retain(|by, (_, latest)| members.is_live(*by) && now < *latest + CASE_EXPIRES);
         }
-        if !node.serving {
+        if self.may_be_cut_off(node, now) {
+            self.recess_until = now + RECESS;
+        }
+        if !node.serving || now < self.recess_until {
             return;
         }
         let silent = |case: &Case| case.probed_at.is_some_and(|at| now >= at + self.patience / 2);
@@ -177,6 +212,19 @@ impl Detector {
             verdicts.extend(self.worst_quarreller(&node.pool).inspect(|_| mark("one end of a cut link has to go")));
         }
         node.outbox.proposals.extend(verdicts.into_iter().map(Decree::Lost));
+    }
+
+    /// From the small side of a cut, everybody else looks silent. A verdict made there would be entered the moment
+    /// that the cut healed, against healthy machines.
+    fn may_be_cut_off(&mut self, node: &Node, now: Millis) -> bool {
+        let members = &node.pool.members;
+        let voters = || members.seats.iter().filter(|seat| members.live[seat].seated);
+        let is_silent =
+            |seat: &&MachineId| self.watches.get(seat).is_some_and(|watch| watch.silence >= self.patience / 4);
+        let outnumbered = 2 * voters().filter(is_silent).count() >= voters().count().max(1);
+        self.outnumbered_since = (node.serving && outnumbered).then(|| self.outnumbered_since.unwrap_or(now));
+        self.has_served |= node.serving;
+        self.has_served && !node.serving || self.outnumbered_since.is_some_and(|since| now < since + OUTNUMBERED_LIMIT)
     }
 
     /// Where a job needs a link that stays cut, one end has to go: that with more such links, or else fewer ranks.

@@ -339,7 +339,7 @@ impl Machine {
             Context::new(&mut self.node, *id, now).into_iter().for_each(|context| share.needs(&context, &mut needed));
         }
         needed.retain(|peer| *peer != me && self.node.pool.members.is_live(*peer));
-        self.detector.watch(&overlay, &needed);
+        self.detector.watch(&self.node, &overlay, &needed);
         self.detector.tick(&mut self.node, now);
 
         let Node { pool, outbox, serving, .. } = &mut self.node;
