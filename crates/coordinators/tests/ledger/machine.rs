@@ -171,8 +171,16 @@ impl Machine {
     }
 
     pub fn signal_etcd(&self, signal: i32) {
+        let pid = self.etcd_pid().expect("etcd runs");
         // SAFETY: the process is this machine's own etcd, and no memory is involved.
-        assert_eq!(unsafe { libc::kill(self.etcd_pid().expect("etcd runs"), signal) }, 0);
+        assert_eq!(unsafe { libc::kill(pid, signal) }, 0);
+        // Threads stop one by one, and until the last has, etcd may still answer its leader.
+        let runs = |task: fs::DirEntry| {
+            fs::read_to_string(task.path().join("status")).is_ok_and(|status| !status.contains("(stopped)"))
+        };
+        if signal == libc::SIGSTOP {
+            wait_until("etcd has stopped", || !fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().any(runs));
+        }
     }
 
     /// Makes every sync of the running etcd take that much longer.
