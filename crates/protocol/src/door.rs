@@ -1,7 +1,8 @@
 //! Letting in the ranks that move to this machine, one for each core at a time.
 //!
 //! A rank that shares a core can stand still for a moment unnoticed, since the others use its turn. Were all to come at
-//! once, each would stand still until the last had arrived.
+//! once, each would stand still until the last had arrived. Their logs all come first, on idle time: once ranks live
+//! here, there is little of that.
 
 use std::collections::BTreeMap;
 
@@ -14,10 +15,12 @@ use crate::pool::JobDecree;
 
 /// A rank that takes longer than this to halt loses its turn, though it may still come.
 const TURN: Millis = 500;
+/// A rank whose log is here waits this long at most for the others' logs.
+const LOGS_FIRST: Millis = 4_000;
 
 enum Step {
-    Queued,
     FetchingLog,
+    Queued(Millis),
     Invited(Millis),
     FetchingRest(Box<Handover>),
     Fetched(Box<Handover>),
@@ -30,6 +33,13 @@ struct Arrival {
     step: Step,
 }
 
+impl Arrival {
+    fn answer(&self, context: &mut Context, rank: Rank, done: bool) {
+        let frame = Reply::Received { number: self.number, done };
+        context.send(self.from.1, JobFrame::ToHost { rank, epoch: self.from.0, frame });
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Door {
     arrivals: BTreeMap<Rank, Arrival>,
@@ -38,6 +48,7 @@ pub(crate) struct Door {
 impl Door {
     pub fn handle_knock(
         &mut self,
+        context: &Context,
         storage: &mut dyn Storage,
         rank: Rank,
         from: (Epoch, MachineId),
@@ -45,7 +56,9 @@ impl Door {
         log: Manifest,
     ) {
         storage.discard(rank);
-        self.arrivals.insert(rank, Arrival { from, number, log, step: Step::Queued });
+        let source = &context.members.live[&from.1];
+        storage.fetch(rank, &log, &source.spec, source.draining);
+        self.arrivals.insert(rank, Arrival { from, number, log, step: Step::FetchingLog });
     }
 
     pub fn handle_handover(
@@ -56,7 +69,7 @@ impl Door {
         handover: Box<Handover>,
     ) {
         let arrival = self.arrivals.get_mut(&rank).expect("a rank is handed over only when it has been invited");
-        storage.fetch(rank, &handover.manifest, &context.members.live[&arrival.from.1].spec);
+        storage.fetch(rank, &handover.manifest, &context.members.live[&arrival.from.1].spec, true);
         (arrival.number, arrival.step) = (handover.number, Step::FetchingRest(handover));
     }
 
@@ -72,11 +85,12 @@ impl Door {
         result: Result<(), TransferError>,
     ) {
         let Some(mut arrival) = self.arrivals.remove(&rank) else { return };
-        let frame = Reply::Received { number: arrival.number, done: result.is_ok() };
-        context.send(arrival.from.1, JobFrame::ToHost { rank, epoch: arrival.from.0, frame });
+        if result.is_err() || matches!(arrival.step, Step::FetchingRest(_)) {
+            arrival.answer(context, rank, result.is_ok());
+        }
         arrival.step = match (result, arrival.step) {
             (Ok(()), Step::FetchingRest(handover)) => Step::Fetched(handover),
-            (Ok(()), _) => Step::Invited(context.now),
+            (Ok(()), _) => Step::Queued(context.now),
             (Err(error), _) => {
                 if let TransferError::Unfit(reason) = error {
                     context.propose(JobDecree::Unfit { machine: context.me, rank: None, reason });
@@ -101,19 +115,19 @@ impl Door {
         self.arrivals.extract_if(.., gone).for_each(|(rank, _)| storage.discard(rank));
     }
 
-    pub fn advance(&mut self, context: &Context, storage: &mut dyn Storage) {
+    pub fn advance(&mut self, context: &mut Context) {
+        let now = context.now;
         let has_turn = |arrival: &&Arrival| match arrival.step {
-            Step::Queued | Step::Fetched(_) => false,
-            Step::Invited(at) => context.now < at + TURN,
-            Step::FetchingLog | Step::FetchingRest(_) => true,
+            Step::Invited(at) => now < at + TURN,
+            _ => matches!(arrival.step, Step::FetchingRest(_)),
         };
         let cores = context.members.live[&context.me].spec.cores.max(1) as usize;
         let free = cores.saturating_sub(self.arrivals.values().filter(has_turn).count());
-        for (rank, arrival) in
-            self.arrivals.iter_mut().filter(|(_, arrival)| matches!(arrival.step, Step::Queued)).take(free)
-        {
-            storage.fetch(*rank, &arrival.log, &context.members.live[&arrival.from.1].spec);
-            arrival.step = Step::FetchingLog;
+        let logs_are_in = !self.arrivals.values().any(|arrival| matches!(arrival.step, Step::FetchingLog));
+        let is_due = |step: &Step| matches!(*step, Step::Queued(since) if logs_are_in || now >= since + LOGS_FIRST);
+        for (rank, arrival) in self.arrivals.iter_mut().filter(|(_, arrival)| is_due(&arrival.step)).take(free) {
+            arrival.answer(context, *rank, true);
+            arrival.step = Step::Invited(now);
         }
     }
 }

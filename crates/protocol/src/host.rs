@@ -113,8 +113,8 @@ pub trait Storage {
     /// Deletes a parcel, or stops storing it without a report.
     fn remove(&mut self, parcel: Parcel);
     /// Gets a manifest's parcels into memory for `start`. If an earlier fetch for this rank has succeeded and not been
-    /// discarded, the logs go on from its. Answered by [`Report::Fetched`].
-    fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec);
+    /// discarded, the logs go on from its. Unless `urgent`, it gives way to ranks. Answered by [`Report::Fetched`].
+    fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool);
     /// Like `fetch`, from the archive that the job was restarted from.
     fn fetch_seed(&mut self, rank: Rank);
     /// What that got, once it has succeeded.

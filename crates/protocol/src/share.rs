@@ -296,7 +296,9 @@ impl Share {
             HostFrame::Query => {
                 context.send(from, JobFrame::ToHost { rank, epoch, frame: self.keep.answer_query(rank) })
             }
-            HostFrame::Knock { number, log } => self.door.handle_knock(host, rank, (epoch, from), number, *log),
+            HostFrame::Knock { number, log } => {
+                self.door.handle_knock(context, host, rank, (epoch, from), number, *log)
+            }
             HostFrame::Handover(handover) => self.door.handle_handover(context, host, rank, handover),
         }
     }
@@ -434,7 +436,7 @@ impl Share {
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });
-        self.door.advance(context, host);
+        self.door.advance(context);
         self.keep.advance(context, host);
         if protected {
             self.answer_call(context, host);

@@ -143,6 +143,8 @@ impl Job {
         let mut logs = std::mem::take(&mut fetch.earlier);
         let (serial, sent, runnable) = (fetch.serial, fetch.manifest.sent.clone(), self.runnable.clone());
         std::thread::spawn(move || {
+            // At the agent's own priority, a long log would hold up the ranks that are here already.
+            let _ = rustix::process::nice(10);
             // A moving rank gives up its old process once this succeeds, so an unfit machine must say so now.
             let fit = runnable.map_or(Ok(()), |runnable| runnable.fitness()).map_err(TransferError::Unfit);
             let unpacked = |()| unpack(&arena, &mut logs, &sent, owed.map(File::from)).or(Err(TransferError::Unsound));
@@ -216,13 +218,13 @@ impl Storage for Job {
         self.services.depot.remove(&name(self.id, parcel));
     }
 
-    fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec) {
+    fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool) {
         let (_, earlier) = self.fetches.remove(&rank).map(Fetch::into_parts).unwrap_or_default();
         let serial = self.services.serial();
         self.fetches
             .insert(rank, Fetch { serial, manifest: manifest.clone(), seed: None, image: None, logs: None, earlier });
         manifest.parcels().for_each(|parcel| {
-            self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Memory, true)
+            self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Memory, urgent)
         });
         if manifest.owed.is_none() {
             self.begin_unpacking(rank, None);

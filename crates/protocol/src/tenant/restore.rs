@@ -64,7 +64,7 @@ impl Restore {
                 storage.discard(self.rank);
                 match context.is_seed(&estate.0) {
                     true => storage.fetch_seed(self.rank),
-                    false => storage.fetch(self.rank, &estate.0, &context.members.live[&from].spec),
+                    false => storage.fetch(self.rank, &estate.0, &context.members.live[&from].spec, true),
                 }
                 self.step = Step::Fetching(from, estate);
             }

@@ -234,7 +234,7 @@ impl Storage for Wing {
         self.chores.push(Chore::Remove(parcel));
     }
 
-    fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec) {
+    fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, _urgent: bool) {
         assert!(!self.fetching.contains_key(&rank), "two fetches of {rank:?} at once");
         self.tokens += 1;
         self.fetching.insert(rank, self.tokens);
