@@ -46,6 +46,8 @@ pub(crate) struct Node {
     /// Whether this node has a seat that is in touch with a majority.
     pub serving: bool,
     majority_at: Millis,
+    /// Later news of one, and the view that goes with it.
+    majority_news: Option<(View, Millis)>,
     /// The decrees last offered to this node did not fit its own, so gossip may never move it on.
     contradicted: bool,
     polled_at: Millis,
@@ -70,6 +72,7 @@ impl Node {
             outbox: Outbox::default(),
             serving: false,
             majority_at: now,
+            majority_news: None,
             contradicted: false,
             polled_at: now,
             doubts_seat_until: 0,
@@ -161,7 +164,14 @@ impl Node {
         let decree = self.unapplied.pop_front()?;
         let changes = self.pool.apply(&decree);
         self.history.push(decree);
+        self.heed_majority_news();
         Some(changes)
+    }
+
+    fn heed_majority_news(&mut self) {
+        if let Some((_, at)) = self.majority_news.take_if(|(view, _)| *view <= self.pool.view) {
+            self.majority_at = self.majority_at.max(at);
+        }
     }
 
     /// Deals with a packet, but for an accusation, which is returned.
@@ -181,7 +191,9 @@ impl Node {
             Frame::Pong { .. } if era != self.lineage.era() => {}
             Frame::Pong { pinged_at, majority_age } => {
                 let known_at = pinged_at.min(now).saturating_sub(majority_age.saturating_add(HOP_AGE));
-                self.majority_at = self.majority_at.max(known_at);
+                // News of a majority counts only with its decrees, or a job would resume by a stale view.
+                self.majority_news = self.majority_news.filter(|_| view > self.pool.view).or(Some((view, known_at)));
+                self.heed_majority_news();
             }
             Frame::Behind => {
                 let (first, decrees) = self.excerpt(view);
