@@ -55,7 +55,7 @@ impl Tenant {
         let interval = around.call.interval;
         // Going alone takes a decree, which every machine must hear, so the ranks of a large job wait longer.
         let grace = context.job.turn_at_ledger();
-        let overdue = interval > 0 && context.now >= self.saved_at + 3 * interval + 2_000 + grace && self.caught_up;
+        let overdue = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 + grace && self.caught_up;
         // A global rollback must find every rank in the same generation.
         let overdue = overdue && context.job.spec.protect != Protect::Global;
         let Some(draft) = &mut self.draft else {
