@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use holdfast_testbed::job::Job;
 use holdfast_testbed::pool::{Hardware, Pool};
-use holdfast_testbed::wait;
+use holdfast_testbed::{cores, wait};
 
 use crate::stall::Loss;
 
-const SAMPLE_EVERY: Duration = Duration::from_secs(5);
+const SAMPLE_EVERY: Duration = Duration::from_secs(15);
 /// A job that prints nothing for longer than a replacement takes, and this too, has hung.
 const SILENCE: Duration = Duration::from_secs(120);
 
@@ -60,6 +60,18 @@ impl Churn {
 
     /// Goes on until the job, which was launched just now, ends.
     pub fn run(&mut self, pool: &mut Pool, job: &mut Job) -> Result<(), String> {
+        // Sampling memory takes most of a core, and whichever machine lost that would slow the whole job.
+        let all = cores::available();
+        let taken: Vec<_> = pool.machines().iter().flat_map(|machine| pool.hardware(machine).cores.clone()).collect();
+        let free: Vec<_> =
+            all.iter().copied().filter(|core| !taken.contains(core) || Some(core) == all.last()).collect();
+        cores::confine(&free);
+        let ended = self.disturb(pool, job);
+        cores::confine(&all);
+        ended
+    }
+
+    fn disturb(&mut self, pool: &mut Pool, job: &mut Job) -> Result<(), String> {
         let start = Instant::now();
         let (mut next_loss, mut next_sweep) = (self.gap(), start);
         let mut unsampled = Vec::new();

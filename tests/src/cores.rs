@@ -17,6 +17,13 @@ pub fn available() -> Vec<usize> {
     (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 }
 
+/// Keeps the calling thread to these cores.
+pub fn confine(cores: &[usize]) {
+    let mut allowed = rustix::thread::CpuSet::new();
+    cores.iter().for_each(|core| allowed.set(*core));
+    rustix::thread::sched_setaffinity(None, &allowed).expect("a thread can choose among its own cores");
+}
+
 /// Cores in the form that `taskset -c` reads.
 pub fn list(cores: &[usize]) -> String {
     cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",")
