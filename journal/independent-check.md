@@ -65,6 +65,23 @@ Fourteen runs on seven machines in namespaces, most on a host that other tests k
 fault that there then was, and the rest repeated a few faults up to twelve times. No run gave a wrong byte or message, or
 hung. One showed defect 1. The last two (seeds 213312 and 271274) came after the fix, had all 19 faults, and held.
 
+## Repeated after the last fixes
+
+A second person, who wrote neither the system nor the check, ran it unchanged with fresh seeds. Each run had all 19 faults,
+on seven machines in namespaces on one virtual machine of eight AMD cores, which was also running part of an ocean job for
+some or all of the time. These are all the runs that were made.
+
+| Commit | Seed | Ranks (C, Fortran) | Messages compared | Ranks restored, moved | Histories discarded | Short jobs | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3da0137 | 417714 | 6, 3 | 238,390 | 34, 7 | 13 | 104 | held |
+| 3da0137 | 950666 | 10, 5 | 236,970 | 62, 13 | 15 | 91 | held |
+| 4a0a623 | 222253 | 10, 5 | 213,027 | 58, 25 | 15 | 97 | held |
+
+Messages and ranks are those of the long jobs. Each time the checker noticed all 23 forgeries. Defect 3 below did not recur,
+but it had shown in only one short job of a hundred, and on real machines. The check could [not be repeated on those](real-machines.md),
+so what is synced before a power cut was last tested at 6b06f28. It does not cover [archives](../docs/archive.md), which came later.
+The simulator's [million seeds](simulator.md#a-million-seeds) found four failures that this check did not.
+
 ## Defects
 
 1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
@@ -92,6 +109,7 @@ which. And it was once given, by hand, an outage for a job that had no minimum o
 | The step counts in `coordinators.rs` | Earlier values were never committed. Two tests would have passed had the job ended before the fault; since 6c458ea they fail. |
 | Fixed neighbour entries (cbc25a7) | Cuts are harder, as no error betrays them. Healing is easier, as no address must be found again; this check's own pool still has to find them. |
 | Bursts of captures in `sleep.c`; an uptime for each host | Stricter. |
+| The ledger's tests wait until a stopped etcd has stopped (3da0137) | Yes. It completes the fault before the test goes on, and changes no assertion or limit. Timers start that wait later. |
 | The log budget's test | Unchanged since its first commit. |
 
 The other changes to tests up to 5448ca6 add cases or move code.

@@ -120,6 +120,19 @@ mere pauses and cuts. That fits the design's definition of a survivor only becau
 2,000 machines through 3,600 losses is out of this simulator's reach: every simulated machine folds every decree for
 itself, at a cost that grows with the number of ranks. Sharing one fold among them is the first thing to try.
 
+## A million seeds
+
+Seeds 0 to 999,999 at 3da0137: 4,636 simulated hours and 7.0 billion events, in about ten minutes on 16 cores. Every mark
+was reached, the rarest in 42 seeds. **Four seeds failed.** None published wrong bytes. The causes are read from the
+traces, and only the first has been acted on. The campaign has not been repeated on a later commit.
+
+| Seed | Breaks | What the trace shows | State |
+| --- | --- | --- | --- |
+| 196726 | Promise 5, the saying | A launcher that had been cut off says "resumed" as soon as it hears of a majority, although the pool is below the job's minimum. | cfe6e3c is meant to fix it; not confirmed by this campaign |
+| 471917 | Promise 5, the saying | One of four machines dies and is given up only 6.7 s later. The majority goes 0.2 s after that, and 15 s after the first loss the launcher has said nothing. | Open |
+| 507131 | Liveness | In a pool of two, both draining, a rank's sound holder is struck off in favour of one whose disk has been full. Both restart with their disks, and the job is given up. Bug 18 is therefore not wholly fixed. | Open |
+| 589087 | Promise 3 | Under `--protect global`, after a power cut, a holder acknowledges a checkpoint but keeps one of an earlier epoch whose *journal* is further on. The checker counts that only if the *program* had come further. If the two had come equally far, the checker is too strict; that has not been shown. | Open |
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
