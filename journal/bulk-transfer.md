@@ -7,6 +7,9 @@ All figures are from one shared 32-core Xeon virtual machine (ext4, Linux 7.3) w
 for 16 images of 16 MiB. `crates/net/examples/measure.rs` repeats those of the depot; the disk table came from a
 throwaway C loop. Nothing here was measured on one-core machines, where the network alone is known to cost 7 to 9 ms a MB.
 
+Two of the choices below were reversed after runs on real machines: parcels now bypass the page cache, and polite
+transfers run in the idle class (`goodput.md`).
+
 ## Writing: through the page cache, into recycled files
 
 | ms a MiB, 3 runs | processor, to write and sync | wall, to read back |

@@ -8,7 +8,8 @@ and the design asks that this hold when a rank, its peers and one of its holders
 
 ## The options
 
-Sources are in the field notes that came with the brief; the numbers in this table are theirs, not ours.
+The numbers in this table are from the papers named in it, partly from memory; they are not ours. Our own comparison
+with causal logging came later, and is in `causal-logging.md`.
 
 | | How a wildcard receive is made safe | Cost when nothing fails | Several losses at once |
 | --- | --- | --- | --- |

@@ -32,3 +32,8 @@ A machine that can send but not hear would accuse all its neighbours, among them
 So a machine only accuses, and a seat other than the accuser pings the accused itself before it proposes the loss. Half
 of the patience goes to each. Two machines that need each other and answer everybody else are given five times as long,
 and then the one with more such quarrels, or fewer ranks, goes.
+
+That was not enough. A test that cut off three of the five seats ended, once, with all eight machines given up in the
+instant that the cut healed: each seat had found everybody silent, and entered its verdicts as soon as it had a majority
+again. A seat now gives no verdict while it does not hear most other seats, nor for 2.5 s afterwards. And since busy hosts
+made healthy machines look silent, an accuser waits four times as long as any answer has lately taken.
