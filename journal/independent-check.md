@@ -67,8 +67,8 @@ hung. One showed defect 1. The last two (seeds 213312 and 271274) came after the
 
 ## Repeated after the last fixes
 
-A second person, who wrote neither the system nor the check, ran it unchanged with fresh seeds. Each run had all 19 faults,
-on seven machines in namespaces on one virtual machine of eight AMD cores, which was also running part of an ocean job for
+A second person, who wrote neither the system nor the check, ran it unchanged with fresh seeds. The first three runs had all 19
+faults, on seven machines in namespaces on one virtual machine of eight AMD cores, which was also running part of an ocean job for
 some or all of the time. These are all the runs that were made.
 
 | Commit | Seed | Ranks (C, Fortran) | Messages compared | Ranks restored, moved | Histories discarded | Short jobs | Verdict |
@@ -76,10 +76,15 @@ some or all of the time. These are all the runs that were made.
 | 3da0137 | 417714 | 6, 3 | 238,390 | 34, 7 | 13 | 104 | held |
 | 3da0137 | 950666 | 10, 5 | 236,970 | 62, 13 | 15 | 91 | held |
 | 4a0a623 | 222253 | 10, 5 | 213,027 | 58, 25 | 15 | 97 | held |
+| 4a0a623, 16 real machines | 12536 | 20, 10 | 207,350 | 59, 46 | 6 | 39 | held |
 
-Messages and ranks are those of the long jobs. Each time the checker noticed all 23 forgeries. Defect 3 below did not recur,
-but it had shown in only one short job of a hundred, and on real machines. The check could [not be repeated on those](real-machines.md),
-so what is synced before a power cut was last tested at 6b06f28. It does not cover [archives](../docs/archive.md), which came later.
+The last run took 345 s on 16 virtual machines of one core. It had twelve faults: a pause, a cut, a one-way cut, a split, a
+cut-off launcher, a drain, one silent loss and two at once, a return with the same disk and with an old one, every agent
+killed at once, and 25 s with no majority. It had no power cut, so what is synced before one was last tested at 6b06f28.
+
+Messages and ranks are those of the long jobs. In the first three runs the checker was also shown its 23 forgeries, and
+noticed all. Defect 3 below did not recur, but it had shown in only one short job of a hundred. The check does not cover
+[archives](../docs/archive.md), which came later.
 The simulator's [million seeds](simulator.md#a-million-seeds) found four failures that this check did not.
 
 ## Defects
