@@ -2,6 +2,30 @@
 
 Every rank waits at the next reduction, so the stall per loss decides. A goodput of 0.90 leaves 7 s a loss for everything.
 
+## The long run
+
+Commit 4a0a623, default settings, on a shared 32-core Xeon virtual machine: 24 machines of 16 ranks and 6 spares, 2,200
+steps, seed 1081528451. `bench/run goodput --spares 6 --steps 2200 --timing-steps 60`.
+
+**Goodput 0.835** (charged 0.742), against a target of 0.90: 1,627 s over 1,949 s, with 35 losses (one in 56 s, as it
+fell), no false alarm, 40 saved checkpoints a rank, and flat memory and disk.
+
+| Seconds, of the 30 losses that hit ranks | Detect | Fence | Restore | Replay | Stall |
+| --- | --- | --- | --- | --- | --- |
+| Median | 0.87 | 0.03 | 0.39 | 2.49 | 3.68 |
+| 95th percentile | 0.96 | 0.24 | 1.00 | 5.75 | 7.95 |
+| Worst | 1.07 | 1.07 | 1.20 | 6.36 | 8.40 |
+
+Stalls make up about 130 s of the 322 s lost. The rest (checkpoints, moves, repairs, two minutes with too few machines,
+and the host's own drift) was not split further.
+
+The unprotected time is scaled from the fastest of four runs of 60 steps, which took 45.1 to 49.3 s; an hour's drift on
+this host is as large as the miss. The output equals that of a full `--protect none` run on other machines (AMD, 96
+ranks), compared afterwards with `bench/run analyse`; stock MPICH confirmed only the first 60 steps.
+
+An earlier run, of 3da0137, was stopped at step 1,035 after 7 losses, at about 0.74 against a stock run of 39.9 s. A
+profile showed the benchmark's own memory sampling taking most of one machine's core. It now keeps to the free cores.
+
 ## Decisions
 
 ### Neighbours' checkpoints cover the owed log
