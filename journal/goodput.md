@@ -26,6 +26,22 @@ ranks), compared afterwards with `bench/run analyse`; stock MPICH confirmed only
 An earlier run, of 3da0137, was stopped at step 1,035 after 7 losses, at about 0.74 against a stock run of 39.9 s. A
 profile showed the benchmark's own memory sampling taking most of one machine's core. It now keeps to the free cores.
 
+## The baseline
+
+**The baseline is commit f22e52a, with a goodput of 0.82**: the first version to pass the system tests, before any tuning.
+That is the median of three short runs, taken in turn with 4a0a623 on a 32-core EPYC virtual machine. Each had 130
+steps and only two losses, one of them a spare's, and an unprotected time scaled from 8 steps. Every output was stock
+MPICH's. They are too short for disk use to level off.
+
+| | Goodput | Median | Stall, s |
+| --- | --- | --- | --- |
+| f22e52a | 0.741, 0.821, 0.844 | 0.821 | 5.34, 5.89, 6.13 |
+| 4a0a623 | 0.866, 0.815, 0.798 | 0.815 | 5.16, 4.87, 4.96 |
+
+So the changes below shortened that stall by a sixth, and **made no difference to goodput that these runs can show.**
+
+    HOLDFAST_DIST=/the/baselines/dist bench/run goodput --spares 6 --steps 130 --timing-steps 8 --seed 3
+
 ## Decisions
 
 ### Neighbours' checkpoints cover the owed log
