@@ -1,6 +1,10 @@
 //! Destroys and replaces a pool's machines while a job runs, and watches their memory and disks.
 
 use std::collections::VecDeque;
+use std::fs::File;
+use std::io::Read;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use holdfast_testbed::job::Job;
@@ -30,6 +34,19 @@ pub struct Churn {
     replacements: VecDeque<(Instant, Hardware)>,
     pub losses: Vec<Loss>,
     pub samples: Vec<Sample>,
+    /// The Unix time of each line of the job's output.
+    pub printed: Vec<f64>,
+}
+
+/// Notes when each line appears in a growing file, until `over`.
+fn stamp_lines(mut file: File, over: &AtomicBool) -> Vec<f64> {
+    let (mut times, mut bytes) = (Vec::new(), Vec::new());
+    while !over.load(Relaxed) {
+        file.read_to_end(&mut bytes).expect("reading a file");
+        times.extend(bytes.drain(..).filter(|byte| *byte == b'\n').map(|_| wait::unix_time()));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    times
 }
 
 impl Churn {
@@ -42,6 +59,7 @@ impl Churn {
             replacements: VecDeque::new(),
             losses: Vec::new(),
             samples: Vec::new(),
+            printed: Vec::new(),
         }
     }
 
@@ -66,7 +84,15 @@ impl Churn {
         let free: Vec<_> =
             all.iter().copied().filter(|core| !taken.contains(core) || Some(core) == all.last()).collect();
         cores::confine(&free);
-        let ended = self.disturb(pool, job);
+        let (stdout, over) = (job.stdout_file(), AtomicBool::new(false));
+        let ended = std::thread::scope(|scope| {
+            let stamper = scope.spawn(|| stamp_lines(stdout, &over));
+            // The scope waits for the stamper, also if this panics.
+            let ended = panic::catch_unwind(AssertUnwindSafe(|| self.disturb(pool, job)));
+            over.store(true, Relaxed);
+            self.printed = stamper.join().expect("it only reads a file");
+            ended.unwrap_or_else(|cause| panic::resume_unwind(cause))
+        });
         cores::confine(&all);
         ended
     }

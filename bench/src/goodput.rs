@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::churn::{Churn, Sample};
 use crate::report::{self, Run, Supply};
+use crate::timeline;
 use crate::workload::{self, Timing, Workload};
 
 /// Use is flat if the last quarter's mean is within this factor of the third's.
@@ -100,6 +101,7 @@ pub fn measure(options: &Options) -> Result<(), String> {
     run.print_stalls();
     print_use(&churn.samples, run.seconds);
     run.check()?;
+    timeline::print(&run.history, &run.losses, &churn.printed, run.seconds - unprotected);
     run.print_goodput(unprotected);
     Ok(())
 }
@@ -113,7 +115,8 @@ fn write_records(churn: &Churn, folder: &Path) {
     let losses: String = churn.losses.iter().map(|loss| format!("{:.3} {}\n", loss.time, loss.machine)).collect();
     let row = |Sample { time, machine, memory, disk }: &Sample| format!("{time:.1},{machine},{memory},{disk}\n");
     let samples = "seconds,machine,memory,disk\n".to_owned() + &churn.samples.iter().map(row).collect::<String>();
-    for (name, text) in [("losses.txt", losses), ("use.csv", samples)] {
+    let printed = churn.printed.iter().map(|time| format!("{time:.3}\n")).collect();
+    for (name, text) in [("losses.txt", losses), ("printed.txt", printed), ("use.csv", samples)] {
         std::fs::write(folder.join(name), text).expect("the folder is ours");
     }
 }

@@ -9,6 +9,7 @@ mod report;
 mod scale;
 mod stall;
 mod statistics;
+mod timeline;
 mod undisturbed;
 mod workload;
 

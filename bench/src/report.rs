@@ -7,6 +7,7 @@ use holdfast_testbed::promises::{self, Harm};
 
 use crate::stall::{Loss, Stall, stall};
 use crate::statistics::{median, percentile};
+use crate::timeline;
 
 /// A headline figure needs this many losses.
 const HEADLINE_LOSSES: usize = 25;
@@ -139,6 +140,9 @@ pub struct Options {
     machines: usize,
     #[command(flatten)]
     supply: Supply,
+    /// A file with the Unix time at which each line was printed, to say where the time went
+    #[arg(long)]
+    printed: Option<PathBuf>,
     /// The job ran with `--protect global`
     #[arg(long)]
     global: bool,
@@ -168,6 +172,11 @@ pub fn analyse(options: &Options) -> Result<(), String> {
     };
     run.print_stalls();
     run.check()?;
+    if let Some(path) = &options.printed {
+        let times: Result<Vec<f64>, _> = read(path)?.split_whitespace().map(str::parse).collect();
+        let times = times.map_err(|error| format!("{}: {error}", path.display()))?;
+        timeline::print(&run.history, &run.losses, &times, run.seconds - options.unprotected);
+    }
     run.print_goodput(options.unprotected);
     Ok(())
 }

@@ -22,6 +22,9 @@ pub struct Options {
     /// Further cores of each machine, which get no ranks
     #[arg(long, default_value_t = 0)]
     idle_cores: usize,
+    /// Further options for the solver, in one argument, such as "--report-every 1"
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    solver_options: String,
     /// Further options for `holdfast run`, in one argument; a headline figure has none
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     run_options: String,
@@ -55,6 +58,7 @@ pub struct Workload {
     pub machines: usize,
     pub ranks: usize,
     profile: String,
+    solver_options: String,
     run_options: String,
     /// As many cores as the job's machines have.
     cores: Vec<usize>,
@@ -121,6 +125,7 @@ impl Workload {
             machines,
             ranks: machines * slots,
             profile: options.profile.clone(),
+            solver_options: options.solver_options.clone(),
             run_options: options.run_options.clone(),
             cores: cores::available()[..machines * cores_each].to_vec(),
         })
@@ -128,7 +133,9 @@ impl Workload {
 
     /// The solver's command line.
     pub fn ocean(&self, steps: u64) -> String {
-        format!("{} --profile {} --grid-for {} --steps {steps}", programs::shipped("ocean"), self.profile, self.ranks)
+        let Workload { profile, ranks, solver_options, .. } = self;
+        let ocean = programs::shipped("ocean");
+        format!("{ocean} --profile {profile} --grid-for {ranks} --steps {steps} {solver_options}").trim_end().to_owned()
     }
 
     /// Launches the solver on the pool.

@@ -25,6 +25,8 @@ pub enum Kind {
         epoch: u64,
         checkpoint: u64,
         holders: Vec<String>,
+        #[serde(default)]
+        seconds: f64,
     },
     Archived {
         generation: u64,

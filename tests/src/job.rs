@@ -59,6 +59,11 @@ impl Job {
         self.read("out")
     }
 
+    /// The file that its stdout goes to, from the start.
+    pub fn stdout_file(&self) -> File {
+        File::open(self.stem.with_extension("out")).expect("made at the start")
+    }
+
     /// Its stderr so far.
     pub fn stderr(&self) -> String {
         self.read("err")

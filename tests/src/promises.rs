@@ -32,7 +32,7 @@ pub fn broken(history: &History, harm: &Harm) -> Vec<String> {
     }
     for kind in history.kinds() {
         match kind {
-            Kind::Saved { rank, epoch, checkpoint, holders } => {
+            Kind::Saved { rank, epoch, checkpoint, holders, .. } => {
                 ranks.entry(*rank).or_default().saves.push(Save { epoch: *epoch, checkpoint: *checkpoint, holders });
             }
             Kind::Restored { incarnation: Incarnation { rank, epoch, .. }, checkpoint } => {

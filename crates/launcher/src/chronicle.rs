@@ -81,9 +81,10 @@ impl Chronicle {
 fn of_rank(Rank(rank): Rank, Epoch(epoch): Epoch, machine: String, what: RankEvent, members: &Members) -> Event {
     match what {
         RankEvent::Started { pid } => Event::Started { rank, epoch, machine, pid },
-        RankEvent::Saved { checkpoint, holders, image_bytes, logged_bytes } => {
+        RankEvent::Saved { checkpoint, holders, image_bytes, logged_bytes, age } => {
             let holders = holders.into_iter().map(|holder| members.name(holder)).collect();
-            Event::Saved { rank, epoch, checkpoint: checkpoint.0, holders, image_bytes, logged_bytes }
+            let seconds = age as f64 / 1e3;
+            Event::Saved { rank, epoch, checkpoint: checkpoint.0, holders, image_bytes, logged_bytes, seconds }
         }
         RankEvent::Replaced => Event::Replaced { rank, epoch },
         RankEvent::Restored { pid, checkpoint } => {

@@ -38,6 +38,8 @@ pub enum Event {
         holders: Vec<String>,
         image_bytes: u64,
         logged_bytes: u64,
+        #[serde(default)]
+        seconds: f64,
     },
     /// The job can be restarted from this generation of its archive.
     Archived {

@@ -15,6 +15,8 @@ pub enum RankEvent {
         holders: Vec<MachineId>,
         image_bytes: u64,
         logged_bytes: u64,
+        /// How long ago its snapshot was taken.
+        age: Millis,
     },
     /// The holders have fenced the epochs before this one, and agreed on their outcomes.
     Replaced,

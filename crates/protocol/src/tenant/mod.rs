@@ -63,6 +63,7 @@ struct Draft {
     pledged: Option<Generation>,
     packed: Option<Packed>,
     sealed: bool,
+    taken_at: Millis,
     waiting_since: Millis,
 }
 
@@ -209,8 +210,17 @@ impl Tenant {
         image.into_iter().for_each(|image| around.host.publish_image(image));
         (self.snapshot_after, self.image_bytes) = (Some(0), snapshot.image_bytes.unwrap_or(0));
         let (barrier, stamp, waiting_since) = (around.gate.barrier(), around.streams.stamp, context.now);
-        let draft =
-            Draft { snapshot, image, barrier, stamp, pledged: None, packed: None, sealed: false, waiting_since };
+        let draft = Draft {
+            snapshot,
+            image,
+            barrier,
+            stamp,
+            pledged: None,
+            packed: None,
+            sealed: false,
+            taken_at: context.now,
+            waiting_since,
+        };
         match &mut self.moving {
             Some(moving) if moving.is_halting() => moving.draft = Some(draft),
             // It was asked for before the move began, and the logs are pinned for that now.

@@ -164,7 +164,7 @@ impl Tenant {
     fn saved(&mut self, context: &mut Context, around: &mut Surroundings) {
         let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
         self.base = packed.expect("only what is packed is saved").manifest.clone();
-        let Draft { snapshot, .. } = self.drop_draft(around).expect("seen above");
+        let Draft { snapshot, taken_at, .. } = self.drop_draft(around).expect("seen above");
         self.journal.trim(self.base.journal, self.base.stamp);
         around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
         self.saved_at = context.now;
@@ -172,7 +172,8 @@ impl Tenant {
         let holders: Vec<_> = context.post(self.rank).wanted_holders().filter(|holder| *holder != context.me).collect();
         if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
             let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());
-            let saved = RankEvent::Saved { checkpoint: self.base.id, holders, image_bytes, logged_bytes };
+            let age = context.now - taken_at;
+            let saved = RankEvent::Saved { checkpoint: self.base.id, holders, image_bytes, logged_bytes, age };
             context.tell_launcher(self.rank, self.epoch, saved);
         }
     }
