@@ -73,9 +73,13 @@ impl Copysets<'_> {
     }
 
     /// Nothing is saved in so small a pool, but a local copy still lets logs be trimmed. If there is no room for that
-    /// either, the present holders stay: one of them has on disk all that has been relied on.
+    /// either, the present holders stay, above all one that has room though it drains: only its disk is sure to have all
+    /// that has been relied on.
     fn make_do(&self, post: &Post, home: MachineId, chosen: &mut Vec<MachineId>) {
-        let is_full = |machine: &MachineId| self.members.live.get(machine).is_some_and(|member| member.disk_full);
+        let is_full = |machine: &MachineId| self.members.has_full_disk(*machine);
+        if is_full(&home) && chosen.is_empty() {
+            chosen.extend(post.live_holders(self.members).map(|holder| holder.machine).filter(|it| !is_full(it)));
+        }
         if is_full(&home) && chosen.is_empty() {
             chosen.extend(post.wanted_holders().filter(is_full));
         }

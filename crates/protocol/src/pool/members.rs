@@ -41,6 +41,10 @@ impl Members {
         self.live.contains_key(&machine)
     }
 
+    pub fn has_full_disk(&self, machine: MachineId) -> bool {
+        self.live.get(&machine).is_some_and(|member| member.disk_full)
+    }
+
     pub fn has_departed(&self, machine: MachineId) -> bool {
         self.departed.contains_key(&machine)
     }

@@ -12,7 +12,7 @@ use crate::event::RankEvent;
 use crate::ids::*;
 use crate::manifest::Manifest;
 use crate::marks::mark;
-use crate::pool::Protect;
+use crate::pool::{Holder, Protect};
 
 /// Copying the last checkpoint to a new holder is given up for a fresh one after this many failures.
 const REPAIR_TRIES: u32 = 4;
@@ -40,10 +40,12 @@ impl Tenant {
         let exposed = !post.is_secure() && !self.is_sealing_alone() && !self.can_repair(context);
         if !post.is_secure() && !self.is_sealing_alone() && !exposed {
             let sources: Vec<_> = post.sources(context.members).collect();
-            let lacking =
-                post.holders.iter().filter(|holder| holder.wanted && !holder.ready).map(|holder| holder.machine);
+            // A full disk may have been excused from roll calls, so it must write again before it replaces another.
+            let lacks = |holder: &&Holder| !holder.ready || context.members.has_full_disk(holder.machine);
+            let lacking = post.holders.iter().filter(|holder| holder.wanted).filter(lacks);
+            let lacking: Vec<_> = lacking.map(|holder| holder.machine).collect();
             let target = Target { manifest: &self.base, sources: &sources, generation: None };
-            if self.copies.seal(context, around.gate, lacking, target) {
+            if self.copies.seal(context, around.gate, lacking.into_iter(), target) {
                 around.secured.push((self.rank, post.tenure, 0));
             }
         }

@@ -131,3 +131,18 @@ fn a_seats_clock_jumps_while_a_job_waits_for_its_copies() {
     let scenario = |seed| Scenario::plain(seed, 12, 1).with(At(5_000), burst.clone()).with(At(9_000), jumps.clone());
     assert_completes(scenario, &["an agent has overslept", "decree Revive"]);
 }
+
+#[test]
+fn a_sound_holder_that_drains_is_not_struck_off_for_one_whose_disk_is_full() {
+    let scenario = |seed: u64| {
+        let (full, other) = (Any(seed as usize), Any(seed as usize + 1));
+        let mut scenario = Scenario::plain(seed, 2, 4)
+            .with(At(4_000), FillDisk(full, 4_000))
+            .with(after("records do not fit on the disk", 1), Drain(other))
+            .with(At(7_000), PowerCut(3_000));
+        (scenario.delays.ledger, scenario.jobs[0].checkpoint_every) = (100, Some(60_000));
+        scenario.jobs[0].program.file_rate = 30;
+        scenario
+    };
+    assert_completes(scenario, &["records do not fit on the disk", "decree Revive"]);
+}
