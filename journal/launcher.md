@@ -14,7 +14,16 @@ any instruction.
 
 Output is *published* when it is in the spool, whose length for each rank is the offset to ask for; nothing else has to
 agree with it. *Shown* is a separate cursor. For a file, the cursor notes where the write begins, and the successor reads
-the file to see how far it got. For a pipe, writes are at most `PIPE_BUF`, so only the instant after one is in doubt.
+the file to see how far it got. A pipe cannot be asked. The first version wrote `PIPE_BUF` at a time and recorded
+afterwards, so a kill in between doubled up to 4 KiB in silence.
+
+| Making a write and its record one step | Why not, or why |
+| --- | --- |
+| `splice`, with its offset in the mapped cursor | One system call, but each line takes one of a pipe's 16 slots. A reader that waits for the exit before it reads would hang after 16 lines. Not built. |
+| **A child that shares memory and descriptors does both** (`cli/src/shelter.rs`) | Chosen. A kill of the launcher or its group misses it, and it holds the folder's lock until it is done. It writes only while there is room, so it does not linger. It costs a `clone` for each batch. |
+
+A kill of the whole cgroup takes the child too. So each write is announced in the cursor first, and `attach` names the
+bytes of one that was never confirmed.
 
 The diary is written before any reply leaves, and the successor repeats the requests after its last entry. Most can be
 repeated. An append cannot, so the file's size is noted first and the successor cuts it back. For a rename or a command

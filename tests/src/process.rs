@@ -66,7 +66,7 @@ fn all_ids() -> impl Iterator<Item = u32> {
 }
 
 /// Some child of the process with this id.
-pub(crate) fn child_of(parent: u32) -> Option<Process> {
+pub fn child_of(parent: u32) -> Option<Process> {
     all_ids().filter_map(Process::with_id).find(|process| process.parent == parent)
 }
 

@@ -34,9 +34,14 @@ impl Outlet {
 
     /// Writes all of `bytes`, unbuffered, above the live line.
     pub fn write(self, bytes: &[u8]) -> io::Result<()> {
+        self.write_by(bytes, |descriptor| write_all(descriptor, bytes))
+    }
+
+    /// Makes room above the live line while `write` writes `bytes`.
+    pub fn write_by<T>(self, bytes: &[u8], write: impl FnOnce(BorrowedFd) -> T) -> T {
         let descriptor = self.descriptor();
         if !descriptor.is_terminal() {
-            return write_all(descriptor, bytes);
+            return write(descriptor);
         }
         let mut screen = SCREEN.lock().expect("a panic aborts");
         screen.mid_line = bytes.last().map_or(screen.mid_line, |&last| last != b'\n');
@@ -44,8 +49,8 @@ impl Outlet {
             screen.live.take().inspect(|live| live.finish_and_clear());
         }
         match &screen.live {
-            Some(live) => live.suspend(|| write_all(descriptor, bytes)),
-            None => write_all(descriptor, bytes),
+            Some(live) => live.suspend(|| write(descriptor)),
+            None => write(descriptor),
         }
     }
 }

@@ -17,6 +17,7 @@ mod overview;
 mod program;
 mod progress;
 mod report;
+mod shelter;
 mod spool;
 mod stage;
 mod tally;

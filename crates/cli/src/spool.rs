@@ -6,16 +6,18 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use holdfast_launcher::{Chunk, Sink};
-use serde::{Deserialize, Serialize};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
 
 use crate::console::{Outlet, say};
+use crate::shelter::sheltered;
 
 /// A pipe takes this much whole or not at all.
 const PIPE_BUF: usize = 4096;
@@ -52,18 +54,73 @@ impl Reader {
     }
 }
 
-/// How much has been shown.
-#[derive(Default, Serialize, Deserialize)]
+/// How much has been shown, as a file: that count, and how many more bytes are being written to a pipe or terminal,
+/// in 64 bits each; then [`Writing`].
 struct Cursor {
+    file: File,
     shown: u64,
-    /// While a write to a file is under way: that file, and where the write begins.
-    writing: Option<(PathBuf, u64)>,
+}
+
+/// While a write to a file is under way: that file, and where the write begins.
+type Writing = Option<(PathBuf, u64)>;
+
+impl Cursor {
+    /// Also returns how many bytes are in doubt, and the write that was under way.
+    fn open(path: &Path) -> io::Result<(Cursor, u64, Writing)> {
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let bytes = fs::read(path)?;
+        let word = |index: usize| bytes.as_chunks().0.get(index).copied().map_or(0, u64::from_le_bytes);
+        let writing = bytes.get(16..).and_then(holdfast_wire::decode).flatten();
+        Ok((Cursor { file, shown: word(0) }, word(1), writing))
+    }
+
+    fn record(&self, writing: Writing) -> io::Result<()> {
+        let counts = [self.shown, 0].map(u64::to_le_bytes);
+        self.file.write_all_at(&[counts.as_flattened(), &holdfast_wire::encode(&writing)].concat(), 0)
+    }
+
+    fn record_doubt(&self, length: usize) -> io::Result<()> {
+        self.file.write_all_at([self.shown, length as u64].map(u64::to_le_bytes).as_flattened(), 0)
+    }
+
+    /// Writes to a pipe, socket or terminal. Nobody can ask those what they have taken, so each write and its record
+    /// are made where a kill does not part them, and the waiting is done outside. The outer error is the cursor's.
+    fn pour(&mut self, outlet: BorrowedFd, mut bytes: &[u8]) -> io::Result<io::Result<()>> {
+        while !bytes.is_empty() {
+            poll(&mut [PollFd::new(&outlet, PollFlags::OUT)], None).ok();
+            let mut outcome = None;
+            sheltered(&mut || outcome = Some(self.pour_while_there_is_room(outlet, &mut bytes)));
+            match outcome {
+                Some(Ok(Ok(()))) => {}
+                Some(failure) => return failure,
+                None => return Err(io::Error::other("the process that prints the output was killed")),
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn pour_while_there_is_room(&mut self, outlet: BorrowedFd, bytes: &mut &[u8]) -> io::Result<io::Result<()>> {
+        let has_room = || poll(&mut [PollFd::new(&outlet, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0);
+        while !bytes.is_empty() && has_room() {
+            let piece = &bytes[..bytes.len().min(PIPE_BUF)];
+            let length = piece.iter().rposition(|&byte| byte == b'\n').map_or(piece.len(), |last| last + 1);
+            self.record_doubt(length)?;
+            let written = rustix::io::write(outlet, &bytes[..length]);
+            let taken = written.unwrap_or(0);
+            (self.shown, *bytes) = (self.shown + taken as u64, &bytes[taken..]);
+            self.record_doubt(0)?;
+            match written {
+                Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
+                Err(error) => return Ok(Err(error.into())),
+            }
+        }
+        Ok(Ok(()))
+    }
 }
 
 pub struct Spool {
     file: File,
-    cursor: File,
-    shown: u64,
+    cursor: Cursor,
     /// None when there is nobody to show the output to.
     outlet: Option<Outlet>,
     /// The file behind the outlet, if it is one.
@@ -80,20 +137,22 @@ impl Spool {
         broken: Arc<AtomicBool>,
     ) -> io::Result<(Spool, BTreeMap<u32, u64>)> {
         let file = File::options().append(true).create(true).open(path)?;
-        let cursor_path = path.with_extension("shown");
-        let cursor = File::options().write(true).create(true).truncate(false).open(&cursor_path)?;
-        let Cursor { shown, writing } = holdfast_wire::decode(&fs::read(cursor_path)?).unwrap_or_default();
+        let (cursor, doubtful, writing) = Cursor::open(&path.with_extension("shown"))?;
+        if doubtful > 0 {
+            say(doubt(path, cursor.shown, doubtful));
+        }
         let behind = |outlet: Outlet| fs::read_link(format!("/proc/self/fd/{}", outlet.descriptor().as_raw_fd())).ok();
         let target = outlet.and_then(behind).filter(|path| path.is_file());
-        let mut spool = Spool { file, cursor, shown, outlet, target, broken };
+        let mut spool = Spool { file, cursor, outlet, target, broken };
 
         let mut interrupted = writing.and_then(|(path, at)| Some((File::open(path).ok()?, at)));
         let (mut reader, mut lengths, mut total) = (Reader::open(path)?, BTreeMap::new(), 0);
         while let Some(Chunk { rank, bytes }) = reader.next_chunk()? {
-            let mut unseen = &bytes[(spool.shown.saturating_sub(total) as usize).min(bytes.len())..];
+            let mut unseen = &bytes[(spool.cursor.shown.saturating_sub(total) as usize).min(bytes.len())..];
             if let Some((file, at)) = &mut interrupted {
                 let found = already_in(file, *at, unseen);
-                (*at, spool.shown, unseen) = (*at + found as u64, spool.shown + found as u64, &unseen[found..]);
+                (*at, spool.cursor.shown, unseen) =
+                    (*at + found as u64, spool.cursor.shown + found as u64, &unseen[found..]);
                 interrupted.take_if(|_| !unseen.is_empty());
             }
             spool.show(unseen)?;
@@ -101,41 +160,43 @@ impl Spool {
             *lengths.entry(rank).or_default() += bytes.len() as u64;
         }
         spool.file.set_len(reader.position)?;
-        spool.record(None)?;
+        spool.cursor.record(None)?;
         Ok((spool, lengths))
     }
 
-    fn record(&self, writing: Option<(PathBuf, u64)>) -> io::Result<()> {
-        self.cursor.write_all_at(&holdfast_wire::encode(&Cursor { shown: self.shown, writing }), 0)
-    }
-
-    /// Fails only if the cursor cannot be written.
-    fn show(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        while let Some(outlet) = self.outlet.filter(|_| !bytes.is_empty()) {
-            let length = if let Some(target) = &self.target {
-                let size = rustix::fs::fstat(outlet.descriptor())?.st_size as u64;
-                self.record(Some((target.clone(), size)))?;
-                bytes.len()
-            } else {
-                // Nobody can ask a pipe what it has taken, so no write to it may stop halfway.
-                let piece = &bytes[..bytes.len().min(PIPE_BUF)];
-                piece.iter().rposition(|&byte| byte == b'\n').map_or(piece.len(), |last| last + 1)
-            };
-            if let Err(error) = outlet.write(&bytes[..length]) {
-                self.outlet = None;
-                if outlet == Outlet::Stdout {
-                    self.broken.store(true, Relaxed);
-                    say(format!(
-                        "cannot write to stdout: {error}; the job goes on, and `holdfast attach` prints the rest"
-                    ));
-                }
-                break;
+    /// Fails only if the cursor cannot be kept.
+    fn show(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let Some(outlet) = self.outlet.filter(|_| !bytes.is_empty()) else { return Ok(()) };
+        let written = if let Some(target) = &self.target {
+            let size = rustix::fs::fstat(outlet.descriptor())?.st_size as u64;
+            self.cursor.record(Some((target.clone(), size)))?;
+            let written = outlet.write(bytes);
+            if written.is_ok() {
+                self.cursor.shown += bytes.len() as u64;
+                self.cursor.record(None)?;
             }
-            (self.shown, bytes) = (self.shown + length as u64, &bytes[length..]);
-            self.record(None)?;
+            written
+        } else {
+            self.cursor.record(None)?;
+            outlet.write_by(bytes, |descriptor| self.cursor.pour(descriptor, bytes))?
+        };
+        if let Err(error) = written {
+            self.outlet = None;
+            if outlet == Outlet::Stdout {
+                self.broken.store(true, Relaxed);
+                say(format!("cannot write to stdout: {error}; the job goes on, and `holdfast attach` prints the rest"));
+            }
         }
         Ok(())
     }
+}
+
+fn doubt(spool: &Path, shown: u64, length: u64) -> String {
+    let (lane, first, last) = (spool.file_name().unwrap_or_default().display(), shown + 1, shown + length);
+    format!(
+        "the last launcher was killed while it printed bytes {first} to {last} of the job's {lane}, so it may have \
+         shown them; they are the first {length} that are shown next, and `holdfast logs` has each byte once"
+    )
 }
 
 /// How many of `bytes` a file has from `at` on.
@@ -169,13 +230,25 @@ mod tests {
         let chunk = |rank, text: &str| Chunk { rank, bytes: text.into() };
         let (mut spool, _) = Spool::open(&path, None, Arc::default()).unwrap();
         spool.publish(&[chunk(0, "one\n"), chunk(5, "two\n"), chunk(0, "three\n")]).unwrap();
-        spool.record(Some((users_file.clone(), 3))).unwrap();
+        spool.cursor.record(Some((users_file.clone(), 3))).unwrap();
         fs::write(&users_file, "oldone\ntw").unwrap();
         spool.file.write_all(&[5, 0, 0, 0, 9, 0, 0, 0, b'x']).unwrap();
 
         let (mut spool, lengths) = Spool::open(&path, None, Arc::default()).unwrap();
-        assert_eq!((spool.shown, lengths), (6, BTreeMap::from([(0, 10), (5, 4)])));
+        assert_eq!((spool.cursor.shown, lengths), (6, BTreeMap::from([(0, 10), (5, 4)])));
         spool.publish(&[chunk(5, "four\n")]).unwrap();
         assert_eq!(Spool::open(&path, None, Arc::default()).unwrap().1[&5], 9);
+    }
+
+    #[test]
+    fn a_write_to_a_pipe_that_was_never_recorded_is_known_to_be_in_doubt() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, (_reader, writer)) = (folder.path().join("stdout.shown"), io::pipe().unwrap());
+        let (mut cursor, ..) = Cursor::open(&path).unwrap();
+        cursor.pour(std::os::fd::AsFd::as_fd(&writer), b"one\n").unwrap().unwrap();
+        assert_eq!(Cursor::open(&path).unwrap().1, 0);
+        cursor.record_doubt(6).unwrap();
+        let (cursor, doubtful, _) = Cursor::open(&path).unwrap();
+        assert!(doubt(Path::new("stdout"), cursor.shown, doubtful).contains("bytes 5 to 10 of the job's stdout"));
     }
 }

@@ -1,11 +1,13 @@
 //! A job outlives its launcher, and its output is neither lost nor doubled.
 
 use std::fs;
+use std::io::Read;
+use std::process::Stdio;
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::job::{Job, Outcome};
 use holdfast_testbed::pool::Pool;
-use holdfast_testbed::process::Signal;
+use holdfast_testbed::process::{Signal, child_of};
 use holdfast_testbed::{programs, wait};
 
 const RANKS: usize = 6;
@@ -70,6 +72,31 @@ fn attach_goes_on_where_each_killed_launcher_stopped() {
     stdout += &launcher.finish().succeeded().stdout;
     logbook.assert_complete(&stdout);
     assert!(logbook.says("logs", "1") == stdout);
+}
+
+/// The reader strikes as soon as a write has woken it, which is when that write is least likely to be on record.
+#[test]
+fn launchers_that_are_killed_as_they_write_to_a_pipe_double_nothing() {
+    let logbook = Logbook::new();
+    logbook.run("--detach").finish().succeeded();
+    logbook.pool.holdfast("logs", "--follow").until_printed(3_000);
+    let mut stdout = Vec::new();
+    for _ in 0..40 {
+        let site = &logbook.pool.site;
+        let mut attach = site.command(&site.desk, &programs::shipped("holdfast"));
+        attach.args(["attach", "--pool", &logbook.pool.contacts()]).stdin(Stdio::null()).stdout(Stdio::piped());
+        let mut waiter = attach.spawn().unwrap();
+        let (mut pipe, mut first) = (waiter.stdout.take().unwrap(), [0]);
+        let launcher = wait::within(wait::PATIENCE, "the launcher to start", || child_of(waiter.id()));
+        pipe.read_exact(&mut first).unwrap();
+        launcher.signal(Signal::KILL);
+        stdout.extend(first);
+        pipe.read_to_end(&mut stdout).unwrap();
+        waiter.wait().unwrap();
+    }
+    let last = logbook.pool.holdfast("attach", "1");
+    logbook.stop();
+    logbook.assert_complete(&(String::from_utf8(stdout).unwrap() + &last.finish().succeeded().stdout));
 }
 
 #[test]
