@@ -82,7 +82,8 @@ Each of these made a checker accept something that it had refused, so each deser
 - Promise 5 was demanded of jobs that had ended, and of launchers younger than 15 s. It also gave a machine no time
   after waking (it has 5 ms now), and a returning majority none to count the machines (it has the usual 15 s).
 - A machine that a newcomer at its address displaces has been declared lost, so its ranks are no survivors.
-- A holder that keeps a checkpoint of an earlier epoch that had come *further* counts as a copy of the saved one.
+- A holder that keeps a checkpoint of an earlier epoch that had come *further* counted as a copy of the saved one. This has been
+  withdrawn: see seed 589087 below.
 - A copy is not current if its holder was given up, or its disk was full, while the rank went on. A job that is revived
   from old or damaged disks alone may fail afterwards; it may never complete with other bytes.
 - A job may fail if its pool has no machine that can run it, and it never ran.
@@ -131,7 +132,7 @@ traces, and only the first has been acted on. The campaign has not been repeated
 | 196726 | Promise 5, the saying | A launcher that had been cut off says "resumed" as soon as it hears of a majority, although the pool is below the job's minimum. | cfe6e3c is meant to fix it; not confirmed by this campaign |
 | 471917 | Promise 5, the saying | One of four machines dies and is given up only 6.7 s later. The majority goes 0.2 s after that, and 15 s after the first loss the launcher has said nothing. | Open |
 | 507131 | Liveness | In a pool of two, both draining, a rank's sound holder is struck off in favour of one whose disk has been full. Both restart with their disks, and the job is given up. Bug 18 is therefore not wholly fixed. | Open |
-| 589087 | Promise 3 | Under `--protect global`, after a power cut, a holder acknowledges a checkpoint but keeps one of an earlier epoch whose *journal* is further on. The checker counts that only if the *program* had come further. If the two had come equally far, the checker is too strict; that has not been shown. | Open |
+| 589087 | Promise 3 | Under `--protect global`, after a power cut, a holder acknowledges a checkpoint but keeps one of an earlier epoch whose *journal* is further on. It must, since it has dropped the outcomes between the two. | Fixed: a restored rank saves nothing until it has replayed its journal, and a holder refuses a checkpoint whose outcomes it lacks. The checker now demands the very checkpoint. 16 of 400 timings of its script failed before. |
 
 ## What it does not show
 

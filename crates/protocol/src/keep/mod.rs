@@ -51,14 +51,8 @@ impl Estate {
     }
 
     fn adopt(&mut self, manifest: Manifest) {
-        // Otherwise the checkpoint that is here, from an earlier epoch, is further on, and serves at least as well.
-        if manifest.journal >= self.journal.start() {
-            self.journal.trim(manifest.journal, manifest.stamp);
-            self.checkpoints.usable = manifest;
-        } else {
-            mark("a holder keeps a checkpoint that is further on");
-            self.checkpoints.usable.generation = manifest.generation;
-        }
+        self.journal.trim(manifest.journal, manifest.stamp);
+        self.checkpoints.usable = manifest;
     }
 
     fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
@@ -328,7 +322,10 @@ impl Keep {
 
     fn apply_seals(&mut self) {
         for estate in self.estates.values_mut() {
-            let arrived = |seal: &&mut Seal| seal.manifest.parcels().all(|parcel| self.stored.contains(&parcel));
+            let arrived = |seal: &&mut Seal| {
+                seal.manifest.journal >= estate.journal.start()
+                    && seal.manifest.parcels().all(|parcel| self.stored.contains(&parcel))
+            };
             let Some(seal) = estate.seal.as_mut().filter(|seal| seal.ticket.is_none()).filter(arrived) else {
                 continue;
             };
@@ -347,6 +344,8 @@ impl Keep {
             let coming = |parcel| self.stored.contains(&parcel) || self.storing.contains(&parcel);
             let done = match seal.ticket {
                 Some(ticket) if self.answered >= ticket => self.failed_at.is_none(),
+                // A checkpoint is of no use without the outcomes that follow it.
+                None if seal.manifest.journal < estate.journal.start() => false,
                 None if !seal.manifest.parcels().all(coming) || !context.members.is_live(seal.source) => false,
                 _ => continue,
             };

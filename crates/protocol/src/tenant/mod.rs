@@ -18,6 +18,7 @@ use crate::host::JobHost;
 use crate::ids::*;
 use crate::journal::{Journal, Piece};
 use crate::manifest::{Manifest, Parcel, Snapshot};
+use crate::marks::mark;
 use crate::pool::{Crash, JobDecree, Origin, Protect};
 use crate::streams::Streams;
 use copies::Copies;
@@ -25,6 +26,7 @@ use moving::Move;
 use save::Packed;
 
 const SNAPSHOT_RETRY: Millis = 1_000;
+const REPLAY_RETRY: Millis = 200;
 
 /// The parts of a machine that its ranks share.
 pub(crate) struct Surroundings<'a> {
@@ -73,6 +75,9 @@ pub(crate) struct Tenant {
     life: Life,
     caught_up: bool,
     pub journal: Journal,
+    /// Where the journal ended when this process began. A holder may have a checkpoint of an earlier epoch that is as far
+    /// on as that, and no outcomes from before it.
+    replay_end: Offset,
     /// The last saved checkpoint, or a later one that a holder has.
     base: Manifest,
     saved_at: Millis,
@@ -106,6 +111,7 @@ impl Tenant {
             life: Life::Starting(origin, manifest.id),
             caught_up: matches!(origin, Origin::Launch | Origin::Move),
             copies: Copies::new(context, rank, epoch, &journal),
+            replay_end: journal.end(),
             journal,
             base,
             saved_at: context.now,
@@ -206,6 +212,11 @@ impl Tenant {
 
     /// The rank's outcomes must have been collected.
     pub fn handle_snapshotted(&mut self, context: &Context, around: &mut Surroundings, snapshot: Snapshot) {
+        if self.moving.is_none() && snapshot.journal < self.replay_end {
+            mark("a snapshot is dropped since its rank has outcomes to replay");
+            self.snapshot_after = Some(context.now + REPLAY_RETRY);
+            return around.host.carry_on(self.rank);
+        }
         let image = snapshot.image_bytes.map(|_| self.next_parcel());
         image.into_iter().for_each(|image| around.host.publish_image(image));
         (self.snapshot_after, self.image_bytes) = (Some(0), snapshot.image_bytes.unwrap_or(0));

@@ -120,9 +120,8 @@ impl Saved {
     fn called_saved(&mut self, job: JobId, rank: Rank, checkpoint: (Epoch, CheckpointId), host: SiteId) -> Verdict {
         let story = self.ranks.entry((job, rank)).or_default();
         let progress = story.sealing.get(&checkpoint).copied().unwrap_or(0);
-        // A holder may have kept a checkpoint of an earlier epoch that had come further.
-        let serves = |of: (Epoch, _), at| of == checkpoint && at == progress || of.0 < checkpoint.0 && at > progress;
-        let copies = story.durable.iter().rev().filter(|(of, site, at)| *site != host && serves(*of, *at));
+        let copies =
+            story.durable.iter().rev().filter(|(of, site, at)| (*of, *at) == (checkpoint, progress) && *site != host);
         let mut sites = copies.map(|(_, site, _)| *site);
         let count = sites.next().map_or(0, |first| 1 + usize::from(sites.any(|other| other != first)));
         if count < 2 {

@@ -51,6 +51,22 @@ fn a_machine_is_lost_with_outcomes_that_only_one_holder_has() {
 }
 
 #[test]
+fn a_rank_is_restored_from_an_older_checkpoint_than_its_other_holder_has() {
+    let scenario = |seed: u64| {
+        // Ranks compute for so long that one saves alone, and its last seal reaches only one holder.
+        let cut = CutLink { ends: (Marked, Any(seed as usize)), both_ways: false, lasting: 1_000 };
+        let alone = |delay| When::After { mark: "a rank stops waiting for its generation", count: 1, delay };
+        let mut scenario = Scenario::plain(seed, 3, 6).with(alone(0), cut).with(alone(300), Destroy(Marked));
+        let job = &mut scenario.jobs[0];
+        (job.program.rounds, job.program.pace, job.program.clock_rate, job.program.pipeline) = (4, 5_000, 100, true);
+        scenario.with(alone(300), Join)
+    };
+    let campaign = run_seeds(0..400, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks.contains_key("a snapshot is dropped since its rank has outcomes to replay"));
+}
+
+#[test]
 fn a_rank_outlives_both_of_its_holders() {
     let both = Burst(vec![Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))]);
     let spare = |seed| Scenario { slots: 1, ..Scenario::plain(seed, 7, 1) }.with(At(5_000), both.clone());

@@ -7,11 +7,7 @@ use std::path::Path;
 use crate::THREADS;
 
 /// These are reached in fewer than one seed in a thousand. `make simulate` shows how often.
-const TOO_RARE: [&str; 3] = [
-    "a holder keeps a checkpoint that is further on",
-    "a holder borrows a journal",
-    "output has relied on outcomes that no disk has",
-];
+const TOO_RARE: [&str; 2] = ["a holder borrows a journal", "output has relied on outcomes that no disk has"];
 
 /// The names in every call of `mark` under `path`.
 fn marks_in(path: &Path, marks: &mut BTreeSet<String>) {
