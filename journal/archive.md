@@ -26,4 +26,11 @@ readable for as long as it is open. The archive may thus be slower than the chec
 **Compared at the launcher, not by the replay check.** The senders' check would have needed no new code, but it keeps
 checksums of stretches that need not begin at a snapshot, and the launcher would never learn that it is over.
 
+**Order between ranks.** Comparing each rank's requests is not enough. In `tests/programs/queue.c` a wildcard decides who
+appends next, every rank's own requests stay the same, and the restart ended with code 0 and 56 bytes of the file in an order that its
+ranks never took. Holding replies back cannot enforce the old order, since an owner's writes wait for nothing, and the
+order of arrival proves nothing for the same reason. So the transcript also notes what each request touched, and a restart
+is refused if two ranks' touches do not commute (`launcher/src/crossings.rs`). That also refuses programs whose order is
+fixed, which the launcher cannot tell apart; their users have `--same-order`.
+
 **Not measured:** a real shared file system, or any job beyond 16 ranks. The simulator does not restart from archives.

@@ -15,4 +15,4 @@ pub mod client;
 mod service;
 pub mod wire;
 
-pub use service::{Action, Doubt, FileService};
+pub use service::{Action, Doubt, Effect, FileService, Touch};

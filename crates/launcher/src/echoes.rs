@@ -9,8 +9,10 @@ use std::path::{Path, PathBuf};
 
 use bytes::{Buf, Bytes};
 use holdfast_archive::Index;
+use holdfast_files::Touch;
 use holdfast_protocol::{Lane, Offset, Rank, Stream};
 
+use crate::crossings::Crossings;
 use crate::diary::{Legacy, TakeoverError};
 use crate::lines::Chunk;
 use crate::transcript;
@@ -27,8 +29,9 @@ pub(crate) struct Echoes {
     awaited: BTreeMap<Stream, (Offset, Bytes)>,
     /// New stdout, which is printed only once the old is confirmed.
     withheld: Vec<(Stream, Vec<u8>)>,
-    /// The stream that has differed. Nothing is taken from any rank after that.
-    refused: Option<Stream>,
+    /// Why the restart is refused. Nothing is taken from any rank after that.
+    refused: Option<String>,
+    crossings: Crossings,
 }
 
 fn differs(stream: Stream) -> String {
@@ -52,13 +55,13 @@ impl Echoes {
 
     /// Returns what is new among the arrivals.
     pub fn sift(&mut self, arrivals: Vec<(Stream, Vec<u8>)>) -> Result<Vec<(Stream, Vec<u8>)>, String> {
-        self.refused.map_or(Ok(()), |stream| Err(differs(stream)))?;
+        self.refused.clone().map_or(Ok(()), Err)?;
         let mut new = Vec::new();
         for (stream, mut bytes) in arrivals {
             if let Some((at, expected)) = self.awaited.get_mut(&stream) {
                 let length = expected.len().min(bytes.len());
                 if !bytes.drain(..length).eq(expected[..length].iter().copied()) {
-                    return Err(differs(*self.refused.insert(stream)));
+                    return Err(self.refused.insert(differs(stream)).clone());
                 }
                 *at += length as u64;
                 expected.advance(length);
@@ -76,6 +79,13 @@ impl Echoes {
         Ok(new)
     }
 
+    /// Fails if a new request has overtaken one of another rank's that the files already show.
+    pub fn check_order(&mut self, touch: &Touch) -> Result<(), String> {
+        let is_pending = |rank, end| self.resumes(transcript::requests(rank)).is_some_and(|at| at < end);
+        let verdict = if self.is_empty() { Ok(()) } else { self.crossings.check(touch, is_pending) };
+        verdict.inspect_err(|reason| self.refused = Some(reason.clone()))
+    }
+
     /// Fails if a rank has ended its streams short of what is published.
     pub fn check_ends(&self, from: Rank, ends: &[(Lane, Offset)]) -> Result<(), String> {
         for lane in [Lane::Stdout, Lane::Files] {
@@ -91,11 +101,13 @@ impl Echoes {
 
 impl Legacy {
     /// Prepares for ranks that go back to an archived generation. `printed` is all of the job's stdout so far.
+    /// With `same_order`, the user vouches that ranks will use the files that they share in the order in which they did.
     pub fn rewind(
         &mut self,
         index: &Index,
         diary: &Path,
         printed: impl Iterator<Item = Chunk>,
+        same_order: bool,
     ) -> Result<(), TakeoverError> {
         let since_archive = |(stream, end)| (stream, index.resumes.get(&stream).copied().unwrap_or(0)..end);
         let published = self.tapes.all_published().filter(|(stream, _)| stream.lane != Lane::Stderr);
@@ -104,7 +116,15 @@ impl Legacy {
             published.chain(trimmed).map(since_archive).filter(|(_, range)| !range.is_empty()).collect();
 
         let folder = transcript::beside(diary);
-        let mut found = transcript::read(&folder, &wanted).map_err(|error| TakeoverError::Unreadable(folder, error))?;
+        let mut order = Ok(());
+        let found = transcript::read(&folder, &wanted, |touch, end| {
+            if !same_order && order.is_ok() {
+                let resumes = index.resumes.get(&transcript::requests(touch.rank)).copied().unwrap_or(0);
+                order = self.echoes.crossings.recall(&touch, Some(end).filter(|end| *end > resumes));
+            }
+        });
+        let mut found = found.map_err(|error| TakeoverError::Unreadable(folder, error))?;
+        order.map_err(TakeoverError::Files)?;
         let mut lengths = BTreeMap::new();
         for Chunk { rank, bytes } in printed {
             let stream = Stream { from: Rank(rank), to: Rank::LAUNCHER, lane: Lane::Stdout };

@@ -7,6 +7,7 @@
 
 mod archivist;
 mod chronicle;
+mod crossings;
 mod diary;
 mod echoes;
 pub mod event;

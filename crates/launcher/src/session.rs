@@ -25,6 +25,7 @@ use crate::exits::Exits;
 use crate::mailbox::{Mail, Remote};
 use crate::printer::{Printer, Sink};
 use crate::tapes::MemoryTapes;
+use crate::transcript::{self, Transcript, requests};
 
 const WAKER: Token = Token(0);
 /// The shell's code for a process that wrote to a closed pipe.
@@ -153,6 +154,10 @@ impl Session {
         let unconfirmed = settings.diary.as_deref().map(unconfirmed);
         unconfirmed.iter().filter(|_| !legacy.echoes.is_empty()).try_for_each(|path| std::fs::write(path, ""))?;
         let diary = settings.diary.clone().map(|path| Diary::open(path, legacy.sound_length, &mut files));
+        // Requests that the last launcher left unanswered are carried out before the job is known.
+        if settings.diary.as_deref().is_some_and(|diary| transcript::beside(diary).exists()) {
+            files.tell_touches();
+        }
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
         Ok(Session {
             me,
@@ -315,14 +320,15 @@ impl Session {
         let Some((_, job)) = self.launcher.job() else { return };
         if let Some(diary) = self.unexamined.take() {
             self.archivist = Archivist::start(job, &diary, self.remote.clone());
+            self.archivist.iter().for_each(|_| self.files.tell_touches());
         }
         // A run that may yet be refused must not replace the generation that it began from.
         self.archivist.iter_mut().for_each(|archivist| archivist.follow(job, self.echoes.is_empty()));
         self.unconfirmed.take_if(|_| self.echoes.is_empty()).map(std::fs::remove_file);
     }
 
-    fn transcribe(&mut self, stream: Stream, start: Offset, bytes: &[u8]) {
-        if let Some(Err(error)) = self.archivist.as_mut().map(|it| it.transcript.note(stream, start, bytes)) {
+    fn transcribe(&mut self, note: impl FnOnce(&mut Transcript) -> io::Result<()>) {
+        if let Some(Err(error)) = self.archivist.as_mut().map(|it| note(&mut it.transcript)) {
             self.chronicle.warn(format!("the archived generation is of no use: cannot note file requests: {error}"));
         }
     }
@@ -335,7 +341,8 @@ impl Session {
                 Lane::Stdout => self.stdout.push(stream.from.0, &bytes, now),
                 Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
                 Lane::Files => {
-                    self.transcribe(stream, self.tapes.published(stream), &bytes);
+                    let start = self.tapes.published(stream);
+                    self.transcribe(|transcript| transcript.note(stream, start, &bytes));
                     self.files.feed(stream.from.0, &bytes);
                     self.publish(stream, bytes.len() as u64);
                     self.diary.iter_mut().for_each(|diary| diary.note_served(stream, self.tapes.published(stream)));
@@ -360,12 +367,17 @@ impl Session {
                 Action::Reply { rank, bytes } => {
                     let stream = Stream { from: Rank::LAUNCHER, to: Rank(rank), lane: Lane::Files };
                     let start = self.tapes.log_end(stream);
-                    self.transcribe(stream, start, &bytes);
+                    self.transcribe(|transcript| transcript.note(stream, start, &bytes));
                     let stretch = self.tapes.append(stream, bytes.into());
                     if let Some(diary) = &mut self.diary {
                         diary.note_reply(stretch);
                     }
                     self.launcher.handle_wrote(stream, self.millis());
+                }
+                Action::Touched(touch) => {
+                    self.echoes.check_order(&touch).unwrap_or_else(|reason| self.end(Ending::failure(reason)));
+                    let end = self.tapes.published(requests(touch.rank));
+                    self.transcribe(|transcript| transcript.note_touch(touch, end));
                 }
                 Action::Flush { rank } => self.launcher.flush(Rank(rank)),
                 Action::Notice(text) => self.chronicle.warn(text),

@@ -8,13 +8,25 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use holdfast_protocol::{Offset, Stream};
+use holdfast_files::Touch;
+use holdfast_protocol::{Lane, Offset, Rank, Stream};
 use holdfast_wire::encode;
+use serde::{Deserialize, Serialize};
 
 /// It is kept in files of about this size, so that old ones can be deleted whole.
 const SEGMENT: usize = 16 << 20;
 
-type Passage<'a> = (Stream, Offset, &'a [u8]);
+#[derive(Serialize, Deserialize)]
+enum Entry<'a> {
+    Passage(Stream, Offset, &'a [u8]),
+    /// With how far the rank's requests had come.
+    Touch(Touch, Offset),
+}
+
+/// The stream of a rank's file requests.
+pub(crate) fn requests(rank: u32) -> Stream {
+    Stream { from: Rank(rank), to: Rank::LAUNCHER, lane: Lane::Files }
+}
 
 pub(crate) struct Transcript {
     folder: PathBuf,
@@ -32,12 +44,12 @@ fn segments(folder: &Path) -> BTreeMap<u64, PathBuf> {
     files.filter_map(|file| Some((file.file_name().to_str()?.parse().ok()?, file.path()))).collect()
 }
 
-/// A passage that was cut short never took effect.
-fn passages(mut bytes: &[u8]) -> impl Iterator<Item = Passage<'_>> {
+/// An entry that was cut short never took effect.
+fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     std::iter::from_fn(move || {
-        let (passage, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let (entry, rest) = postcard::take_from_bytes(bytes).ok()?;
         bytes = rest;
-        Some(passage)
+        Some(entry)
     })
 }
 
@@ -48,7 +60,16 @@ impl Transcript {
 
     /// Comes before the diary's commit. After a failure there is no transcript at all, since a stale one would mislead.
     pub fn note(&mut self, stream: Stream, start: Offset, bytes: &[u8]) -> io::Result<()> {
-        self.append(&encode(&(stream, start, bytes))).inspect_err(|_| _ = fs::remove_dir_all(&self.folder))
+        self.enter(&Entry::Passage(stream, start, bytes))
+    }
+
+    /// Likewise, for a request that ends no later than `end`.
+    pub fn note_touch(&mut self, touch: Touch, end: Offset) -> io::Result<()> {
+        self.enter(&Entry::Touch(touch, end))
+    }
+
+    fn enter(&mut self, entry: &Entry) -> io::Result<()> {
+        self.append(&encode(entry)).inspect_err(|_| _ = fs::remove_dir_all(&self.folder))
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -66,23 +87,34 @@ impl Transcript {
     }
 }
 
-/// Deletes the segments that hold nothing from `resumes` on, but for the one that is being written.
+/// Deletes the segments before the first that holds something from `resumes` on, but not the one that is being written.
 pub(crate) fn prune(folder: &Path, resumes: &BTreeMap<Stream, Offset>) {
-    let is_past = |(stream, start, bytes): Passage| Some(&(start + bytes.len() as u64)) <= resumes.get(&stream);
-    for path in segments(folder).values().rev().skip(1) {
-        if fs::read(path).is_ok_and(|bytes| passages(&bytes).all(is_past)) {
-            let _ = fs::remove_file(path);
-        }
+    let is_past = |entry: Entry| match entry {
+        Entry::Passage(stream, start, bytes) => Some(&(start + bytes.len() as u64)) <= resumes.get(&stream),
+        Entry::Touch(touch, end) => Some(&end) <= resumes.get(&requests(touch.rank)),
+    };
+    let mut segments = segments(folder);
+    segments.pop_last();
+    for path in segments.values().take_while(|path| fs::read(path).is_ok_and(|bytes| entries(&bytes).all(is_past))) {
+        let _ = fs::remove_file(path);
     }
 }
 
-/// These stretches of streams, each as far as the transcript has it.
-pub(crate) fn read(folder: &Path, wanted: &BTreeMap<Stream, Range<Offset>>) -> io::Result<BTreeMap<Stream, Vec<u8>>> {
+/// These stretches of streams, each as far as the transcript has it. `touched` is told of every touch, in order.
+pub(crate) fn read(
+    folder: &Path,
+    wanted: &BTreeMap<Stream, Range<Offset>>,
+    mut touched: impl FnMut(Touch, Offset),
+) -> io::Result<BTreeMap<Stream, Vec<u8>>> {
     let mut found = BTreeMap::<_, Vec<u8>>::new();
     for path in segments(folder).values() {
-        for (stream, start, bytes) in passages(&fs::read(path)?) {
-            if let Some(range) = wanted.get(&stream) {
-                overlay(found.entry(stream).or_default(), range, start, bytes);
+        for entry in entries(&fs::read(path)?) {
+            match entry {
+                Entry::Passage(stream, start, bytes) if wanted.contains_key(&stream) => {
+                    overlay(found.entry(stream).or_default(), &wanted[&stream], start, bytes);
+                }
+                Entry::Passage(..) => {}
+                Entry::Touch(touch, end) => touched(touch, end),
             }
         }
     }
@@ -100,8 +132,6 @@ pub(crate) fn overlay(found: &mut Vec<u8>, range: &Range<Offset>, start: Offset,
 
 #[cfg(test)]
 mod tests {
-    use holdfast_protocol::{Lane, Rank};
-
     use super::*;
 
     #[test]
@@ -113,7 +143,7 @@ mod tests {
         }
         prune(folder.path(), &[(stream, 4)].into());
         assert_eq!(segments(folder.path()).len(), 3);
-        assert_eq!(read(folder.path(), &[(stream, 4..16)].into()).unwrap()[&stream], b"eeded, fresh");
-        assert_eq!(read(folder.path(), &[(stream, 0..16)].into()).unwrap()[&stream], b"");
+        assert_eq!(read(folder.path(), &[(stream, 4..16)].into(), |_, _| {}).unwrap()[&stream], b"eeded, fresh");
+        assert_eq!(read(folder.path(), &[(stream, 0..16)].into(), |_, _| {}).unwrap()[&stream], b"");
     }
 }

@@ -130,3 +130,21 @@ fn a_restart_is_refused_if_it_prints_other_times_or_its_generation_is_damaged_or
     fs::rename(generation, pool.site.path("work/archive/draft-1-1")).unwrap();
     assert_refused("no whole generation");
 }
+
+#[test]
+fn a_file_that_ranks_share_is_named_unless_the_user_vouches_for_their_order() {
+    let lane = Lane::take();
+    let pool = pool(&lane, MACHINES, hardware(&lane, 2));
+    let queue = compile(&pool, "queue");
+    cancel(&pool, archived(&pool, &queue), 1);
+    fs::write(pool.site.path("work/stop"), "").unwrap();
+    let refused = pool.holdfast("restart", "archive").finish();
+    assert!(refused.code != Some(0) && refused.stderr.contains("/work/turns after"), "{}", refused.stdout);
+
+    ["work/stop", "work/turns"].iter().for_each(|file| fs::remove_file(pool.site.path(file)).unwrap());
+    fs::remove_dir_all(pool.site.path("work/archive")).unwrap();
+    cancel(&pool, archived(&pool, &format!("{queue} fixed")), 2);
+    fs::write(pool.site.path("work/stop"), "").unwrap();
+    let printed = pool.holdfast("restart", "--same-order archive").finish().succeeded().stdout;
+    assert_eq!(printed.lines().last(), Some("0 misplaced"));
+}

@@ -26,6 +26,9 @@ pub struct Restart {
     /// Repeat a rename, removal or command that the last launcher may or may not have finished
     #[arg(long)]
     force: bool,
+    /// Vouch that no wildcard or clock decides the order in which ranks use a file that they share
+    #[arg(long)]
+    same_order: bool,
     /// The folder that --archive named
     #[arg(value_name = "DIR")]
     archive: PathBuf,
@@ -57,7 +60,7 @@ impl Restart {
         output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
         let mut printed = Reader::open(&stdout)?;
         // What cannot be read is found to be missing.
-        legacy.rewind(&index, &diary, std::iter::from_fn(|| printed.next_chunk().ok()?))?;
+        legacy.rewind(&index, &diary, std::iter::from_fn(|| printed.next_chunk().ok()?), self.same_order)?;
 
         let mut program: Program = holdfast_wire::decode(&charter.spec.program).context("another version wrote it")?;
         program.archive.iter_mut().for_each(|terms| (terms.folder, terms.seed) = (archive.0.clone(), Some(number)));

@@ -4,6 +4,7 @@ mod disk;
 mod errands;
 mod handover;
 mod open_files;
+mod touches;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -13,6 +14,7 @@ use crate::wire::{self, Reply, Request};
 use errands::Errands;
 pub use handover::Doubt;
 use open_files::OpenFiles;
+pub use touches::{Effect, Touch};
 
 /// Beyond this many different notices, the rest are dropped.
 const NOTICES_MAX: usize = 100;
@@ -30,6 +32,8 @@ pub enum Action {
     Notice(String),
     /// The job's output cannot be right: end the job with this message.
     Failed(String),
+    /// Comes before the request's reply, and only after [`FileService::tell_touches`].
+    Touched(Touch),
 }
 
 /// Carries out the file requests of one job. Call [`Self::poll`] until it is `None` after every other call.
@@ -42,6 +46,7 @@ pub struct FileService {
     /// Counts calls of `feed`, to tell whether a flush was asked for after a request arrived.
     now: u64,
     witness: Option<Box<dyn FnMut(Doubt)>>,
+    tells_touches: bool,
 }
 
 /// One rank's requests.
@@ -77,7 +82,13 @@ impl FileService {
             notices: HashSet::new(),
             now: 0,
             witness: None,
+            tells_touches: false,
         }
+    }
+
+    /// Asks for [`Action::Touched`] from now on.
+    pub fn tell_touches(&mut self) {
+        self.tells_touches = true;
     }
 
     /// Takes the next bytes of `rank`'s stream, cut anywhere.
@@ -170,6 +181,9 @@ impl FileService {
 
     fn carry_out(&mut self, rank: u32, request: &Request) {
         self.announce(rank, request);
+        if self.tells_touches {
+            self.actions.extend(touches::of(&self.files, rank, request).into_iter().map(Action::Touched));
+        }
         match *request {
             Request::Report { text } => self.notice(rank, text),
             Request::Input => {

@@ -117,6 +117,18 @@ impl OpenFiles {
         id.and_then(|id| self.files.get(&id)?.owner).filter(|&owner| owner != rank).into_iter().collect()
     }
 
+    /// Where the open file of `request` is now.
+    pub fn path(&self, rank: u32, request: &Request) -> Option<PathBuf> {
+        self.opened_by(rank, request).map(Opened::path)
+    }
+
+    /// Another rank that has the file of `request` open, or else the one `named`: any if it `changes`, or else a writer.
+    pub fn rival(&self, rank: u32, request: &Request, named: Option<FileId>, changes: bool) -> Option<u32> {
+        let usage = self.files.get(&self.opened_by(rank, request).map(|opened| opened.id).or(named)?)?;
+        let mut others = usage.users.iter().filter(|(other, _)| **other != rank);
+        others.find(|(_, user)| changes || user.writable_handles > 0).map(|(other, _)| *other)
+    }
+
     /// The name under which the file of `request` was opened.
     pub fn name(&self, rank: u32, request: &Request) -> &str {
         self.opened_by(rank, request).map_or("a file that is not open", |opened| &opened.name)
