@@ -200,6 +200,8 @@ impl Detector {
         for case in self.cases.values_mut() {
             case.quarrels.retain(|by, (_, latest)| members.is_live(*by) && now < *latest + CASE_EXPIRES);
         }
+        let due = self.cases.values().filter_map(|case| Some(case.probed_at? + self.patience / 2));
+        node.undecided_since = due.min().filter(|due| *due <= now);
         if self.may_be_cut_off(node, now) {
             self.recess_until = now + RECESS;
         }

@@ -45,6 +45,9 @@ pub(crate) struct Node {
     pub outbox: Outbox,
     /// Whether this node has a seat that is in touch with a majority.
     pub serving: bool,
+    /// Since when a verdict of this seat's has been due. It vouches for no later moment, or a job could run below its
+    /// minimum of machines while the verdict waits, and then for as long again once the majority has gone.
+    pub undecided_since: Option<Millis>,
     majority_at: Millis,
     /// Later news of one, and the view that goes with it.
     majority_news: Option<(View, Millis)>,
@@ -71,6 +74,7 @@ impl Node {
             lineage: Lineage::default(),
             outbox: Outbox::default(),
             serving: false,
+            undecided_since: None,
             majority_at: now,
             majority_news: None,
             contradicted: false,
@@ -95,7 +99,8 @@ impl Node {
     }
 
     pub fn majority_age(&self, now: Millis) -> Millis {
-        if self.trusts_seat(now) { 0 } else { now.saturating_sub(self.majority_at) }
+        let vouched = if self.trusts_seat(now) { self.undecided_since.unwrap_or(now) } else { 0 };
+        now.saturating_sub(self.majority_at.max(vouched))
     }
 
     /// Notes that this node is running. One that has stood still cannot go by what its seat last said.

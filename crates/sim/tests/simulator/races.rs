@@ -162,3 +162,29 @@ fn a_sound_holder_that_drains_is_not_struck_off_for_one_whose_disk_is_full() {
     };
     assert_completes(scenario, &["records do not fit on the disk", "decree Revive"]);
 }
+
+#[test]
+fn a_pause_is_announced_in_time_though_the_majority_goes_just_as_it_gives_a_late_verdict() {
+    let scenario = |seed: u64| {
+        let mut scenario = Scenario::plain(seed, 4, 8)
+            .with(At(4_000), Destroy(Any(seed as usize)))
+            .with(At(4_250 + 8 * seed), Destroy(Any(0)))
+            .with(after("decree Lost", 1), Destroy(Marked));
+        (scenario.jobs[0].min_machines, scenario.patience, scenario.calm_at) = (4, 600, 40_000);
+        scenario
+    };
+    let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+}
+
+#[test]
+fn a_launcher_that_was_cut_off_does_not_say_that_a_job_below_its_minimum_has_resumed() {
+    let scenario = |seed: u64| {
+        let unheard = Isolate { targets: vec![Any(0), Any(1)], outwards: true, inwards: false, lasting: 20_000 };
+        let mut scenario = Scenario::plain(seed, 3, 5).with(At(3_000), Destroy(Any(2))).with(At(4_000), unheard);
+        (scenario.jobs[0].min_machines, scenario.patience, scenario.calm_at) = (3, 2_000, 40_000);
+        (scenario.delays.link, scenario.faults[1].0) = (300, At(3_500 + 25 * seed));
+        scenario
+    };
+    assert_completes(scenario, &["a job pauses"]);
+}
