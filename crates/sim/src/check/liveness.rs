@@ -28,7 +28,10 @@ impl Liveness {
                 let reason = ending.reason.as_deref().unwrap_or_default();
                 let unprotected =
                     plan.protect == Protect::None && (self.any_machine_gone || self.killed.contains(&job));
-                let lost = reason.contains("every sound copy") && !copies_remain || self.unsound.contains(&job);
+                let too_old =
+                    ["older than its output", "older than its last saved"].iter().any(|it| reason.contains(it));
+                let lost =
+                    reason.contains("every sound copy") && !copies_remain || too_old && self.unsound.contains(&job);
                 let burst = lost && harmed_disks > 0;
                 let never_could = reason.contains("no machine can run") && !fit_machine && !self.started.contains(&job);
                 if !unprotected && !burst && !never_could {

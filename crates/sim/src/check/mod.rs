@@ -133,6 +133,8 @@ pub(crate) enum Sight<'a> {
     Conditions {
         majority: bool,
         machines: usize,
+        /// How many the ledger takes to be alive.
+        counted: usize,
     },
     Ended {
         job: JobId,

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use super::{Sight, Verdict};
 
 const WITHIN: Millis = 15_000;
+/// What is left of that, at least, when a majority returns.
+const RECOUNT: Millis = 10_000;
 /// When a machine has stood still, its ranks may run before its agent does.
 const WAKING: Millis = 5;
 
@@ -32,11 +34,19 @@ pub(super) struct Pause {
 impl Pause {
     pub fn see(&mut self, now: Millis, sight: &Sight) -> Verdict {
         let is_due = |job: &Watched| job.since.is_some_and(|since| now > since + WITHIN);
+        let is_silent = |job: &Watched| job.says_so == Some(false) && now > job.launched_at + WITHIN;
+        if matches!(sight, Sight::Survey { .. } | Sight::Told { .. } | Sight::Conditions { .. })
+            && let Some((job, _)) = self.jobs.iter().find(|(_, job)| is_due(job) && is_silent(job))
+        {
+            return Err(format!("the launcher does not say that job {job} is paused"));
+        }
         match *sight {
-            Sight::Conditions { majority, machines } => {
-                // Only a majority can find out how many machines are left.
+            Sight::Conditions { majority, machines, counted } => {
+                // Only a majority can find out how many machines are left, if the ledger does not say so already.
                 if majority && !self.majority {
-                    self.jobs.values_mut().for_each(|job| job.since = None);
+                    for job in self.jobs.values_mut().filter(|job| counted >= job.min_machines) {
+                        job.since = job.since.map(|since| since.max((now + RECOUNT).saturating_sub(WITHIN)));
+                    }
                 }
                 (self.majority, self.machines) = (majority, machines);
             }
@@ -67,12 +77,6 @@ impl Pause {
             }
             Sight::Ran { job, rank, awake_for, .. } if is_due(&self.jobs[&job]) && awake_for > WAKING => {
                 return Err(format!("job {job} should have paused {WITHIN} ms ago, but rank {rank} runs"));
-            }
-            Sight::Survey { .. } => {
-                let is_silent = |job: &Watched| job.says_so == Some(false) && now > job.launched_at + WITHIN;
-                let silent = self.jobs.iter().find(|(_, job)| is_due(job) && is_silent(job));
-                return silent
-                    .map_or(Ok(()), |(job, _)| Err(format!("the launcher does not say that job {job} is paused")));
             }
             _ => return Ok(()),
         }

@@ -57,7 +57,8 @@ impl World<'_> {
         }
         self.ledger.in_touch = self.majority(&self.ledger.voters);
         let machines = self.machines().filter(|site| self.is_awake(*site)).count();
-        self.see(Sight::Conditions { majority: !self.ledger.in_touch.is_empty(), machines });
+        let counted = self.ledger.pool.members.live.len();
+        self.see(Sight::Conditions { majority: !self.ledger.in_touch.is_empty(), machines, counted });
         if !std::mem::replace(&mut self.ledger.election_called, true) {
             let delay = if self.is_flaky() { 2_500 } else { self.up_to(200) };
             self.schedule(delay, Event::Elect);
