@@ -66,6 +66,20 @@ The library is preloaded into wrapper scripts too, and only one process a rank m
 library in `DT_NEEDED`, or a Python whose script imports mpi4py, attaches as it loads. "Any Python" would break wrappers
 written in Python. Any other Python gets seeds derived from the job, so that it can still attach later and replay.
 
+## Scripts
+
+At first a wrapper script ran on the rank's machine, and that was wrong in more ways than its files. A restore brings back
+the MPI process alone, so a restored rank lost the commands after it, its `< input`, and its `| tee`, all in silence.
+
+| Option | Against |
+| --- | --- |
+| Every process of the script joins the rank's stream of file calls | A pipeline's calls come in no fixed order, `date >> log` does not replay, and the rest of the script is still lost at a restore |
+| A private copy of what the script writes, published when the program joins | Needs a union file system in a library, and cannot read the launcher's files; the rest is still lost |
+| **Run the script at the launcher** | Processes at the launcher for each rank; a script does not outlive its launcher |
+
+Only the last was built. The rank's shell asks the launcher to run the command, and becomes the program that the script
+starts (`intercept/src/wrappers.rs`). The launcher's answers replay like any others, so exactly-once needed no new protocol.
+
 ## Wrong guesses
 
 - That the clock of a condition variable is at a fixed offset. I had it wrong, and waits ended at once. It is now found

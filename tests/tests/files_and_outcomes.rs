@@ -205,6 +205,48 @@ fn outcomes_from_before_mpi_init_replay_under_a_wrapper_script() {
     trial.assert_logs_agree(&outcome);
 }
 
+fn under_a_script() -> Trial {
+    let mut trial = Trial::of("files.c");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/programs/wrapper.sh");
+    trial.program = format!("sh {script} {}", trial.program.display()).into();
+    trial
+}
+
+#[test]
+fn a_scripts_files_pipes_and_last_commands_outlast_restores_without_a_shared_file_system() {
+    let mut trial = under_a_script().without_shared_files();
+    let outcome = trial.lose_every_rank();
+    trial.assert_same_as_stock(&outcome);
+}
+
+#[test]
+fn a_script_runs_once_though_its_rank_starts_again() {
+    let mut trial = under_a_script();
+    let outcome = trial.lose_ranks_before_any_checkpoint();
+    trial.assert_same_as_stock(&outcome);
+}
+
+#[test]
+fn a_program_finds_what_its_script_arranged_for_it() {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    let relay = build("relay.c", &site);
+    for (script, printed) in [
+        ("echo a; relay <<END\nb\nEND\necho c", "a\nb\nc\n"),
+        ("printf 'a\nb\n' > in; { read line; relay; } < in | tr b c", "c\n"),
+        ("echo a > in; relay < in > /dev/null; relay 2> /dev/null || echo once", "once\n"),
+        ("mkdir run; cd run; ulimit -s 4000; echo a | SAY=1 relay > log 2>&1; cat log", "a\n/run 4096000\n"),
+        ("exec > log; echo a; echo b | relay; echo c; cat log >&3", "a\nb\nc\n"),
+        ("relay 7 < /dev/null; echo $?", "7\n"),
+        ("echo a > in; exec relay < in", "a\n"),
+    ] {
+        let path = format!("PATH={}:$PATH", site.path("").display());
+        fs::write(site.path("script"), format!("exec 3>&1; {path}\n{}\n", script.replace("relay", "program"))).unwrap();
+        let outcome = site.holdfast("run", "-n 1 bash ../script").finish().succeeded();
+        assert_eq!(outcome.stdout, printed, "{script} with {}", relay.display());
+    }
+}
+
 #[test]
 fn python_replays_its_seeds_and_files_while_its_threads_compete() {
     let mut trial = Trial::of_python("PROGRAMS/outcomes.py").without_shared_files();
@@ -245,7 +287,8 @@ fn what_cannot_be_replayed_is_named() {
     let site = Site::open(lane.cores());
     let program = build("unsafe_calls.c", &site);
     fs::write(site.path("wrapper"), format!("exec {} 3> by-script", program.display())).unwrap();
-    let outcome = site.holdfast("run", &format!("-n 1 sh {}", site.path("wrapper").display())).finish().succeeded();
+    let outcome = site.holdfast("run", "-n 1 env HOLDFAST_SCRIPTS=machine sh ../wrapper").finish().succeeded();
+    assert!(outcome.stderr.contains("was started by dash"), "{}", outcome.stderr);
     assert_eq!(outcome.stdout, "map: refused\npipe: refused\nsystem file: refused\n");
     for name in ["socket", "/dev/ptmx", "child process (true)", "/mapped", "/fifo", "/settings", "by-script"] {
         assert!(outcome.stderr.contains(name), "{name} is not named in:\n{}", outcome.stderr);

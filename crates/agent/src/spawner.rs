@@ -3,7 +3,6 @@
 use holdfast_protocol::JobId;
 use holdfast_shm::descriptors;
 use holdfast_wire::Program;
-use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
@@ -24,6 +23,7 @@ pub(crate) struct Spawn {
     /// Comes back with the result.
     pub serial: u64,
     pub rank: u32,
+    pub size: u32,
     pub runnable: Arc<Runnable>,
     pub scratch: PathBuf,
     /// What it inherits as [`descriptors::ALL`].
@@ -63,25 +63,12 @@ impl Spawner {
     }
 }
 
-fn program_command(spawn: &Spawn, installation: &Installation) -> Command {
-    let program = &spawn.runnable.program;
-    let mut environment = program.environment.clone();
-    program.needs.iter().for_each(|needs| needs.confine(&mut environment));
-    installation.add_library(&mut environment);
-    let mut command = Command::new(&program.path);
-    command.arg0(program.arguments.first().map_or(program.path.as_os_str(), OsString::as_os_str));
-    command.args(program.arguments.iter().skip(1)).env_clear().envs(environment);
-    command.env("HOLDFAST_RANK", spawn.rank.to_string()).env("HOLDFAST_JOB", spawn.job.to_string());
-    command.env("HOLDFAST_DIR", &program.directory);
-    command
-}
-
 fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Child, String> {
     spawn.runnable.fitness()?;
     let program = &spawn.runnable.program;
     let failed = |error: io::Error| format!("{} cannot be started: {error}", program.path.display());
     std::fs::create_dir_all(&spawn.scratch).map_err(failed)?;
-    let mut command = program_command(&spawn, installation);
+    let mut command = installation.rank_command(program, spawn.job, spawn.rank, spawn.size);
     let mut placed: Vec<_> = spawn.inherited.iter().map(AsRawFd::as_raw_fd).zip(descriptors::ALL).collect();
     if spawn.restored {
         command = Command::new(&installation.restorer);

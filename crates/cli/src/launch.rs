@@ -19,6 +19,7 @@ use signal_hook::iterator::Signals;
 use crate::console::{Outlet, say};
 use crate::contact::Contact;
 use crate::job_folder::{JobFolder, MAKE_WAY};
+use crate::program::rank_command;
 use crate::progress::Progress;
 use crate::spool::Spool;
 
@@ -111,7 +112,8 @@ impl Launch {
             progress.continue_from(&folder.events(), append_to(&folder.events())?);
         }
         let (owns_pool, diary) = (folder.is_none(), folder.as_ref().map(JobFolder::diary));
-        let settings = Settings { addresses, secret, history, task, owns_pool, diary, stdout, stderr, records };
+        let settings =
+            Settings { addresses, secret, history, task, owns_pool, diary, rank_command, stdout, stderr, records };
         let session = Session::new(settings)?;
         let signals = Signals::new(signals_to_heed(owns_pool))?;
         let (remote, stop_heeding) = (session.remote(), signals.handle());

@@ -1,12 +1,16 @@
 //! Finds the user's program, and fixes what it needs of a machine.
 
 use std::ffi::{OsStr, OsString};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_launcher::event::unix_time;
 use holdfast_platform::{Level, Needs, Processor};
+use holdfast_protocol::pool::JobSpec;
+use holdfast_protocol::{JobId, Rank};
 use holdfast_wire::Program;
 use rustix::fs::{Access, access};
 
@@ -31,6 +35,15 @@ pub fn needs(program: &Program, processors: &[Processor], ceiling: Level, any_pr
     holdfast_agent::Installation::find()?.add_library(&mut environment);
     Needs::choose(&program.path, &environment, processors, ceiling, any_processor)
         .map_err(|unfit| anyhow!("cannot run {}: {unfit}", program.path.display()))
+}
+
+/// The command that starts `rank`, as it is on this machine.
+pub fn rank_command(job: JobId, spec: &JobSpec, rank: Rank) -> io::Result<Command> {
+    let program: Program = holdfast_wire::decode(&spec.program).ok_or(io::ErrorKind::InvalidData)?;
+    let installation = holdfast_agent::Installation::find().map_err(io::Error::other)?;
+    let mut command = installation.rank_command(&program, job, rank.0, spec.size);
+    command.current_dir(&program.directory);
+    Ok(command)
 }
 
 /// Searches as a shell does, and then in the current directory as other MPIs do.

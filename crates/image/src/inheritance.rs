@@ -33,8 +33,9 @@ impl Inherited {
 static STREAMS: [Inherited; 3] = [const { Inherited::unknown() }; 3];
 static FOLDER: Inherited = Inherited::unknown();
 
+/// The number puts this before the other start-up code of the library, which may redirect the streams.
 #[used]
-#[unsafe(link_section = ".init_array")]
+#[unsafe(link_section = ".init_array.00101")]
 static AT_LOAD: extern "C" fn() = {
     extern "C" fn note() {
         STREAMS.iter().zip(0..).for_each(|(stream, number)| stream.set(status(number)));

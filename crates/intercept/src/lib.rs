@@ -3,7 +3,7 @@
 //! There are two ways in. Functions that need libc's own version behind them are *interposed*: exported under libc's
 //! name, which preloading makes win. Thin wrappers of system calls are *redirected*: once the process has attached,
 //! their entry points in libc jump to [`system_calls`], which also catches libc's calls to itself, as from stdio.
-//! In a process that never attaches, such as a wrapper script, the first kind pass through and the second do not exist.
+//! In a process that never attaches, such as a script's helper, the first kind pass through and the second do not exist.
 
 mod children;
 mod clocks;
@@ -14,9 +14,11 @@ mod loaded;
 mod python;
 mod random;
 mod redirect;
+mod stand_in;
 mod startup;
 mod system_calls;
 mod waits;
+mod wrappers;
 
 use holdfast_rank::Caller;
 

@@ -47,3 +47,14 @@ pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
         entries().any(|[tag, offset]| tag == DT_NEEDED && libraries.contains(&name(offset)))
     })
 }
+
+/// The folder that this library was loaded from, as the loader was told it.
+pub(crate) fn own_folder() -> Vec<u8> {
+    // SAFETY: the address is in this library, so the loader fills in its name, which lasts.
+    let path = unsafe {
+        let mut found: libc::Dl_info = std::mem::zeroed();
+        libc::dladdr(own_folder as *const c_void, &raw mut found);
+        CStr::from_ptr(found.dli_fname).to_bytes()
+    };
+    path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)].to_vec()
+}

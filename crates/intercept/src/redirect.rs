@@ -140,6 +140,7 @@ fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
         (&[c"mkstemps"], replacement!(|name, suffix| make_temporary(name, suffix, Some(0)))),
         (&[c"mkostemps"], replacement!(|name, suffix, flags| make_temporary(name, suffix, Some(flags)))),
         (&[c"mkdtemp"], make_temporary_folder),
+        (&[c"_exit"], same!(SYS_exit_group)),
         (&[c"uname"], same!(SYS_uname)),
         (&[c"kill"], same!(SYS_kill)),
         (&[c"tgkill"], same!(SYS_tgkill)),

@@ -17,6 +17,7 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
     unsafe {
         match number {
             _ if !from_program() => {}
+            libc::SYS_exit_group => arguments[0] = files::exit_code(first as c_int) as usize,
             libc::SYS_getpid => return Ok(identity::pid() as usize),
             libc::SYS_kill | libc::SYS_tgkill | libc::SYS_getpgid | libc::SYS_getsid | libc::SYS_sched_setaffinity => {
                 arguments[0] = identity::to_kernel(first as c_int) as usize;

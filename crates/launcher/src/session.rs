@@ -41,6 +41,9 @@ pub enum Task {
     Restart(JobSpec, Legacy),
 }
 
+/// Makes the command that starts a rank of a job, for a script that is to run at the launcher.
+pub type RankCommand = fn(JobId, &JobSpec, Rank) -> io::Result<std::process::Command>;
+
 /// What a session needs.
 pub struct Settings {
     /// Agents to ask when no news comes.
@@ -55,6 +58,8 @@ pub struct Settings {
     pub diary: Option<PathBuf>,
     /// The pool ends with this session, so it need not be told that the job has.
     pub owns_pool: bool,
+    /// How a rank starts.
+    pub rank_command: RankCommand,
     /// Takes the job's stdout.
     pub stdout: Box<dyn Sink>,
     /// Takes the job's stderr.
@@ -108,6 +113,7 @@ pub struct Session {
     stdout: Printer,
     stderr: Printer,
     files: FileService,
+    rank_command: RankCommand,
     diary: Option<Diary>,
     /// The diary's path, until the job is known and so whether it has an archive.
     unexamined: Option<PathBuf>,
@@ -173,6 +179,7 @@ impl Session {
             stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
             remote,
             files,
+            rank_command: settings.rank_command,
             diary,
             unexamined: settings.diary,
             archivist: None,
@@ -380,6 +387,10 @@ impl Session {
                     self.transcribe(|transcript| transcript.note_touch(touch, end));
                 }
                 Action::Flush { rank } => self.launcher.flush(Rank(rank)),
+                Action::StartScript { rank } => {
+                    let (id, job) = self.launcher.job().expect("seen above");
+                    self.files.start_script(rank, (self.rank_command)(id, &job.spec, Rank(rank)));
+                }
                 Action::Notice(text) => self.chronicle.warn(text),
                 Action::Failed(reason) => self.end(Ending::failure(reason)),
             }

@@ -8,6 +8,8 @@ use crate::runtime::World;
 /// What the runtime calls.
 #[derive(Clone, Copy)]
 pub struct Hooks {
+    /// Runs when a process is about to join a job.
+    pub before_attach: fn(),
     /// Runs once, when the process has joined a job under an agent.
     pub after_attach: fn(World),
     /// Runs inside the runtime, and must not call it.

@@ -3,6 +3,7 @@
 //! Whatever is built on these functions alone is deterministic, and so survives a restore without knowing of it.
 //! One thread calls them at a time.
 
+mod exec;
 mod heap;
 mod hooks;
 mod journal;
@@ -12,12 +13,13 @@ mod runtime;
 mod snapshot;
 mod streams;
 
+pub use exec::{luggage, prepare_exec};
 pub use heap::PrivateHeap;
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
 pub use hooks::{Hooks, arm_before_send, heard, set_hooks};
-pub use runtime::{Caller, World, attach, caller, recording, under_agent};
+pub use runtime::{Caller, World, attach, attach_until_exec, caller, recording, under_agent};
 
 use holdfast_protocol::Rank;
 use holdfast_shm::Note;

@@ -23,9 +23,11 @@ pub(crate) fn read_ticket() -> Option<Ticket> {
 }
 
 impl Link {
-    /// Takes the berth that the inherited ticket names.
-    pub fn open() -> Result<Link, String> {
-        let ticket = read_ticket().ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init")?;
+    /// Takes the berth that the inherited ticket names, unless the process has it and `held` its ticket through an `exec`.
+    pub fn open(held: Option<Ticket>) -> Result<Link, String> {
+        let is_new = held.is_none();
+        let ticket = held.or_else(read_ticket);
+        let ticket = ticket.ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init")?;
         for descriptor in descriptors::ALL {
             let _ = rustix::io::fcntl_setfd(inherited(descriptor), rustix::io::FdFlags::CLOEXEC);
         }
@@ -34,13 +36,15 @@ impl Link {
         let arena = Arena::join(memory, spill, doorbell).map_err(|error| format!("cannot map the log: {error}"))?;
         let mut link = Link { arena, ticket };
         let pid = rustix::process::getpid().as_raw_nonzero().get() as u32;
-        if link.berth().pid.swap(pid, SeqCst) != 0 {
+        if is_new && link.berth().pid.swap(pid, SeqCst) != 0 {
             return Err("this rank has already run an MPI program; start each with its own `holdfast run`".into());
         }
         // Under a wrapper script this process is not the agent's child, and would outlive a killed agent.
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
-        link.note(&Note::Running { pid });
+        if is_new {
+            link.note(&Note::Running { pid });
+        }
         Ok(link)
     }
 

@@ -6,11 +6,11 @@ use std::ops::{Deref, DerefMut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 
-use crate::hooks;
 use crate::journal::Journal;
 use crate::link::Link;
 use crate::readings::Readings;
 use crate::streams::Ports;
+use crate::{exec, hooks};
 
 /// This process's place in its job.
 #[derive(Clone, Copy, Debug)]
@@ -68,32 +68,51 @@ pub fn attach() -> World {
         if std::env::var_os("HOLDFAST_RANK").is_none() {
             return World { rank: 0, size: 1 };
         }
-        let link = Link::open().unwrap_or_else(|problem| {
-            eprintln!("holdfast: {problem}");
-            exit(1)
-        });
-        let world = World { rank: link.ticket.rank, size: link.ticket.size };
-        let runtime = Runtime {
-            link,
-            ports: Ports::default(),
-            journal: Journal::default(),
-            readings: Readings::default(),
-            snapshot_wanted: false,
-            snapshots_barred: false,
-            halted: false,
-            finalized: false,
-            unsent: 0,
-        };
-        // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
-        unsafe {
-            *SHARED.runtime.get() = Some(runtime);
-            libc::pthread_atfork(None, None, Some(detach_forked_child));
-        }
-        SHARED.thread.store(this_thread(), Relaxed);
-        SHARED.attached.store(true, Release);
+        hooks::run(|hooks| (hooks.before_attach)());
+        let world = join();
         hooks::run(|hooks| (hooks.after_attach)(world));
         world
     })
+}
+
+/// Joins the job only to talk to the launcher, and then call [`crate::prepare_exec`]. No hook runs, and since no thread
+/// uses MPI, nothing is recorded and no snapshot is taken.
+pub fn attach_until_exec() -> World {
+    let world = join();
+    SHARED.thread.store(0, Relaxed);
+    world
+}
+
+fn join() -> World {
+    let bequest = exec::bequest();
+    let link = Link::open(bequest.as_ref().map(|bequest| bequest.ticket.clone())).unwrap_or_else(|problem| {
+        eprintln!("holdfast: {problem}");
+        exit(1)
+    });
+    let world = World { rank: link.ticket.rank, size: link.ticket.size };
+    let mut runtime = Runtime {
+        link,
+        ports: Ports::default(),
+        journal: Journal::default(),
+        readings: Readings::default(),
+        snapshot_wanted: false,
+        snapshots_barred: false,
+        halted: false,
+        finalized: false,
+        unsent: 0,
+    };
+    if let Some(bequest) = bequest {
+        runtime.inherit(&bequest);
+        exec::close_bequest();
+    }
+    // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
+    unsafe {
+        *SHARED.runtime.get() = Some(runtime);
+        libc::pthread_atfork(None, None, Some(detach_forked_child));
+    }
+    SHARED.thread.store(this_thread(), Relaxed);
+    SHARED.attached.store(true, Release);
+    world
 }
 
 /// Whether this process has attached to an agent.

@@ -85,7 +85,7 @@ impl Runtime {
     }
 
     fn rejoin(&mut self) {
-        let link = Link::open().unwrap_or_else(|problem| {
+        let link = Link::open(None).unwrap_or_else(|problem| {
             eprintln!("holdfast: {problem}");
             exit(125)
         });

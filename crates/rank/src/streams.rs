@@ -46,6 +46,18 @@ impl Ends {
         self.latest
     }
 
+    pub fn places(&self) -> Vec<(Port, Cursor)> {
+        self.all.iter().filter_map(|end| Some((end.port, end.cursor?))).collect()
+    }
+
+    /// Goes on from [`Self::places`], on streams that have carried no message.
+    pub fn resume(&mut self, places: &[(Port, Cursor)]) {
+        for &(port, cursor) in places {
+            let index = self.index(port);
+            self.all[index] = End { port, offset: cursor.offset, messages: 0, cursor: Some(cursor) };
+        }
+    }
+
     pub fn offsets(&self) -> Vec<(Port, Offset)> {
         self.all.iter().map(|end| (end.port, end.offset)).collect()
     }

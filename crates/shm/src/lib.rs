@@ -8,6 +8,6 @@ mod outcomes;
 mod tape;
 
 pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure};
-pub use mail::{Mail, Note, Port, Ticket, descriptors};
+pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};
 pub use outcomes::{OutcomeHeader, collect_outcomes};
 pub use tape::{Cursor, TapeId};

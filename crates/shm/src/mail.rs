@@ -19,6 +19,8 @@ pub mod descriptors {
     pub const SNAPSHOT: RawFd = 1004;
     /// All of the above, in order.
     pub const ALL: [RawFd; 5] = [TICKET, ARENA[0], ARENA[1], ARENA[2], SNAPSHOT];
+    /// A file that holds a [`super::Bequest`], from an `exec` until the new program attaches.
+    pub const BEQUEST: RawFd = 1005;
 }
 
 /// A stream as one of its ends sees it.
@@ -57,6 +59,30 @@ impl Ticket {
 
     /// The ticket in these bytes, if they are one.
     pub fn decode(bytes: &[u8]) -> Option<Ticket> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// Where a process had come to when it replaced its program.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Bequest {
+    /// With its cursors moved on.
+    pub ticket: Ticket,
+    pub logs: Vec<(Port, Cursor)>,
+    pub sources: Vec<(Port, Cursor)>,
+    pub snapshot_wanted: bool,
+    /// Whatever else the new program must be told.
+    pub luggage: Vec<u8>,
+}
+
+impl Bequest {
+    /// The bytes of its file.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a bequest can be encoded")
+    }
+
+    /// The bequest in these bytes, if they are one.
+    pub fn decode(bytes: &[u8]) -> Option<Bequest> {
         postcard::from_bytes(bytes).ok()
     }
 }

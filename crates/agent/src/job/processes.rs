@@ -108,6 +108,7 @@ impl Job {
                 job: self.id,
                 serial,
                 rank: rank.0,
+                size: self.size,
                 runnable,
                 scratch: ticket.scratch,
                 inherited,

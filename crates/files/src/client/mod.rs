@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use rustix::io::{Errno, Result};
 
+use crate::wire::script::{Cue, Progress};
 use crate::wire::{self, Answer, FileId, Handle, Reply, Request, Status};
 use contents::{Cached, Opened};
 
@@ -65,6 +66,12 @@ impl<L: Link> Client<L> {
             self.doubt_contents(matches!(request, Request::Run { .. }));
         }
         self.exchange(request)
+    }
+
+    /// Asks something of the rank's script.
+    pub fn cue(&mut self, cue: Cue) -> Result<Progress> {
+        let Answer::Script(progress) = self.request(&Request::Script(cue))? else { unreachable!("it answers a cue") };
+        Ok(progress)
     }
 
     /// `stat` and `lstat`.

@@ -1,19 +1,22 @@
-//! Requests that may take any time, and so get a thread: reading standard input and running a command.
+//! Requests that may take any time, and so get a thread: reading standard input, and running a command or a script.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
 
 use super::disk;
+use super::script::{Groups, Script};
+use crate::wire::script::{Cue, Progress};
 use crate::wire::{Answer, Reply};
 
 const INPUT_CHUNK: usize = 1 << 20;
@@ -22,12 +25,37 @@ pub(super) struct Errands {
     wake: Arc<dyn Fn() + Send + Sync>,
     sender: Sender<(u32, Reply)>,
     finished: Receiver<(u32, Reply)>,
+    scripts: Waiting,
+    groups: Groups,
+}
+
+/// By rank, the scripts that wait for a cue.
+#[derive(Clone, Default)]
+struct Waiting(Arc<Mutex<HashMap<u32, Script>>>);
+
+impl Waiting {
+    fn take(&self, rank: u32) -> Option<Script> {
+        self.0.lock().expect("a panic aborts").remove(&rank)
+    }
+
+    fn put_back(&self, rank: u32, script: Script, progress: Progress) -> Answer {
+        if script.is_waiting() {
+            self.0.lock().expect("a panic aborts").insert(rank, script);
+        }
+        Answer::Script(progress)
+    }
+}
+
+impl Drop for Errands {
+    fn drop(&mut self) {
+        self.groups.kill_all();
+    }
 }
 
 impl Errands {
     pub fn new(wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (sender, finished) = channel();
-        Self { wake: Arc::new(wake), sender, finished }
+        Self { wake: Arc::new(wake), sender, finished, scripts: Waiting::default(), groups: Groups::default() }
     }
 
     pub fn poll_finished(&mut self) -> Option<(u32, Reply)> {
@@ -58,6 +86,23 @@ impl Errands {
             shell.stdin(Stdio::null()).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
             let wait_status = shell.status()?.into_raw();
             Ok(Answer::Ran { wait_status, stdout: contents(&stdout)?, stderr: contents(&stderr)? })
+        });
+    }
+
+    pub fn start_script(&self, rank: u32, command: std::io::Result<Command>) {
+        let (scripts, groups) = (self.scripts.clone(), self.groups.clone());
+        self.start(rank, move || {
+            let (script, progress) = Script::start(command?, rank == 0, groups)?;
+            Ok(scripts.put_back(rank, script, progress))
+        });
+    }
+
+    pub fn cue_script(&self, rank: u32, cue: Cue) {
+        let scripts = self.scripts.clone();
+        self.start(rank, move || {
+            let mut script = scripts.take(rank).ok_or(Errno::SRCH)?;
+            let progress = script.follow(&cue)?;
+            Ok(scripts.put_back(rank, script, progress))
         });
     }
 

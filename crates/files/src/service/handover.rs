@@ -75,6 +75,7 @@ impl FileService {
             Request::Remove { path, .. } => ("removing", path),
             Request::Rename { from, .. } => ("renaming", from),
             Request::Run { command, .. } => ("running", command),
+            Request::Script(_) => ("running", &b"its script"[..]),
             _ => return None,
         };
         Some(Doubt::Unrepeatable(format!("rank {rank} was {verb} {}", String::from_utf8_lossy(object))))

@@ -4,12 +4,14 @@ mod disk;
 mod errands;
 mod handover;
 mod open_files;
+mod script;
 mod touches;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 
+use crate::wire::script::Cue;
 use crate::wire::{self, Reply, Request};
 use errands::Errands;
 pub use handover::Doubt;
@@ -28,6 +30,9 @@ pub enum Action {
     /// Feed everything that `rank` has ever written up to now, and then call [`FileService::flushed`].
     #[allow(missing_docs)]
     Flush { rank: u32 },
+    /// Call [`FileService::start_script`] with the job's command as it is for `rank`.
+    #[allow(missing_docs)]
+    StartScript { rank: u32 },
     /// Tell the user.
     Notice(String),
     /// The job's output cannot be right: end the job with this message.
@@ -109,6 +114,11 @@ impl FileService {
         for waiter in std::mem::take(&mut stream.waiters) {
             self.advance(waiter);
         }
+    }
+
+    /// Answers [`Action::StartScript`].
+    pub fn start_script(&mut self, rank: u32, command: std::io::Result<std::process::Command>) {
+        self.errands.start_script(rank, command);
     }
 
     /// The next thing to do.
@@ -193,6 +203,13 @@ impl FileService {
             Request::Run { command, folder } => {
                 self.hold_for_errand(rank, request);
                 self.errands.run(rank, command, folder);
+            }
+            Request::Script(ref cue) => {
+                self.hold_for_errand(rank, request);
+                match cue {
+                    Cue::Start => self.actions.push_back(Action::StartScript { rank }),
+                    _ => self.errands.cue_script(rank, cue.clone()),
+                }
             }
             _ => {
                 let outcome = self.files.carry_out(rank, request);

@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::disk;
+use crate::wire::script::Cue;
 use crate::wire::{Answer, FileId, Handle, Request, Target, View};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
@@ -102,7 +103,7 @@ impl OpenFiles {
     /// The other ranks whose unsettled writes `request` could see or overwrite.
     pub fn owners_concerned(&self, rank: u32, request: &Request) -> BTreeSet<u32> {
         let id = match *request {
-            Request::Run { .. } => {
+            Request::Run { .. } | Request::Script(Cue::Exit { .. }) => {
                 return self.files.values().filter_map(|usage| usage.owner).filter(|&owner| owner != rank).collect();
             }
             Request::Open { path, .. }

@@ -9,6 +9,7 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use super::open_files::OpenFiles;
+use crate::wire::script::Cue;
 use crate::wire::{FileId, Request, Target};
 
 /// What a request does to a file or folder.
@@ -68,12 +69,13 @@ fn names(files: &OpenFiles, rank: u32, request: &Request) -> Vec<(PathBuf, Effec
         Request::MakeFolder { path, .. } | Request::Symlink { path, .. } => vec![at(path, !is_there(path))],
         Request::Remove { path, .. } => vec![at(path, is_there(path))],
         Request::Rename { from, to, .. } | Request::Link { from, to, .. } => vec![at(from, true), at(to, true)],
-        Request::Run { .. } => vec![("/".into(), Effect::Changes)],
+        Request::Run { .. } | Request::Script(Cue::Exit { .. }) => vec![("/".into(), Effect::Changes)],
         Request::Lock { .. }
         | Request::Close { .. }
         | Request::Persist { .. }
         | Request::Space { .. }
         | Request::Input
+        | Request::Script(_)
         | Request::Report { .. } => Vec::new(),
     }
 }

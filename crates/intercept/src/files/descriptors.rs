@@ -1,5 +1,6 @@
 //! The descriptors that are ours rather than the kernel's, and the calls on them.
 
+use holdfast_files::wire::script::Cue;
 use holdfast_files::wire::{Answer, Entry, Handle, Request, Target, Timestamp};
 use libc::c_int;
 use rustix::fs::{FileType, Mode, OFlags};
@@ -48,6 +49,8 @@ pub(super) enum Backing {
     Random,
     /// The launcher's standard input.
     Input(VecDeque<u8>),
+    /// A pipe of the script's, by the number that it has there, and what has been read ahead.
+    Pipe(c_int, VecDeque<u8>),
 }
 
 pub(super) enum Operation<'a> {
@@ -74,12 +77,12 @@ pub(super) enum Operation<'a> {
     Fail(Errno),
 }
 
-pub(super) fn borrowed(descriptor: c_int) -> Result<BorrowedFd<'static>> {
+pub(crate) fn borrowed(descriptor: c_int) -> Result<BorrowedFd<'static>> {
     // SAFETY: it is used for one call, which merely fails if the descriptor is not open.
     (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) }).ok_or(Errno::BADF)
 }
 
-fn on_placeholder(number: libc::c_long, [a, b, c]: [c_int; 3]) -> Result<usize> {
+pub(super) fn on_placeholder(number: libc::c_long, [a, b, c]: [c_int; 3]) -> Result<usize> {
     // SAFETY: the callers' system calls take integers alone, and act on descriptors as the program asked.
     unsafe { kernel::call(number, [a as usize, b as usize, c as usize, 0, 0, 0]) }
 }
@@ -151,6 +154,15 @@ impl Files {
         self.bind(on_placeholder(libc::SYS_fcntl, [descriptor, command, at_least])? as c_int, description)
     }
 
+    /// As `dup2`, but the kernel keeps a standard stream, so that the runtime's own complaints are still heard.
+    pub(super) fn alias(&mut self, descriptor: c_int, target: c_int) -> Result<()> {
+        let description = self.descriptors.get(&descriptor).ok_or(Errno::BADF)?.clone();
+        if target > 2 {
+            on_placeholder(libc::SYS_dup3, [descriptor, target, 0])?;
+        }
+        self.bind(target, description).map(drop)
+    }
+
     pub(super) fn path_of(&self, descriptor: c_int) -> Option<Vec<u8>> {
         match &self.descriptors.get(&descriptor)?.borrow().backing {
             Backing::Job { path, .. } => Some(path.clone()),
@@ -192,7 +204,15 @@ impl Files {
                 Ok(total)
             }
             Operation::Write { from, at, append } => {
-                let Backing::Job { handle, .. } = description.backing else { return Err(Errno::BADF) };
+                let handle = match description.backing {
+                    Backing::Job { handle, .. } => handle,
+                    Backing::Pipe(descriptor, _) => {
+                        let bytes = from.concat();
+                        let length = bytes.len();
+                        return self.transfer(Cue::Write { descriptor, bytes: bytes.into() }).map(|_| length);
+                    }
+                    _ => return Err(Errno::BADF),
+                };
                 let append = append || description.flags & libc::O_APPEND != 0;
                 let start = at.map_or(Ok(description.position), unsigned)?;
                 // The pieces of one call go as one, or another rank's append could come between them.
@@ -230,7 +250,7 @@ impl Files {
                     structures::put_entries(entries.as_deref().unwrap_or_default(), &mut description.position, into)
                 }
                 (Backing::Job { handle, path, .. }, operation) => self.operate_on_job_file(*handle, path, operation),
-                (Backing::Changing { .. } | Backing::Random | Backing::Input(_), Operation::Status(into)) => {
+                (_, Operation::Status(into)) => {
                     let mode = libc::S_IFCHR | 0o444;
                     Ok(into.put(holdfast_files::wire::Status { mode, links: 1, ..Default::default() }))
                 }
@@ -285,6 +305,12 @@ impl Files {
                 }
                 waiting.read(into).or(Err(Errno::IO))
             }
+            Backing::Pipe(descriptor, waiting) => {
+                if waiting.is_empty() && !into.is_empty() {
+                    *waiting = self.transfer(Cue::Read { descriptor: *descriptor })?.into();
+                }
+                waiting.read(into).or(Err(Errno::IO))
+            }
         }
     }
 
@@ -294,7 +320,7 @@ impl Files {
             _ => Ok(0),
         };
         let position = match from {
-            _ if matches!(description.backing, Backing::Input(_)) => return Err(Errno::SPIPE),
+            _ if matches!(description.backing, Backing::Input(_) | Backing::Pipe(..)) => return Err(Errno::SPIPE),
             libc::SEEK_SET => u64::try_from(offset).ok(),
             libc::SEEK_CUR => description.position.checked_add_signed(offset),
             libc::SEEK_END => size()?.checked_add_signed(offset),

@@ -7,9 +7,11 @@ mod decode;
 mod descriptors;
 mod names;
 mod places;
+mod script;
 mod structures;
 
 use holdfast_files::client::{Client, Link};
+use holdfast_files::wire::script::Setting;
 use holdfast_files::wire::{Answer, Request};
 use libc::c_long;
 use rustix::io::Result;
@@ -27,7 +29,9 @@ use descriptors::Descriptors;
 use names::Verdict;
 use places::Places;
 
-struct Launcher;
+pub(crate) use descriptors::borrowed;
+
+pub(crate) struct Launcher;
 
 impl Link for Launcher {
     fn send(&mut self, bytes: &[u8]) {
@@ -53,6 +57,7 @@ pub(crate) struct Files {
     reported: BTreeSet<String>,
     /// What the next temporary name is made from.
     name_seed: u64,
+    script: Option<script::Awaiting>,
 }
 
 struct Shared {
@@ -110,7 +115,7 @@ impl Drop for Entered {
     }
 }
 
-pub(crate) fn start(rank: u32) {
+pub(crate) fn start(rank: u32, setting: Option<Setting>) {
     let variable = |name| std::env::var_os(name).unwrap_or_default().as_bytes().to_vec();
     let launched_in = variable("HOLDFAST_DIR");
     let here = rustix::process::getcwd([]).map(std::ffi::CString::into_bytes).unwrap_or_default();
@@ -124,8 +129,10 @@ pub(crate) fn start(rank: u32) {
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
         folder: if at_start { launched_in } else { here },
         reported: BTreeSet::new(),
+        script: None,
     };
     files.review_inherited(rank == 0);
+    setting.into_iter().for_each(|setting| files.take_on(setting));
     *lock().expect("nothing has used files yet").0 = Some(files);
 }
 
@@ -162,6 +169,20 @@ pub(crate) fn settle() {
     if let Some(mut files) = lock() {
         files.client.settle();
     }
+}
+
+/// The code to end with, once the script that started the program has run to its end.
+pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
+    // A thread that fails must not wait for another, which may be blocked in MPI for ever.
+    (code == 0 || holdfast_rank::recording()).then(enter).flatten().map_or(code, |mut files| files.finish_script(code))
+}
+
+/// Writes to a descriptor of the kernel's.
+pub(crate) fn write_all(descriptor: impl std::os::fd::AsFd, mut bytes: &[u8]) -> Result<()> {
+    while !bytes.is_empty() {
+        bytes = &bytes[rustix::io::retry_on_intr(|| rustix::io::write(&descriptor, bytes))?..];
+    }
+    Ok(())
 }
 
 /// Tells the user, once, what this rank did that cannot be made safe. The text goes on from "rank 3 ".

@@ -1,5 +1,7 @@
 //! What a rank and the launcher say to each other about files: frames of a 32-bit length and a postcard value.
 
+pub mod script;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -150,6 +152,8 @@ pub enum Request<'a> {
         command: &'a [u8],
         folder: &'a [u8],
     },
+    /// Answered by [`Answer::Script`].
+    Script(script::Cue),
     /// One-way: something that the user must be told. Repeats from other ranks are dropped.
     Report {
         text: &'a str,
@@ -186,6 +190,7 @@ pub enum Answer {
     Entries(Vec<Entry>),
     Space(Space),
     Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf },
+    Script(script::Progress),
 }
 
 /// An open file as it is now.

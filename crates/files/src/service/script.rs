@@ -1,0 +1,169 @@
+//! One rank's wrapper script, as it runs at the launcher. Its calls block, so they are errands.
+
+use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex};
+
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::{self, Pid, PidfdFlags, Signal};
+
+use super::disk;
+use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reached, SOCKET_VARIABLE, Setting};
+use crate::wire::{FileId, frame};
+
+/// The process groups of scripts that may still have members.
+#[derive(Clone, Default)]
+pub(super) struct Groups(Arc<Mutex<Vec<Pid>>>);
+
+impl Groups {
+    fn change(&self, change: impl FnOnce(&mut Vec<Pid>)) {
+        change(&mut self.0.lock().expect("a panic aborts"));
+    }
+
+    pub fn kill_all(&self) {
+        self.change(|all| all.drain(..).for_each(|group| _ = process::kill_process_group(group, Signal::KILL)));
+    }
+}
+
+pub(super) struct Script {
+    child: Child,
+    groups: Groups,
+    /// Readable once the script has ended.
+    pidfd: OwnedFd,
+    /// Its stdout and stderr, until their ends, and what has come on each since the last cue.
+    output: [(Option<OwnedFd>, Vec<u8>); 2],
+    stand_in: Option<UnixStream>,
+}
+
+impl Script {
+    /// Runs `command` until it starts the MPI program or ends. Only the script that `has_input` reads the launcher's.
+    pub fn start(mut command: Command, has_input: bool, groups: Groups) -> io::Result<(Script, Progress)> {
+        let mut name = [0; 8];
+        rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
+        let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
+        let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
+        command.env(SOCKET_VARIABLE, name).process_group(0).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.stdin(if has_input { Stdio::inherit() } else { Stdio::null() }).spawn()?;
+        groups.change(|all| all.push(Pid::from_child(&child)));
+        let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
+        let mut streams = vec![id_at_launcher(0)];
+        for pipe in pipes.iter().flatten() {
+            rustix::io::ioctl_fionbio(pipe, true)?;
+            streams.push(Some(disk::status(rustix::fs::fstat(pipe)?).id));
+        }
+        let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
+        let mut script = Script { child, groups, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
+        let reached = script.await_program(listener, &streams)?;
+        let progress = script.progress(reached);
+        Ok((script, progress))
+    }
+
+    /// Whether it will take another cue.
+    pub fn is_waiting(&self) -> bool {
+        self.stand_in.is_some()
+    }
+
+    pub fn follow(&mut self, cue: &Cue) -> io::Result<Progress> {
+        let stand_in = self.stand_in.take().ok_or(Errno::SRCH)?;
+        (&stand_in).write_all(&frame(cue))?;
+        let reached = if let Cue::Exit { .. } = cue {
+            self.await_end()?
+        } else {
+            self.await_any(&[stand_in.as_fd()])?;
+            Reached::Transferred(script::receive(self.stand_in.insert(stand_in))?)
+        };
+        Ok(self.progress(reached))
+    }
+
+    fn await_program(&mut self, listener: UnixListener, streams: &[Option<FileId>]) -> io::Result<Reached> {
+        let ended = self.pidfd.try_clone()?;
+        let (stand_in, pid) = loop {
+            if self.await_any(&[listener.as_fd(), ended.as_fd()])? == 1 {
+                return self.await_end();
+            }
+            let (socket, _) = listener.accept()?;
+            let peer = socket_peercred(&socket)?;
+            if peer.uid == process::geteuid() {
+                break (socket, peer.pid);
+            }
+        };
+        drop(listener);
+        let Greeting { invocation, folder, descriptors, late } = script::receive(&stand_in)?;
+        let descriptors = origins(&descriptors, streams);
+        let has_pipes = descriptors.iter().any(|(_, origin)| matches!(origin, Origin::Pipe { .. }));
+        let awaited = has_pipes || pid != Pid::from_child(&self.child);
+        self.stand_in = Some(stand_in);
+        if !awaited {
+            // The script has become the program, so nothing of it is left to wait.
+            self.stand_in.take().expect("just put").write_all(&frame(&Cue::Exit { code: 0 }))?;
+            self.await_end()?;
+        }
+        Ok(Reached::Program(Box::new(invocation), Setting { folder, descriptors, awaited, late }))
+    }
+
+    fn await_end(&mut self) -> io::Result<Reached> {
+        self.await_any(&[self.pidfd.try_clone()?.as_fd()])?;
+        let (status, group) = (self.child.wait()?, Pid::from_child(&self.child));
+        if process::test_kill_process_group(group).is_err() {
+            self.groups.change(|all| all.retain(|other| *other != group));
+        }
+        Ok(Reached::End { code: status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(1) })
+    }
+
+    /// The index of the first of `awaited` to be readable. The script is not left to block on its output meanwhile.
+    fn await_any(&mut self, awaited: &[BorrowedFd]) -> io::Result<usize> {
+        loop {
+            let pipes = self.output.iter().filter_map(|(pipe, _)| pipe.as_ref().map(AsFd::as_fd));
+            let all = awaited.iter().copied().chain(pipes);
+            let mut all: Vec<_> = all.map(|watched| PollFd::from_borrowed_fd(watched, PollFlags::IN)).collect();
+            rustix::io::retry_on_intr(|| poll(&mut all, None))?;
+            let ready = all[..awaited.len()].iter().position(|watched| !watched.revents().is_empty());
+            self.take_output();
+            if let Some(index) = ready {
+                return Ok(index);
+            }
+        }
+    }
+
+    fn take_output(&mut self) {
+        for (pipe, bytes) in &mut self.output {
+            pipe.take_if(|pipe| {
+                let waiting = rustix::io::ioctl_fionread(&*pipe).unwrap_or(0);
+                bytes.reserve(waiting as usize + 1);
+                rustix::io::read(&*pipe, rustix::buffer::spare_capacity(bytes)) == Ok(0)
+            });
+        }
+    }
+
+    fn progress(&mut self, reached: Reached) -> Progress {
+        let [stdout, stderr] = self.output.each_mut().map(|(_, bytes)| std::mem::take(bytes).into());
+        Progress { reached, stdout, stderr }
+    }
+}
+
+fn id_at_launcher(descriptor: i32) -> Option<FileId> {
+    disk::status_at(format!("/proc/self/fd/{descriptor}").as_bytes(), true).ok().map(|status| status.id)
+}
+
+/// What each descriptor is to the rank, given what the script had as its standard `streams`.
+fn origins(found: &[Inherited], streams: &[Option<FileId>]) -> Vec<(i32, Origin)> {
+    let origin = |it: &Inherited| {
+        let stream = streams.iter().position(|stream| *stream == Some(it.id)).map(|index| index as i32);
+        let first = found.iter().find(|other| (other.id, &other.origin) == (it.id, &it.origin)).unwrap_or(it);
+        match stream {
+            _ if it.origin == Origin::Null => Origin::Null,
+            Some(stream) if stream != 0 || it.number == 0 => Origin::Standard(stream),
+            _ if first.number < it.number && stream.is_none() => Origin::Duplicate(first.number),
+            _ => it.origin.clone(),
+        }
+    };
+    // Whatever leaked from the user's shell into the launcher is none of the program's business.
+    let is_meant = |it: &&Inherited| it.number < 3 || id_at_launcher(it.number) != Some(it.id);
+    found.iter().filter(is_meant).map(|it| (it.number, origin(it))).collect()
+}

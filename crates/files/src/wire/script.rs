@@ -1,0 +1,129 @@
+//! A wrapper script runs at the launcher, where the job's files are, and so exactly once. When it starts the MPI
+//! program, that process is only a *stand-in*: it says how it was started, and the rank starts the program so.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::FileId;
+
+/// The variable that names the abstract socket on which the launcher waits for a script's stand-in.
+pub const SOCKET_VARIABLE: &str = "HOLDFAST_SCRIPT_SOCKET";
+
+/// What a rank asks of its script. All but the first are passed on to the stand-in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Cue {
+    Start,
+    /// The next bytes of an [`Origin::Pipe`].
+    Read {
+        descriptor: i32,
+    },
+    Write {
+        descriptor: i32,
+        bytes: ByteBuf,
+    },
+    /// The program has ended, and the script is to go on.
+    Exit {
+        code: i32,
+    },
+}
+
+/// The stand-in's answer to a read or a write.
+pub type Transfer = Result<ByteBuf, i32>;
+
+/// How far a cue took the script, and what it printed meanwhile.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Progress {
+    pub reached: Reached,
+    pub stdout: ByteBuf,
+    pub stderr: ByteBuf,
+}
+
+/// Where a script stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Reached {
+    Program(Box<Invocation>, Setting),
+    Transferred(Transfer),
+    /// The code is as a shell would give it.
+    End {
+        code: i32,
+    },
+}
+
+/// How the script started the program.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invocation {
+    /// Its absolute path.
+    pub executable: ByteBuf,
+    /// With its name first.
+    pub arguments: Vec<ByteBuf>,
+    /// Each as `NAME=value`.
+    pub environment: Vec<ByteBuf>,
+    /// The folder of Holdfast's libraries that the environment names, which may be another on the rank's machine.
+    pub libraries: ByteBuf,
+    /// None if unlimited.
+    pub stack_limit: Option<u64>,
+}
+
+/// What the program finds around it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setting {
+    /// Its working directory.
+    pub folder: ByteBuf,
+    /// By rising number.
+    pub descriptors: Vec<(i32, Origin)>,
+    /// The script waits for [`Cue::Exit`].
+    pub awaited: bool,
+    /// It was not seen to be the MPI program until it called `MPI_Init`.
+    pub late: bool,
+}
+
+/// What one of the program's descriptors is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Origin {
+    /// The rank's own stdin, stdout or stderr.
+    Standard(i32),
+    Null,
+    File {
+        path: ByteBuf,
+        flags: u32,
+        position: u64,
+    },
+    /// Anything else, which the stand-in reads and writes for the rank.
+    Pipe {
+        flags: u32,
+    },
+    /// A duplicate of this lower descriptor.
+    Duplicate(i32),
+}
+
+/// The first thing that a stand-in says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Greeting {
+    pub invocation: Invocation,
+    pub folder: ByteBuf,
+    pub descriptors: Vec<Inherited>,
+    pub late: bool,
+}
+
+/// A descriptor as the stand-in found it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Inherited {
+    pub number: i32,
+    pub id: FileId,
+    pub origin: Origin,
+}
+
+/// Reads one frame from a socket.
+pub fn receive<T: serde::de::DeserializeOwned>(mut socket: impl std::io::Read) -> std::io::Result<T> {
+    let mut header = [0; super::HEADER];
+    socket.read_exact(&mut header)?;
+    let mut body = vec![0; u32::from_le_bytes(header) as usize];
+    socket.read_exact(&mut body)?;
+    postcard::from_bytes(&body).map_err(|_| std::io::ErrorKind::InvalidData.into())
+}

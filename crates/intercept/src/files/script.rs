@@ -1,0 +1,102 @@
+//! The program's side of a script at the launcher: the descriptors that it was given, and the script's last part.
+
+use holdfast_files::wire::script::{Cue, Origin, Reached, Setting};
+use libc::c_int;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::{Errno, Result};
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use super::Files;
+use super::descriptors::{Backing, Operation, borrowed, on_placeholder};
+use super::names::{NameOperation, shown};
+
+/// Above those that a script can name, and those that the agent gives.
+const OUTPUT_FROM: c_int = 1010;
+const LOST: &str = "its script is gone, as it is after a launcher has been replaced";
+
+/// A script that waits for the program to end.
+pub(super) struct Awaiting {
+    /// The rank's own stdout and stderr, which the script prints to.
+    output: [OwnedFd; 2],
+}
+
+impl Files {
+    /// Gives the program what its script opened for it.
+    pub(super) fn take_on(&mut self, setting: Setting) {
+        let own = |number| borrowed(number).and_then(|stream| rustix::io::fcntl_dupfd_cloexec(stream, OUTPUT_FROM));
+        let output = [1, 2].map(|number| own(number).expect("a rank starts with its streams open"));
+        for (number, origin) in &setting.descriptors {
+            if let Err(error) = self.inherit(*number, origin, &output) {
+                let name = if let Origin::File { path, .. } = origin { shown(path) } else { "a descriptor".into() };
+                holdfast_rank::abort(1, &format!("cannot pass {name} from a script to its rank: {error}"));
+            }
+        }
+        if setting.late {
+            self.report(
+                "was not seen to be an MPI program until MPI_Init, so what it does before that was done twice. If it \
+                 is Python, start it with `python -m mpi4py`"
+                    .into(),
+            );
+        }
+        self.folder = setting.folder.into_vec();
+        self.script = setting.awaited.then_some(Awaiting { output });
+    }
+
+    fn inherit(&mut self, number: c_int, origin: &Origin, output: &[OwnedFd; 2]) -> Result<()> {
+        let opened = match *origin {
+            Origin::Standard(stream) if stream == number => return Ok(()),
+            Origin::Standard(stream) => return self.replace(number, &output[stream as usize - 1]),
+            Origin::Null => {
+                let null = rustix::fs::open(c"/dev/null", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+                // It may have the very number, which dropping it would close.
+                let moved = rustix::io::fcntl_dupfd_cloexec(&null, OUTPUT_FROM);
+                drop(null);
+                return self.replace(number, &moved?);
+            }
+            Origin::Duplicate(original) => return self.alias(original, number),
+            Origin::Pipe { flags } => self.install(Backing::Pipe(number, Default::default()), flags as c_int)? as c_int,
+            Origin::File { ref path, flags, position } => {
+                let opened = self.at_launcher(path, NameOperation::Open { flags: flags as c_int, mode: 0 })? as c_int;
+                self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
+                opened
+            }
+        };
+        if opened != number {
+            self.alias(opened, number)?;
+            self.operate(opened, Operation::Close)?;
+        }
+        Ok(())
+    }
+
+    fn replace(&mut self, number: c_int, with: &OwnedFd) -> Result<()> {
+        self.forget(number as u32..=number as u32);
+        on_placeholder(libc::SYS_dup3, [with.as_raw_fd(), number, 0]).map(drop)
+    }
+
+    /// Reads from or writes to one of the script's pipes.
+    pub(super) fn transfer(&mut self, cue: Cue) -> Result<Vec<u8>> {
+        let Some(Reached::Transferred(transfer)) = self.cue(cue) else {
+            let advice = "redirect to a file rather than a pipe";
+            holdfast_rank::abort(1, &format!("a rank cannot use its pipe, because {LOST}; {advice}"))
+        };
+        transfer.map(|bytes| bytes.into_vec()).map_err(Errno::from_raw_os_error)
+    }
+
+    /// Lets the script go on after the program, and gives the code that the rank ends with.
+    pub(super) fn finish_script(&mut self, code: c_int) -> c_int {
+        match self.script.is_some().then(|| self.cue(Cue::Exit { code })) {
+            Some(Some(Reached::End { code })) => return code,
+            Some(_) => self.report(format!("has ended, but {LOST}. Any commands after the program have not been run")),
+            None => {}
+        }
+        code
+    }
+
+    fn cue(&mut self, cue: Cue) -> Option<Reached> {
+        let progress = self.client.cue(cue).ok()?;
+        for (stream, bytes) in self.script.as_ref()?.output.iter().zip([&progress.stdout, &progress.stderr]) {
+            super::write_all(stream, bytes).ok();
+        }
+        Some(progress.reached)
+    }
+}

@@ -1,0 +1,124 @@
+//! The MPI program's process, when a script starts it at the launcher. None of the program runs in it: it says how it
+//! was started, serves the script's pipes to the rank, and ends as the rank does.
+
+use holdfast_files::wire::script::{self, Cue, Greeting, Inherited, Invocation, Origin, SOCKET_VARIABLE, Transfer};
+use holdfast_files::wire::{FileId, frame};
+use rustix::fs::{FileType, OFlags, SeekFrom};
+use rustix::io::{FdFlags, retry_on_intr};
+use rustix::process::{self, Resource, Signal};
+use std::io::{self, Write};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::net::{SocketAddr, UnixStream};
+use std::sync::OnceLock;
+
+use crate::files::{borrowed, write_all};
+use crate::loaded;
+
+const READ_MAX: usize = 1 << 20;
+
+/// Taken as the process is loaded, before it can change its folder or its descriptors.
+static GREETING: OnceLock<(SocketAddr, Greeting)> = OnceLock::new();
+
+/// Whether this process belongs to a script at the launcher. If so, it gets ready to stand in.
+pub(crate) fn prepare() -> bool {
+    let Some(name) = std::env::var_os(SOCKET_VARIABLE) else { return false };
+    if let (Ok(address), Ok(greeting)) = (SocketAddr::from_abstract_name(name.as_bytes()), greeting()) {
+        GREETING.get_or_init(|| (address, greeting));
+    }
+    true
+}
+
+/// Never returns, unless the script's one MPI program has been started already.
+pub(crate) fn stand_in(late: bool) {
+    let Some((address, greeting)) = GREETING.get() else { return };
+    let Ok(launcher) = UnixStream::connect_addr(address) else { return };
+    if !rustix::net::sockopt::socket_peercred(&launcher).is_ok_and(|peer| peer.uid == process::geteuid()) {
+        return;
+    }
+    // SAFETY: ignoring a signal has no preconditions.
+    unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
+    let code = serve(&launcher, Greeting { late, ..greeting.clone() }).unwrap_or_else(|_| {
+        // The launcher has gone, and the script must not carry on as if the program had ended.
+        process::kill_current_process_group(Signal::KILL).ok();
+        1
+    });
+    // SAFETY: it has no preconditions.
+    unsafe { libc::_exit(code) }
+}
+
+/// Runs in `MPI_Init`, in a process that was not seen to be the MPI program.
+pub(crate) fn stand_in_late() {
+    if std::env::var_os(SOCKET_VARIABLE).is_some() {
+        stand_in(true);
+        eprintln!("holdfast: this rank has already run an MPI program; start each with its own `holdfast run`");
+        // SAFETY: it has no preconditions.
+        unsafe { libc::_exit(1) }
+    }
+}
+
+fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {
+    launcher.write_all(&frame(&greeting))?;
+    loop {
+        let transfer: Transfer = match script::receive(launcher)? {
+            Cue::Read { descriptor } => read(descriptor),
+            Cue::Write { descriptor, bytes } => write_all(borrowed(descriptor)?, &bytes).map(|()| Vec::new()),
+            Cue::Exit { code } => {
+                // The script shares these positions, and must write on after what the rank wrote.
+                for it in greeting.descriptors.iter().filter(|it| is_written_file(&it.origin)) {
+                    rustix::fs::seek(borrowed(it.number)?, SeekFrom::End(0)).ok();
+                }
+                return Ok(code);
+            }
+            Cue::Start => unreachable!("the launcher follows that cue itself"),
+        }
+        .map(Into::into)
+        .map_err(|error| error.raw_os_error());
+        launcher.write_all(&frame(&transfer))?;
+    }
+}
+
+fn is_written_file(origin: &Origin) -> bool {
+    matches!(origin, Origin::File { flags, .. } if *flags as i32 & libc::O_ACCMODE != libc::O_RDONLY)
+}
+
+fn read(descriptor: i32) -> rustix::io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(READ_MAX);
+    retry_on_intr(|| rustix::io::read(borrowed(descriptor)?, rustix::buffer::spare_capacity(&mut bytes)))?;
+    Ok(bytes)
+}
+
+fn greeting() -> io::Result<Greeting> {
+    let strings = |path| -> io::Result<Vec<_>> {
+        let bytes = std::fs::read(path)?;
+        Ok(bytes.split_inclusive(|&byte| byte == 0).map(|text| text[..text.len() - 1].to_vec().into()).collect())
+    };
+    let invocation = Invocation {
+        executable: std::env::current_exe()?.into_os_string().into_vec().into(),
+        arguments: strings("/proc/self/cmdline")?,
+        environment: strings("/proc/self/environ")?,
+        libraries: loaded::own_folder().into(),
+        stack_limit: process::getrlimit(Resource::Stack).current,
+    };
+    let listing = rustix::fs::open(c"/proc/self/fd", OFlags::CLOEXEC, rustix::fs::Mode::empty())?;
+    let numbers =
+        rustix::fs::Dir::new(listing)?.filter_map(|entry| entry.ok()?.file_name().to_str().ok()?.parse().ok());
+    let descriptors = numbers.filter_map(examine).collect();
+    Ok(Greeting { invocation, folder: process::getcwd([])?.into_bytes().into(), descriptors, late: false })
+}
+
+fn examine(number: i32) -> Option<Inherited> {
+    let file = borrowed(number).ok()?;
+    rustix::io::fcntl_getfd(file).ok().filter(|flags| !flags.contains(FdFlags::CLOEXEC))?;
+    let status = rustix::fs::fstat(file).ok()?;
+    let flags = (rustix::fs::fcntl_getfl(file).ok()? & (OFlags::ACCMODE | OFlags::APPEND)).bits();
+    let origin = match FileType::from_raw_mode(status.st_mode) {
+        FileType::CharacterDevice if status.st_rdev == rustix::fs::makedev(1, 3) => Origin::Null,
+        FileType::RegularFile | FileType::Directory if status.st_nlink > 0 => {
+            let path = rustix::fs::readlink(format!("/proc/self/fd/{number}"), []).ok()?.into_bytes().into();
+            Origin::File { path, flags, position: rustix::fs::tell(file).ok()? }
+        }
+        _ => Origin::Pipe { flags },
+    };
+    Some(Inherited { number, id: FileId { device: status.st_dev, inode: status.st_ino }, origin })
+}

@@ -1,0 +1,111 @@
+//! What a rank's machine runs before the MPI program. A shell script is handed to the launcher; anything else is named.
+
+use holdfast_files::client::Client;
+use holdfast_files::wire::script::{Cue, Invocation, Reached, SOCKET_VARIABLE, Setting};
+use holdfast_files::wire::{frame, script};
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::ffi::{CString, OsStr};
+use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use crate::files::{self, Launcher};
+use crate::loaded;
+
+const SHELLS: [&str; 11] = ["sh", "dash", "bash", "ksh", "ksh93", "mksh", "zsh", "csh", "bsd-csh", "tcsh", "perl"];
+/// These only start their command, and touch no file.
+const HARMLESS: [&str; 9] = ["env", "nice", "ionice", "chrt", "taskset", "numactl", "stdbuf", "setarch", "timeout"];
+
+/// This process is the one that [`first_wrapper`] names.
+static IS_FIRST: AtomicBool = AtomicBool::new(false);
+
+/// A file that holds the name of the first program of this rank that may have used files without joining.
+fn first_wrapper() -> PathBuf {
+    holdfast_rank::scratch_dir().join("wrapper")
+}
+
+/// Runs as a process that is not seen to be the MPI program is loaded. In a script's shell it never returns.
+pub(crate) fn meet() {
+    let path = std::env::current_exe().unwrap_or_default();
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    // The program's own children have no ticket.
+    if HARMLESS.contains(&&*name) || holdfast_rank::launched().is_none() || first_wrapper().exists() {
+        return;
+    }
+    if SHELLS.contains(&&*name) && std::env::var_os("HOLDFAST_SCRIPTS").is_none_or(|place| place != "machine") {
+        hand_to_launcher();
+    }
+    let noted = rustix::fs::open(first_wrapper(), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR);
+    IS_FIRST.store(noted.and_then(|file| files::write_all(file, name.as_bytes())).is_ok(), Relaxed);
+}
+
+/// Tells the user, now that the program has attached, of a wrapper that ran on this machine.
+pub(crate) fn report() {
+    if let Some(name) = std::fs::read_to_string(first_wrapper()).ok().filter(|_| !IS_FIRST.load(Relaxed)) {
+        files::report(|| {
+            format!(
+                "was started by {name}, which runs on the rank's machine. Files that it and its other children write \
+                 are not protected, and what it does around or after the program is lost if the rank is restored. \
+                 A shell script runs exactly once, at the launcher, unless HOLDFAST_SCRIPTS=machine"
+            )
+        });
+    }
+}
+
+/// The setting that the script gave the program, if this process is what [`meet`] made of the shell.
+pub(crate) fn setting() -> Option<Setting> {
+    script::receive(&holdfast_rank::luggage()?[..]).ok()
+}
+
+fn hand_to_launcher() -> ! {
+    let rank = holdfast_rank::attach_until_exec().rank;
+    let progress = Client::new(Launcher).cue(Cue::Start).unwrap_or_else(|error| {
+        holdfast_rank::abort(1, &format!("the launcher cannot run the script of rank {rank}: {error}"))
+    });
+    std::io::stdout().write_all(&progress.stdout).and_then(|()| std::io::stdout().flush()).ok();
+    std::io::stderr().write_all(&progress.stderr).ok();
+    match progress.reached {
+        Reached::Program(invocation, setting) => {
+            rustix::process::chdir(&setting.folder[..]).ok();
+            holdfast_rank::prepare_exec(frame(&setting));
+            let (error, path) = (exec(&invocation), OsStr::from_bytes(&invocation.executable).display());
+            let advice = "the program must be at the same path on every machine";
+            holdfast_rank::abort(1, &format!("rank {rank} cannot start {path} on its machine: {error}; {advice}"))
+        }
+        Reached::End { code: 0 } => holdfast_rank::abort(
+            1,
+            &format!("rank {rank} ended without calling MPI_Init; Holdfast runs MPI programs that are built for MPICH"),
+        ),
+        Reached::End { code } => {
+            holdfast_rank::abort(code, &format!("the script of rank {rank} exited with code {code} before MPI_Init"))
+        }
+        Reached::Transferred(_) => unreachable!("nothing was read or written"),
+    }
+}
+
+fn exec(invocation: &Invocation) -> std::io::Error {
+    let maximum = getrlimit(Resource::Stack).maximum;
+    let current = [invocation.stack_limit, maximum].into_iter().flatten().min();
+    setrlimit(Resource::Stack, Rlimit { current, maximum }).ok();
+    let text = |bytes: &[u8]| CString::new(bytes).expect("made of C strings");
+    let variables = invocation.environment.iter().filter(|it| !it.starts_with(SOCKET_VARIABLE.as_bytes()));
+    let environment: Vec<_> = variables.map(|it| text(&with_own_libraries(it, &invocation.libraries))).collect();
+    let arguments: Vec<_> = invocation.arguments.iter().map(|it| text(it)).collect();
+    let list = |all: &[CString]| -> Vec<_> { all.iter().map(|it| it.as_ptr()).chain([std::ptr::null()]).collect() };
+    // SAFETY: both lists are of C strings that outlive the call, and end with a null.
+    unsafe {
+        libc::execve(text(&invocation.executable).as_ptr(), list(&arguments).as_ptr(), list(&environment).as_ptr())
+    };
+    std::io::Error::last_os_error()
+}
+
+/// One of the loader's variables, with this machine's folder of Holdfast's libraries in place of the launcher's.
+fn with_own_libraries(variable: &[u8], launchers: &[u8]) -> Vec<u8> {
+    let found = variable.windows(launchers.len().max(1)).position(|window| window == launchers);
+    match found.filter(|_| variable.starts_with(b"LD_")) {
+        Some(at) => [&variable[..at], &loaded::own_folder(), &variable[at + launchers.len()..]].concat(),
+        None => variable.to_vec(),
+    }
+}
