@@ -1,15 +1,14 @@
 //! The time of one message, and of one launch.
 
 use std::collections::BTreeMap;
-use std::process::Command;
 
 use holdfast_testbed::job::Job;
-use holdfast_testbed::pool::Pool;
+use holdfast_testbed::pool::{Pool, address_of};
 use holdfast_testbed::site::Site;
 use holdfast_testbed::{cores, programs};
 
 use crate::statistics::{median, with_all};
-use crate::workload::{describe_host, pinned_pool};
+use crate::workload::{checkpoints_saved, describe_host, pinned_pool};
 
 const SOURCE: &str = "bench/pingpong.c";
 
@@ -32,26 +31,34 @@ pub struct PingPong {
     warm_up: u32,
 }
 
-/// Runs the ping-pong on a pool and by a rival command in turn, and prints both.
-fn compare(options: &PingPong, pool: &Pool, rival: &mut Command) {
-    let ours = programs::compile(SOURCE, &pool.site.path("work"));
-    let mut times: BTreeMap<u64, [Vec<f64>; 2]> = BTreeMap::new();
-    let mut record = |who: usize, job: Job| {
-        for line in job.finish().succeeded().stdout.lines() {
-            let parsed = line.split_once(' ').and_then(|(bytes, time)| Some((bytes.parse().ok()?, time.parse().ok()?)));
-            let (bytes, time) = parsed.expect("a size and a time");
-            times.entry(bytes).or_default()[who].push(time);
-        }
-    };
-    rival.arg(options.warm_up.to_string());
+/// A way to start the ping-pong, given its argument.
+type Contender<'a> = (&'a str, &'a dyn Fn(&str) -> Job);
+
+/// Runs the ping-pong on a pool and by its rivals in turn, and prints all.
+fn compare(options: &PingPong, pool: &Pool, rivals: &[Contender]) {
+    let program = programs::compile(SOURCE, &pool.site.path("work"));
+    let ours = |warm_up: &str| pool.holdfast("run", &format!("-n 2 {program} {warm_up}"));
+    let contenders = [&[("Holdfast", &ours as _)], rivals].concat();
+    let (mut times, mut saved) = (BTreeMap::<u64, Vec<Vec<f64>>>::new(), Vec::new());
     for _ in 0..options.runs.repeats {
-        record(0, pool.site.start("rival", rival));
-        record(1, pool.holdfast("run", &format!("-n 2 {ours} {}", options.warm_up)));
+        for (who, (_, start)) in contenders.iter().enumerate() {
+            let outcome = start(&options.warm_up.to_string()).finish().succeeded();
+            saved.extend((who == 0).then(|| checkpoints_saved(&outcome, 2)));
+            for line in outcome.stdout.lines() {
+                let parsed =
+                    line.split_once(' ').and_then(|(bytes, time)| Some((bytes.parse().ok()?, time.parse().ok()?)));
+                let (bytes, time) = parsed.expect("a size and a time");
+                times.entry(bytes).or_insert_with(|| vec![Vec::new(); contenders.len()])[who].push(time);
+            }
+        }
     }
-    for (bytes, [theirs, ours]) in times {
-        let ratio = median(&ours) / median(&theirs);
-        println!("{bytes:>8} B: {} us against {} us, {ratio:.2}x", with_all(&ours), with_all(&theirs));
+    for (bytes, times) in times {
+        println!("{bytes:>8} B: {} us", with_all(&times[0]));
+        for ((rival, _), theirs) in rivals.iter().zip(&times[1..]) {
+            println!("{:>15.2}x {rival}, {} us", median(&times[0]) / median(theirs), with_all(theirs));
+        }
     }
+    println!("checkpoints saved a rank: {saved:?}");
 }
 
 pub fn pingpong(options: &PingPong) -> Result<(), String> {
@@ -64,21 +71,35 @@ pub fn pingpong(options: &PingPong) -> Result<(), String> {
 }
 
 fn inside(options: &PingPong) -> Result<(), String> {
-    println!("\nInside a machine of 2 cores, logging on, against MPICH:");
+    println!("\nInside a machine of 2 cores, logging on:");
     let pool = pinned_pool(3, 2, 2)?;
-    let mut mpich = pool.site.command(pool.host("m1"), "mpiexec.mpich");
-    compare(options, &pool, mpich.args(["-n", "2", "./pingpong"]));
+    let mpich = |warm_up: &str| {
+        let mut command = pool.site.command(pool.host("m1"), "mpiexec.mpich");
+        pool.site.start("rival", command.args(["-n", "2", "./pingpong", warm_up]))
+    };
+    compare(options, &pool, &[("MPICH", &mpich)]);
     Ok(())
 }
 
 fn between(options: &PingPong) -> Result<(), String> {
-    println!("\nBetween machines of 2 cores on a bridge, against Open MPI over loopback TCP:");
+    println!("\nBetween machines of 2 cores on a bridge, encrypted:");
     let pool = pinned_pool(3, 2, 1)?;
-    programs::compile_with("mpicc.openmpi", SOURCE, &pool.site.path("work/open"))
+    let site = &pool.site;
+    programs::compile_with("mpicc.openmpi", SOURCE, &site.path("work/open"))
         .map_err(|problem| format!("{problem}; this comparison needs openmpi-bin and libopenmpi-dev"))?;
-    let mut open = pool.site.command(pool.host("m1"), "mpiexec.openmpi");
-    open.args("--allow-run-as-root --bind-to none --mca pml ob1 --mca btl tcp,self -n 2 ./open".split(' '));
-    compare(options, &pool, &mut open);
+    // Open MPI starts its daemon on the second machine through a remote shell. A named pipe stands in for that.
+    std::fs::write(site.path("work/remote-shell"), "shift; echo \"$@\" >orders").map_err(|error| error.to_string())?;
+    let mut serve = site.command(pool.host("m2"), "sh");
+    let _server = site.start("remote-shell", serve.args(["-c", "mkfifo orders; while true; do sh orders; done"]));
+    let open_mpi = |placement: &[&str], warm_up: &str| {
+        let mut command = site.command(pool.host("m1"), "mpiexec.openmpi");
+        command.args("--allow-run-as-root --bind-to none --mca pml ob1 --mca btl tcp,self -n 2".split(' '));
+        site.start("rival", command.args(placement).args(["./open", warm_up]))
+    };
+    let hosts = format!("{},{}", address_of("m1"), address_of("m2"));
+    let apart = |warm_up: &str| open_mpi(&["--host", &hosts, "--mca", "plm_rsh_agent", "sh remote-shell"], warm_up);
+    let together = |warm_up: &str| open_mpi(&[], warm_up);
+    compare(options, &pool, &[("Open MPI over the same bridge", &apart), ("Open MPI over loopback TCP", &together)]);
     Ok(())
 }
 

@@ -1,7 +1,5 @@
 //! What protection costs when nothing fails.
 
-use holdfast_testbed::event::Kind;
-
 use crate::statistics::{median, with_all};
 use crate::workload::{self, Workload};
 
@@ -51,11 +49,10 @@ fn run(workload: &Workload, contender: Contender, steps: u64) -> (String, f64) {
         Contender::Global => workload.launch("global", steps),
     };
     let outcome = job.finish().succeeded();
-    let saved = outcome.history.kinds().filter(|kind| matches!(kind, Kind::Saved { .. })).count();
     println!(
         "{contender:?}, {steps} steps: {:.2} s, {:.1} checkpoints saved a rank, {} false alarms",
         outcome.elapsed.as_secs_f64(),
-        saved as f64 / workload.ranks as f64,
+        workload::checkpoints_saved(&outcome, workload.ranks),
         outcome.history.lost().count()
     );
     (outcome.stdout.clone(), outcome.elapsed.as_secs_f64())

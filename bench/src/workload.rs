@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use holdfast_testbed::event::Kind;
 use holdfast_testbed::job::{Job, Outcome};
 use holdfast_testbed::pool::{Hardware, Pool};
 use holdfast_testbed::site::Site;
@@ -77,6 +78,11 @@ pub fn pinned_pool(machines: usize, cores_each: usize, slots: usize) -> Result<P
     };
     let founders: Vec<_> = all[..needed].chunks(cores_each).map(hardware).collect();
     Ok(Pool::found(Site::open(&all[needed.min(all.len() - 1)..]), &founders))
+}
+
+/// How many checkpoints a job saved of each of its ranks, on average.
+pub fn checkpoints_saved(outcome: &Outcome, ranks: usize) -> f64 {
+    outcome.history.kinds().filter(|kind| matches!(kind, Kind::Saved { .. })).count() as f64 / ranks as f64
 }
 
 /// Says what gave the figures.
