@@ -190,9 +190,10 @@ impl Pool {
         files.filter_map(|file| Some((file.path().to_owned(), file.metadata().ok()?.blocks() * 512))).collect()
     }
 
-    /// Bytes in use on a machine's disk.
+    /// Bytes in use on a machine's disk, in files with a name or without.
     pub fn disk_usage(&self, machine: &str) -> u64 {
-        self.files(machine).iter().map(|(_, size)| size).sum()
+        let processes = self.booted.get(machine).map_or(Vec::new(), |booted| booted.host.processes());
+        self.files(machine).iter().map(|(_, size)| size).sum::<u64>() + crate::process::nameless_files(&processes)
     }
 
     /// `A,B,C`: three machines with power, those that nothing was done to first.

@@ -83,23 +83,30 @@ pub(crate) fn in_namespace(namespace: &PathBuf) -> impl Iterator<Item = Process>
 /// Bytes of private and shared memory that these processes hold together, without the page cache.
 pub(crate) fn memory(processes: &[Process]) -> u64 {
     let (mut private, mut mapped) = (0, 0);
-    let mut held = HashMap::new();
     for process in processes {
         let sizes = fs::read_to_string(format!("/proc/{}/smaps_rollup", process.id)).unwrap_or_default();
         let bytes = |key| value(&sizes, key).and_then(|size| size.trim_end_matches(" kB").parse::<u64>().ok());
         private += bytes("Pss_Anon:").unwrap_or(0) * 1024;
         mapped += bytes("Pss_Shmem:").unwrap_or(0) * 1024;
-
-        // Shared memory also lives on unmapped, for as long as a descriptor holds it.
-        for descriptor in fs::read_dir(format!("/proc/{}/fd", process.id)).into_iter().flatten().flatten() {
-            let target = fs::read_link(descriptor.path()).unwrap_or_default();
-            let target = target.to_string_lossy();
-            if (target.starts_with("/memfd:") || target.starts_with("/dev/shm/"))
-                && let Ok(file) = fs::metadata(descriptor.path())
-            {
-                held.insert((file.dev(), file.ino()), file.blocks() * 512);
-            }
-        }
     }
-    private + mapped.max(held.values().sum())
+    // Shared memory also lives on unmapped, for as long as a descriptor holds it.
+    private + mapped.max(held_open(processes, is_shared_memory))
+}
+
+/// Bytes of disk in files that have no name, and so are in no folder's listing. A log spills to such a file.
+pub(crate) fn nameless_files(processes: &[Process]) -> u64 {
+    held_open(processes, |target| target.ends_with(" (deleted)") && !is_shared_memory(target))
+}
+
+fn is_shared_memory(target: &str) -> bool {
+    target.starts_with("/memfd:") || target.starts_with("/dev/shm/")
+}
+
+/// The space taken by the open files whose paths are `wanted`, each counted once.
+fn held_open(processes: &[Process], wanted: impl Fn(&str) -> bool) -> u64 {
+    let listings = processes.iter().flat_map(|process| fs::read_dir(format!("/proc/{}/fd", process.id)));
+    let descriptors = listings.flatten().flatten().map(|descriptor| descriptor.path());
+    let files = descriptors.filter(|path| wanted(&fs::read_link(path).unwrap_or_default().to_string_lossy()));
+    let sizes = files.flat_map(fs::metadata).map(|file| ((file.dev(), file.ino()), file.blocks() * 512));
+    sizes.collect::<HashMap<_, _>>().values().sum()
 }

@@ -152,6 +152,8 @@ fn a_machine_is_cut_off_replaced_and_rejoins_when_the_cut_heals() {
     trial.assert_survivors_kept_their_processes();
     trial.pool.heal();
     trial.pool.until_status("it rejoined", |status| status.machines.len() == MACHINES);
+    // Its old processes must meet a job that still runs.
+    trial.job.until_printed(2);
     trial.finish();
 }
 

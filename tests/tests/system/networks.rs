@@ -14,6 +14,8 @@ fn goes_on_despite(fault: impl FnOnce(&mut Trial, &str, &str)) {
     trial.job.until_printed(10);
     trial.job.until_all_saved(RANKS);
     trial.pool.heal();
+    // What the fault held back must meet a job that still runs.
+    trial.job.until_printed(2);
     trial.finish();
 }
 
