@@ -2,6 +2,7 @@
 
 mod churn;
 mod crowd;
+mod drain;
 mod goodput;
 mod latency;
 mod plot;
@@ -25,6 +26,8 @@ enum Benchmark {
     Goodput(goodput::Options),
     /// Stalls, promises and goodput of a run made elsewhere, from its events and a list of its losses
     Analyse(report::Options),
+    /// The time and the stall for draining a machine, or the speed after shrinking to half and growing back
+    Drain(drain::Options),
     /// The solver, protected but undisturbed, against stock MPICH
     Undisturbed(undisturbed::Options),
     /// One-way times inside a machine against MPICH, and between machines against Open MPI over TCP
@@ -39,6 +42,7 @@ fn main() -> ExitCode {
     let verdict = match Benchmark::parse() {
         Benchmark::Goodput(options) => goodput::measure(&options),
         Benchmark::Analyse(options) => report::analyse(&options),
+        Benchmark::Drain(options) => drain::measure(&options),
         Benchmark::Undisturbed(options) => undisturbed::measure(&options),
         Benchmark::Pingpong(options) => latency::pingpong(&options),
         Benchmark::Launch(options) => latency::launch(&options),
