@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::Sender;
 
 use holdfast_protocol::event::{self as protocol, RankEvent};
-use holdfast_protocol::pool::Members;
+use holdfast_protocol::pool::{Members, name_ranks};
 use holdfast_protocol::{Epoch, Launcher, MachineId, Rank, View};
 
 use crate::event::{Event, Record};
@@ -72,6 +72,11 @@ impl Chronicle {
                     self.warn(format!("machine {} is passed over: {reason}", members.name(machine)));
                 }
             }
+            protocol::Event::RolledBack(lost) => self.warn(format!(
+                "every rank goes back to its saved checkpoint, survivors too: the machine and both holders of {} were \
+                 lost together, and their disks may lack clock readings or other outcomes that the rest have acted on",
+                name_ranks(&lost)
+            )),
             protocol::Event::Paused(reason) => self.note(Event::Paused { reason }),
             protocol::Event::Resumed => self.note(Event::Resumed),
         }

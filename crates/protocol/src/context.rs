@@ -13,6 +13,8 @@ pub(crate) struct Context<'a> {
     pub id: JobId,
     pub job: &'a Job,
     pub members: &'a Members,
+    /// The latest view in which this node has heard from a machine that has since departed.
+    pub departed_heard_in: View,
     outbox: &'a mut Outbox,
 }
 
@@ -20,7 +22,8 @@ impl<'a> Context<'a> {
     /// None unless the job is running.
     pub fn new(node: &'a mut Node, id: JobId, now: Millis) -> Option<Context<'a>> {
         let job = node.pool.jobs.get(&id).filter(|job| job.ending.is_none())?;
-        Some(Context { now, me: node.me, id, job, members: &node.pool.members, outbox: &mut node.outbox })
+        let (members, departed_heard_in) = (&node.pool.members, node.departed_heard_in);
+        Some(Context { now, me: node.me, id, job, members, departed_heard_in, outbox: &mut node.outbox })
     }
 
     pub fn post(&self, rank: Rank) -> &'a Post {

@@ -35,9 +35,16 @@ pub enum RankEvent {
 /// What happened to a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
-    Rank { rank: Rank, epoch: Epoch, machine: MachineId, what: RankEvent },
+    Rank {
+        rank: Rank,
+        epoch: Epoch,
+        machine: MachineId,
+        what: RankEvent,
+    },
     Lost(MachineId),
     PassedOver(MachineId, String),
+    /// Survivors go back too, since outcomes of these ranks that they may depend on are gone.
+    RolledBack(Vec<Rank>),
     Paused(String),
     Resumed,
 }

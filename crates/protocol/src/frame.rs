@@ -143,6 +143,8 @@ pub enum StreamFrame {
         bytes: Bytes,
         checksum: u32,
         stamp: Stamp,
+        /// The bytes depend only on outcomes that are stamped below this.
+        depends: Stamp,
         replayable: Offset,
     },
     Credit(Offset),

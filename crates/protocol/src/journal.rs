@@ -43,6 +43,11 @@ impl Journal {
         self.marks.last().copied().unwrap_or(Mark { stamp: 0, end: self.start, polled: 0 })
     }
 
+    /// All of its outcomes are stamped below this.
+    pub fn outcomes_below(&self) -> Stamp {
+        Some(self.tip().stamp).filter(|stamp| *stamp > 0).map_or(0, |stamp| stamp + 1)
+    }
+
     /// Whether a rank can replay from `offset`.
     pub fn covers(&self, offset: Offset) -> bool {
         (self.start..=self.end()).contains(&offset)

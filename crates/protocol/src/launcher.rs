@@ -202,7 +202,12 @@ impl Launcher {
         let me = self.node.me;
         self.job =
             self.job.or_else(|| self.node.pool.jobs.iter().find(|(_, job)| job.launcher.1 == me).map(|(id, _)| *id));
+        let view = self.node.pool.view;
         let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) else { return };
+        if let Some(cause) = context.job.cause_of_rollback(view) {
+            mark("survivors go back");
+            self.news.ready.push_back(Event::RolledBack(cause.to_vec()));
+        }
         match self.errand.take() {
             Some(Errand::Submit(_)) => self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &[], &[]),
             Some(Errand::Attach { sent, received, .. } | Errand::Restart { sent, received, .. }) => {

@@ -14,11 +14,13 @@ use crate::lineage::{Kinship, Lineage};
 use crate::manifest::{Holding, Parcel};
 use crate::marks::mark;
 use crate::node::Node;
-use crate::pool::{Change, Decree, JobDecree, MachineSpec, Pool};
+use crate::pool::{Change, Decree, MachineSpec, Pool};
 use crate::share::Share;
 
 /// A job is revived only when no machine has come or gone for this long, so that the best copies are there to choose.
 const REVIVE_AFTER: Millis = 3_000;
+/// A rescue that has neither succeeded nor failed this long after the wait for copies is given up.
+const RESCUE_WITHIN: Millis = 10_000;
 /// A disk that was full is tried again after this long.
 const DISK_RETRY: Millis = 120_000;
 
@@ -277,7 +279,10 @@ impl Machine {
                 }
                 // A machine that replays the ledger from its start sees revivals that its disk is already past.
                 Change::Revived { job, below } if self.standing == Standing::Member => {
-                    self.shares.entry(job).and_modify(|share| share.keep.conclude_revival(below));
+                    self.shares.entry(job).and_modify(|share| {
+                        let Pool { jobs, view, .. } = &self.node.pool;
+                        share.keep.conclude_revival(&jobs[&job], *view, below)
+                    });
                 }
                 Change::Revived { .. } => {}
             }
@@ -374,13 +379,11 @@ impl Machine {
                 continue;
             }
             let since = *self.stranded_since.entry(id).or_insert(now);
-            let layout = job.layout;
             let calm = now >= since.max(self.membership_changed.0) + REVIVE_AFTER;
-            let overdue = now >= since + job.spec.wait_for_copies;
-            if (calm || overdue) && job.can_revive(&pool.members) {
-                outbox.proposals.push(Decree::Job(id, JobDecree::Revive { layout }));
-            } else if overdue {
-                outbox.proposals.push(Decree::Job(id, JobDecree::GiveUp { layout }));
+            let deadline = since + job.spec.wait_for_copies;
+            if calm || now >= deadline {
+                let remedy = job.remedy(&pool.members, now >= deadline, now >= deadline + RESCUE_WITHIN);
+                outbox.proposals.extend(remedy.map(|decree| Decree::Job(id, decree)));
             }
         }
     }

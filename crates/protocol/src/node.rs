@@ -59,6 +59,9 @@ pub(crate) struct Node {
     unapplied: VecDeque<Decree>,
     /// Job frames by sender, each waiting for this node to reach its view.
     waiting: BTreeMap<MachineId, VecDeque<(View, Era, JobId, JobFrame)>>,
+    /// The latest view in which a job frame was taken from each live node, and from any that has departed.
+    heard_in: BTreeMap<MachineId, View>,
+    pub departed_heard_in: View,
     /// The view in which decrees were last asked for, and when.
     asked: Option<(View, Millis)>,
     proposed: Vec<(Decree, Millis)>,
@@ -82,6 +85,8 @@ impl Node {
             doubts_seat_until: 0,
             unapplied: VecDeque::new(),
             waiting: BTreeMap::new(),
+            heard_in: BTreeMap::new(),
+            departed_heard_in: 0,
             asked: None,
             proposed: Vec::new(),
             proposals_made: 0,
@@ -168,6 +173,11 @@ impl Node {
     pub fn apply_next(&mut self) -> Option<Vec<Change>> {
         let decree = self.unapplied.pop_front()?;
         let changes = self.pool.apply(&decree);
+        for change in &changes {
+            if let Change::Departed { machine, .. } = change {
+                self.departed_heard_in = self.departed_heard_in.max(self.heard_in.remove(machine).unwrap_or(0));
+            }
+        }
         self.history.push(decree);
         self.heed_majority_news();
         Some(changes)
@@ -230,6 +240,9 @@ impl Node {
                 self.waiting.remove(&from);
             }
             if self.lineage.admits(era, sent_in) {
+                if !self.pool.members.has_departed(from) {
+                    self.heard_in.insert(from, sent_in);
+                }
                 return Some((from, job, frame));
             }
         }

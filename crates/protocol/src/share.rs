@@ -170,6 +170,7 @@ impl Share {
 
     /// This machine has been given up. Only what it holds for others is worth keeping.
     pub fn evict(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        self.tenants.iter().for_each(|(rank, tenant)| self.keep.remember(*rank, tenant.epoch, tenant.journal.clone()));
         self.close_departed(context, host);
         self.door.turn_away(context, host, true);
         self.keep.stop_following();
@@ -215,6 +216,7 @@ impl Share {
         }
         self.streams.stamp = self.streams.stamp.max(tip.stamp).max(manifest.stamp);
         self.streams.exposed = self.streams.stamp;
+        self.streams.inherit(journal.outcomes_below().max(manifest.relied_on));
         let mut sent = manifest.sent.clone();
         for (stream, range) in &mut sent {
             range.start =
@@ -385,6 +387,7 @@ impl Share {
             let tenant = self.tenants.get_mut(&rank).expect("only started ranks have outcomes");
             if tenant.journal.record(self.streams.stamp, bytes, polled) {
                 (self.gate.unsent, self.streams.exposed) = (true, self.streams.stamp);
+                self.streams.depends = self.streams.depends.max(tenant.journal.outcomes_below());
             }
         });
     }
@@ -428,6 +431,8 @@ impl Share {
             self.roll_call.advance(context);
             self.streams.stamp = self.streams.stamp.max(self.roll_call.call.number);
             self.streams.relied_on = self.streams.relied_on.max(self.roll_call.call.relied_on);
+            // So may output, on a machine that has heard the next call.
+            self.streams.inherit(self.roll_call.call.settled);
         }
         if std::mem::take(&mut self.roll_call.fresh_order) {
             self.work_before_generation = Some(host.gauges().checkpoint_work);
@@ -437,10 +442,18 @@ impl Share {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });
         self.door.advance(context);
+        if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
+            self.keep.take_inventory(context, self.streams.depends_on_departed(context));
+        }
         self.keep.advance(context, host);
         if protected {
             self.answer_call(context, host);
         }
+    }
+
+    /// Whether a rank's holders were lost before it was restored here, so that it is about to be stranded.
+    fn has_orphans(&self, context: &Context) -> bool {
+        self.restores.keys().any(|rank| context.post(*rank).sources(context.members).next().is_none())
     }
 
     /// Answers once this machine's outcomes from before the call are held, and those that it holds are on disk.
@@ -454,16 +467,18 @@ impl Share {
         let member = &context.members.live[&context.me];
         // A full disk is being replaced as a holder, which may itself need roll calls.
         let written = self.keep.is_durable(ticket) || member.disk_full && self.keep.is_dispensable(context);
-        // A rank whose holders were lost before it was restored is about to be stranded.
-        let orphaned = self.restores.keys().any(|rank| context.post(*rank).sources(context.members).next().is_none());
-        if !written || orphaned || !self.gate.has_passed(barrier) || !self.roll_call.has_heard_children() {
+        if !written
+            || self.has_orphans(context)
+            || !self.gate.has_passed(barrier)
+            || !self.roll_call.has_heard_children()
+        {
             return;
         }
         let gauges = self.gauges(host);
         let log_floor = self.at_save.log_bytes.min(gauges.log_bytes);
         self.at_save.log_bytes = log_floor;
         let mut tally = Tally {
-            outcomes_below: self.keep.outcomes_below(),
+            outcomes_below: context.job.past_voids(self.streams.depends.max(self.keep.outcomes_below())),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             wants_generation: gauges.log_bytes > (gauges.log_budget / 2).max(log_floor + gauges.log_budget / 4),
             hurry: self.gate.is_awaited(),

@@ -55,7 +55,7 @@ impl Scenario {
             disk: pick(rng, &[1, 10, 150]),
             transfer: pick(rng, &[5, 50, 600]),
         };
-        Scenario {
+        let mut scenario = Scenario {
             slots: pick(rng, &[1, 2, 2, 4]),
             cores: pick(rng, &[1, 1, 4]),
             zones: pick(rng, &[0, 0, 2, 3]),
@@ -68,7 +68,16 @@ impl Scenario {
             faults,
             calm_at: 25_000,
             ..Scenario::plain(seed, machines, 1)
+        };
+        let during = |rng: &mut Rng| scenario.jobs[0].at + rng.u64(..span * 3 / 2);
+        if rng.u32(..16) == 0 {
+            scenario.faults.push((When::At(during(rng)), Fault::Suspend(pick(rng, &[100, 2_000, 17_000]))));
         }
+        if machines > 5 && rng.bool() {
+            let at = during(rng);
+            scenario.faults.extend(copyset_faults(rng, at));
+        }
+        scenario
     }
 }
 
@@ -99,6 +108,24 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         min_machines: if rng.u32(..4) == 0 { rng.u32(1..=machines as u32) } else { machines.min(3) as u32 / 2 + 1 },
         checkpoint_every: pick(rng, &[Some(300), Some(700), Some(700), Some(1_500), None]),
     }
+}
+
+/// Strikes a rank's machine and both of its holders, at once or within moments. Most of them come back.
+fn copyset_faults(rng: &mut Rng, at: Millis) -> Vec<(When, Fault)> {
+    let (rank, kinds) = (rng.u32(..10), pick(rng, &[[6, 6, 6, 6], [6, 6, 8, 8], [3, 3, 3, 3], [6, 6, 3, 1]]));
+    let strike = |target| {
+        let lasting = rng.u64(2_000..12_000);
+        match pick(rng, &kinds) {
+            1 => Fault::Destroy(target),
+            3 => Fault::Restart(target, DiskFate::Same, lasting),
+            6 => Fault::Pause(target, lasting),
+            _ => Fault::Isolate { targets: vec![target], outwards: true, inwards: true, lasting },
+        }
+    };
+    let mut faults = [Target::HostOf(rank), Target::HolderOf(rank, 0), Target::HolderOf(rank, 1)].map(strike).to_vec();
+    rng.shuffle(&mut faults);
+    let later = faults.split_off(rng.usize(1..=3));
+    vec![(When::At(at), Fault::Burst(faults)), (When::At(at + rng.u64(..2_500)), Fault::Burst(later))]
 }
 
 fn target(rng: &mut Rng) -> Target {

@@ -121,6 +121,8 @@ pub enum Fault {
     Drain(Target),
     /// A job's launcher dies, and another attaches.
     ReplaceLauncher(usize, Millis),
+    /// The user suspends every job, and resumes it.
+    Suspend(Millis),
     /// Several at once. Targets are found before any of them strikes.
     Burst(Vec<Fault>),
 }

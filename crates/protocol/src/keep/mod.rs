@@ -11,7 +11,7 @@ use crate::ids::*;
 use crate::journal::{Journal, Mark, Piece};
 use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
-use crate::pool::{Holder, Testimony};
+use crate::pool::{Holder, Job, Origin, Post, Testimony};
 
 /// The file of records is written afresh after this many appends, or at a new checkpoint.
 const APPENDS: u32 = 4096;
@@ -68,6 +68,8 @@ pub(crate) struct Keep {
     estates: BTreeMap<Rank, Estate>,
     /// The last batch from each machine, and where the journals stood before it.
     last_batches: BTreeMap<MachineId, (Testimony, Tips)>,
+    /// The journals of the ranks that ran here when this machine was given up, until those run again.
+    own_journals: BTreeMap<Rank, (Epoch, Journal)>,
     /// In which revival, of which rank and to whom a journal has been sent.
     lent: BTreeSet<(View, Rank, MachineId)>,
     stored: BTreeSet<Parcel>,
@@ -97,8 +99,8 @@ impl Keep {
     }
 
     pub fn outcomes_below(&self) -> Stamp {
-        let tips = self.estates.values().filter(|estate| estate.following).map(|estate| estate.journal.tip());
-        tips.filter(|tip| tip.stamp > 0).map(|tip| tip.stamp + 1).max().unwrap_or(0)
+        let followed = self.estates.values().filter(|estate| estate.following);
+        followed.map(|estate| estate.journal.outcomes_below()).max().unwrap_or(0)
     }
 
     /// The machines whose ranks are held.
@@ -116,6 +118,7 @@ impl Keep {
                 self.estates.entry(rank).or_default();
             }
         }
+        self.own_journals.retain(|rank, (epoch, _)| context.post(*rank).epoch == *epoch);
         let before = self.estates.len();
         self.estates.retain(|rank, estate| {
             let Some(post) = context.job.post(*rank) else { return false };
@@ -173,9 +176,12 @@ impl Keep {
         }
     }
 
-    pub fn conclude_revival(&mut self, below: Stamp) {
-        self.last_batches.clear();
-        for estate in self.estates.values_mut() {
+    pub fn conclude_revival(&mut self, job: &Job, view: View, below: Stamp) {
+        let is_revived = |post: &Post| post.origin == Origin::Revival && post.current_since == view;
+        let is_revived = |rank: Rank| job.post(rank).is_some_and(is_revived);
+        // A batch may have been in flight from a machine that is still there.
+        self.last_batches.values_mut().for_each(|(_, before)| before.retain(|(rank, _)| !is_revived(*rank)));
+        for (_, estate) in self.estates.iter_mut().filter(|(rank, _)| is_revived(**rank)) {
             estate.journal.cut_below(below);
             estate.checkpoints.provisional = None;
         }

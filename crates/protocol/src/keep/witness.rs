@@ -7,7 +7,7 @@ use crate::ids::*;
 use crate::journal::Journal;
 use crate::manifest::Holding;
 use crate::marks::mark;
-use crate::pool::{Claim, Job, JobDecree, Members};
+use crate::pool::{Account, Claim, Job, JobDecree, Members, whole};
 
 impl Keep {
     pub(super) fn testify(&mut self, context: &mut Context) {
@@ -16,16 +16,40 @@ impl Keep {
             let testimony = self.last_batches.get(&lost).map(|(said, _)| said.clone()).unwrap_or_default();
             context.propose(JobDecree::Testify { lost, witness, testimony });
         }
-        let Some((revival, heard)) = context.job.inventory_of(witness) else { return };
-        let held = context.job.ranks().filter(|(_, post)| post.is_on_disk_of(witness, context.members));
-        let held: Vec<_> = held.map(|(rank, _)| rank).collect();
-        let claims: Vec<_> = held.iter().map(|rank| self.claim(*rank)).collect();
+    }
+
+    /// Keeps the journal of a rank that ran here. If its holders are lost too, nobody else may have all of it.
+    pub fn remember(&mut self, rank: Rank, epoch: Epoch, journal: Journal) {
+        self.own_journals.insert(rank, (epoch, journal));
+    }
+
+    /// Has its say in a revival or a rescue. `depends` is what this machine's own ranks have from departed machines.
+    pub fn take_inventory(&mut self, context: &mut Context, depends: Stamp) {
+        let (job, members, witness) = (context.job, context.members, context.me);
+        let Some((revival, heard)) = job.inventory_of(witness) else { return };
+        let rescued = job.in_rescue(members);
+        let is_summoned = rescued.as_ref().is_some_and(|ranks| job.rescue_witnesses(ranks, members).contains(&witness));
+        let ranks = rescued.unwrap_or_else(|| job.ranks().map(|(rank, _)| rank).collect());
+        let held = ranks.into_iter().filter(|rank| context.post(*rank).is_on_disk_of(witness, members));
+        let claims: Vec<_> = held.map(|rank| self.claim(rank)).collect();
         // A borrowed journal is claimed only once it is on disk, since its lender may be struck off.
         let written = !self.reshaped && self.is_durable(self.replacing);
-        if !held.is_empty() && heard.is_none_or(|heard| written && heard != claims) {
-            context.propose(JobDecree::Inventory { revival, witness, claims });
+        if (is_summoned || !claims.is_empty()) && heard.is_none_or(|heard| written && heard != claims) {
+            let journals = self.own_journals.iter().map(|(rank, (_, journal))| (*rank, journal.start())).collect();
+            let outcomes_below = depends.max(self.to_be_replayed(context));
+            let account = Account { outcomes_below, departed_heard_in: context.departed_heard_in, journals };
+            context.propose(JobDecree::Inventory { revival, witness, claims, account });
         }
-        self.lend_journals(context, revival);
+        self.lend_journals(context, revival, is_summoned);
+    }
+
+    /// What the journals depend on that no running process has added to, and so no other machine may account for.
+    fn to_be_replayed(&self, context: &Context) -> Stamp {
+        let followed = self.estates.iter().filter(|(_, estate)| estate.following);
+        let orphaned = followed.filter(|(rank, estate)| {
+            estate.host.is_none() || estate.journal.tip().stamp < first_stamp(context.post(**rank).current_since)
+        });
+        orphaned.map(|(_, estate)| estate.journal.outcomes_below()).max().unwrap_or(0)
     }
 
     /// The ranks whose first holder this is.
@@ -48,10 +72,10 @@ impl Keep {
         let blank = Estate::default();
         let estate = self.estates.get(&rank).unwrap_or(&blank);
         let manifest = &estate.checkpoints.usable;
-        let whole = manifest.parcels().all(|parcel| self.stored.contains(&parcel));
+        let intact = manifest.parcels().all(|parcel| self.stored.contains(&parcel));
         Claim {
             rank,
-            checkpoint: (whole && estate.is_sound()).then_some((manifest.generation, manifest.journal)),
+            checkpoint: (intact && estate.is_sound()).then_some((manifest.generation, manifest.journal)),
             journal_start: estate.journal.start(),
             settled: estate.settled,
             relied_on: estate.relied_on.max(manifest.relied_on),
@@ -59,13 +83,15 @@ impl Keep {
     }
 
     /// A rank that went on after losing its holders has its checkpoint with the old ones, and its journal with the new.
-    fn lend_journals(&mut self, context: &mut Context, revival: View) {
+    fn lend_journals(&mut self, context: &mut Context, revival: View, in_rescue: bool) {
         self.lent.retain(|(during, ..)| *during == revival);
-        for &rank in &context.job.stranded {
-            let Some(Estate { journal, settled, .. }) = self.estates.get(&rank) else { continue };
+        for &rank in context.job.borrowing() {
+            let own = self.own_journals.get(&rank).filter(|_| in_rescue).map(|(_, journal)| (journal, whole(revival)));
+            let held = self.estates.get(&rank).map(|estate| (&estate.journal, estate.settled));
+            let Some((journal, settled)) = own.or(held) else { continue };
             for other in context.post(rank).heirs(context.members) {
-                if other != context.me && self.lent.insert((revival, rank, other)) {
-                    context.send(other, JobFrame::Lend { revival, rank, settled: *settled, journal: journal.clone() });
+                if (other != context.me || own.is_some()) && self.lent.insert((revival, rank, other)) {
+                    context.send(other, JobFrame::Lend { revival, rank, settled, journal: journal.clone() });
                 }
             }
         }

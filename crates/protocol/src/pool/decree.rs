@@ -62,7 +62,7 @@ pub struct Testimony {
     pub received_as: MachineId,
 }
 
-/// What a machine has of one rank, when a whole job goes back to its checkpoints.
+/// What a machine has of one rank, when it is to be had from the disks.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub rank: Rank,
@@ -74,6 +74,17 @@ pub struct Claim {
     pub settled: Stamp,
     /// Outcomes stamped below this are known to have been relied on.
     pub relied_on: Stamp,
+}
+
+/// What a machine depends on and remembers, when ranks are to be rescued.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    /// Whatever it has from departed machines depends only on outcomes stamped below this.
+    pub outcomes_below: Stamp,
+    /// The latest view in which it has heard from a machine that has since departed.
+    pub departed_heard_in: View,
+    /// The ranks that it ran when it was given up, and where its journals of them start.
+    pub journals: Vec<(Rank, Offset)>,
 }
 
 /// How a rank's process died.
@@ -165,6 +176,10 @@ pub enum JobDecree {
         layout: View,
         image_bytes: u64,
     },
+    /// Find out whether the stranded ranks alone can go back to what their holders have returned with.
+    Rescue {
+        layout: View,
+    },
     /// Take every rank back to what the disks have.
     Revive {
         layout: View,
@@ -173,6 +188,7 @@ pub enum JobDecree {
         revival: View,
         witness: MachineId,
         claims: Vec<Claim>,
+        account: Account,
     },
     /// The copies that stranded ranks need have not come back.
     GiveUp {

@@ -19,8 +19,15 @@ pub(super) struct Inquest {
 enum Finding {
     Pending,
     Stranded(Vec<Rank>),
-    /// The last batch that counts, and each rank's holders.
-    Concluded(Batch, Vec<Vec<Holder>>),
+    Concluded(Verdict),
+}
+
+pub(super) struct Verdict {
+    lost: MachineId,
+    /// The last batch that counts.
+    last: Batch,
+    pub ranks: Vec<Rank>,
+    holders: Vec<Vec<Holder>>,
 }
 
 /// The live holders; and if none of them is ready, those that were given up but have come back alive.
@@ -54,34 +61,34 @@ impl Inquest {
         last - Batch::from(missed)
     }
 
-    /// The holders that a rank with no ready one can be restored from after all. Every one of them must be back, or
-    /// the machine might have sent later batches to those that are not.
-    fn reinstated(&self, post: &Post, members: &Members, cut: Batch) -> Option<Vec<Holder>> {
-        let mut holders = Vec::new();
-        for holder in &post.holders {
-            let machine = members.heir_to_memory(holder.machine)?;
-            let said = &self.heard[&machine];
-            if holder.ready && said.batch >= cut && (said.batch == 0 || said.received_as == holder.machine) {
-                holders.push(Holder { machine, ready: true, wanted: true });
-                mark("a holder that was given up is reinstated");
-            }
-        }
-        (!holders.is_empty()).then_some(holders)
+    /// The holders that a rank with no ready one can be restored from after all. The machine might have sent later
+    /// batches to those that are not back; these do not matter if nobody has heard from it in the view that allowed them.
+    fn reinstated(&self, post: &Post, members: &Members, cut: Batch, heard_in: Option<View>) -> Option<Vec<Holder>> {
+        let all_are_back = post.holders.iter().all(|holder| members.heir_to_memory(holder.machine).is_some());
+        let reinstate = |holder: &Holder| {
+            let returner = post.returner(holder, members)?;
+            let said = &self.heard[&returner.machine];
+            let has_cut = said.batch >= cut && (said.batch == 0 || said.received_as == holder.machine);
+            let has_last = all_are_back || heard_in.is_some() && heard_in < members.departed_in(holder.machine);
+            (has_cut && has_last).then_some(returner).inspect(|_| mark("a holder that was given up is reinstated"))
+        };
+        Some(post.holders.iter().filter_map(reinstate).collect::<Vec<_>>()).filter(|holders| !holders.is_empty())
     }
 
-    fn find(&self, job: &Job, members: &Members) -> Finding {
+    fn find(&self, lost: MachineId, job: &Job, members: &Members, heard_in: Option<View>) -> Finding {
         if self.awaited(job, members).next().is_some() {
             return Finding::Pending;
         }
         let cut = self.cut();
         let holders_of = |post: &Post| match post.sources(members).next() {
             Some(_) => Some(post.holders.clone()),
-            None => self.reinstated(post, members, cut),
+            None => self.reinstated(post, members, cut, heard_in),
         };
         let holders: Vec<_> = self.posts(job).map(holders_of).collect();
         let stranded: Vec<_> = self.ranks.iter().zip(&holders).filter(|(_, found)| found.is_none()).collect();
         if stranded.is_empty() {
-            Finding::Concluded(cut, holders.into_iter().flatten().collect())
+            let holders = holders.into_iter().flatten().collect();
+            Finding::Concluded(Verdict { lost, last: cut, ranks: self.ranks.clone(), holders })
         } else {
             Finding::Stranded(stranded.into_iter().map(|(rank, _)| *rank).collect())
         }
@@ -95,23 +102,46 @@ impl Job {
         self.inquests.iter().filter(|(_, inquest)| awaits(inquest)).map(|(lost, _)| *lost).collect()
     }
 
+    pub(super) fn has_pending_inquest(&self, members: &Members) -> bool {
+        self.inquests.values().any(|inquest| inquest.awaited(self, members).next().is_some())
+    }
+
+    /// What can be concluded, if no departed machine has been heard from in a later view than `heard_in`.
+    pub(super) fn verdicts(&self, members: &Members, heard_in: Option<View>) -> Vec<Verdict> {
+        let findings = self.inquests.iter().map(|(lost, inquest)| inquest.find(*lost, self, members, heard_in));
+        findings
+            .filter_map(|finding| if let Finding::Concluded(verdict) = finding { Some(verdict) } else { None })
+            .collect()
+    }
+
+    pub(super) fn enforce(&mut self, verdict: Verdict, id: JobId, view: View, changes: &mut Vec<Change>) {
+        let Verdict { lost, last, ranks, holders } = verdict;
+        self.inquests.remove(&lost);
+        for (rank, holders) in ranks.into_iter().zip(holders) {
+            let post = &mut self.posts[rank.0 as usize];
+            post.holders = holders;
+            post.renew(Place::Waiting, Origin::Failure, view);
+        }
+        changes.push(Change::InquestConcluded { job: id, lost, last });
+    }
+
     /// Frees the ranks of every inquest that has heard enough. True if there was one.
-    pub(super) fn conclude_inquests(&mut self, id: JobId, members: &Members, changes: &mut Vec<Change>) -> bool {
+    pub(super) fn conclude_inquests(
+        &mut self,
+        id: JobId,
+        members: &Members,
+        view: View,
+        changes: &mut Vec<Change>,
+    ) -> bool {
         let findings: Vec<_> =
-            self.inquests.iter().map(|(lost, inquest)| (*lost, inquest.find(self, members))).collect();
+            self.inquests.iter().map(|(lost, inquest)| inquest.find(*lost, self, members, None)).collect();
         let mut concluded = false;
-        for (lost, finding) in findings {
+        for finding in findings {
             match finding {
                 Finding::Pending => {}
                 Finding::Stranded(ranks) => self.stranded.extend(ranks),
-                Finding::Concluded(last, holders) => {
-                    let inquest = self.inquests.remove(&lost).expect("listed above");
-                    for (rank, holders) in inquest.ranks.into_iter().zip(holders) {
-                        let post = &mut self.posts[rank.0 as usize];
-                        post.holders = holders;
-                        post.renew(Place::Waiting, Origin::Failure);
-                    }
-                    changes.push(Change::InquestConcluded { job: id, lost, last });
+                Finding::Concluded(verdict) => {
+                    self.enforce(verdict, id, view, changes);
                     concluded = true;
                 }
             }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::inquest::Inquest;
+use super::rescue::Rescue;
 use super::revival::Revival;
 use super::{Crash, Ending, JobDecree, JobSpec, Members, Protect};
 use crate::ids::*;
@@ -21,7 +22,7 @@ pub enum Place {
     On(MachineId),
     /// Its machine is lost, and its holders have yet to agree on its last outcomes.
     Lost(MachineId),
-    /// Only the disks' copies can bring it back, and only with all other ranks.
+    /// Only a holder that returns can bring it back.
     Stranded,
 }
 
@@ -58,6 +59,8 @@ pub struct Post {
     pub tenure: u32,
     /// The generation in the manifest of the last checkpoint that it saved alone.
     pub saved: Generation,
+    /// The view in which it got its epoch. A holder that was given up before then may lack outcomes.
+    pub(crate) current_since: View,
     /// It was given its home beyond the machine's slots, so it is the first to leave.
     pub(super) crowding: bool,
     crashes: u8,
@@ -93,8 +96,25 @@ impl Post {
         self.holders.iter().any(|holder| members.heir_to_disk(holder.machine) == Some(machine))
     }
 
+    /// What a ready holder would be again, if it was given up in this epoch and has come back alive.
+    pub(super) fn returner(&self, holder: &Holder, members: &Members) -> Option<Holder> {
+        let current = holder.ready && members.departed_in(holder.machine)? > self.current_since;
+        let machine = members.heir_to_memory(holder.machine).filter(|_| current)?;
+        Some(Holder { machine, ready: true, wanted: true })
+    }
+
+    /// Whether its last outcomes are not agreed on, or are with nobody who answers roll calls.
+    pub(super) fn is_in_doubt(&self, members: &Members) -> bool {
+        match self.place {
+            Place::Lost(_) | Place::Stranded => true,
+            Place::Waiting => self.origin != Origin::Launch && self.sources(members).next().is_none(),
+            Place::On(_) => false,
+        }
+    }
+
     /// Fences the present process for good.
-    pub(super) fn renew(&mut self, place: Place, origin: Origin) {
+    pub(super) fn renew(&mut self, place: Place, origin: Origin, view: View) {
+        self.current_since = view;
         self.epoch.0 += 1;
         self.tenure += 1;
         (self.place, self.origin) = (place, origin);
@@ -132,6 +152,7 @@ pub struct Job {
     pub unfit: BTreeMap<MachineId, String>,
     pub ending: Option<Ending>,
     pub(super) inquests: BTreeMap<MachineId, Inquest>,
+    pub(super) rescue: Option<Rescue>,
     pub(super) revival: Option<Revival>,
     /// The stamps whose outcomes revivals have discarded.
     pub(super) void: Vec<Range<Stamp>>,
@@ -147,6 +168,7 @@ impl Job {
             holders: Vec::new(),
             tenure: 0,
             saved: 0,
+            current_since: 0,
             crowding: false,
             crashes: 0,
             crashed_at: 0,
@@ -165,6 +187,7 @@ impl Job {
             unfit: BTreeMap::new(),
             ending: None,
             inquests: BTreeMap::new(),
+            rescue: None,
             revival: None,
             void: Vec::new(),
         }
@@ -199,14 +222,9 @@ impl Job {
         self.switches % 2 == 1
     }
 
-    /// Whether some rank's last outcomes are not agreed on, or are with nobody who answers roll calls. Nothing may be
-    /// called durable then, or a revival would take for whole a journal that is not.
+    /// Nothing may be called durable while this is so, or a revival would take for whole a journal that is not.
     pub(crate) fn has_outcomes_in_doubt(&self, members: &Members) -> bool {
-        self.posts.iter().any(|post| match post.place {
-            Place::Lost(_) | Place::Stranded => true,
-            Place::Waiting => post.origin != Origin::Launch && post.sources(members).next().is_none(),
-            Place::On(_) => false,
-        })
+        self.posts.iter().any(|post| post.is_in_doubt(members))
     }
 
     /// Why the job must stand still, as far as the ledger knows.
@@ -230,7 +248,7 @@ impl Job {
     pub(super) fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         (self.posts, self.roster, self.stranded) = Default::default();
-        (self.inquests, self.revival) = Default::default();
+        (self.inquests, self.rescue, self.revival) = Default::default();
     }
 
     /// The post of a rank that still runs under `epoch`.
@@ -240,6 +258,8 @@ impl Job {
 
     /// True if the machine had a part in the job.
     pub(super) fn lose(&mut self, machine: MachineId, members: &Members, view: View) -> bool {
+        // It may have passed on what it depended on to a machine that has given its account already.
+        self.rescue = None;
         let mut hosted = Vec::new();
         for (rank, post) in (0..).map(Rank).zip(&mut self.posts) {
             if post.place == Place::On(machine) {
@@ -276,7 +296,7 @@ impl Job {
             }
             JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, view),
             JobDecree::Moved { rank, epoch, to } if members.is_live(to) => {
-                self.running(rank, epoch).map(|post| post.renew(Place::On(to), Origin::Move)).is_some()
+                self.running(rank, epoch).map(|post| post.renew(Place::On(to), Origin::Move, view)).is_some()
             }
             JobDecree::Secured(ref ranks) => {
                 ranks.iter().filter(|(rank, tenure, saved)| self.secure(*rank, *tenure, *saved)).count() > 0
@@ -288,7 +308,7 @@ impl Job {
                 let new = self.unfit.insert(machine, reason.clone()).is_none();
                 let post = rank.and_then(|(rank, epoch)| self.running(rank, epoch));
                 let origin = |post: &Post| if post.origin == Origin::Launch { Origin::Launch } else { Origin::Failure };
-                post.map(|post| post.renew(Place::Waiting, origin(post))).is_some() || new
+                post.map(|post| post.renew(Place::Waiting, origin(post), view)).is_some() || new
             }
             JobDecree::Commit { generation, layout, image_bytes } => {
                 if layout == self.layout && generation > self.generation {
@@ -297,14 +317,17 @@ impl Job {
                 }
                 false
             }
+            JobDecree::Rescue { layout } if layout == self.layout && self.revival.is_none() => {
+                self.rescue.get_or_insert_with(|| Rescue::new(view, self.roster.clone()));
+                true
+            }
             JobDecree::Revive { layout } if layout == self.layout && self.revival.is_none() => {
                 self.begin_revival(view);
                 true
             }
-            JobDecree::Inventory { revival, witness, ref claims } => {
-                if let Some(current) = self.revival.as_mut() {
-                    current.hear(revival, witness, claims)
-                }
+            JobDecree::Inventory { revival, witness, ref claims, ref account } => {
+                self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));
+                self.rescue.iter_mut().for_each(|current| current.hear(revival, witness, claims, account));
                 false
             }
             JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {
@@ -336,7 +359,7 @@ impl Job {
         } else if protect == Protect::Global {
             self.begin_revival(view);
         } else {
-            post.renew(post.place, Origin::Failure);
+            post.renew(post.place, Origin::Failure, view);
         }
         true
     }

@@ -33,6 +33,7 @@ pub struct Members {
     /// The machines that should run a coordinator.
     pub seats: Vec<MachineId>,
     departed: BTreeMap<MachineId, Arc<MachineSpec>>,
+    departed_in: BTreeMap<MachineId, View>,
     by_disk: BTreeMap<DiskId, MachineId>,
 }
 
@@ -47,6 +48,11 @@ impl Members {
 
     pub fn has_departed(&self, machine: MachineId) -> bool {
         self.departed.contains_key(&machine)
+    }
+
+    /// The view in which a machine was lost or left.
+    pub fn departed_in(&self, machine: MachineId) -> Option<View> {
+        self.departed_in.get(&machine).copied()
     }
 
     /// Whether a machine with this disk has been in the pool and gone.
@@ -85,10 +91,11 @@ impl Members {
         self.live.insert(spec.id, Member { spec, draining: false, disk_full: false, seated: false });
     }
 
-    pub(super) fn remove(&mut self, machine: MachineId) -> bool {
+    pub(super) fn remove(&mut self, machine: MachineId, view: View) -> bool {
         let Some(member) = self.live.remove(&machine) else { return false };
         self.by_disk.remove(&member.spec.disk);
         self.departed.insert(machine, member.spec);
+        self.departed_in.insert(machine, view);
         true
     }
 

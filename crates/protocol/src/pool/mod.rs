@@ -9,11 +9,13 @@ mod inquest;
 mod job;
 mod members;
 mod placement;
+mod rescue;
 mod revival;
 
 pub use decree::*;
 pub use job::{Holder, Job, Origin, Place, Post, name_ranks};
 pub use members::{Member, Members};
+pub(crate) use rescue::whole;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,7 +38,7 @@ pub enum Change {
         lost: MachineId,
         last: Batch,
     },
-    /// Outcomes stamped `below` or later do not count.
+    /// Of the ranks that this decree has revived, outcomes stamped `below` or later do not count.
     Revived {
         job: JobId,
         below: Stamp,
@@ -121,7 +123,7 @@ impl Pool {
     }
 
     fn remove(&mut self, machine: MachineId, lost: bool, changes: &mut Vec<Change>) {
-        if self.members.remove(machine) {
+        if self.members.remove(machine, self.view) {
             changes.push(Change::Departed { machine, lost });
             for job in self.jobs.values_mut().filter(|job| job.ending.is_none()) {
                 if job.lose(machine, &self.members, self.view) {
@@ -144,11 +146,18 @@ impl Pool {
         }
 
         let was_stranded = std::mem::take(&mut job.stranded);
+        let (view, mut changed) = (self.view, false);
         if job.revival.is_none() {
+            changed |= !was_stranded.is_empty() && job.reinstate_holders(members, view);
             job.stranded =
                 job.ranks().filter(|(_, post)| post.place == Place::Stranded).map(|(rank, _)| rank).collect();
         }
-        let mut changed = job.conclude_inquests(id, members, changes) | job.conclude_revival(id, members, changes);
+        changed |= job.conclude_inquests(id, members, view, changes);
+        if changed {
+            // The ranks that are free again may depend on outcomes that nobody has accounted for.
+            job.rescue = None;
+        }
+        changed |= job.conclude_rescue(id, members, view, changes) | job.conclude_revival(id, members, view, changes);
         job.stranded.sort();
         changed |= job.stranded != was_stranded;
 

@@ -4,6 +4,7 @@
 //! are cut at one stamp, below which all of them are whole; no checkpoint or output depends on anything later.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::{Change, Claim, Holder, Job, Members, Origin, Place, Post, Protect};
 use crate::ids::*;
@@ -11,11 +12,24 @@ use crate::marks::mark;
 
 #[derive(Clone, Debug)]
 pub(super) struct Revival {
-    began: View,
+    pub began: View,
     heard: BTreeMap<MachineId, Vec<Claim>>,
+    /// The ranks for whose sake survivors go back, if any do.
+    cause: Vec<Rank>,
+}
+
+/// What each holder claims to have of each rank.
+pub(super) type Offers = Vec<(Rank, Vec<(MachineId, Claim)>)>;
+
+pub(super) fn relied_on(offers: &Offers) -> Stamp {
+    offers.iter().flat_map(|(_, claims)| claims).map(|(_, claim)| claim.relied_on).max().unwrap_or(0)
 }
 
 impl Revival {
+    pub fn new(began: View, cause: Vec<Rank>) -> Revival {
+        Revival { began, heard: BTreeMap::new(), cause }
+    }
+
     pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim]) {
         if began == self.began {
             self.heard.insert(witness, claims.to_vec());
@@ -36,13 +50,14 @@ fn could_improve(lender: &Claim, usable: &[(MachineId, Claim)]) -> bool {
 
 impl Job {
     pub(super) fn begin_revival(&mut self, view: View) {
-        self.inquests.clear();
+        let is_news = self.has_survivors() && self.spec.protect == Protect::Log;
+        (self.inquests, self.rescue) = Default::default();
         self.posts.iter_mut().for_each(|post| post.place = Place::Stranded);
-        self.revival = Some(Revival { began: view, heard: BTreeMap::new() });
+        self.revival = Some(Revival::new(view, if is_news { self.stranded.clone() } else { Vec::new() }));
     }
 
     /// Whether a revival has not begun, and would find a disk for every stranded rank.
-    pub fn can_revive(&self, members: &Members) -> bool {
+    pub(super) fn can_revive(&self, members: &Members) -> bool {
         let has_disk = |rank: &Rank| witnesses(&self.posts[rank.0 as usize], members).next().is_some();
         // Ranks whose copies proved unsound would only fail in the same way.
         let unsound = |post: &Post| post.place == Place::Stranded && post.sources(members).next().is_some();
@@ -54,59 +69,99 @@ impl Job {
         self.void.iter().any(|void| void.start < relied_on && relied_on < void.end)
     }
 
-    /// The revival that is under way, if any, and what it has heard from this machine.
-    pub fn inventory_of(&self, witness: MachineId) -> Option<(View, Option<&[Claim]>)> {
-        self.revival.as_ref().map(|revival| (revival.began, revival.heard.get(&witness).map(Vec::as_slice)))
+    /// Survivors of a rescue have outcomes stamped within its void. To call such a stamp settled would make a disk look
+    /// as if it had missed the cut.
+    pub(crate) fn past_voids(&self, stamp: Stamp) -> Stamp {
+        self.void.iter().fold(stamp, |stamp, void| if void.start < stamp { stamp.max(void.end) } else { stamp })
     }
 
-    /// Frees every rank if all have a sound copy. True if so.
-    pub(super) fn conclude_revival(&mut self, id: JobId, members: &Members, changes: &mut Vec<Change>) -> bool {
-        let Some(revival) = &self.revival else { return false };
-        let mut offers: Vec<Vec<(MachineId, Claim)>> = Vec::new();
-        for (rank, post) in self.ranks() {
-            let mut claims = Vec::new();
+    /// The ranks for whose sake a revival that began in this view takes survivors back.
+    pub(crate) fn cause_of_rollback(&self, view: View) -> Option<&[Rank]> {
+        self.revival.as_ref().filter(|it| it.began == view && !it.cause.is_empty()).map(|it| it.cause.as_slice())
+    }
 
+    /// The revival or rescue that is under way, if any, and what it has heard from this machine.
+    pub fn inventory_of(&self, witness: MachineId) -> Option<(View, Option<&[Claim]>)> {
+        let revival = self.revival.as_ref().or(self.rescue.as_ref().map(|rescue| &rescue.inventories))?;
+        Some((revival.began, revival.heard.get(&witness).map(Vec::as_slice)))
+    }
+
+    /// The ranks whose journals are to be lent to their holders.
+    pub(crate) fn borrowing(&self) -> &[Rank] {
+        self.rescue.as_ref().map_or(&self.stranded, |rescue| &rescue.borrowing)
+    }
+
+    /// None until all that have a disk for one of `ranks` have been heard.
+    pub(super) fn offers(&self, revival: &Revival, ranks: &[Rank], members: &Members) -> Option<Offers> {
+        let mut offers = Offers::new();
+        for &rank in ranks {
+            let (post, mut claims) = (&self.posts[rank.0 as usize], Vec::new());
             for witness in post.heirs(members) {
-                let Some(inventory) = revival.heard.get(&witness) else { return false };
+                let claim = revival.heard.get(&witness)?.iter().find(|claim| claim.rank == rank);
                 // A holder that was not ready yet may have all that it takes, once it has been sent the journal.
                 let counts =
                     |claim: &&Claim| claim.settled > 0 || witnesses(post, members).any(|ready| ready == witness);
-                claims.extend(
-                    inventory.iter().find(|claim| claim.rank == rank).filter(counts).map(|claim| (witness, *claim)),
-                );
+                claims.extend(claim.filter(counts).map(|claim| (witness, *claim)));
             }
-            offers.push(claims);
+            offers.push((rank, claims));
         }
+        Some(offers)
+    }
+
+    pub(super) fn has_saved_checkpoint(&self, claim: &Claim) -> bool {
+        let floor = self.generation.max(self.posts[claim.rank.0 as usize].saved);
+        claim.checkpoint.is_some_and(|(of, _)| of >= floor)
+    }
+
+    /// A disk may have lost power again before it had recorded an earlier cut.
+    pub(super) fn sound_cut(&self, settled: Stamp) -> Stamp {
+        let void = self.void.iter().find(|void| void.contains(&settled));
+        void.inspect(|_| mark("a revival follows another at once")).map_or(settled, |void| void.start)
+    }
+
+    /// Frees ranks to be restored from the holders that have all outcomes up to the `void`.
+    pub(super) fn restart_from(&mut self, offers: Offers, void: Range<Stamp>, view: View) {
+        for (rank, claims) in offers {
+            let post = &mut self.posts[rank.0 as usize];
+            let whole = claims.iter().filter(|(_, claim)| claim.settled >= void.start);
+            post.holders = whole.map(|&(machine, _)| Holder { machine, ready: true, wanted: true }).collect();
+            post.renew(Place::Waiting, Origin::Revival, view);
+        }
+        self.void.push(void);
+    }
+
+    /// Frees every rank if all have a sound copy. True if so.
+    pub(super) fn conclude_revival(
+        &mut self,
+        id: JobId,
+        members: &Members,
+        view: View,
+        changes: &mut Vec<Change>,
+    ) -> bool {
+        let Some(revival) = &self.revival else { return false };
+        let ranks: Vec<_> = self.ranks().map(|(rank, _)| rank).collect();
+        let Some(mut offers) = self.offers(revival, &ranks, members) else { return false };
         // An old disk shows itself by a checkpoint from before the last saved one, or by a journal that stops short of
         // what others know was relied on.
-        let relied_on = offers.iter().flatten().map(|(_, claim)| claim.relied_on).max().unwrap_or(0);
-        for (claims, post) in offers.iter_mut().zip(&self.posts) {
-            let floor = self.generation.max(post.saved);
+        let relied_on = relied_on(&offers);
+        for (_, claims) in &mut offers {
             let all = claims.clone();
-            claims
-                .retain(|(_, claim)| claim.checkpoint.is_some_and(|(of, _)| of >= floor) && claim.settled >= relied_on);
+            claims.retain(|(_, claim)| self.has_saved_checkpoint(claim) && claim.settled >= relied_on);
             if all.iter().any(|(_, lender)| could_improve(lender, claims)) {
                 claims.clear();
             }
         }
-        self.stranded =
-            (0..).map(Rank).zip(&offers).filter(|(_, claims)| claims.is_empty()).map(|(rank, _)| rank).collect();
+        self.stranded = offers.iter().filter(|(_, claims)| claims.is_empty()).map(|(rank, _)| *rank).collect();
         if !self.stranded.is_empty() {
             return false;
         }
         // As late as can be: a disk learns what has been relied on only afterwards.
-        let best = offers.iter().filter_map(|claims| claims.iter().map(|(_, claim)| claim.settled).max());
-        let settled = best.min().unwrap_or(0);
-        // A disk may have lost power again before it had recorded an earlier revival's cut.
-        let void = self.void.iter().find(|void| void.contains(&settled));
-        let below = void.inspect(|_| mark("a revival follows another at once")).map_or(settled, |void| void.start);
-        self.void.push(below..first_stamp(revival.began));
-        for (post, claims) in self.posts.iter_mut().zip(offers) {
-            let whole = claims.iter().filter(|(_, claim)| claim.settled >= below);
-            post.holders = whole.map(|&(machine, _)| Holder { machine, ready: true, wanted: true }).collect();
-            post.renew(Place::Waiting, Origin::Revival);
-            // As a pool goes down and comes back, homes are handed round at random. Start with neighbours together.
-            post.home = post.home.filter(|_| self.spec.protect == Protect::Global);
+        let best = offers.iter().filter_map(|(_, claims)| claims.iter().map(|(_, claim)| claim.settled).max());
+        let below = self.sound_cut(best.min().unwrap_or(0));
+        self.restart_from(offers, below..first_stamp(revival.began), view);
+        // As a pool goes down and comes back, homes are handed round at random. Start with neighbours together.
+        if self.spec.protect != Protect::Global {
+            self.posts.iter_mut().for_each(|post| post.home = None);
         }
         self.revival = None;
         changes.push(Change::Revived { job: id, below });

@@ -68,6 +68,11 @@ pub(crate) struct Streams {
     /// What `stamp` was when an outcome last had an effect here: one of its own ranks', or one behind a message.
     /// Output waits only for this to be durable, so a rank that goes from one file to the next waits once.
     pub exposed: Stamp,
+    /// Every outcome that anything here depends on is stamped below this. It stands still while nothing is recorded.
+    pub depends: Stamp,
+    /// The same for what has come from each machine, and for what no live machine may be left to account for.
+    depends_through: BTreeMap<MachineId, Stamp>,
+    inherited: Stamp,
     /// Outcomes stamped below this are known to be durable, and output may depend on them.
     pub relied_on: Stamp,
     /// Why the job must stop.
@@ -83,6 +88,17 @@ impl Streams {
     fn inbound(&mut self, context: &Context, stream: Stream) -> &mut Inbound {
         let new = || Inbound { end: End::new(context, stream.to, stream.from), ..Inbound::default() };
         self.inbound.entry(stream).or_insert_with(new)
+    }
+
+    /// Something has come here, by another way than a stream, that depends on outcomes stamped below this.
+    pub fn inherit(&mut self, depends: Stamp) {
+        (self.depends, self.inherited) = (self.depends.max(depends), self.inherited.max(depends));
+    }
+
+    /// Like `depends`, leaving out what has come only from live machines, this one included.
+    pub fn depends_on_departed(&self, context: &Context) -> Stamp {
+        let departed = self.depends_through.iter().filter(|(machine, _)| context.members.has_departed(**machine));
+        departed.map(|(_, depends)| *depends).fold(self.inherited, Stamp::max)
     }
 
     /// The machines at the other ends.
@@ -213,8 +229,9 @@ impl Streams {
                 }
                 inbound.resume(context, tapes, stream);
             }
-            StreamFrame::Data { start, bytes, checksum, stamp, replayable } => {
-                self.stamp = self.stamp.max(stamp);
+            StreamFrame::Data { start, bytes, checksum, stamp, depends, replayable } => {
+                (self.stamp, self.depends) = (self.stamp.max(stamp), self.depends.max(depends));
+                self.depends_through.insert(from, depends);
                 if stream.to == Rank::LAUNCHER {
                     self.relied_on = self.relied_on.max(stamp);
                 } else if stream.from != Rank::LAUNCHER {
@@ -295,8 +312,8 @@ impl Streams {
     }
 
     /// A launcher has no outcomes to stamp. It is told what the output has relied on.
-    fn stamp_for(&self, stream: Stream) -> Stamp {
-        if stream.to == Rank::LAUNCHER { self.relied_on } else { self.stamp }
+    fn stamp_for(&self, stream: Stream) -> (Stamp, Stamp) {
+        if stream.to == Rank::LAUNCHER { (self.relied_on, 0) } else { (self.stamp, self.depends) }
     }
 
     /// A stream of which some receiver has more than `rank` has written.

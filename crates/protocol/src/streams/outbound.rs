@@ -56,7 +56,13 @@ impl Outbound {
     }
 
     /// Sends what is cleared, new to the receiver, and within its credit.
-    pub fn pump(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream, stamp: Stamp) {
+    pub fn pump(
+        &mut self,
+        context: &mut Context,
+        tapes: &mut dyn Tapes,
+        stream: Stream,
+        (stamp, depends): (Stamp, Stamp),
+    ) {
         let is_local = self.end.is_local(context);
         let Some(flow) = self.flow.as_mut().filter(|flow| flow.check.is_done() && !is_local) else { return };
         let protected = context.job.spec.protect != Protect::None;
@@ -65,7 +71,7 @@ impl Outbound {
             flow.next = self.cleared.min(flow.credit).min(start + FRAME);
             let bytes = tapes.read_log(stream, start..flow.next);
             let checksum = if protected { crc32fast::hash(&bytes) } else { 0 };
-            let frame = StreamFrame::Data { start, bytes, checksum, stamp, replayable: self.replayable };
+            let frame = StreamFrame::Data { start, bytes, checksum, stamp, depends, replayable: self.replayable };
             self.end.send_forward(context, stream, frame);
         }
         if !protected {

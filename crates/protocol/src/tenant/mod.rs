@@ -323,9 +323,7 @@ impl Tenant {
         let post = context.post(self.rank);
         let starting = matches!(self.life, Life::Starting(..));
         let pledge = self.pledge.filter(|(of, _)| around.call.order.is_some_and(|order| order.generation == *of));
-        let stamp = self.journal.tip().stamp;
         Tally {
-            outcomes_below: if stamp > 0 { stamp + 1 } else { 0 },
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
             unsettled: starting
                 || self.has_crashed()

@@ -81,7 +81,8 @@ impl Tenant {
             // Pinned all along, so the log goes on from where the first part ended, even if that is no longer owed.
             range.start = moving.manifests[0].range_of(*stream).map_or(range.start, |first| first.end);
         }
-        let manifest = self.manifest(context, around, draft, self.base.id, sent);
+        let mut manifest = self.manifest(context, around, draft, self.base.id, sent);
+        manifest.relied_on = manifest.relied_on.max(around.streams.depends);
         let number = self.next_parcel().serial;
         let handover =
             Handover { number, manifest: manifest.clone(), base: self.base.clone(), journal: self.journal.clone() };

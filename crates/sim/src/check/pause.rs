@@ -1,7 +1,7 @@
 //! Promise 5: below its minimum of machines, or without a majority of coordinators, a job pauses and says so.
 
 use holdfast_protocol::event::Event;
-use holdfast_protocol::pool::Decree;
+use holdfast_protocol::pool::{Decree, JobDecree};
 use holdfast_protocol::{JobId, MachineId, Millis};
 use std::collections::BTreeMap;
 
@@ -16,6 +16,8 @@ const WAKING: Millis = 5;
 struct Watched {
     submitter: MachineId,
     min_machines: usize,
+    /// How often the user has suspended or resumed it.
+    switches: u32,
     /// Since when it has had to pause.
     since: Option<Millis>,
     /// Whether its launcher last said that it is paused; none if there is nobody to say so.
@@ -54,9 +56,19 @@ impl Pause {
                 if self.jobs.values().all(|job| job.submitter != spec.submitter) =>
             {
                 let (submitter, min_machines) = (spec.submitter, spec.min_machines as usize);
-                let job =
-                    Watched { submitter, min_machines, since: None, says_so: None, launched_at: now, ended: false };
+                let job = Watched {
+                    submitter,
+                    min_machines,
+                    switches: 0,
+                    since: None,
+                    says_so: None,
+                    launched_at: now,
+                    ended: false,
+                };
                 self.jobs.insert(JobId(self.jobs.len() as u32 + 1), job);
+            }
+            Sight::Decreed { decree: &Decree::Job(job, JobDecree::Switch { switches }), .. } => {
+                self.jobs.entry(job).and_modify(|job| job.switches += u32::from(switches == job.switches));
             }
             Sight::Told { job, event } => {
                 let Watched { says_so, ended, launched_at, .. } = self.jobs.get_mut(&job).expect("submitted");
@@ -81,7 +93,8 @@ impl Pause {
             _ => return Ok(()),
         }
         for job in self.jobs.values_mut() {
-            job.since = (!self.majority || self.machines < job.min_machines).then(|| job.since.unwrap_or(now));
+            let must = !self.majority || self.machines < job.min_machines || job.switches % 2 == 1;
+            job.since = must.then(|| job.since.unwrap_or(now));
         }
         Ok(())
     }

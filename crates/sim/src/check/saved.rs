@@ -2,6 +2,7 @@
 
 use holdfast_protocol::event::{Event, RankEvent};
 use holdfast_protocol::frame::{HostFrame, JobFrame};
+use holdfast_protocol::journal::Piece;
 use holdfast_protocol::manifest::{Manifest, Parcel};
 use holdfast_protocol::pool::{Decree, JobDecree, Protect};
 use holdfast_protocol::{CheckpointId, Epoch, JobId, MachineId, Rank, View};
@@ -40,6 +41,9 @@ pub(super) struct Saved {
     addresses: FxHashMap<String, MachineId>,
     /// When all ranks of a job were last declared lost together.
     revived: FxHashMap<JobId, View>,
+    /// Survivors may go back only for outcomes that were made, and that died with some agent's memory.
+    recorded: FxHashSet<JobId>,
+    any_died: bool,
     /// The jobs in which any loss takes every rank back, and all that were submitted.
     global: FxHashSet<JobId>,
     submitters: Vec<MachineId>,
@@ -96,8 +100,13 @@ impl Saved {
                 };
                 return self.called_saved(job, rank, (epoch, checkpoint), site);
             }
+            Sight::Said { job, frame: JobFrame::Outcomes { pieces, .. }, .. } => {
+                let has_any = |(.., Piece::Whole(it) | Piece::More(it)): &(_, _, Piece)| it.tip().stamp > 0;
+                self.recorded.extend(pieces.iter().any(has_any).then_some(job));
+            }
             Sight::Died(machine) | Sight::Decreed { decree: &Decree::Lost(machine), .. } => {
-                _ = self.gone.insert(machine)
+                self.any_died |= matches!(sight, Sight::Died(_)) && self.joined.contains(&machine);
+                self.gone.insert(machine);
             }
             Sight::Decreed { view, decree: Decree::Job(job, JobDecree::Revive { .. }) } => {
                 _ = self.revived.insert(*job, view)
@@ -138,7 +147,8 @@ impl Saved {
         }
         let newest = &mut self.ranks.entry((job, rank)).or_default().newest;
         if let Some(old) = newest.as_ref().filter(|old| old.epoch.0 + 1 == new.epoch.0 && progress < old.progress) {
-            let all_lost = self.global.contains(&job) || self.revived.get(&job).is_some_and(|view| *view > old.view);
+            let revived = self.revived.get(&job).is_some_and(|view| *view > old.view);
+            let all_lost = self.global.contains(&job) || revived && self.any_died && self.recorded.contains(&job);
             if !old.killed && !self.gone.contains(&old.machine) && !all_lost {
                 return Err(format!("job {job} rank {rank} survived at {}, but goes back to {progress}", old.progress));
             }

@@ -1,6 +1,7 @@
 //! Making things go wrong, and the operator who tidies up afterwards.
 
 use holdfast_protocol::journal::Piece;
+use holdfast_protocol::pool::{Decree, Job, JobDecree};
 use holdfast_protocol::{DiskId, Millis, Rank};
 
 use super::{Cut, Event, SiteId, Usage, World};
@@ -107,7 +108,20 @@ impl World<'_> {
             Fault::Drain(_) if !self.is_paused(site) => self.tell_agent(site, |machine, _| machine.drain()),
             Fault::Drain(_) => {}
             Fault::ReplaceLauncher(job, after) => self.replace_launcher(job % self.scenario.jobs.len(), after),
+            Fault::Suspend(lasting) => {
+                self.switch_jobs(true);
+                self.schedule(lasting, Event::Resume);
+            }
             Fault::Burst(_) => unreachable!("bursts do not nest"),
+        }
+    }
+
+    /// Asks, once, for the jobs to be suspended or resumed.
+    pub(super) fn switch_jobs(&mut self, suspend: bool) {
+        let others = self.ledger.pool.running().filter(|(_, job)| job.is_suspended() != suspend);
+        let switch = |(id, job): (_, &Job)| Decree::Job(id, JobDecree::Switch { switches: job.switches });
+        for decree in others.map(switch).collect::<Vec<_>>() {
+            self.append(self.machines().start, decree);
         }
     }
 
@@ -165,6 +179,7 @@ impl World<'_> {
         self.outcome.usage.push(usage);
         self.see(Sight::Survey { overdue: self.now > self.scenario.deadline });
         if self.now >= self.scenario.calm_at {
+            self.switch_jobs(false);
             self.add_machine_if_need_be();
             self.rebuild_ledger_if_need_be();
         }

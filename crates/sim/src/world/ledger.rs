@@ -253,6 +253,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Unrestorable { .. } => "decree Unrestorable",
             JobDecree::Unfit { .. } => "decree Unfit",
             JobDecree::Commit { .. } => "decree Commit",
+            JobDecree::Rescue { .. } => "decree Rescue",
             JobDecree::Revive { .. } => "decree Revive",
             JobDecree::Inventory { .. } => "decree Inventory",
             JobDecree::GiveUp { .. } => "decree GiveUp",

@@ -124,6 +124,8 @@ enum Event {
     Cut(Cut),
     /// A cut or a pause may be over.
     Reconnect,
+    /// The user resumes the jobs.
+    Resume,
     Survey,
 }
 
@@ -216,6 +218,7 @@ impl<'a> World<'a> {
             Event::Launch(site) => self.launch(site),
             Event::Cut(cut) => self.cut(cut),
             Event::Reconnect => self.reconnect(),
+            Event::Resume => self.switch_jobs(false),
             Event::Survey => self.survey(),
         }
     }

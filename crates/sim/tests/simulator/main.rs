@@ -3,6 +3,7 @@
 mod model;
 mod planted;
 mod races;
+mod rescues;
 mod seeds;
 
 const THREADS: usize = 8;

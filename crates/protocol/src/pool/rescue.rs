@@ -1,0 +1,189 @@
+//! Bringing back ranks that were lost with all of their holders, and nobody else.
+//!
+//! Survivors need not go back if the copies that have returned have every outcome that they depend on. Each machine of the
+//! job accounts for what that is, and any of three things can then prove it:
+//!
+//! - a disk whose journal is whole up to the latest outcome that anybody depends on;
+//! - a holder that is back alive, if nobody has heard from a lost machine that had gone on without it;
+//! - the rank's own machine, back alive with the journal, which it lends to a holder.
+//!
+//! All such ranks are brought back at once or not at all, since their journals must fit together.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::revival::{Offers, Revival};
+use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place};
+use crate::ids::*;
+use crate::marks::mark;
+
+#[derive(Clone, Debug)]
+pub(super) struct Rescue {
+    pub inventories: Revival,
+    /// The job's machines when it began. Nobody else can depend on the lost ranks but through them.
+    roster: Vec<MachineId>,
+    accounts: BTreeMap<MachineId, Account>,
+    /// The ranks whose holders are to borrow journals.
+    pub borrowing: Vec<Rank>,
+    /// Everybody has been heard, and some outcome may be missing.
+    falls_short: bool,
+}
+
+impl Rescue {
+    pub fn new(began: View, roster: Vec<MachineId>) -> Rescue {
+        let inventories = Revival::new(began, Vec::new());
+        Rescue { inventories, roster, accounts: BTreeMap::new(), borrowing: Vec::new(), falls_short: false }
+    }
+
+    pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim], account: &Account) {
+        if began == self.inventories.began {
+            self.inventories.hear(began, witness, claims);
+            self.accounts.entry(witness).or_insert_with(|| account.clone());
+        }
+    }
+}
+
+/// Where a journal is cut that lacks nothing, in a rescue that began in this view.
+pub(crate) fn whole(began: View) -> Stamp {
+    first_stamp(began) - 1
+}
+
+enum Prospect {
+    /// Journals are to be cut below this stamp.
+    Ready(Offers, Stamp),
+    MustBorrow,
+}
+
+impl Job {
+    /// What to do about stranded ranks, with the copies that are there now. Survivors go back only as a last resort: when
+    /// all that could return has, or after `wait_for_copies`; or when a rescue is `stuck` for even longer.
+    pub(crate) fn remedy(&self, members: &Members, overdue: bool, stuck: bool) -> Option<JobDecree> {
+        let layout = self.layout;
+        let is_back = |machine| members.heir_to_disk(machine).is_some();
+        let all_are_back = self.stranded.iter().map(|rank| &self.posts[rank.0 as usize]).all(|post| {
+            post.holders.iter().all(|holder| is_back(holder.machine))
+                && !matches!(post.place, Place::Lost(host) if !is_back(host))
+        });
+        match &self.rescue {
+            _ if !self.can_revive(members) => overdue.then_some(JobDecree::GiveUp { layout }),
+            _ if stuck || !self.has_survivors() => Some(JobDecree::Revive { layout }),
+            None => Some(JobDecree::Rescue { layout }),
+            Some(rescue) => (rescue.falls_short && (all_are_back || overdue)).then_some(JobDecree::Revive { layout }),
+        }
+    }
+
+    pub(super) fn has_survivors(&self) -> bool {
+        self.posts.iter().any(|post| matches!(post.place, Place::On(_)))
+    }
+
+    /// The ranks that a rescue is about, if one is under way.
+    pub(crate) fn in_rescue(&self, members: &Members) -> Option<Vec<Rank>> {
+        self.rescue.as_ref()?;
+        Some(self.ranks().filter(|(_, post)| post.is_in_doubt(members)).map(|(rank, _)| rank).collect())
+    }
+
+    /// The machines that a rescue of `ranks` must hear.
+    pub(crate) fn rescue_witnesses(&self, ranks: &[Rank], members: &Members) -> BTreeSet<MachineId> {
+        let mut witnesses: BTreeSet<_> = self.rescue.iter().flat_map(|rescue| &rescue.roster).copied().collect();
+        for post in ranks.iter().map(|rank| &self.posts[rank.0 as usize]) {
+            witnesses.extend(post.heirs(members));
+            if let Place::Lost(host) = post.place {
+                witnesses.extend(members.heir_to_memory(host));
+            }
+        }
+        witnesses
+    }
+
+    /// Frees the ranks in doubt if their copies are proved to be enough. True if so.
+    pub(super) fn conclude_rescue(
+        &mut self,
+        id: JobId,
+        members: &Members,
+        view: View,
+        changes: &mut Vec<Change>,
+    ) -> bool {
+        let Some(ranks) = self.in_rescue(members) else { return false };
+        let witnesses = self.rescue_witnesses(&ranks, members);
+        let is_pending = self.has_pending_inquest(members);
+        let Some(mut rescue) = self.rescue.take().filter(|_| !ranks.is_empty()) else { return false };
+        rescue.falls_short = false;
+        if is_pending || !witnesses.iter().all(|witness| rescue.accounts.contains_key(witness)) {
+            self.rescue = Some(rescue);
+            return false;
+        }
+        let began = rescue.inventories.began;
+        let accounts = || rescue.accounts.values();
+        let heard_in = accounts().map(|account| account.departed_heard_in).max().unwrap_or(0);
+        let depended_on = accounts().map(|account| account.outcomes_below).max().unwrap_or(0).min(whole(began));
+
+        // Journals from memory may depend on any outcome, so they fit only with others that lack nothing.
+        let remembered = self.verdicts(members, Some(heard_in));
+        let mut others = ranks.clone();
+        others.retain(|rank| !remembered.iter().any(|verdict| verdict.ranks.contains(rank)));
+        let plan = [(remembered, others, whole(began)), (Vec::new(), ranks, depended_on)].into_iter().find_map(
+            |(verdicts, ranks, need)| Some((self.prospect(&rescue, &ranks, members, need)?, verdicts, ranks)),
+        );
+        match plan {
+            None => rescue.falls_short = true,
+            Some((Prospect::MustBorrow, _, ranks)) => {
+                // With a borrowed journal, what a holder has testified to is no longer what it has.
+                ranks.iter().for_each(|rank| self.posts[rank.0 as usize].current_since = View::MAX);
+                rescue.borrowing = ranks;
+            }
+            Some((Prospect::Ready(offers, below), verdicts, _)) => {
+                for verdict in verdicts {
+                    mark("one holder's memory is proved to be enough");
+                    self.enforce(verdict, id, view, changes);
+                }
+                if !offers.is_empty() {
+                    mark("ranks are rescued from disks");
+                    for lost in std::mem::take(&mut self.inquests).into_keys() {
+                        changes.push(Change::InquestConcluded { job: id, lost, last: Batch::MAX });
+                    }
+                    self.restart_from(offers, below..first_stamp(began), view);
+                    changes.push(Change::Revived { job: id, below });
+                }
+                self.stranded.clear();
+                return true;
+            }
+        }
+        self.rescue = Some(rescue);
+        false
+    }
+
+    /// None unless `ranks` can all be had with every outcome that is stamped below `need`.
+    fn prospect(&self, rescue: &Rescue, ranks: &[Rank], members: &Members, need: Stamp) -> Option<Prospect> {
+        let whole = whole(rescue.inventories.began);
+        let mut offers = self.offers(&rescue.inventories, ranks, members)?;
+        let need = need.max(super::revival::relied_on(&offers));
+        let (mut present, mut possible) = (whole, whole);
+        for (rank, claims) in &mut offers {
+            let own = rescue.accounts.values().flat_map(|account| &account.journals).filter(|(of, _)| of == rank);
+            let mut journals: Vec<_> = claims.iter().map(|(_, claim)| (claim.journal_start, claim.settled)).collect();
+            journals.extend(own.map(|(_, start)| (*start, whole)));
+            claims.retain(|(_, claim)| self.has_saved_checkpoint(claim));
+            let fits = |start: Offset| claims.iter().any(|(_, claim)| claim.checkpoint.is_some_and(|it| start <= it.1));
+            present = present.min(claims.iter().map(|(_, claim)| claim.settled).max()?);
+            possible =
+                possible.min(journals.iter().filter(|(start, _)| fits(*start)).map(|(_, settled)| *settled).max()?);
+        }
+        match self.sound_cut(present) {
+            below if below >= need => Some(Prospect::Ready(offers, below)),
+            _ => (self.sound_cut(possible) >= need).then_some(Prospect::MustBorrow),
+        }
+    }
+
+    /// Gives holders that are back alive to the ranks that lost them while being restored, and so had not run since.
+    pub(super) fn reinstate_holders(&mut self, members: &Members, view: View) -> bool {
+        let mut changed = false;
+        for post in self.posts.iter_mut().filter(|post| post.place == Place::Stranded) {
+            let returners: Vec<_> = post.holders.iter().filter_map(|holder| post.returner(holder, members)).collect();
+            if !returners.is_empty() && post.sources(members).next().is_none() {
+                mark("a rank that was being restored gets its holders back");
+                post.holders = returners;
+                post.renew(Place::Waiting, Origin::Failure, view);
+                changed = true;
+            }
+        }
+        changed
+    }
+}

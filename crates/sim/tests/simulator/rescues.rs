@@ -1,0 +1,84 @@
+//! A rank's machine and both of its holders go at once and come back. The other ranks must stay as they are.
+
+use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Target, Target::*, When, When::At, run_seeds};
+
+use crate::THREADS;
+
+const TIMINGS: u64 = 60;
+/// The last of twelve, whose machine and holders have no seats.
+const RANK: u32 = 11;
+const COPYSET: [Target; 3] = [HostOf(RANK), HolderOf(RANK, 0), HolderOf(RANK, 1)];
+
+fn reboot(target: Target) -> Fault {
+    Restart(target, DiskFate::Same, 4_000)
+}
+
+/// `strike` is given each machine of the copyset with a number, which goes round with the seed.
+fn burst(seed: u64, strike: impl Fn(u64, Target) -> Fault) -> Scenario {
+    let faults = (0..3).map(|turn| strike(turn, COPYSET[((seed + turn) % 3) as usize])).collect();
+    Scenario::plain(seed, 12, 12).with(At(5_000 + 7 * seed), Burst(faults))
+}
+
+fn complete(scenario: impl Fn(u64) -> Scenario + Sync) -> Campaign {
+    let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert_eq!(campaign.marks.get("a job completes"), Some(&TIMINGS));
+    campaign
+}
+
+fn assert_nobody_else_goes_back(scenario: impl Fn(u64) -> Scenario + Sync, mark: &str) {
+    let marks = complete(scenario).marks;
+    assert_eq!(marks.get("decree Revive"), None);
+    assert!(marks.contains_key(mark), "no timing came to: {mark}");
+}
+
+#[test]
+fn they_wake_one_by_one() {
+    let scenario = |seed| burst(seed, |turn, target| Pause(target, 3_000 + 8_000 * turn));
+    assert_nobody_else_goes_back(scenario, "a holder that was given up is reinstated");
+}
+
+#[test]
+fn two_wake_and_one_is_destroyed() {
+    let scenario = |seed| burst(seed, |turn, target| if turn == 0 { Destroy(target) } else { Pause(target, 4_000) });
+    assert_nobody_else_goes_back(scenario, "one holder's memory is proved to be enough");
+}
+
+#[test]
+fn one_wakes_and_two_restart() {
+    let scenario = |seed| burst(seed, |turn, target| if turn == 0 { Pause(target, 12_000) } else { reboot(target) });
+    assert_nobody_else_goes_back(scenario, "a holder borrows a journal");
+}
+
+#[test]
+fn all_restart_under_a_program_that_records_nothing() {
+    let scenario = |seed| {
+        let mut scenario = burst(seed, |_, target| reboot(target));
+        let program = &mut scenario.jobs[0].program;
+        (program.clock_rate, program.wildcard_rate, program.pipeline) = (0, 0, true);
+        scenario
+    };
+    assert_nobody_else_goes_back(scenario, "ranks are rescued from disks");
+}
+
+#[test]
+fn all_restart_when_nothing_has_been_recorded_for_a_while() {
+    let scenario = |seed| burst(seed, |_, target| reboot(target)).with(At(3_000), Suspend(12_000));
+    assert_nobody_else_goes_back(scenario, "ranks are rescued from disks");
+}
+
+#[test]
+fn both_holders_stand_still_while_the_rank_is_restored() {
+    let asked = When::After { mark: "decree Testify", count: 2, delay: 0 };
+    let holders = Burst(vec![Pause(COPYSET[1], 4_000), Pause(COPYSET[2], 4_000)]);
+    let scenario =
+        |seed| Scenario::plain(seed, 12, 12).with(At(5_000), Destroy(COPYSET[0])).with(asked, holders.clone());
+    assert_nobody_else_goes_back(scenario, "a rank that was being restored gets its holders back");
+}
+
+#[test]
+fn the_launcher_says_so_if_outcomes_are_gone_and_survivors_must_go_back() {
+    let marks = complete(|seed| burst(seed, |_, target| reboot(target))).marks;
+    assert!(marks["decree Revive"] > TIMINGS / 2);
+    assert_eq!(marks["survivors go back"], marks["decree Revive"]);
+}
