@@ -104,8 +104,9 @@ None touches the checkers of promises 1, 2 and 4, so none can hide wrong bytes i
 | A job revived from harmed disks may fail afterwards | Yes in principle, but **wider than it need be**: such a job is excused whatever reason it gives, and however much later. It should have to give the reason that its output was cut, or that its copies are gone. |
 | A job that never ran may fail if no machine can run it | Yes. All three conditions are checked, the reason included. |
 
-The largest allowance is not in this list but under "What it does not show": a revival takes survivors back, also after
-mere pauses and cuts. That fits the design's definition of a survivor only because the decree declares every rank lost.
+Three allowances have been narrowed since. A returning majority gets 10 s, and only if the ledger does not already show too
+few machines. A job that is revived from harmed disks may fail only because they were too old. And survivors may go back
+only if an agent has died and the job has recorded something, and only with a warning (`rescue.md`).
 
 ## Results
 
@@ -124,23 +125,21 @@ itself, at a cost that grows with the number of ranks. Sharing one fold among th
 ## A million seeds
 
 Seeds 0 to 999,999 at 3da0137: 4,636 simulated hours and 7.0 billion events, in about ten minutes on 16 cores. Every mark
-was reached, the rarest in 42 seeds. **Four seeds failed.** None published wrong bytes. The causes are read from the
-traces, and only the first has been acted on. The campaign has not been repeated on a later commit.
+was reached, the rarest in 42 seeds. **Four seeds failed.** None published wrong bytes. Each is now a script in
+`races.rs`.
 
 | Seed | Breaks | What the trace shows | State |
 | --- | --- | --- | --- |
-| 196726 | Promise 5, the saying | A launcher that had been cut off says "resumed" as soon as it hears of a majority, although the pool is below the job's minimum. | cfe6e3c is meant to fix it; not confirmed by this campaign |
-| 471917 | Promise 5, the saying | One of four machines dies and is given up only 6.7 s later. The majority goes 0.2 s after that, and 15 s after the first loss the launcher has said nothing. | Open |
-| 507131 | Liveness | In a pool of two, both draining, a rank's sound holder is struck off in favour of one whose disk has been full. Both restart with their disks, and the job is given up. Bug 18 is therefore not wholly fixed. | Open |
+| 196726 | Promise 5, the saying | A launcher that had been cut off says "resumed" as soon as it hears of a majority, although the pool is below the job's minimum. | Fixed by cfe6e3c: its script fails under 12 of 40 timings without that |
+| 471917 | Promise 5, the saying | One of four machines dies and is given up only 6.7 s later. The majority goes 0.2 s after that, and 15 s after the first loss the launcher has said nothing. | Fixed: a seat vouches for no moment after its oldest overdue verdict. The script failed under 22 of 40 timings, but only once the checker looked more often than each second |
+| 507131 | Liveness | In a pool of two, both draining, a rank's sound holder is struck off in favour of one whose disk has been full. Both restart with their disks, and the job is given up. Bug 18 is therefore not wholly fixed. | Fixed: a holder with room stays while it drains, and a full one must write before it replaces another. The script failed under 28 of 40 timings |
 | 589087 | Promise 3 | Under `--protect global`, after a power cut, a holder acknowledges a checkpoint but keeps one of an earlier epoch whose *journal* is further on. It must, since it has dropped the outcomes between the two. | Fixed: a restored rank saves nothing until it has replayed its journal, and a holder refuses a checkpoint whose outcomes it lacks. The checker now demands the very checkpoint. 16 of 400 timings of its script failed before. |
 
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
   vote. Rebuilt coordinators continue the whole ledger; two that fork it are not simulated.
-- The toy ranks have no synchronous sends, stderr or aborts. Suspending a job is not simulated.
-- A revival takes *every* rank back, survivors included. The checker accepts that, since the decree declares them lost.
-  Pauses and cuts alone can lead to one, if a rank's machine and both of its holders are given up within moments.
+- The toy ranks have no synchronous sends, stderr or aborts. Restarting from an archive is not simulated.
 - A newcomer folds the whole ledger, and nothing compacts it. At about 20 decrees a loss, joining gets slower for as long
   as the pool lives.
 - Every change of layout breaks off a generation. When losses come faster than ranks catch up, ranks save alone, at a

@@ -8,6 +8,7 @@ mod output;
 mod pause;
 mod returned;
 mod saved;
+mod told;
 
 use bytes::Bytes;
 use holdfast_protocol::event::Event;
@@ -160,6 +161,7 @@ pub(crate) struct Checkers {
     finishers: Finishers,
     output: output::Output,
     saved: saved::Saved,
+    told: told::Told,
     fence: fence::Fence,
     pause: pause::Pause,
     returned: returned::Returned,
@@ -177,6 +179,7 @@ impl Checkers {
         messages::see(sight, &self.finishers).map_err(breaks(Promise::Messages))?;
         self.output.see(sight, &self.finishers).map_err(breaks(Promise::Output))?;
         self.saved.see(sight).map_err(breaks(Promise::Saved))?;
+        self.told.see(sight, |job| self.saved.is_global(job)).map_err(breaks(Promise::Saved))?;
         self.fence.see(sight).map_err(breaks(Promise::Fence))?;
         self.pause.see(now, sight).map_err(breaks(Promise::Pause))?;
         self.returned.see(sight, &self.saved).map_err(breaks(Promise::Returned))?;

@@ -63,6 +63,10 @@ impl Saved {
             .map_or(0, |story| story.saved)
     }
 
+    pub fn is_global(&self, job: JobId) -> bool {
+        self.global.contains(&job)
+    }
+
     fn newest(&mut self, job: JobId, rank: Rank, epoch: Epoch) -> Option<&mut Newest> {
         self.ranks.get_mut(&(job, rank))?.newest.as_mut().filter(|newest| newest.epoch == epoch)
     }

@@ -1,0 +1,52 @@
+# When a machine and both of its holders come back
+
+**The problem.** Promise 3 says that survivors never go back. Yet if a rank's machine and both holders were given up within
+moments, the first of their disks to return started a revival, which takes every rank back. Three pauses were enough, if
+the machines woke more than 3 s apart. The checker accepted this because the decree declared everybody lost.
+
+Survivors need to go back only if they have acted on an outcome that is gone. The difficulty is to know that none is: a
+disk cannot testify to batches that it never heard of.
+
+| Option | Verdict |
+| --- | --- |
+| Never go back; stop the job | Keeps the promise to the letter, and throws away a job that could finish. |
+| Replay from whatever is there, and go back only if the checksums differ | Nearly always works. But a wildcard made afresh may match a message that was caused by a later send, and still send the same bytes: a history that no run could have. |
+| Put outcomes on disk before anything depends on them | A sync for each exchange, in programs that read the clock. |
+| Have every receiver keep all outcomes that it depends on until they are on disk | Complete, but after one reduction that is 300 ms of every machine's outcomes at every machine. |
+| **Ask the survivors what they depend on** | One stamp in each frame, and a decree from each machine in this rare case. Chosen. |
+
+## The proofs
+
+A rescue (`pool/rescue.rs`) restores the lost ranks alone if one of these holds for each.
+
+- **A disk is whole for long enough.** Each frame says below which stamp its sender's outcomes lie, and those that it has
+  heard of. This stands still in a program that records nothing.
+- **A holder is back alive,** and nobody has heard from any lost machine since the view that gave that holder up. Until
+  that view, no machine could go on without it.
+- **The rank's own machine is back alive.** It has the whole journal, and lends it to a holder that has the checkpoint. In
+  a triple, this and the last mean that any one machine's memory is enough for all three.
+
+If none holds, the job waits for whoever has not returned, up to `--wait-for-copies`, since they may bring more. Only then
+does every rank go back, with a warning.
+
+## What I had wrong
+
+- *A program with no clocks and no wildcards records nothing.* It vouches for its choices at each snapshot. So the first
+  version, in which a survivor reported all that it depended on, rolled back in 5 of 60 timings: survivors had taken
+  snapshots after the burst. They now report only what came through machines that have departed, and it is 0 of 60.
+- *Reinstating holders when all are back is safe.* By reading: a holder that was given up in an earlier epoch passed for
+  whole if the rank's new machine was lost before its first batch. A post now knows the view in which its epoch began.
+
+## What is left
+
+If all three agents die, the outcomes of the last roll call or two die with them. A program that reads the clock at every
+step has nearly always acted on some, and every rank goes back. The proof is also cautious: it does not ask *whose*
+outcome a stamp stands for, so a recent one of a survivor's that came back through a lost machine counts too.
+
+## A move whose destination dies
+
+A rank belongs to its new machine from the `Moved` decree on, and replays if that machine is lost before the process
+has started. I left this as it is. Any handover has a moment after which the old process must not run again; keeping it
+until the new one has run would only move that moment, and needs a second inquest to know that the new one has done nothing.
+What matters is that the events agree: `moved` is always told before `lost`, and `lost` before `restored`. The simulator now
+checks that from the events alone (`check/told.rs`), and fails 3 seeds in 3,000 if the `moved` is left out.
