@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use holdfast_testbed::wait;
 
-use crate::trial::{MACHINES, OFTEN, RANKS, Trial};
+use crate::trial::{MACHINES, OFTEN, RANKS, SLOTS, Trial};
 
 /// Damages all that one of a rank's holders keeps for others, then destroys the rank's machine.
 fn survive_damage(holder: usize, damage: impl Fn(&File, u64) -> std::io::Result<()>) {
@@ -65,17 +65,38 @@ fn a_holder_with_a_full_disk_is_relieved() {
     trial.finish();
 }
 
-#[test]
-fn losing_an_owner_and_both_holders_stops_the_job_and_names_the_ranks() {
-    let mut trial = Trial::saved();
+/// A rank with its machine and both holders, which can all be lost without the coordinators' majority.
+fn copyset(trial: &mut Trial) -> (u32, [String; 3]) {
     let seats = trial.pool.status().expect("the pool answers").coordinators();
-    let history = trial.job.history().clone();
-    let (rank, victims) = history
+    let history = trial.job.history();
+    history
         .last_saved()
         .into_iter()
         .map(|(rank, (_, holders))| (rank, [history.machine_of(rank), holders[0].clone(), holders[1].clone()]))
         .find(|(_, victims)| victims.iter().any(|victim| !seats.contains(victim)))
-        .expect("some rank can be lost without the majority");
+        .expect("some rank can be lost without the majority")
+}
+
+#[test]
+fn no_survivor_goes_back_when_an_owner_wakes_and_both_holders_restart() {
+    let mut trial = Trial::saved();
+    let (_, victims) = copyset(&mut trial);
+    let [owner, first, second] = victims.each_ref().map(String::as_str);
+    trial.pool.freeze(owner);
+    trial.pool.power_off(&[first, second]);
+    trial.job.until_events("all three given up", |history| history.lost().count() == 3);
+    trial.pool.power_on(first);
+    trial.pool.power_on(second);
+    trial.pool.thaw(owner);
+    trial.job.until_events("their ranks restored", |history| history.restorations().count() >= 3 * SLOTS);
+    trial.assert_survivors_kept_their_processes();
+    trial.finish();
+}
+
+#[test]
+fn losing_an_owner_and_both_holders_stops_the_job_and_names_the_ranks() {
+    let mut trial = Trial::saved();
+    let (rank, victims) = copyset(&mut trial);
     trial.pool.destroy(&victims.each_ref().map(String::as_str));
 
     let outcome = trial.job.finish();
