@@ -13,6 +13,7 @@ use holdfast_testbed::job::Job;
 use holdfast_testbed::pool::{PORT, Status};
 use holdfast_testbed::process::{Process, Signal};
 use holdfast_testbed::{programs, wait};
+use rustix::thread::CpuSet;
 
 const FOUNDERS: usize = 5;
 
@@ -84,6 +85,16 @@ pub fn sockets(process: u32) -> usize {
     targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count()
 }
 
+/// This process's cores as two lists: an eighth for the founders and the launcher, and the rest.
+///
+/// On real machines those do not queue behind a thousand agents, and etcd cannot keep a leader if it does.
+fn divide_cores() -> [String; 2] {
+    let allowed = rustix::thread::sched_getaffinity(None).expect("a process may ask about itself");
+    let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).map(|it| it.to_string()).collect();
+    let (few, rest) = cores.split_at(cores.len().div_ceil(8));
+    [few.join(","), if rest.is_empty() { few } else { rest }.join(",")]
+}
+
 fn address(number: usize) -> String {
     format!("127.1.{}.{}:{PORT}", number / 250, number % 250 + 1)
 }
@@ -108,7 +119,7 @@ impl Crowd {
         let mut crowd = Crowd { agents: BTreeMap::new(), silent: HashMap::new(), contacts, folder: folder.to_owned() };
         for number in 0..machines {
             let name = format!("m{number}");
-            let mut agent = crowd.command("agent");
+            let mut agent = crowd.command("agent", number >= FOUNDERS);
             agent.args(["--name", &name, "--listen", &address(number), "--join", &crowd.contacts]);
             agent.arg("--data-dir").arg(disks.join(&name)).args(agent_options.split_whitespace());
             // glibc would keep a megabyte for each thread that ever ran at once, since it sees all of the host's cores.
@@ -127,8 +138,9 @@ impl Crowd {
         Ok(crowd)
     }
 
-    fn command(&self, verb: &str) -> Command {
-        let mut command = Command::new(programs::shipped("holdfast"));
+    fn command(&self, verb: &str, crowded: bool) -> Command {
+        let mut command = Command::new("taskset");
+        command.args(["-c", &divide_cores()[usize::from(crowded)], &programs::shipped("holdfast")]);
         command.env("HOLDFAST_TOKEN_FILE", self.folder.join("disks/token"));
         command.env("HOLDFAST_STATE_DIR", self.folder.join("disks/state")).current_dir(&self.folder).arg(verb);
         command
@@ -136,7 +148,7 @@ impl Crowd {
 
     /// Starts `holdfast VERB --pool ... ARGUMENTS`.
     pub fn holdfast(&self, verb: &str, arguments: &str) -> Job {
-        let (mut command, stem) = (self.command(verb), self.folder.join(verb));
+        let (mut command, stem) = (self.command(verb, false), self.folder.join(verb));
         if verb == "run" {
             command.arg("--events").arg(stem.with_extension("events"));
         }
@@ -144,7 +156,7 @@ impl Crowd {
     }
 
     pub fn status(&self) -> Option<Status> {
-        let output = self.command("status").args(["--json", "--pool", &self.contacts]).output().ok()?;
+        let output = self.command("status", false).args(["--json", "--pool", &self.contacts]).output().ok()?;
         serde_json::from_slice(&output.stdout).ok()
     }
 
