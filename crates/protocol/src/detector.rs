@@ -9,7 +9,7 @@ use crate::frame::Frame;
 use crate::ids::*;
 use crate::marks::mark;
 use crate::node::Node;
-use crate::pool::{Decree, Members, Place, Pool};
+use crate::pool::{Decree, Members, Pool};
 
 pub(crate) const PING_OFTEN: Millis = 100;
 const PING_SELDOM: Millis = 1_000;
@@ -239,8 +239,8 @@ impl Detector {
                 adversaries.entry(accused).or_default().insert(by);
             }
         }
-        let posts = || pool.running().flat_map(|(_, job)| &job.posts);
-        let ranks = |machine| std::cmp::Reverse(posts().filter(|post| post.place == Place::On(machine)).count());
+        let hosted = |machine| pool.running().map(move |(_, job)| job.posts.hosted_by(machine).len());
+        let ranks = |machine| std::cmp::Reverse(hosted(machine).sum::<usize>());
         adversaries.iter().max_by_key(|(machine, others)| (others.len(), ranks(**machine))).map(|(machine, _)| *machine)
     }
 }

@@ -211,6 +211,8 @@ pub struct Order {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Call {
     pub number: Stamp,
+    /// The layout in which it was made. Its order holds in no other.
+    pub layout: View,
     /// Holders have every outcome stamped below this, and are to put them on disk.
     pub settled: Stamp,
     /// The `settled` of the last call to be completed.

@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::frame::Packet;
 use crate::ids::*;
 use crate::journal::Piece;
 use crate::manifest::{Manifest, Parcel, Seed, Snapshot};
-use crate::pool::{Crash, Decree, JobSpec, MachineSpec};
+use crate::pool::{Change, Crash, Decree, JobSpec, MachineSpec, Pool};
 
 /// Links to other nodes, and the ledger.
 pub trait Network {
@@ -18,6 +19,10 @@ pub trait Network {
     fn forget(&mut self, node: MachineId);
     /// Tries to enter a decree in the ledger. Only seats are asked to.
     fn append(&mut self, decree: Decree);
+    /// The pool as of `view` and what its last decree did, if a driver of many nodes has folded that already.
+    fn folded(&self, _view: View) -> Option<(Arc<Pool>, Vec<Change>)> {
+        None
+    }
 }
 
 /// The memory that holds one job's streams on one node: logs at their sending ends, inboxes at their receiving ends.

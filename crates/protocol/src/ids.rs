@@ -84,9 +84,9 @@ pub type View = u64;
 /// an outcome depends on has a stamp no later than its own.
 pub type Stamp = u64;
 
-/// Every roll call of a layout has a higher number than all of those before.
-pub(crate) fn first_stamp(layout: View) -> Stamp {
-    layout << 32
+/// Every roll call of a muster has a higher number than all of those before.
+pub(crate) fn first_stamp(muster: View) -> Stamp {
+    muster << 32
 }
 
 /// Names one attempt of all ranks to save at about the same time: the stamp at which it began.

@@ -60,7 +60,7 @@ impl Launcher {
     pub fn new(id: MachineId, errand: Errand, history: Vec<Decree>, now: Millis) -> Launcher {
         let mut node = Node::new(id, now);
         node.learn(0, history);
-        while node.apply_next().is_some() {}
+        while node.apply_next(None).is_some() {}
         let mut streams = Streams::default();
         if let Errand::Attach { relied_on, .. } = errand {
             streams.relied_on = relied_on;
@@ -149,9 +149,11 @@ impl Launcher {
 
     /// Does all that can be done now. Returns when to call again at the latest.
     pub fn poll(&mut self, now: Millis, network: &mut dyn Network, tapes: &mut dyn Tapes) -> Millis {
-        while let Some(changes) = self.node.apply_next() {
+        while let Some(changes) = self.node.apply_next(Some(network)) {
             self.follow(&changes, now, network, tapes);
-            self.next_tick = now;
+            if !matches!(changes[..], [Change::Minor { .. }]) {
+                self.next_tick = now;
+            }
         }
         while let Some((from, id, frame)) = self.node.next_job_frame() {
             match (frame, Context::new(&mut self.node, id, now).filter(|_| self.job == Some(id))) {
@@ -213,7 +215,10 @@ impl Launcher {
             Some(Errand::Attach { sent, received, .. } | Errand::Restart { sent, received, .. }) => {
                 self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &sent, &received)
             }
-            None => self.streams.follow_layout(&mut context, tapes),
+            None => {
+                let changed = context.job.posts.changed();
+                changed.iter().for_each(|rank| self.streams.follow_rank(&mut context, tapes, *rank));
+            }
         }
         self.news.follow_layout(context.job);
         // If every disk that is left is an old one, only the launcher can know.

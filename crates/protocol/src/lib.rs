@@ -16,6 +16,7 @@ mod context;
 mod detector;
 mod door;
 mod gate;
+mod herald;
 mod ids;
 mod keep;
 mod launcher;

@@ -7,6 +7,7 @@ use crate::context::Context;
 use crate::detector::{Detector, PING_OFTEN, overlay};
 use crate::event::{Event, RankEvent};
 use crate::frame::{Frame, JobFrame, Packet};
+use crate::herald::Herald;
 use crate::host::{Host, JobHost, Record, Report};
 use crate::ids::*;
 use crate::keep::Keep;
@@ -46,7 +47,10 @@ pub struct Machine {
     voting: bool,
     /// Processes that were ended when this machine learnt that it had been given up.
     fenced: Vec<(JobId, Event)>,
-    gossiped: View,
+    herald: Herald,
+    overlay: Vec<MachineId>,
+    /// A decree that was not minor has come since the membership was tended.
+    shaken: bool,
     next_tick: Millis,
     /// When the number of live machines last changed, and to what.
     membership_changed: (Millis, usize),
@@ -67,7 +71,9 @@ impl Machine {
             draining: false,
             voting: false,
             fenced: Vec::new(),
-            gossiped: 0,
+            herald: Herald::default(),
+            overlay: Vec::new(),
+            shaken: false,
             next_tick: now,
             membership_changed: (now, 0),
             stranded_since: BTreeMap::new(),
@@ -94,7 +100,7 @@ impl Machine {
 
     /// This machine's part of an archived generation, if the job has just committed one.
     pub fn holdings(&self, id: JobId) -> Vec<Holding> {
-        let Pool { jobs, members, .. } = &self.node.pool;
+        let Pool { jobs, members, .. } = &*self.node.pool;
         self.shares
             .get(&id)
             .zip(jobs.get(&id))
@@ -227,20 +233,26 @@ impl Machine {
     /// Does all that can be done now. Returns when to call again at the latest.
     pub fn poll(&mut self, now: Millis, host: &mut dyn Host) -> Millis {
         self.node.keep_time(now);
-        while let Some(changes) = self.node.apply_next() {
-            self.follow(&changes, now, host);
+        while let Some(changes) = self.node.apply_next(Some(host)) {
+            match changes[..] {
+                [Change::Minor { moved }] if self.standing == Standing::Member => {
+                    self.with_shares(now, host, |share, context, host| share.follow_minor(context, host, moved));
+                }
+                _ => self.follow(&changes, now, host),
+            }
         }
         let ticking = now >= self.next_tick;
         if ticking {
             self.next_tick = now + PING_OFTEN;
         }
-        if ticking || self.gossiped != self.node.pool.view {
+        if ticking || self.shaken {
             self.tend_membership(now);
         }
         if self.standing != Standing::Member {
             self.node.flush(now, host);
             return self.next_tick;
         }
+        let next = self.herald.proclaim(&mut self.node, now).map_or(self.next_tick, |due| due.min(self.next_tick));
         self.shares
             .values_mut()
             .for_each(|share| share.stirred |= ticking || share.due().is_some_and(|due| due <= now));
@@ -263,13 +275,14 @@ impl Machine {
                 share.carry(context, host);
             });
             if !self.node.flush(now, host) {
-                return self.shares.values().filter_map(Share::due).fold(self.next_tick, Millis::min);
+                return self.shares.values().filter_map(Share::due).fold(next, Millis::min);
             }
         }
     }
 
     /// Acts on one decree.
     fn follow(&mut self, changes: &[Change], now: Millis, host: &mut dyn Host) {
+        self.shaken = true;
         for change in changes {
             match *change {
                 Change::Departed { machine, lost } if machine == self.spec.id => self.depart(lost, now, host),
@@ -280,11 +293,11 @@ impl Machine {
                 // A machine that replays the ledger from its start sees revivals that its disk is already past.
                 Change::Revived { job, below } if self.standing == Standing::Member => {
                     self.shares.entry(job).and_modify(|share| {
-                        let Pool { jobs, view, .. } = &self.node.pool;
+                        let Pool { jobs, view, .. } = &*self.node.pool;
                         share.keep.conclude_revival(&jobs[&job], *view, below)
                     });
                 }
-                Change::Revived { .. } => {}
+                Change::Revived { .. } | Change::Minor { .. } => {}
             }
         }
         let pool = &self.node.pool;
@@ -326,25 +339,23 @@ impl Machine {
 
     fn tend_membership(&mut self, now: Millis) {
         let me = self.spec.id;
-        let news = std::mem::replace(&mut self.gossiped, self.node.pool.view) != self.node.pool.view;
+        let shaken = std::mem::take(&mut self.shaken);
         let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
             if self.standing == Standing::Joining {
                 self.node.outbox.proposals.push(Decree::Join(self.spec.clone()));
             }
             return;
         };
-        let overlay = overlay(me, &self.node.pool.members);
-        if news {
-            let launchers: Vec<_> =
-                self.node.pool.running().filter(|_| self.node.serving).map(|(_, job)| job.launcher.1).collect();
-            overlay.iter().chain(&launchers).for_each(|peer| self.node.ping(*peer, now));
+        if shaken {
+            self.overlay = overlay(me, &self.node.pool.members);
+            self.herald.follow_members(&self.node);
         }
         let mut needed = BTreeSet::new();
         for (id, share) in &self.shares {
             Context::new(&mut self.node, *id, now).into_iter().for_each(|context| share.needs(&context, &mut needed));
         }
         needed.retain(|peer| *peer != me && self.node.pool.members.is_live(*peer));
-        self.detector.watch(&self.node, &overlay, &needed);
+        self.detector.watch(&self.node, &self.overlay, &needed);
         self.detector.tick(&mut self.node, now);
 
         let Node { pool, outbox, serving, .. } = &mut self.node;

@@ -27,13 +27,15 @@ pub(crate) struct News {
 }
 
 impl News {
-    /// The first call only looks, since an attaching launcher has missed the starts so far.
+    /// Follows each decree. The first call only looks, since an attaching launcher has missed the starts so far.
     pub fn follow_layout(&mut self, job: &Job) {
-        let first = self.places.is_empty();
-        self.places.resize(job.posts.len(), None);
-        for ((rank, post), known) in job.ranks().zip(&mut self.places) {
-            if let Some(place) = job.locate(rank).filter(|place| known.replace(*place) != Some(*place) && !first) {
-                self.unstarted.insert((rank, place.0), (place.1, post.origin));
+        if self.places.is_empty() {
+            return self.places = job.ranks().map(|(rank, _)| job.locate(rank)).collect();
+        }
+        for &rank in job.posts.changed() {
+            let known = &mut self.places[rank.0 as usize];
+            if let Some(place) = job.locate(rank).filter(|place| known.replace(*place) != Some(*place)) {
+                self.unstarted.insert((rank, place.0), (place.1, job.posts[rank.0 as usize].origin));
             }
         }
     }

@@ -1,6 +1,7 @@
 //! What agents and launchers have in common: following the ledger by gossip, and proposing to it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use crate::frame::{Frame, JobFrame, Packet};
 use crate::host::Network;
@@ -24,6 +25,7 @@ const OVERSLEPT: Millis = 2_000;
 /// which the seat takes at most this long to notice.
 const SEAT_NOTICES: Millis = 3_000;
 const DECREES_A_FRAME: usize = 4096;
+const DECREES_UNASKED: View = 256;
 /// Decrees that the asker has already are sent again, to show that both mean the same ledger.
 const OVERLAP: View = 3;
 
@@ -38,7 +40,7 @@ pub(crate) struct Outbox {
 /// One node's knowledge of the pool.
 pub(crate) struct Node {
     pub me: MachineId,
-    pub pool: Pool,
+    pub pool: Arc<Pool>,
     pub history: Vec<Decree>,
     /// Of all decrees that have arrived, applied or not.
     pub lineage: Lineage,
@@ -72,7 +74,7 @@ impl Node {
     pub fn new(me: MachineId, now: Millis) -> Node {
         Node {
             me,
-            pool: Pool::default(),
+            pool: Arc::default(),
             history: Vec::new(),
             lineage: Lineage::default(),
             outbox: Outbox::default(),
@@ -139,6 +141,17 @@ impl Node {
         self.outbox.frames.push((peer, Frame::Ping { sent_at: now }));
     }
 
+    /// Sends a peer the decrees after `known`. If they are many it is left to ask, since it may well have them.
+    pub fn tell_news(&mut self, peer: MachineId, known: View, now: Millis) {
+        if self.pool.view - known > DECREES_UNASKED { self.ping(peer, now) } else { self.send_decrees(peer, known) }
+    }
+
+    fn send_decrees(&mut self, peer: MachineId, known: View) {
+        let (from, decrees) = self.excerpt(known);
+        let decrees = decrees.iter().take(DECREES_A_FRAME).cloned().collect();
+        self.outbox.frames.push((peer, Frame::Decrees { lineage: self.lineage.clone(), from, decrees }));
+    }
+
     /// Takes in decrees that start at index `from`.
     pub fn learn(&mut self, from: View, decrees: Vec<Decree>) {
         let Some(known) = self.lineage.length().checked_sub(from) else { return };
@@ -151,7 +164,7 @@ impl Node {
     /// Takes in another node's decrees, if they continue this one's.
     pub fn learn_from(&mut self, lineage: &Lineage, from: View, decrees: Vec<Decree>) -> Kinship {
         let kinship = self.lineage.kinship(lineage);
-        if kinship != Kinship::Agrees {
+        if kinship != Kinship::Agrees || from > self.lineage.length() {
             return kinship;
         }
         let ours = self.history.iter().chain(&self.unapplied).skip(from as usize);
@@ -170,9 +183,15 @@ impl Node {
     }
 
     /// Applies one decree, if there is one.
-    pub fn apply_next(&mut self) -> Option<Vec<Change>> {
+    pub fn apply_next(&mut self, driver: Option<&dyn Network>) -> Option<Vec<Change>> {
         let decree = self.unapplied.pop_front()?;
-        let changes = self.pool.apply(&decree);
+        let changes = match driver.and_then(|driver| driver.folded(self.pool.view + 1)) {
+            Some((pool, changes)) => {
+                self.pool = pool;
+                changes
+            }
+            None => Arc::make_mut(&mut self.pool).apply(&decree),
+        };
         for change in &changes {
             if let Change::Departed { machine, .. } = change {
                 self.departed_heard_in = self.departed_heard_in.max(self.heard_in.remove(machine).unwrap_or(0));
@@ -210,11 +229,7 @@ impl Node {
                 self.majority_news = self.majority_news.filter(|_| view > self.pool.view).or(Some((view, known_at)));
                 self.heed_majority_news();
             }
-            Frame::Behind => {
-                let (first, decrees) = self.excerpt(view);
-                let decrees = decrees.iter().take(DECREES_A_FRAME).cloned().collect();
-                self.outbox.frames.push((from, Frame::Decrees { lineage: self.lineage.clone(), from: first, decrees }));
-            }
+            Frame::Behind => self.send_decrees(from, view),
             Frame::Decrees { lineage, from, decrees } => _ = self.learn_from(&lineage, from, decrees),
             Frame::Propose(Decree::Found { .. }) => {}
             Frame::Propose(decree) if self.serving => self.outbox.proposals.push(decree),

@@ -2,14 +2,18 @@
 //!
 //! No rank waits for it. It finds out when outcomes are on disk everywhere, so that output can be published and
 //! checkpoints sealed; and it tells ranks when to take their snapshots, so that these nearly line up. The machine at the
-//! root, the chair, keeps nothing that its successor cannot do without: each change of layout starts afresh.
+//! root, the chair, keeps nothing that its successor cannot do without: each *muster* starts afresh.
+//!
+//! Calls go on through the minor changes that follow a loss by the dozen, or output would wait until those were over. A
+//! call may then miss a rank that moves. Its outcomes are at its holders by then, so what the call says of outcomes
+//! holds; what it says of ranks is not believed.
 
 use std::collections::BTreeSet;
 
 use crate::context::Context;
 use crate::frame::{Call, JobFrame, Order, Tally};
 use crate::ids::*;
-use crate::pool::{JobDecree, Place, Protect};
+use crate::pool::{JobDecree, Protect};
 use crate::schedule;
 
 const FAN_OUT: usize = 8;
@@ -35,11 +39,13 @@ struct Chair {
     commit: Option<JobDecree>,
     /// What the last call found.
     none_replaying: bool,
+    /// A rank has moved since the call that is out was made.
+    may_have_missed: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct RollCall {
-    /// The last call that came, of the present layout.
+    /// The last call that came, of the present muster.
     pub call: Call,
     pub durable: Stamp,
     pub open: Option<Open>,
@@ -66,24 +72,42 @@ impl RollCall {
         self.chair.as_ref()?.due
     }
 
-    pub fn follow_layout(&mut self, context: &Context) {
+    pub fn muster(&mut self, context: &Context) {
         let roster = &context.job.roster;
         let position = roster.iter().position(|machine| *machine == context.me);
         self.parent = position.filter(|at| *at > 0).map(|at| roster[(at - 1) / FAN_OUT]);
         let children = position.into_iter().flat_map(|at| roster.iter().skip(at * FAN_OUT + 1).take(FAN_OUT));
         self.children = children.copied().collect();
-        self.call = Call { number: first_stamp(context.job.layout), interval: self.call.interval, ..Call::default() };
+        self.call = Call { number: first_stamp(context.job.muster), interval: self.call.interval, ..Call::default() };
         (self.open, self.hurried) = (None, false);
         let due = || (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
-        let chair = || Chair { next: self.call, closed: 0, due: due(), commit: None, none_replaying: false };
+        let chair = || Chair {
+            next: self.call,
+            closed: 0,
+            due: due(),
+            commit: None,
+            none_replaying: false,
+            may_have_missed: false,
+        };
         self.chair = (position == Some(0) && context.job.spec.protect != Protect::None).then(chair);
         if self.began_at.is_none() && !roster.is_empty() {
             (self.began_at, self.ordered_at) = (Some(context.now), context.now);
         }
     }
 
+    /// No generation outlasts a change of layout.
+    pub fn follow_minor(&mut self, moved: bool) {
+        self.chair.iter_mut().for_each(|chair| chair.may_have_missed |= moved);
+        self.drop_order();
+    }
+
     pub fn committed(&mut self) {
-        (self.call.order, self.uncommitted) = (None, false);
+        self.uncommitted = false;
+        self.drop_order();
+    }
+
+    fn drop_order(&mut self) {
+        self.call.order = None;
         if let Some(chair) = &mut self.chair {
             (chair.next.order, chair.commit) = (None, None);
         }
@@ -95,6 +119,7 @@ impl RollCall {
             return;
         }
         call.order = call.order.filter(|order| order.generation > context.job.generation);
+        call.order = call.order.filter(|_| call.layout == context.job.layout);
         // An order that takes up a generation which a loss broke off reuses its snapshots, and so is no newer.
         if call.order.is_some() && !std::mem::replace(&mut self.uncommitted, true) {
             (self.ordered_at, self.fresh_order) = (context.now, true);
@@ -141,7 +166,8 @@ impl RollCall {
 
     fn conclude(&mut self, context: &mut Context, mut tally: Tally) {
         let (Some(chair), job) = (&mut self.chair, context.job) else { return };
-        tally.replaying |= job.posts.iter().any(|post| !matches!(post.place, Place::On(_)));
+        tally.replaying |= job.posts.unplaced().next().is_some() || chair.may_have_missed;
+        tally.unsettled |= self.call.layout != job.layout;
         let interval = schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally);
         let number = self.call.number;
         let order = match chair.next.order {
@@ -172,6 +198,7 @@ impl RollCall {
         };
         chair.next = Call {
             number,
+            layout: job.layout,
             // Holders need write nothing for stamps at which there were no outcomes.
             settled: number.min(tally.outcomes_below),
             relied_on: self.call.settled,
@@ -188,7 +215,8 @@ impl RollCall {
         let Some(chair) = &mut self.chair else { return };
         chair.commit.iter().for_each(|commit| context.propose(commit.clone()));
         if chair.due.take_if(|due| *due <= context.now).is_some() {
-            chair.next.number += 1;
+            (chair.next.number, chair.next.layout) = (chair.next.number + 1, context.job.layout);
+            chair.may_have_missed = false;
             let call = chair.next;
             self.handle_call(context, call);
         }

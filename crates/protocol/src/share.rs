@@ -33,6 +33,7 @@ pub(crate) struct Share {
     gate: Gate,
     roll_call: RollCall,
     layout: View,
+    muster: View,
     generation: Generation,
     frozen: bool,
     /// When ranks were last proposed as secured.
@@ -101,6 +102,21 @@ impl Share {
         }
     }
 
+    /// As [`Share::follow`], after a decree that has only secured some ranks or, if so said, `moved` them.
+    pub fn follow_minor(&mut self, context: &mut Context, host: &mut dyn JobHost, moved: bool) {
+        let concerns = |rank: &Rank| {
+            let is_here = self.tenants.contains_key(rank) || context.post(*rank).place == Place::On(context.me);
+            is_here || self.keep.holds(*rank) || self.door.expects(*rank) || self.streams.reach(*rank)
+        };
+        let saving = || self.roll_call.call.order.is_some() || self.tenants.values().any(Tenant::is_saving);
+        let is_new = self.layout != context.job.layout;
+        let concerned = is_new && saving() || context.job.posts.changed().iter().any(concerns);
+        if is_new {
+            self.roll_call.follow_minor(moved);
+        }
+        if concerned { self.follow(context, host) } else { self.layout = context.job.layout }
+    }
+
     /// Brings this machine in line with the pool's state, after each decree.
     pub fn follow(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         self.stirred = true;
@@ -122,14 +138,16 @@ impl Share {
         if std::mem::replace(&mut self.layout, context.job.layout) == context.job.layout {
             return self.gate.forget_departed(context);
         }
-        self.streams.stamp = self.streams.stamp.max(first_stamp(self.layout));
-        self.roll_call.follow_layout(context);
+        if std::mem::replace(&mut self.muster, context.job.muster) != self.muster {
+            self.streams.stamp = self.streams.stamp.max(first_stamp(self.muster));
+            self.roll_call.muster(context);
+        }
         self.work_before_generation = None;
         self.keep.follow_layout(context);
         self.close_departed(context, host);
         self.streams.follow_layout(context, host);
-        let here = Place::On(context.me);
-        for (rank, post) in context.job.ranks().filter(|(_, post)| post.place == here) {
+        for &rank in context.job.posts.hosted_by(context.me) {
+            let post = context.post(rank);
             if !self.tenants.contains_key(&rank) && !self.restores.contains_key(&rank) {
                 self.admit(context, host, rank, post.epoch, post.origin);
             }

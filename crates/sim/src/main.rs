@@ -37,6 +37,19 @@ enum Command {
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
+    /// Runs one large pool, of 8 ranks a machine, through losses that come in waves.
+    Waves {
+        machines: usize,
+        losses: u64,
+        /// The losses in one wave.
+        #[arg(long, default_value_t = 60)]
+        together: u64,
+        /// Milliseconds between waves.
+        #[arg(long, default_value_t = 8_000)]
+        gap: u64,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -66,6 +79,13 @@ fn main() -> ExitCode {
             let outcome = run(&Scenario { bug, ..Scenario::attrition(seed, machines, losses, gap) }, false);
             outcome.marks.iter().for_each(|(mark, times)| println!("{times:>9} {mark}"));
             conclude(&outcome, began)
+        }
+        Command::Waves { machines, losses, together, gap, seed } => {
+            let outcome = run(&Scenario { bug, ..Scenario::waves(seed, machines, losses, together, gap) }, false);
+            outcome.marks.iter().for_each(|(mark, times)| println!("{times:>9} {mark}"));
+            println!("{} of {losses} machines were destroyed while they ran ranks", outcome.destroyed);
+            let completed = outcome.endings.iter().all(|ending| ending.code == 0);
+            conclude(&outcome, began) && completed && outcome.destroyed == losses
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

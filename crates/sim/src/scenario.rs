@@ -67,6 +67,8 @@ pub enum When {
 pub enum Target {
     /// One of the running machines, counted round and round.
     Any(usize),
+    /// The next from there that runs a rank, and without which every rank still has a copy on a running machine.
+    Dispensable(usize),
     HostOf(u32),
     HolderOf(u32, usize),
     /// The machine that reached the fault's mark.
@@ -183,6 +185,28 @@ impl Scenario {
             let at = start + loss * gap + rng.u64(..gap);
             scenario.faults.push((When::At(at), Fault::Destroy(Target::Any(rng.usize(..machines)))));
             scenario.faults.push((When::At(at + rng.u64(..gap)), Fault::Join));
+        }
+        scenario
+    }
+
+    /// A pool of 8 ranks a machine that loses `together` machines in one second of every `gap`, and gains as many.
+    ///
+    /// A simulated second of a large pool costs much the same whether or not machines are lost in it, so this has the
+    /// losses of days in minutes. They would then destroy some rank by chance, so none is a rank's last holder.
+    pub fn waves(seed: u64, machines: usize, losses: u64, together: u64, gap: Millis) -> Scenario {
+        let (mut rng, waves) = (fastrand::Rng::with_seed(seed), losses.div_ceil(together));
+        let plain = Scenario::plain(seed, machines, machines as u32 * 8);
+        let mut scenario = Scenario { zones: 3, machines: machines + together as usize, ..plain };
+        let start = 6_000;
+        scenario.calm_at = start + (waves + 1) * gap;
+        scenario.deadline = 4 * scenario.calm_at + 100_000;
+        let job = &mut scenario.jobs[0];
+        (job.at, job.min_machines, job.checkpoint_every) = (start, machines as u32 / 2, Some(gap / 2));
+        (job.program.pace, job.program.rounds) = (4_000, ((waves + 1) * gap / 3_000) as u32);
+        for loss in 0..losses {
+            let at = start + (loss / together + 1) * gap + rng.u64(..1_000);
+            scenario.faults.push((When::At(at), Fault::Destroy(Target::Dispensable(rng.usize(..machines)))));
+            scenario.faults.push((When::At(at + rng.u64(..1_000)), Fault::Join));
         }
         scenario
     }

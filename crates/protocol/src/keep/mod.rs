@@ -103,6 +103,10 @@ impl Keep {
         followed.map(|estate| estate.journal.outcomes_below()).max().unwrap_or(0)
     }
 
+    pub fn holds(&self, rank: Rank) -> bool {
+        self.estates.contains_key(&rank)
+    }
+
     /// The machines whose ranks are held.
     pub fn hosts(&self) -> impl Iterator<Item = MachineId> + '_ {
         self.estates.values().filter_map(|estate| estate.host).map(|(_, machine)| machine)
@@ -110,8 +114,8 @@ impl Keep {
 
     /// Makes room for the ranks that this machine is to hold, and drops those that its disk is no longer counted on for.
     pub fn follow_layout(&mut self, context: &Context) {
-        for (rank, post) in context.job.ranks() {
-            let entry = post.holders.iter().find(|holder| holder.machine == context.me);
+        for &rank in context.job.posts.held_by(context.me) {
+            let entry = context.post(rank).holders.iter().find(|holder| holder.machine == context.me);
             if entry.is_some_and(|holder| holder.ready) {
                 self.estates.entry(rank).or_default().following = true;
             } else if entry.is_some() {

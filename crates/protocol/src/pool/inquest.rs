@@ -102,6 +102,11 @@ impl Job {
         self.inquests.iter().filter(|(_, inquest)| awaits(inquest)).map(|(lost, _)| *lost).collect()
     }
 
+    /// Whether some inquest has heard enough, or the job waits for copies, so that a testimony may have consequences.
+    pub(super) fn has_findings(&self, members: &Members) -> bool {
+        !self.stranded.is_empty() || self.inquests.values().any(|it| it.awaited(self, members).next().is_none())
+    }
+
     pub(super) fn has_pending_inquest(&self, members: &Members) -> bool {
         self.inquests.values().any(|inquest| inquest.awaited(self, members).next().is_some())
     }

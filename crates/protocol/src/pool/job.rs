@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::inquest::Inquest;
 use super::rescue::Rescue;
 use super::revival::Revival;
-use super::{Crash, Ending, JobDecree, JobSpec, Members, Protect};
+use super::{Crash, Ending, JobDecree, JobSpec, Members, Posts, Protect};
 use crate::ids::*;
 
 const SIGKILL: i32 = 9;
@@ -47,7 +47,7 @@ pub struct Holder {
 }
 
 /// One rank's standing.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Post {
     pub epoch: Epoch,
     pub place: Place,
@@ -71,6 +71,12 @@ impl Post {
     /// Whether exactly the wanted holders have its copies. Only then can a checkpoint be saved.
     pub fn is_secure(&self) -> bool {
         self.holders.iter().all(|holder| holder.ready && holder.wanted)
+    }
+
+    /// Whether it is secure with two holders, and neither is where it runs or is to run.
+    pub(super) fn is_well_held(&self) -> bool {
+        let is_elsewhere = |holder| self.place != Place::On(holder) && self.home.is_some_and(|home| home != holder);
+        self.is_secure() && self.holders.len() == 2 && self.wanted_holders().all(is_elsewhere)
     }
 
     pub fn wanted_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
@@ -134,9 +140,11 @@ pub struct Job {
     pub spec: Arc<JobSpec>,
     pub launcher: (Epoch, MachineId),
     /// By rank; empty once the job has ended.
-    pub posts: Vec<Post>,
+    pub posts: Posts,
     /// The view in which a place, a home or a holder last changed.
     pub layout: View,
+    /// The last of those views that was not [`super::Change::Minor`], in which the roll call began afresh.
+    pub muster: View,
     /// The machines that host or hold ranks, in the order of the roll call's tree.
     pub roster: Vec<MachineId>,
     /// The last generation to be committed.
@@ -175,9 +183,10 @@ impl Job {
         };
         Job {
             launcher: (Epoch(0), spec.submitter),
-            posts: vec![post; spec.size as usize],
+            posts: vec![post; spec.size as usize].into(),
             spec,
             layout: 0,
+            muster: 0,
             roster: Vec::new(),
             generation: 0,
             image_bytes: 0,
@@ -224,7 +233,7 @@ impl Job {
 
     /// Nothing may be called durable while this is so, or a revival would take for whole a journal that is not.
     pub(crate) fn has_outcomes_in_doubt(&self, members: &Members) -> bool {
-        self.posts.iter().any(|post| post.is_in_doubt(members))
+        self.posts.unplaced().any(|(_, post)| post.is_in_doubt(members))
     }
 
     /// Why the job must stand still, as far as the ledger knows.
@@ -238,7 +247,7 @@ impl Job {
             Some(format!("only {alive} machines are alive, and the job needs {minimum}"))
         } else if !self.stranded.is_empty() {
             Some(format!("waiting for a machine with a copy of {} to return", name_ranks(&self.stranded)))
-        } else if self.posts.iter().any(|post| post.place == Place::Waiting) {
+        } else if self.posts.unplaced().any(|(_, post)| post.place == Place::Waiting) {
             Some("no machine has the memory for the ranks that wait, or all are draining".into())
         } else {
             None
@@ -260,13 +269,9 @@ impl Job {
     pub(super) fn lose(&mut self, machine: MachineId, members: &Members, view: View) -> bool {
         // It may have passed on what it depended on to a machine that has given its account already.
         self.rescue = None;
-        let mut hosted = Vec::new();
-        for (rank, post) in (0..).map(Rank).zip(&mut self.posts) {
-            if post.place == Place::On(machine) {
-                post.place = Place::Lost(machine);
-                hosted.push(rank);
-            }
-        }
+        self.posts.reindex();
+        let hosted = self.posts.hosted_by(machine).to_vec();
+        hosted.iter().for_each(|rank| self.posts[rank.0 as usize].place = Place::Lost(machine));
         if !hosted.is_empty() {
             self.losses += 1;
             match self.spec.protect {
@@ -380,21 +385,16 @@ impl Job {
         true
     }
 
-    /// Keeps every machine's position where it can, so that a loss changes few links of the tree.
-    pub(super) fn update_roster(&mut self, members: &Members) {
-        let mut involved = Vec::new();
-        for alike in self.posts.chunk_by(|a, b| a.place == b.place && a.holders == b.holders) {
-            involved.extend(alike[0].live_holders(members).map(|holder| holder.machine));
-            if let Place::On(machine) = alike[0].place {
-                involved.push(machine);
-            }
-        }
-        let mut involved = BTreeSet::from_iter(involved);
+    /// Keeps every machine's position where it can, so that a loss changes few links of the tree. True if any changed.
+    pub(super) fn update_roster(&mut self, members: &Members) -> bool {
+        let mut involved: BTreeSet<_> = self.posts.machines().filter(|machine| members.is_live(*machine)).collect();
         let gone: Vec<usize> = (0..self.roster.len()).filter(|&at| !involved.remove(&self.roster[at])).collect();
+        let changed = !gone.is_empty() || !involved.is_empty();
         self.roster.extend(involved);
         for at in gone.into_iter().rev() {
             self.roster.swap_remove(at);
         }
+        changed
     }
 }
 

@@ -9,12 +9,14 @@ mod inquest;
 mod job;
 mod members;
 mod placement;
+mod posts;
 mod rescue;
 mod revival;
 
 pub use decree::*;
 pub use job::{Holder, Job, Origin, Place, Post, name_ranks};
 pub use members::{Member, Members};
+pub use posts::Posts;
 pub(crate) use rescue::whole;
 
 use std::collections::BTreeMap;
@@ -28,6 +30,11 @@ pub const MAX_RANKS: u32 = 1 << 20;
 /// What a decree did that cannot be read off the state afterwards.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Change {
+    /// Nothing has changed but [`Posts::changed`], whose ranks have been secured or, if so said, have `moved`. Most
+    /// decrees are such, and they cost next to nothing on a machine that has no dealings with those ranks.
+    Minor {
+        moved: bool,
+    },
     Departed {
         machine: MachineId,
         lost: bool,
@@ -44,6 +51,8 @@ pub enum Change {
         below: Stamp,
     },
 }
+
+const IGNORED: [Change; 1] = [Change::Minor { moved: false }];
 
 /// Machines and jobs.
 #[derive(Clone, Debug, Default)]
@@ -73,8 +82,7 @@ impl Pool {
     pub fn apply(&mut self, decree: &Decree) -> Vec<Change> {
         self.view += 1;
         let mut changes = Vec::new();
-        // Dozens of these follow every loss, and none bears on where a rank should live.
-        let aftermath = matches!(decree, Decree::Job(_, JobDecree::Secured(_) | JobDecree::Moved { .. }));
+        self.jobs.values_mut().for_each(|job| job.posts.begin_decree());
         match decree {
             Decree::Found { founder, .. } => {
                 if self.members.spec(founder.id).is_none() {
@@ -93,19 +101,35 @@ impl Pool {
                 self.jobs.insert(JobId(self.jobs.len() as u32 + 1), Job::new(spec.clone()));
             }
             Decree::Job(id, decree) => {
-                let Some(job) = self.jobs.get_mut(id).filter(|job| job.ending.is_none()) else { return changes };
-                if job.apply(decree, &self.members, self.view) {
-                    job.layout = self.view;
-                } else if aftermath {
-                    // These come by the thousand in a large job, and settling looks at every rank.
-                    return changes;
+                let Some(job) = self.jobs.get_mut(id).filter(|job| job.ending.is_none()) else { return IGNORED.into() };
+                let changed = job.apply(decree, &self.members, self.view);
+                // Dozens of these follow every loss, and none bears on where a rank should live.
+                if matches!(decree, JobDecree::Testify { .. } | JobDecree::Secured(_) | JobDecree::Moved { .. }) {
+                    let moved = changed && matches!(decree, JobDecree::Moved { .. });
+                    return self.settle_aftermath(*id, changed, moved);
                 }
+                job.layout = if changed { self.view } else { job.layout };
             }
-            _ => return changes,
+            _ => return IGNORED.into(),
         }
         self.members.fill_seats();
         for id in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
-            self.settle(id, !aftermath, &mut changes);
+            self.settle(id, true, &mut changes);
+        }
+        changes
+    }
+
+    /// Looks only at the ranks that a decree has changed, unless it has further consequences.
+    fn settle_aftermath(&mut self, id: JobId, changed: bool, moved: bool) -> Vec<Change> {
+        let (job, members, mut changes) = (self.jobs.get_mut(&id).expect("running"), &self.members, Vec::new());
+        let regrouped = job.posts.reindex() && job.update_roster(members);
+        job.layout = if changed { self.view } else { job.layout };
+        // A rank that moves while it is short of a holder may have outcomes that a roll call under way would miss.
+        let is_in_order = |rank: &Rank| job.posts[rank.0 as usize].is_well_held();
+        if regrouped || changed && !job.posts.changed().iter().all(is_in_order) || job.has_findings(members) {
+            self.settle(id, !changed, &mut changes);
+        } else {
+            changes.push(Change::Minor { moved });
         }
         changes
     }
@@ -149,8 +173,9 @@ impl Pool {
         let (view, mut changed) = (self.view, false);
         if job.revival.is_none() {
             changed |= !was_stranded.is_empty() && job.reinstate_holders(members, view);
-            job.stranded =
-                job.ranks().filter(|(_, post)| post.place == Place::Stranded).map(|(rank, _)| rank).collect();
+            job.posts.reindex();
+            let stranded = job.posts.unplaced().filter(|(_, post)| post.place == Place::Stranded);
+            job.stranded = stranded.map(|(rank, _)| rank).collect();
         }
         changed |= job.conclude_inquests(id, members, view, changes);
         if changed {
@@ -174,8 +199,9 @@ impl Pool {
         if job.spec.protect != Protect::None {
             changed |= job.choose_holders(members);
         }
+        job.posts.reindex();
         if changed || job.layout == self.view {
-            job.layout = self.view;
+            (job.layout, job.muster) = (self.view, self.view);
             job.update_roster(members);
         }
     }

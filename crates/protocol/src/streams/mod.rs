@@ -163,9 +163,31 @@ impl Streams {
         self.outbound.retain(|stream, _| stream.from != rank);
     }
 
+    /// Whether some stream here has `rank` at its other end.
+    pub fn reach(&self, rank: Rank) -> bool {
+        self.inbound.range(sent_by(rank)).next().is_some() || self.outbound.keys().any(|stream| stream.to == rank)
+    }
+
     /// Starts afresh with every peer that has a new epoch.
     pub fn follow_layout(&mut self, context: &mut Context, tapes: &mut dyn Tapes) {
-        for (stream, out) in &mut self.outbound {
+        let all = *sent_by(Rank(0)).start()..=*sent_by(Rank::LAUNCHER).end();
+        self.follow_peers(context, tapes, all.clone(), all);
+    }
+
+    /// The same for one peer of a launcher, which has streams with all ranks.
+    pub fn follow_rank(&mut self, context: &mut Context, tapes: &mut dyn Tapes, rank: Rank) {
+        let to_rank = |lane| Stream { from: Rank::LAUNCHER, to: rank, lane };
+        self.follow_peers(context, tapes, to_rank(Lane::Data)..=to_rank(Lane::Exit), sent_by(rank));
+    }
+
+    fn follow_peers(
+        &mut self,
+        context: &mut Context,
+        tapes: &mut dyn Tapes,
+        sent: RangeInclusive<Stream>,
+        received: RangeInclusive<Stream>,
+    ) {
+        for (stream, out) in self.outbound.range_mut(sent) {
             let peer = context.job.locate(stream.to);
             if peer != out.end.peer {
                 (out.end.peer, out.flow, out.shared) = (peer, None, false);
@@ -175,7 +197,7 @@ impl Streams {
                 }
             }
         }
-        for (stream, inbound) in &mut self.inbound {
+        for (stream, inbound) in self.inbound.range_mut(received) {
             let peer = context.job.locate(stream.from);
             if peer != inbound.end.peer {
                 (inbound.end.peer, inbound.resumed) = (peer, false);

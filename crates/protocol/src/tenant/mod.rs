@@ -152,6 +152,10 @@ impl Tenant {
         self.epoch == Epoch(0) || self.caught_up && streams.is_abreast(host, self.rank)
     }
 
+    pub fn is_saving(&self) -> bool {
+        self.draft.is_some()
+    }
+
     pub fn has_crashed(&self) -> bool {
         matches!(self.life, Life::Crashed(..))
     }

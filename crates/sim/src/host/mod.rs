@@ -9,9 +9,12 @@ pub(crate) use wing::{Blob, Chore, Wing};
 
 use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::{Host, JobHost, Network};
-use holdfast_protocol::pool::{Decree, JobSpec};
-use holdfast_protocol::{JobId, MachineId};
+use holdfast_protocol::pool::{Change, Decree, JobSpec, Pool};
+use holdfast_protocol::{JobId, MachineId, View};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use crate::program::Program;
 
@@ -23,6 +26,9 @@ pub(crate) enum Request {
     EndJob(JobId),
 }
 
+/// The pool in its latest views, which the nodes of a large one share.
+pub(crate) type Folds = Rc<RefCell<BTreeMap<View, (Arc<Pool>, Vec<Change>)>>>;
+
 /// The memory of one agent or launcher.
 #[derive(Default)]
 pub(crate) struct Body {
@@ -32,6 +38,7 @@ pub(crate) struct Body {
     pub programs: Vec<Program>,
     pub log_budget: u64,
     pub unfit: bool,
+    pub folds: Folds,
 }
 
 impl Network for Body {
@@ -45,6 +52,10 @@ impl Network for Body {
 
     fn append(&mut self, decree: Decree) {
         self.requests.push(Request::Append(decree));
+    }
+
+    fn folded(&self, view: View) -> Option<(Arc<Pool>, Vec<Change>)> {
+        self.folds.borrow().get(&view).cloned()
     }
 }
 

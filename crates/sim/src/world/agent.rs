@@ -46,6 +46,7 @@ impl World<'_> {
             programs: scenario.jobs.iter().map(|job| job.program).collect(),
             log_budget: scenario.log_budget,
             unfit: scenario.unfit == Some(site - self.machines().start),
+            folds: self.ledger.folds.clone(),
             ..Body::default()
         };
         self.sites[site].node =

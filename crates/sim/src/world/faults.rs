@@ -23,6 +23,11 @@ impl World<'_> {
                 let running = self.running_machines();
                 running.get(turn % running.len().max(1)).copied()
             }
+            Target::Dispensable(turn) => {
+                let running = self.running_machines();
+                let (before, after) = running.split_at(turn % running.len().max(1));
+                after.iter().chain(before).copied().find(|site| self.is_dispensable(*site))
+            }
             Target::HostOf(rank) => {
                 post(rank).and_then(|(job, rank)| job.locate(rank)).map(|(_, id)| self.directory[&id])
             }
@@ -32,6 +37,17 @@ impl World<'_> {
             Target::Marked => Some(marked),
         };
         site.filter(|site| self.machines().contains(site) && self.sites[*site].node.is_some())
+    }
+
+    fn is_dispensable(&self, site: SiteId) -> bool {
+        let (Some(node), Some((_, job))) = (&self.sites[site].node, self.ledger.pool.running().next()) else {
+            return false;
+        };
+        let has_other_copy = |rank: &Rank| {
+            let mut holders = job.posts[rank.0 as usize].holders.iter();
+            holders.any(|holder| holder.ready && holder.machine != node.id && self.is_alive(holder.machine))
+        };
+        !job.posts.hosted_by(node.id).is_empty() && job.posts.held_by(node.id).iter().all(has_other_copy)
     }
 
     pub(super) fn strike(&mut self, fault: Fault, marked: SiteId) {
@@ -57,6 +73,7 @@ impl World<'_> {
                 self.rng.choice(running).into_iter().for_each(|(job, size)| self.kill(job, Rank(rank % size)));
             }
             Fault::Destroy(_) => {
+                self.outcome.destroyed += 1;
                 self.halt(site);
                 (self.sites[site].disk, self.sites[site].harmed) = (Disk::default(), true);
             }

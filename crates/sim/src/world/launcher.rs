@@ -91,7 +91,8 @@ impl World<'_> {
             attached: false,
             unpublished: BTreeSet::new(),
         }));
-        self.sites[site].node = Some(Node { id, role, body: Body::default(), poll_at: None, scout_at: 0 });
+        let body = Body { folds: self.ledger.folds.clone(), ..Body::default() };
+        self.sites[site].node = Some(Node { id, role, body, poll_at: None, scout_at: 0 });
         self.trace(site, || format!("LAUNCHES as {id}"));
         self.schedule_at(site, 0, Local::Publish);
     }

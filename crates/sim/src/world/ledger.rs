@@ -8,15 +8,21 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Event, Local, Role, SiteId, World};
 use crate::check::Sight;
+use crate::host::Folds;
 
 /// An operator rebuilds the coordinators when they have had no majority for this long after the last fault.
 const REBUILD_AFTER: Millis = 45_000;
+/// In a smaller pool each node folds for itself, as real ones do.
+const SHARE_FOLDS_FROM: usize = 100;
+/// A node that is further behind than this does so in any pool.
+const FOLDS_KEPT: usize = 400;
 
 #[derive(Default)]
 pub(super) struct Ledger {
     decrees: Vec<Decree>,
     era: Era,
     pub pool: Pool,
+    pub folds: Folds,
     pub voters: Vec<SiteId>,
     /// The leader, and the voters that it can talk to, if they are a majority.
     in_touch: Vec<SiteId>,
@@ -123,13 +129,20 @@ impl World<'_> {
         self.trace(site, || format!("DECREE {view}: {decree:?}"));
         self.see(Sight::Decreed { view, decree: &decree });
         let describe = |(id, job): (JobId, &Job)| {
-            let adrift = job.ranks().filter(|(_, post)| post.place == Place::Stranded).map(|(rank, _)| rank);
+            let adrift = job.posts.unplaced().filter(|(_, post)| post.place == Place::Stranded).map(|(rank, _)| rank);
             let have_copies = |rank| self.has_current_copy(id, rank);
             (id, job.stranded.iter().copied().all(have_copies), adrift.into_iter().all(have_copies))
         };
         let running: Vec<_> = self.ledger.pool.running().map(describe).collect();
         let seats = self.ledger.pool.members.seats.clone();
         let changes = self.ledger.pool.apply(&decree);
+        if self.scenario.machines >= SHARE_FOLDS_FROM {
+            let mut folds = self.ledger.folds.borrow_mut();
+            folds.insert(view, (self.ledger.pool.clone().into(), changes.clone()));
+            if folds.len() > FOLDS_KEPT {
+                folds.pop_first();
+            }
+        }
         for change in changes {
             self.trace(site, || format!("  so {change:?}"));
             if let Change::Revived { job, .. } = change

@@ -39,6 +39,8 @@ pub struct Outcome {
     pub usage: Vec<Usage>,
     pub duration: Millis,
     pub events: u64,
+    /// How many machines were destroyed.
+    pub destroyed: u64,
     /// Empty unless it was asked for.
     pub trace: Vec<String>,
 }
@@ -131,6 +133,8 @@ enum Event {
 
 pub(crate) struct World<'a> {
     scenario: &'a Scenario,
+    /// The faults that wait for a mark.
+    aimed: Vec<&'a (When, Fault)>,
     rng: Rng,
     now: Millis,
     /// Times, numbers that keep ties in order, and places in `events`.
@@ -154,6 +158,7 @@ impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, tracing: bool, outcome: &'a mut Outcome) -> World<'a> {
         let mut world = World {
             scenario,
+            aimed: scenario.faults.iter().filter(|(when, _)| matches!(when, When::After { .. })).collect(),
             rng: Rng::with_seed(scenario.seed),
             now: 0,
             agenda: BinaryHeap::new(),
@@ -313,10 +318,8 @@ impl<'a> World<'a> {
     fn mark(&mut self, site: SiteId, name: &'static str) {
         let reached = self.outcome.marks.entry(name).or_default();
         *reached += 1;
-        let reached = *reached;
-        for (when, fault) in
-            self.scenario.faults.iter().filter(|_| self.now < self.scenario.calm_at).collect::<Vec<_>>()
-        {
+        let (reached, calm_to_come) = (*reached, self.now < self.scenario.calm_at);
+        for (when, fault) in self.aimed.clone().into_iter().filter(|_| calm_to_come) {
             match *when {
                 When::After { mark, count, delay } if count == reached && mark == name => {
                     self.schedule(delay, Event::Strike(fault.clone(), site));

@@ -1,0 +1,203 @@
+//! Every rank's post, indexed by machine, with a record of what the last decree changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, DerefMut, Index, IndexMut};
+
+use super::{Place, Post};
+use crate::ids::*;
+
+/// Ranks by machine, in rising order. No list is empty.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Lists(BTreeMap<MachineId, Vec<Rank>>);
+
+impl Lists {
+    fn of(&self, machine: MachineId) -> &[Rank] {
+        self.0.get(&machine).map_or(&[], Vec::as_slice)
+    }
+
+    fn insert(&mut self, machine: MachineId, rank: Rank) {
+        let list = self.0.entry(machine).or_default();
+        list.insert(list.partition_point(|other| *other < rank), rank);
+    }
+
+    fn remove(&mut self, machine: MachineId, rank: Rank) {
+        let list = self.0.get_mut(&machine).expect("it was listed");
+        list.remove(list.binary_search(&rank).expect("it was listed"));
+        if list.is_empty() {
+            self.0.remove(&machine);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Whereabouts {
+    hosted: Lists,
+    held: Lists,
+    unplaced: BTreeSet<Rank>,
+}
+
+impl Whereabouts {
+    fn insert(&mut self, rank: Rank, post: &Post) {
+        post.holders.iter().for_each(|holder| self.held.insert(holder.machine, rank));
+        match post.place {
+            Place::On(machine) => self.hosted.insert(machine, rank),
+            _ => _ = self.unplaced.insert(rank),
+        }
+    }
+
+    fn remove(&mut self, rank: Rank, post: &Post) {
+        post.holders.iter().for_each(|holder| self.held.remove(holder.machine, rank));
+        match post.place {
+            Place::On(machine) => self.hosted.remove(machine, rank),
+            _ => _ = self.unplaced.remove(&rank),
+        }
+    }
+}
+
+/// A slice of posts, by rank. Changing one by its index costs the same in any job; borrowing them all to change some
+/// costs a copy of all. The index is as of the last [`Posts::reindex`], with which every decree ends.
+#[derive(Clone, Debug, Default)]
+pub struct Posts {
+    all: Vec<Post>,
+    index: Whereabouts,
+    /// As the index has them: the posts that have been borrowed singly, and all if they have been borrowed together.
+    borrowed: BTreeMap<Rank, Post>,
+    all_borrowed: Option<Vec<Post>>,
+    changed: Vec<Rank>,
+}
+
+impl From<Vec<Post>> for Posts {
+    fn from(all: Vec<Post>) -> Posts {
+        let mut index = Whereabouts::default();
+        (0..).map(Rank).zip(&all).for_each(|(rank, post)| index.insert(rank, post));
+        Posts { all, index, ..Posts::default() }
+    }
+}
+
+impl Posts {
+    /// The ranks that run on a machine.
+    pub fn hosted_by(&self, machine: MachineId) -> &[Rank] {
+        self.index.hosted.of(machine)
+    }
+
+    /// The ranks that list a machine among their holders.
+    pub fn held_by(&self, machine: MachineId) -> &[Rank] {
+        self.index.held.of(machine)
+    }
+
+    /// The ranks that run nowhere.
+    pub fn unplaced(&self) -> impl Iterator<Item = (Rank, &Post)> {
+        self.index.unplaced.iter().map(|rank| (*rank, &self.all[rank.0 as usize]))
+    }
+
+    /// The ranks whose posts the last decree changed.
+    pub fn changed(&self) -> &[Rank] {
+        &self.changed
+    }
+
+    /// The machines that host or hold ranks. One that does both comes twice.
+    pub(super) fn machines(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.index.hosted.0.keys().chain(self.index.held.0.keys()).copied()
+    }
+
+    pub(super) fn get_mut(&mut self, at: usize) -> Option<&mut Post> {
+        (at < self.all.len()).then(|| &mut self[at])
+    }
+
+    pub(super) fn begin_decree(&mut self) {
+        self.changed.clear();
+    }
+
+    /// Brings the index up to date. True if some machine has thereby got its first part in the job, or lost its last.
+    pub(super) fn reindex(&mut self) -> bool {
+        let mut before = std::mem::take(&mut self.borrowed);
+        for ((rank, old), new) in (0..).map(Rank).zip(self.all_borrowed.take().unwrap_or_default()).zip(&self.all) {
+            if old != *new {
+                before.entry(rank).or_insert(old);
+            }
+        }
+        before.retain(|rank, old| *old != self.all[rank.0 as usize]);
+        let posts = before.iter().flat_map(|(rank, old)| [old, &self.all[rank.0 as usize]]);
+        let host = |post: &Post| if let Place::On(machine) = post.place { Some(machine) } else { None };
+        let machines = posts.flat_map(|post| post.holders.iter().map(|holder| holder.machine).chain(host(post)));
+        let had_part: BTreeMap<_, _> = machines.map(|machine| (machine, self.has_part(machine))).collect();
+        for (rank, old) in before {
+            self.index.remove(rank, &old);
+            self.index.insert(rank, &self.all[rank.0 as usize]);
+            self.changed.push(rank);
+        }
+        self.changed.sort();
+        self.changed.dedup();
+        had_part.into_iter().any(|(machine, had)| had != self.has_part(machine))
+    }
+
+    fn has_part(&self, machine: MachineId) -> bool {
+        !self.hosted_by(machine).is_empty() || !self.held_by(machine).is_empty()
+    }
+}
+
+impl Deref for Posts {
+    type Target = [Post];
+
+    fn deref(&self) -> &[Post] {
+        &self.all
+    }
+}
+
+impl DerefMut for Posts {
+    fn deref_mut(&mut self) -> &mut [Post] {
+        self.all_borrowed.get_or_insert_with(|| self.all.clone());
+        &mut self.all
+    }
+}
+
+impl Index<usize> for Posts {
+    type Output = Post;
+
+    fn index(&self, at: usize) -> &Post {
+        &self.all[at]
+    }
+}
+
+impl IndexMut<usize> for Posts {
+    fn index_mut(&mut self, at: usize) -> &mut Post {
+        if self.all_borrowed.is_none() {
+            self.borrowed.entry(Rank(at as u32)).or_insert_with(|| self.all[at].clone());
+        }
+        &mut self.all[at]
+    }
+}
+
+impl<'a> IntoIterator for &'a Posts {
+    type Item = &'a Post;
+    type IntoIter = std::slice::Iter<'a, Post>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.all.iter()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pool::{Holder, Job, JobSpec};
+
+    #[test]
+    fn the_index_follows_posts_however_they_are_borrowed() {
+        let mut posts = Job::new(JobSpec { size: 5, ..JobSpec::default() }.into()).posts;
+        let (one, two) = (MachineId(1), MachineId(2));
+        posts[3].place = Place::On(one);
+        posts.iter_mut().skip(3).for_each(|post| post.holders.push(Holder { machine: two, ready: true, wanted: true }));
+        posts[1].place = Place::On(one);
+        assert!(posts.reindex());
+        assert_eq!((posts.changed(), posts.hosted_by(one)), (&[1, 3, 4].map(Rank)[..], &[1, 3].map(Rank)[..]));
+        assert_eq!(posts.index, Posts::from(posts.to_vec()).index);
+
+        posts.begin_decree();
+        posts[0].place = Place::Waiting;
+        posts[3].place = Place::On(two);
+        assert!(!posts.reindex());
+        assert_eq!(posts.changed(), [Rank(3)]);
+        assert_eq!(posts.index, Posts::from(posts.to_vec()).index);
+    }
+}
