@@ -49,6 +49,8 @@ pub struct Launcher {
     soundings: Soundings,
     news: News,
     ending: Option<Ending>,
+    /// The job has gone back beyond what its output relied on.
+    disowned: bool,
     pause: Option<String>,
     passed_over: BTreeSet<MachineId>,
     pinged: BTreeMap<MachineId, Millis>,
@@ -73,6 +75,7 @@ impl Launcher {
             soundings: Soundings::default(),
             news: News::default(),
             ending: None,
+            disowned: false,
             pause: None,
             passed_over: BTreeSet::new(),
             pinged: BTreeMap::new(),
@@ -157,7 +160,7 @@ impl Launcher {
         }
         while let Some((from, id, frame)) = self.node.next_job_frame() {
             match (frame, Context::new(&mut self.node, id, now).filter(|_| self.job == Some(id))) {
-                (JobFrame::Stream { stream, epochs, frame }, Some(mut context)) => {
+                (JobFrame::Stream { stream, epochs, frame }, Some(mut context)) if !self.disowned => {
                     self.streams.handle(&mut context, tapes, from, (stream, epochs), frame);
                 }
                 (JobFrame::Event(Event::Rank { rank, epoch, machine, what }), Some(context)) => {
@@ -210,6 +213,14 @@ impl Launcher {
             mark("survivors go back");
             self.news.ready.push_back(Event::RolledBack(cause.to_vec()));
         }
+        // If every disk that is left is an old one, only the launcher can know.
+        if context.job.has_voided(self.streams.relied_on) {
+            mark("output has relied on outcomes that no disk has");
+            let reason = "the job was restored from disks that are older than its output so far; start it again";
+            self.ending.get_or_insert(Ending::failure(reason.into()));
+            // No stream resumes, or a rank would find its output changed and blame the program.
+            return self.disowned = true;
+        }
         match self.errand.take() {
             Some(Errand::Submit(_)) => self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &[], &[]),
             Some(Errand::Attach { sent, received, .. } | Errand::Restart { sent, received, .. }) => {
@@ -221,12 +232,6 @@ impl Launcher {
             }
         }
         self.news.follow_layout(context.job);
-        // If every disk that is left is an old one, only the launcher can know.
-        if context.job.has_voided(self.streams.relied_on) {
-            mark("output has relied on outcomes that no disk has");
-            let reason = "the job was restored from disks that are older than its output so far; start it again";
-            self.ending.get_or_insert(Ending::failure(reason.into()));
-        }
         let unfit = context.job.unfit.iter().filter(|(machine, _)| self.passed_over.insert(**machine));
         self.news.ready.extend(unfit.map(|(machine, reason)| Event::PassedOver(*machine, reason.clone())));
     }
