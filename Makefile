@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball test independent-check simulate lint demo packages clean
+.PHONY: dist install tarball test independent-check chaos-check simulate fuzz lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
@@ -21,12 +21,16 @@ install: dist
 tarball: dist
 	tar --create --gzip --owner=0 --group=0 --transform 's,^dist,holdfast,S' --file build/holdfast.tar.gz dist
 
-test: lint dist build/python/ready
+test: lint dist build/witness build/python/ready
 	cargo test --workspace --no-fail-fast
 
 # Faults from a fresh seed. tests/independent/README.md has the options for CHECK, such as a named pool.
 independent-check: dist build/witness build/witness-fortran
 	PATH="$(CURDIR)/dist/bin:$$PATH" tests/independent/run.py --doubt $(CHECK)
+
+# The same checker, on a run of `holdfast chaos` with the options in CHAOS.
+chaos-check: dist build/witness
+	PATH="$(CURDIR)/dist/bin:$$PATH" tests/independent/chaos.py $(CHAOS)
 
 build/witness: tests/independent/witness.c tests/independent/tap.h | packages
 	@mkdir -p build
@@ -39,6 +43,10 @@ build/witness-fortran: tests/independent/witness.f90 | packages
 SEEDS = 1000000
 simulate: | packages
 	cargo run --profile simulate -p holdfast-sim -- seeds $(SEEDS)
+
+FUZZ_SECONDS = 600
+fuzz:
+	scripts/fuzz.sh $(FUZZ_SECONDS)
 
 lint: | packages
 	cargo fmt --all --check

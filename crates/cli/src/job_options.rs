@@ -17,6 +17,7 @@ use crate::local_pool::{LocalPool, Shape};
 use crate::program;
 use crate::progress::Progress;
 use crate::units::{count, parse_duration, parse_size};
+use crate::wiring::Wiring;
 
 /// A rank's machine and its two holders.
 pub const MACHINES_TO_SAVE: usize = 3;
@@ -95,6 +96,17 @@ impl JobOptions {
 
     /// Starts a local pool, and readies the job for it.
     pub fn launch_locally(&self, program: Program, output: Output, progress: Progress) -> Result<(LocalPool, Launch)> {
+        self.launch_on(None, program, output, progress)
+    }
+
+    /// Likewise. With `wiring`, the pool has real coordinators and a network that can fail.
+    pub fn launch_on(
+        &self,
+        wiring: Option<Wiring>,
+        program: Program,
+        output: Output,
+        progress: Progress,
+    ) -> Result<(LocalPool, Launch)> {
         let shapes = match self.machines {
             Some(machines) => Shape::spread(self.ranks, machines),
             None if self.protect == Protection::None => Shape::together(self.ranks, 0),
@@ -102,7 +114,7 @@ impl JobOptions {
         };
         let machines = count(shapes.len(), "machine");
         ensure!(self.min_machines as usize <= shapes.len(), "--min-machines is above the local pool's {machines}");
-        let mut pool = LocalPool::start(&shapes)?;
+        let mut pool = LocalPool::start(&shapes, wiring)?;
         let task = Task::Submit(self.spec(MachineId(random_id()), program, &vec![Processor::here(); shapes.len()])?);
         let (contact, history) = pool.assemble()?;
         Ok((pool, Launch { contact, history, task, output, progress }))

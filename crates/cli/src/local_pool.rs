@@ -12,11 +12,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_coordinators::{Backend, EmbeddedStore, Event, Ledger, Seat};
 use holdfast_protocol::pool::{Decree, Pool};
+use holdfast_wire::{Request, request};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 
-use crate::contact::Contact;
+use crate::contact::{Contact, TIMEOUT};
+use crate::wiring::{self, Wiring};
 
 const STARTING_TIME: Duration = Duration::from_secs(60);
+const SEATS: usize = 5;
 
 /// One agent's share of the computer.
 #[derive(Clone, Copy)]
@@ -39,6 +42,15 @@ impl Shape {
     }
 }
 
+/// What a machine starts again with.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Disk {
+    Own,
+    /// As it was at [`LocalPool::back_up`].
+    Old,
+    Empty,
+}
+
 /// Machines are named `m1`, `m2` and so on. Dropping the pool ends their processes and deletes their folders.
 pub struct LocalPool {
     folder: PathBuf,
@@ -49,12 +61,14 @@ pub struct LocalPool {
     janitor: Child,
     lifeline: Option<PipeWriter>,
     store: Option<EmbeddedStore>,
+    /// A pool that has this runs etcd in place of the store, which no cut would reach.
+    pub wiring: Option<Wiring>,
     started: usize,
 }
 
 impl LocalPool {
     /// Starts the agents, without waiting for them.
-    pub fn start(shapes: &[Shape]) -> Result<LocalPool> {
+    pub fn start(shapes: &[Shape], wiring: Option<Wiring>) -> Result<LocalPool> {
         let folder = tempfile::Builder::new().prefix("holdfast-").tempdir();
         let folder = folder.context("cannot make a folder for the local pool; set TMPDIR to a writable one")?;
         let (end_of_life, lifeline) = pipe()?;
@@ -71,13 +85,14 @@ impl LocalPool {
             janitor,
             lifeline: Some(lifeline),
             store: None,
+            wiring,
             started: 0,
         };
         // Ranks whose agent has died become our children, so that we can wait for them.
         process::set_child_subreaper(Some(process::getpid()))?;
         fs::write(pool.folder.join("token"), &pool.secret)?;
-        let store = EmbeddedStore::serve(pool.socket());
-        pool.store = Some(store.context("cannot start the local pool's store; set TMPDIR to a short path")?);
+        let store = pool.wiring.is_none().then(|| EmbeddedStore::serve(pool.socket())).transpose();
+        pool.store = store.context("cannot start the local pool's store; set TMPDIR to a short path")?;
         shapes.iter().try_for_each(|shape| pool.add(*shape).map(drop))?;
         Ok(pool)
     }
@@ -99,9 +114,18 @@ impl LocalPool {
 
     fn boot(&mut self, name: &str, shape: Shape) -> Result<()> {
         let mut agent = Command::new(std::env::current_exe()?);
-        agent.args(["agent", "--name", name, "--listen", "127.0.0.1:0", "--plain-bulk"]);
+        agent.args(["agent", "--name", name, "--plain-bulk"]);
+        if let Some(wiring) = &mut self.wiring {
+            wiring.plug_in(name).context("cannot listen on the loopback network; try again")?;
+            let (inner, outer) = (wiring.inner(name).to_string(), wiring.outer(name).to_string());
+            let others = self.agents.keys().map(|other| wiring.outer(other).to_string());
+            let join: Vec<_> = others.chain([outer.clone()]).collect();
+            agent.args(["--listen", &inner, "--advertise", &outer, "--join", &join.join(",")]);
+        } else {
+            agent.args(["--listen", "127.0.0.1:0", "--embedded-store"]).arg(self.socket());
+        }
         agent.arg("--data-dir").arg(self.folder.join(name)).args(["--slots", &shape.slots.to_string()]);
-        agent.arg("--token-file").arg(self.folder.join("token")).arg("--embedded-store").arg(self.socket());
+        agent.arg("--token-file").arg(self.folder.join("token"));
         if shape.parts > 1 {
             let cores = holdfast_platform::Processor::here().cores / shape.parts;
             let system = rustix::system::sysinfo();
@@ -116,8 +140,14 @@ impl LocalPool {
         let die_with_us = || Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?);
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { agent.pre_exec(die_with_us) };
-        self.agents.insert(name.into(), (agent.spawn().context("cannot start an agent")?, shape));
+        let agent = agent.spawn().context("cannot start an agent")?;
+        self.wiring.iter().for_each(|wiring| wiring.set_agent(name, agent.id()));
+        self.agents.insert(name.into(), (agent, shape));
         Ok(())
+    }
+
+    pub fn machines(&self) -> Vec<String> {
+        self.agents.keys().cloned().collect()
     }
 
     /// The process groups of a machine: its agent's, and then its ranks'.
@@ -147,8 +177,29 @@ impl LocalPool {
         self.agents.remove(name).map(|(_, shape)| shape)
     }
 
-    pub fn reboot(&mut self, name: &str) -> Result<()> {
-        self.power_off(name).map_or(Ok(()), |shape| self.boot(name, shape))
+    /// Copies a machine's disk. Files come and go meanwhile, as in any backup of a live machine.
+    pub fn back_up(&self, name: &str) -> Result<()> {
+        let disk = self.folder.join(name);
+        let mut copy = Command::new("cp");
+        copy.args(["--archive", "--sparse=always"]).args([&disk, &disk.with_extension("old")]).stderr(Stdio::null());
+        copy.status().map(drop).context("cannot run cp")
+    }
+
+    /// All these machines lose their processes at once, and start again.
+    pub fn reboot(&mut self, names: &[String], with: Disk) -> Result<()> {
+        names.iter().for_each(|name| self.set_frozen(name, true));
+        let shapes: Vec<_> = names.iter().filter_map(|name| Some((name, self.power_off(name)?))).collect();
+        for (name, shape) in shapes {
+            let disk = self.folder.join(name);
+            if with != Disk::Own {
+                fs::remove_dir_all(&disk)?;
+            }
+            if with == Disk::Old {
+                fs::rename(disk.with_extension("old"), disk)?;
+            }
+            self.boot(name, shape)?;
+        }
+        Ok(())
     }
 
     /// Ends a machine's processes and deletes its disk.
@@ -158,6 +209,9 @@ impl LocalPool {
 
     /// Waits until every machine has joined. Returns how to reach them, and the ledger so far.
     pub fn assemble(&mut self) -> Result<(Contact, Vec<Decree>)> {
+        if self.wiring.is_some() {
+            return self.found();
+        }
         let (_ledger, decrees) = self.follow_ledger();
         let (mut pool, mut history, deadline) = (Pool::default(), Vec::new(), Instant::now() + STARTING_TIME);
         while pool.members.live.len() < self.agents.len() || !pool.members.live.values().any(|member| member.seated) {
@@ -166,17 +220,51 @@ impl LocalPool {
                 history.push(decree);
                 continue;
             }
-            let ended =
-                self.agents.iter_mut().find_map(|(name, (agent, _))| Some((name.clone(), agent.try_wait().ok()??)));
-            if let Some((name, status)) = ended {
-                let log = fs::read_to_string(self.log(&name)).unwrap_or_default();
-                let last_words = log.lines().last().unwrap_or_default().trim_start_matches("holdfast: ");
-                bail!("the local pool's agent {name} ended with {status}: {last_words}");
-            }
-            ensure!(Instant::now() < deadline, "the local pool did not come together; is this computer overloaded?");
+            self.check_start(deadline)?;
         }
         let addresses = pool.members.live.values().map(|member| member.spec.address.clone()).collect();
         Ok((Contact { addresses, secret: self.secret.clone() }, history))
+    }
+
+    fn check_start(&mut self, deadline: Instant) -> Result<()> {
+        let ended = self.agents.iter_mut().find_map(|(name, (agent, _))| Some((name.clone(), agent.try_wait().ok()??)));
+        if let Some((name, status)) = ended {
+            let log = fs::read_to_string(self.log(&name)).unwrap_or_default();
+            let last_words = log.lines().last().unwrap_or_default().trim_start_matches("holdfast: ");
+            bail!("the local pool's agent {name} ended with {status}: {last_words}");
+        }
+        ensure!(Instant::now() < deadline, "the local pool did not come together; is this computer overloaded?");
+        Ok(())
+    }
+
+    fn wired_contact(&self) -> Option<Contact> {
+        let wiring = self.wiring.as_ref()?;
+        let addresses = self.agents.keys().map(|name| wiring.outer(name).to_string()).collect();
+        Some(Contact { addresses, secret: self.secret.clone() })
+    }
+
+    fn found(&mut self) -> Result<(Contact, Vec<Decree>)> {
+        let (contact, deadline) = (self.wired_contact().expect("it has wiring"), Instant::now() + STARTING_TIME);
+        let mut founded = false;
+        while !(founded && self.is_whole()) {
+            founded = founded || request(&contact.addresses[0], &self.secret, &Request::Found, TIMEOUT).is_ok();
+            self.check_start(deadline)?;
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok((contact.clone(), contact.look()?.history))
+    }
+
+    /// The machines that hold a seat in etcd, once all machines are in the pool and all seats are taken.
+    pub fn seats(&self) -> Option<Vec<String>> {
+        let members = self.wired_contact()?.look().ok().filter(|sight| sight.in_touch)?.pool.members;
+        let seated = members.seats.iter().map(|seat| &members.live[seat]).filter(|member| member.seated);
+        let seats: Vec<_> = seated.map(|member| member.spec.name.clone()).collect();
+        (members.live.len() == self.agents.len() && seats.len() >= self.agents.len().min(SEATS)).then_some(seats)
+    }
+
+    /// Whether the coordinators would outlive another loss as well as they ever will.
+    pub fn is_whole(&self) -> bool {
+        self.wiring.is_none() || self.seats().is_some()
     }
 
     /// The agents choose their own ports, and only the ledger says which.
@@ -195,9 +283,8 @@ impl LocalPool {
 
 /// The children of `parent` that lead process groups, as ranks do with whatever their scripts have started.
 fn groups_of_children(parent: Pid) -> Vec<Pid> {
-    let threads = fs::read_dir(format!("/proc/{}/task", parent.as_raw_pid())).into_iter().flatten().flatten();
-    let lists: String = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()).collect();
-    let children = lists.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?));
+    let children = wiring::children(parent.as_raw_pid() as u32).into_iter();
+    let children = children.filter_map(|child| Pid::from_raw(child as i32));
     children.filter(|child| process::getpgid(Some(*child)) == Ok(*child)).collect()
 }
 

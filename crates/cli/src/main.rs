@@ -24,6 +24,7 @@ mod tally;
 mod trial;
 mod units;
 mod vitals;
+mod wiring;
 
 use std::process::ExitCode;
 

@@ -6,13 +6,20 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use holdfast_launcher::event::{Event, Record};
 
-use crate::local_pool::LocalPool;
+use crate::local_pool::{Disk, LocalPool};
 use crate::tally::Tally;
+use crate::wiring::Damage;
 
 /// How long to wait for the pool to notice a fault. A machine that holds nothing may be missed only slowly.
 const NOTICING_TIME: Duration = Duration::from_secs(30);
 /// The shortest notice that clouds give.
 const DRAINING_TIME: Duration = Duration::from_secs(30);
+/// Long enough for the pool to have to act on it.
+const DAMAGE_TIME: Duration = Duration::from_secs(5);
+/// Long enough to see the job stand still after the 15 s in which it must pause.
+const OUTAGE_TIME: Duration = Duration::from_secs(19);
+const DELAY: Duration = Duration::from_millis(100);
+const BACKUP_AGE: Duration = Duration::from_secs(3);
 
 /// What can be done to a machine.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -27,6 +34,37 @@ pub enum Fault {
     Freeze,
     /// It gets notice and leaves in good order; a new one joins
     Drain,
+    /// It starts again with its disk as that was some seconds before
+    OldDisk,
+    /// It starts again with an empty disk
+    EmptyDisk,
+    /// It is cut off from all other machines, both ways
+    Isolate,
+    /// It is heard by all, and hears none
+    Deaf,
+    /// It hears all, and none hears it
+    Mute,
+    /// It and one other cannot reach each other, though both reach the rest
+    Cut,
+    /// It is cut off again and again, for up to a second and a half
+    Flap,
+    /// What it sends and receives is delayed by up to 0.1 s
+    Slow,
+    /// Most coordinators are cut off for 19 s, so the job must pause
+    Outage,
+    /// All machines lose their processes at once, and start again with their disks
+    PowerCut,
+}
+
+impl Fault {
+    /// Whether it needs a pool with real coordinators and a network that can fail.
+    pub fn needs_wiring(self) -> bool {
+        !matches!(self, Fault::Kill | Fault::Destroy | Fault::Reboot | Fault::Freeze | Fault::Drain)
+    }
+
+    fn name(self) -> String {
+        clap::ValueEnum::to_possible_value(&self).expect("none is hidden").get_name().to_owned()
+    }
 }
 
 /// Follows a job's events, and injects faults.
@@ -70,16 +108,26 @@ impl<'a> Mischief<'a> {
 
     /// Waits until every rank runs and none replays. False if the job ends first.
     pub fn wait_for_calm(&mut self) -> bool {
-        self.wait(Duration::MAX, |tally| tally.all_started() && tally.recovering.is_empty())
+        while !self.is_over && !self.pool.is_whole() {
+            self.linger(Duration::from_millis(100));
+        }
+        self.wait(Duration::MAX, |tally| tally.all_started() && tally.recovering.is_empty() && tally.pause.is_none())
+    }
+
+    pub fn linger(&mut self, time: Duration) {
+        self.wait(time, |_| false);
     }
 
     /// Does `fault` to a rank or its machine, and returns once the pool has noticed.
     pub fn inject(&mut self, fault: Fault, rank: u32) -> Result<()> {
         let Some((machine, pid)) = self.tally.process(rank) else { return Ok(()) };
-        let name = clap::ValueEnum::to_possible_value(&fault).expect("none is hidden").get_name().to_owned();
-        let victim = (fault == Fault::Kill).then_some(rank);
+        if fault == Fault::OldDisk {
+            self.pool.back_up(&machine)?;
+            self.linger(BACKUP_AGE);
+        }
+        let (name, victim) = (fault.name(), (fault == Fault::Kill).then_some(rank));
         self.records.send(Record::now(Event::Injected { fault: name, machine: machine.clone(), rank: victim })).ok();
-        let (is_gone, losses) = (|tally: &Tally| !tally.machines.contains(&machine), self.tally.losses);
+        let is_gone = |tally: &Tally| !tally.machines.contains(&machine);
         match fault {
             Fault::Kill => {
                 self.pool.kill_rank(&machine, pid);
@@ -91,15 +139,18 @@ impl<'a> Mischief<'a> {
                 self.wait(NOTICING_TIME, is_gone);
                 self.replace(&machine)?;
             }
-            Fault::Reboot => {
-                self.pool.reboot(&machine)?;
-                self.wait(NOTICING_TIME, |tally| tally.losses > losses);
+            Fault::Reboot => self.reboot(&[machine], Disk::Own)?,
+            Fault::OldDisk => self.reboot(&[machine], Disk::Old)?,
+            Fault::EmptyDisk => self.reboot(&[machine], Disk::Empty)?,
+            Fault::PowerCut => self.reboot(&self.pool.machines(), Disk::Own)?,
+            Fault::Isolate | Fault::Deaf | Fault::Mute | Fault::Cut | Fault::Slow | Fault::Flap | Fault::Outage => {
+                self.disturb_network(fault, &machine);
             }
             Fault::Freeze => {
                 self.pool.set_frozen(&machine, true);
                 self.wait(NOTICING_TIME, is_gone);
                 let oversleep = Duration::from_millis(self.random.u64(..1000));
-                self.wait(oversleep, |_| false);
+                self.linger(oversleep);
                 self.pool.set_frozen(&machine, false);
                 self.wait(NOTICING_TIME, |tally| !is_gone(tally));
             }
@@ -110,6 +161,54 @@ impl<'a> Mischief<'a> {
             }
         }
         Ok(())
+    }
+
+    fn reboot(&mut self, machines: &[String], with: Disk) -> Result<()> {
+        let losses = self.tally.losses + machines.len();
+        self.pool.reboot(machines, with)?;
+        self.wait(NOTICING_TIME, |tally| tally.losses >= losses);
+        Ok(())
+    }
+
+    /// The lines that a fault of the network damages, by sender and receiver.
+    fn lines(&mut self, fault: Fault, machine: &str) -> Vec<(String, String)> {
+        let (mut victims, mut others) = (vec![machine.to_owned()], self.pool.machines());
+        if fault == Fault::Outage {
+            victims = self.pool.seats().unwrap_or_else(|| others.clone());
+            self.random.shuffle(&mut victims);
+            victims.truncate(victims.len().div_ceil(2));
+        } else if fault == Fault::Cut {
+            others.retain(|other| other != machine);
+            others = Vec::from_iter(self.random.choice(others));
+        }
+        let pairs = victims.iter().flat_map(|victim| others.iter().map(move |other| (victim.clone(), other.clone())));
+        let pairs = pairs.filter(|(victim, other)| victim != other);
+        let inward = pairs.clone().filter(|_| fault != Fault::Mute).map(|(victim, other)| (other, victim));
+        pairs.filter(|_| fault != Fault::Deaf).chain(inward).collect()
+    }
+
+    /// The launcher still reaches every machine, so that it hears whatever a replaced process has to say.
+    fn disturb_network(&mut self, fault: Fault, machine: &str) {
+        let lines = self.lines(fault, machine);
+        let damage = if fault == Fault::Slow { Damage::Slow(DELAY) } else { Damage::Cut };
+        let mut spell = |most| Duration::from_millis(self.random.u64(..most));
+        let spells = match fault {
+            Fault::Flap => (0..4).map(|_| (spell(1000), spell(1500))).collect(),
+            Fault::Outage => vec![(Duration::ZERO, OUTAGE_TIME)],
+            _ => vec![(Duration::ZERO, DAMAGE_TIME)],
+        };
+        for (index, &(sound, damaged)) in spells.iter().enumerate() {
+            self.linger(sound);
+            self.pool
+                .wiring
+                .iter()
+                .for_each(|wiring| lines.iter().for_each(|(from, to)| wiring.damage(from, to, damage)));
+            self.linger(damaged);
+            if index + 1 == spells.len() {
+                self.records.send(Record::now(Event::Mended { fault: fault.name() })).ok();
+            }
+            self.pool.wiring.iter().for_each(|wiring| wiring.mend());
+        }
     }
 
     fn replace(&mut self, machine: &str) -> Result<()> {

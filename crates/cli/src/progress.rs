@@ -101,6 +101,7 @@ impl Progress {
             }
             Event::Injected { fault, rank: Some(rank), .. } => self.remark(format!("injected: {fault} rank {rank}")),
             Event::Injected { fault, machine, .. } => self.remark(format!("injected: {fault} {machine}")),
+            Event::Mended { fault } => self.remark(format!("mended: {fault}")),
             Event::Archived { generation } => self.remark(format!("generation {generation} is in the archive")),
             Event::Joined { machine } => self.remark(format!("machine {machine} has joined")),
             Event::Left { machine } => self.remark(format!("machine {machine} has left")),

@@ -156,7 +156,7 @@ impl Trial {
         while let Some(rank) = (0..self.job.ranks).find(|rank| !mischief.tally.restored.contains_key(rank)) {
             let since = holdfast_launcher::event::unix_time();
             mischief.wait(Duration::MAX, |tally| tally.oldest_save().is_some_and(|time| time > since));
-            mischief.wait(interval / 2, |_| false);
+            mischief.linger(interval / 2);
             if mischief.is_over {
                 break;
             }

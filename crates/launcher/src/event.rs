@@ -96,6 +96,10 @@ pub enum Event {
         #[serde(skip_serializing_if = "Option::is_none")]
         rank: Option<u32>,
     },
+    /// `holdfast chaos` has ended a fault of the network.
+    Mended {
+        fault: String,
+    },
     Finished {
         exit_code: i32,
         #[serde(skip_serializing_if = "Option::is_none")]

@@ -54,6 +54,49 @@ fn every_fault_of_chaos_strikes_and_changes_no_byte() {
     }
 }
 
+/// The checker shares no code with the runtime. The seed is fixed only so that a failure can be repeated.
+fn chaos_keeps_every_promise(faults: &str) -> String {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    let (witness, script) =
+        ["build/witness", "tests/independent/chaos.py"].map(|it| programs::repository().join(it)).into();
+    let mut chaos = site.command(&site.desk, "/usr/bin/python3");
+    chaos
+        .arg("-B")
+        .arg(script)
+        .arg("--witness")
+        .arg(witness)
+        .args(["--seed", "1", "--every", "1s", "--faults", faults]);
+    chaos.env("PATH", programs::shipped("holdfast").replace("/bin/holdfast", "/bin:/usr/bin:/bin"));
+    let outcome = site.start("chaos", &mut chaos).finish();
+    assert!(outcome.code == Some(0) && outcome.stdout.contains(" holds "), "{}{}", outcome.stdout, outcome.stderr);
+    assert_eq!(site.leftovers(), [""; 0]);
+    outcome.stderr
+}
+
+/// What the launcher said between the first injection of `fault` and the next fault.
+fn aftermath<'a>(told: &'a str, fault: &str) -> &'a str {
+    told.split("injected: ").find(|part| part.starts_with(&format!("{fault} "))).expect("each fault comes")
+}
+
+#[test]
+fn the_cuts_of_chaos_strike_and_its_recorded_history_keeps_every_promise() {
+    let told = chaos_keeps_every_promise("isolate,deaf,mute,cut,slow,flap");
+    for fault in ["isolate", "deaf", "mute", "cut"] {
+        assert!(aftermath(&told, fault).contains("is lost"), "{fault} did nothing:\n{told}");
+    }
+}
+
+#[test]
+fn the_outages_and_disks_of_chaos_strike_and_its_recorded_history_keeps_every_promise() {
+    let told = chaos_keeps_every_promise("old-disk,empty-disk,outage,power-cut,kill");
+    for (fault, sign) in
+        [("old-disk", "is lost"), ("empty-disk", "is lost"), ("outage", "paused"), ("power-cut", "restored")]
+    {
+        assert!(aftermath(&told, fault).contains(sign), "{fault} did nothing:\n{told}");
+    }
+}
+
 #[test]
 fn doctor_passes_a_sound_pool_and_names_a_machine_that_cannot_be_reached() {
     let lane = Lane::take();

@@ -7,6 +7,7 @@ use crate::job_options::JobOptions;
 use crate::launch::{Output, Telling};
 use crate::mischief::{Fault, Mischief};
 use crate::units::parse_duration;
+use crate::wiring::Wiring;
 
 /// Two more than a checkpoint needs, so that one can be saved while a machine is away.
 const MACHINES: u32 = 5;
@@ -20,13 +21,14 @@ const MACHINES: u32 = 5;
     after_help = "Example:\n  holdfast chaos -n 16 --faults destroy,freeze --every 5s --events run.events ./model"
 )]
 pub struct Chaos {
-    /// The faults to draw from
-    #[arg(long, value_enum, value_delimiter = ',', default_value = "kill,destroy,reboot,freeze,drain")]
+    /// The faults to draw from; each comes once before any comes again [default: all]
+    #[arg(long, value_enum, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// The mean time between faults
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "5s")]
     every: Duration,
-    /// Inject faults during recoveries too. Three in quick succession may take every copy of a rank
+    /// Inject faults during recoveries too. Three in quick succession may take every copy of a rank, or the
+    /// coordinators' majority
     #[arg(long)]
     overlap: bool,
     /// The same seed draws the same faults, victims and gaps [default: a new one]
@@ -45,20 +47,28 @@ impl Chaos {
         let (program, progress) = (self.job.program()?, self.telling.progress()?);
         let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
         let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
-        let (mut pool, launch) = self.job.launch_locally(program, output, progress)?;
+        if self.faults.is_empty() {
+            self.faults = <Fault as clap::ValueEnum>::value_variants().into();
+        }
+        let wiring = self.faults.iter().any(|fault| fault.needs_wiring()).then(Wiring::new);
+        let (mut pool, launch) = self.job.launch_on(wiring, program, output, progress)?;
         say(format!("faults are drawn with --seed {seed}"));
         launch.run_beside(|heard, records| self.harass(Mischief::new(&mut pool, heard, records, seed)))
     }
 
     fn harass(&self, mut mischief: Mischief) -> Result<()> {
         mischief.wait_for_calm();
+        let mut deck = Vec::new();
         loop {
             let gap = self.every.mul_f64(0.5 + mischief.random.f64());
-            mischief.wait(gap, |_| false);
+            mischief.linger(gap);
             if mischief.is_over || !self.overlap && !mischief.wait_for_calm() {
                 return Ok(());
             }
-            let fault = self.faults[mischief.random.usize(..self.faults.len())];
+            if deck.is_empty() {
+                deck = self.faults.clone();
+            }
+            let fault = deck.swap_remove(mischief.random.usize(..deck.len()));
             let rank = mischief.random.u32(..self.job.ranks);
             mischief.inject(fault, rank)?;
         }
