@@ -21,6 +21,8 @@ impl Runnable {
         if let Some(executable) = program.staged.first() {
             let folder = stock.folder_of(executable.job);
             prepend(&mut program.environment, "LD_LIBRARY_PATH", &folder);
+            // A script names its program as it is at the launcher.
+            program.environment.insert("HOLDFAST_STAGED".into(), folder.clone().into());
             program.path = folder.join(&executable.name);
         }
         let runnable = Arc::new(Runnable { program, installation, stock, verdict: OnceLock::new() });

@@ -12,21 +12,43 @@ use crate::contact::TIMEOUT;
 
 /// The system's libraries belong with the system's loader, so each machine must have its own.
 const SYSTEM_FOLDERS: [&str; 4] = ["/lib", "/lib64", "/usr/lib", "/usr/lib64"];
+const ELF: &[u8] = b"\x7fELF";
 
 /// Gives the files to the coordinators' machines, from which the others fetch them. The program comes first.
-pub fn stage(program: &Program, job: MachineId, pool: &Pool, secret: &[u8]) -> Result<Vec<StagedFile>> {
+/// `also` are those that it starts or loads later.
+pub fn stage(
+    program: &Program,
+    also: &[PathBuf],
+    job: MachineId,
+    pool: &Pool,
+    secret: &[u8],
+) -> Result<Vec<StagedFile>> {
     let read = |path: PathBuf| {
         let contents = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         Ok((StagedFile { job, name }, contents))
     };
-    let mut files = vec![read(program.path.clone())?];
+    let mut files: Vec<(StagedFile, Vec<u8>)> = Vec::new();
+    for path in [&program.path].into_iter().chain(also) {
+        let named = read(path.clone())?;
+        let libraries = if named.1.starts_with(ELF) { own_libraries(path, program)? } else { Vec::new() };
+        for found in [anyhow::Ok(named)].into_iter().chain(libraries.into_iter().map(read)) {
+            let (file, contents) = found?;
+            match files.iter().find(|(known, _)| known.name == file.name) {
+                Some((_, known)) => {
+                    ensure!(*known == contents, "two files to stage are named {}; rename one", file.name)
+                }
+                None => files.push((file, contents)),
+            }
+        }
+    }
+    let is_for_python =
+        files[0].1.split(|&byte| byte == b'\n').next().is_some_and(|it| it.windows(6).any(|it| it == b"python"));
     ensure!(
-        files[0].1.starts_with(b"\x7fELF"),
-        "--stage ships a compiled program, and {} is none",
+        files[0].1.starts_with(ELF) || !also.is_empty() && !is_for_python,
+        "{} is not a compiled program; if it is a shell script, name the program that it starts with --stage-also",
         program.path.display()
     );
-    files.extend(own_libraries(program)?.into_iter().map(read).collect::<Result<Vec<_>>>()?);
 
     let seats = pool.members.seats.iter().map(|seat| &pool.members.live[seat].spec);
     let outcomes: Vec<_> = std::thread::scope(|scope| {
@@ -43,10 +65,10 @@ pub fn stage(program: &Program, job: MachineId, pool: &Pool, secret: &[u8]) -> R
     Ok(files.into_iter().map(|(file, _)| file).collect())
 }
 
-fn own_libraries(program: &Program) -> Result<Vec<PathBuf>> {
+fn own_libraries(of: &Path, program: &Program) -> Result<Vec<PathBuf>> {
     let (installation, mut environment) = (Installation::find()?, program.environment.clone());
     installation.add_library(&mut environment);
-    let mut libraries = holdfast_platform::libraries(&program.path, &environment)?;
+    let mut libraries = holdfast_platform::libraries(of, &environment)?;
     let everywhere = || SYSTEM_FOLDERS.iter().map(Path::new).chain([&*installation.libraries]);
     libraries.retain(|library| !everywhere().any(|folder| library.starts_with(folder)));
     Ok(libraries)

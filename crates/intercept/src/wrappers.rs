@@ -7,8 +7,8 @@ use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::ffi::{CString, OsStr};
 use std::io::Write;
-use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::files::{self, Launcher};
@@ -67,11 +67,12 @@ fn hand_to_launcher() -> ! {
     std::io::stdout().write_all(&progress.stdout).and_then(|()| std::io::stdout().flush()).ok();
     std::io::stderr().write_all(&progress.stderr).ok();
     match progress.reached {
-        Reached::Program(invocation, setting) => {
+        Reached::Program(mut invocation, setting) => {
+            use_staged_files(&mut invocation);
             rustix::process::chdir(&setting.folder[..]).ok();
             holdfast_rank::prepare_exec(frame(&setting));
             let (error, path) = (exec(&invocation), OsStr::from_bytes(&invocation.executable).display());
-            let advice = "the program must be at the same path on every machine";
+            let advice = "the program must be at the same path on every machine, or named by --stage-also";
             holdfast_rank::abort(1, &format!("rank {rank} cannot start {path} on its machine: {error}; {advice}"))
         }
         Reached::End { code: 0 } => holdfast_rank::abort(
@@ -82,6 +83,20 @@ fn hand_to_launcher() -> ! {
             holdfast_rank::abort(code, &format!("the script of rank {rank} exited with code {code} before MPI_Init"))
         }
         Reached::Transferred(_) => unreachable!("nothing was read or written"),
+    }
+}
+
+/// Under `--stage`, the program and its libraries are in a folder of the agent's.
+fn use_staged_files(invocation: &mut Invocation) {
+    let Some(folder) = std::env::var_os("HOLDFAST_STAGED") else { return };
+    let name = Path::new(OsStr::from_bytes(&invocation.executable)).file_name().unwrap_or_default();
+    let staged = Path::new(&folder).join(name);
+    if staged.is_file() {
+        invocation.executable = staged.into_os_string().into_vec().into();
+    }
+    const SEARCH: &[u8] = b"LD_LIBRARY_PATH=";
+    for variable in invocation.environment.iter_mut().filter(|it| it.starts_with(SEARCH)) {
+        *variable = [SEARCH, folder.as_bytes(), b":", &variable[SEARCH.len()..]].concat().into();
     }
 }
 

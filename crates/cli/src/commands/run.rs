@@ -51,6 +51,9 @@ pub struct Run {
     /// Ship the program and its own libraries to machines that share no file system with this one
     #[arg(long, requires = "pool")]
     stage: bool,
+    /// Ship this too, with its own libraries: the program that a script starts, or a library that is loaded by its name
+    #[arg(long, value_name = "FILE", requires = "stage")]
+    stage_also: Vec<PathBuf>,
     /// Keep a whole generation of checkpoints in this folder, which all machines share, for `holdfast restart`
     #[arg(long, value_name = "DIR", requires = "pool", conflicts_with = "stage")]
     archive: Option<PathBuf>,
@@ -84,7 +87,7 @@ impl Run {
         let processors: Vec<_> = members.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
         let submitter = MachineId(holdfast_wire::random_id());
         if self.stage {
-            program.staged = stage(&program, submitter, &sight.pool, &contact.secret)?;
+            program.staged = stage(&program, &self.stage_also, submitter, &sight.pool, &contact.secret)?;
         }
         let archive = self.archive.as_ref().map(std::path::absolute).transpose()?;
         program.archive = archive.clone().map(|folder| ArchiveTerms { folder, every: self.archive_every, seed: None });
