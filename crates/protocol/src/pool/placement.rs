@@ -33,6 +33,24 @@ impl Job {
         (machine.spec.memory / 4 * 3 / (2 * self.image_bytes).max(1)).min(u32::MAX.into()) as u32
     }
 
+    /// How many of `demand` ranks each host should take, by its slots. What one has no memory for falls to the others.
+    fn fair_shares(&self, hosts: &[&Member], mut demand: u64) -> impl Fn(&Member) -> u32 + use<> {
+        let mut roomy = hosts.to_vec();
+        loop {
+            let slots: u64 = roomy.iter().map(|host| u64::from(host.spec.slots)).sum();
+            let weights: u64 = roomy.iter().map(|host| u64::from(host.spec.slots.max(1))).sum();
+            let fair = move |host: &Member| match demand <= slots {
+                true => host.spec.slots,
+                false => host.spec.slots.max((demand * u64::from(host.spec.slots.max(1))).div_ceil(weights) as u32),
+            };
+            let cramped: Vec<_> = roomy.extract_if(.., |host| self.memory_limit(host) < fair(host)).collect();
+            if cramped.is_empty() || roomy.is_empty() {
+                return fair;
+            }
+            demand = demand.saturating_sub(cramped.iter().map(|host| u64::from(self.memory_limit(host))).sum());
+        }
+    }
+
     /// Gives a home to each rank that has none or is one too many there. `loads` counts other jobs' ranks. True if
     /// any home changed.
     pub(super) fn choose_homes(&mut self, members: &Members, mut loads: Loads) -> bool {
@@ -45,13 +63,7 @@ impl Job {
             }
         }
         let demand = u64::from(self.spec.size + hosts.iter().map(|host| load(&loads, host)).sum::<u32>());
-        let slots: u64 = hosts.iter().map(|host| u64::from(host.spec.slots)).sum();
-        let weights: u64 = hosts.iter().map(|host| u64::from(host.spec.slots.max(1))).sum();
-        let share = |host: &Member| match demand <= slots {
-            true => host.spec.slots,
-            false => (demand * u64::from(host.spec.slots.max(1))).div_ceil(weights) as u32,
-        };
-        let fair = |host: &Member| share(host).max(host.spec.slots);
+        let fair = self.fair_shares(&hosts, demand);
         count_homes(self, &mut loads);
         let capacities: Loads =
             hosts.iter().map(|host| (host.spec.id, fair(host).min(self.memory_limit(host)))).collect();

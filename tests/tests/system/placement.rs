@@ -1,0 +1,51 @@
+//! Where ranks and their copies are put.
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::event::Kind;
+use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::site::Site;
+
+use crate::trial::{OFTEN, RANKS, SLOTS, Trial, hardware};
+
+fn with(lane: &Lane, options: &str) -> Hardware {
+    let mut hardware = hardware(lane, SLOTS);
+    hardware.agent_options += &format!(" {options}");
+    hardware
+}
+
+#[test]
+fn copies_lie_in_other_zones_so_a_whole_zone_may_go_at_once() {
+    let lane = Lane::take();
+    // Machines that follow each other share a zone, so that sets of holders made in order of arrival would not do.
+    let zone = |machine: &str| (machine[1..].parse::<usize>().unwrap() - 1) / 3;
+    let machines: Vec<_> = (0..9).map(|index| with(&lane, &format!("--zone z{}", index / 3))).collect();
+    let pool = Pool::found(Site::open(lane.cores()), &machines);
+    let mut trial = Trial::on(lane, pool, OFTEN).once_saved();
+    let history = trial.job.history().clone();
+    for (rank, (_, holders)) in history.last_saved() {
+        let mut zones = [zone(&history.machine_of(rank)), zone(&holders[0]), zone(&holders[1])];
+        zones.sort();
+        assert_eq!(zones, [0, 1, 2], "rank {rank} is on {} and held by {holders:?}", history.machine_of(rank));
+    }
+    trial.destroy_and_recover(&["m1", "m2", "m3"]);
+    trial.assert_survivors_kept_their_processes();
+    trial.finish();
+}
+
+#[test]
+fn neighbours_stay_together_and_a_machine_without_memory_is_given_no_ranks() {
+    let mut trial = Trial::saved();
+    let cramped = trial.pool.add(&with(&trial.lane, "--memory 1M"));
+    trial.pool.until_status("it joined", |status| status.machines.iter().any(|machine| machine.name == cramped));
+    let victim = trial.machine_of(20);
+    trial.destroy_and_recover(&[&victim]);
+    let roomy = trial.add_machine();
+    trial.job.until_events("the newcomer took a machine's worth", |history| history.ranks_on(&roomy).len() == SLOTS);
+
+    let history = trial.finish();
+    assert_eq!(history.incarnations().find(|process| process.machine == cramped), None);
+    assert!(!history.kinds().any(|kind| matches!(kind, Kind::Paused { .. })));
+    for first in (0..RANKS as u32).step_by(SLOTS) {
+        assert_eq!(history.ranks_on(&history.machine_of(first)), Vec::from_iter(first..first + SLOTS as u32));
+    }
+}
