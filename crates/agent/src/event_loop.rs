@@ -75,9 +75,23 @@ fn listen(config: &Config) -> Result<(TcpListener, SocketAddr), Error> {
     Ok((listener, bound))
 }
 
+/// For an agent that listens on every address: the one that leads to the pool, since others may not know this host's name.
+fn address_towards(pool: &[String], bound: SocketAddr) -> Option<String> {
+    pool.iter().find_map(|peer| {
+        // Connecting sends nothing, but picks a route.
+        let probe = std::net::UdpSocket::bind((bound.ip(), 0)).ok()?;
+        let own = probe.connect(peer).and_then(|()| probe.local_addr()).ok()?.ip().to_canonical();
+        (!own.is_loopback()).then(|| SocketAddr::new(own, bound.port()).to_string())
+    })
+}
+
 fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> MachineSpec {
     let own_name = || format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), bound.port());
-    let address = if bound.ip().is_unspecified() { own_name() } else { bound.to_string() };
+    let address = if bound.ip().is_unspecified() {
+        address_towards(&config.join, bound).unwrap_or_else(own_name)
+    } else {
+        bound.to_string()
+    };
     let (processor, system, id) = (Processor::here(), rustix::system::sysinfo(), MachineId(random_id()));
     let cores = config.cores.unwrap_or(processor.cores);
     MachineSpec {

@@ -27,7 +27,7 @@ pub struct Agent {
     /// The address to listen on; the nine ports above it may be used too
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
-    /// The address by which others reach this machine [default: --listen]
+    /// The address by which others reach this machine [default: --listen; for 0.0.0.0, its address towards --join]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// Any of the pool's agents; this one may be among them
