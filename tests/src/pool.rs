@@ -142,6 +142,7 @@ impl Pool {
         let mut agent = self.site.command(&host, &programs::shipped("holdfast"));
         agent.args(["agent", "--name", name, "--listen", &format!("{}:{PORT}", address_of(name)), "--join", contacts]);
         agent.arg("--data-dir").arg(disk).args(hardware.agent_options.split_whitespace());
+        agent.envs(self.site.agent_environment.iter().cloned());
         agent.stdin(Stdio::null()).stdout(log.try_clone().expect("a descriptor")).stderr(log);
         self.booted.insert(name.to_owned(), Booted { agent: Running::spawn(&mut agent), host, frozen: Vec::new() });
     }

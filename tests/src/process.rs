@@ -36,6 +36,11 @@ impl Process {
         })
     }
 
+    /// The processes that it has started.
+    pub fn children(&self) -> Vec<Process> {
+        all_ids().filter_map(Process::with_id).filter(|process| process.parent == self.id).collect()
+    }
+
     /// Sends a signal. That the process has ended meanwhile is no error.
     pub fn signal(&self, signal: Signal) {
         let _ = rustix::process::kill_process(self.pid(), signal);

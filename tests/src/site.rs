@@ -1,6 +1,7 @@
 //! The place where a pool stands: a network, a folder, a secret, and the desk that jobs are launched from.
 
 use std::cell::Cell;
+use std::ffi::OsString;
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -19,6 +20,8 @@ use crate::programs;
 pub struct Site {
     /// The user's own computer, which has address 0 and runs no agent of the pool.
     pub desk: Host,
+    /// Variables for the agents that start from now on.
+    pub agent_environment: Vec<(OsString, OsString)>,
     pub(crate) network: Arc<Network>,
     folder: TempDir,
     commands: Cell<u32>,
@@ -38,7 +41,7 @@ impl Site {
 
         let network = Arc::new(Network::start());
         let desk = Host::boot(&network, "desk", network::address(0), desk_cores);
-        Site { desk, network, folder, commands: Cell::new(0) }
+        Site { desk, agent_environment: Vec::new(), network, folder, commands: Cell::new(0) }
     }
 
     /// A path in the site's folder. Commands run in `work`, with `tmp` for their temporary files.
@@ -58,6 +61,17 @@ impl Site {
         command.env("HOLDFAST_TOKEN_FILE", self.path("token")).env("TMPDIR", self.path("tmp"));
         command.env("HOLDFAST_STATE_DIR", self.path("state"));
         command
+    }
+
+    /// Plugs in a further host, which runs no agent until it is told to.
+    pub fn boot(&self, number: usize, cores: &[usize]) -> Host {
+        Host::boot(&self.network, &format!("m{number}"), network::address(number), cores)
+    }
+
+    /// Starts a command that is told where to write a job's events.
+    pub fn start_with_events(&self, name: &str, command: impl FnOnce(&Path) -> Command) -> Job {
+        let stem = self.next_stem(name);
+        Job::start(&mut command(&stem.with_extension("events")), &stem)
     }
 
     fn next_stem(&self, name: &str) -> PathBuf {

@@ -17,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::Error;
@@ -58,7 +58,7 @@ fn disk_id(folder: &Path, name: &str) -> io::Result<DiskId> {
         return Ok(DiskId(id));
     }
     let id = random_id();
-    let mut file = File::create(path)?;
+    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
     writeln!(file, "{id} {name}")?;
     file.sync_all()?;
     File::open(folder)?.sync_all()?;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use holdfast_testbed::wait;
 
@@ -106,4 +107,28 @@ fn losing_an_owner_and_both_holders_stops_the_job_and_names_the_ranks() {
     assert!(verdict.contains("rank") && numbers.any(|number| number == rank.to_string()), "{verdict}");
     assert!(trial.expected.starts_with(&outcome.stdout));
     assert!(outcome.history.restorations().all(|restored| restored.rank != rank));
+}
+
+#[test]
+fn a_stale_copy_is_passed_over() {
+    let mut trial = Trial::started(MACHINES, "--checkpoint-every 6s").once_saved();
+    let (owner, holders) = (trial.machine_of(50), trial.job.history().last_saved()[&50].1.to_vec());
+    // Whichever holder is asked first, it has the stale copy of every other rank.
+    let image = |trial: &Trial, rank: u32| {
+        let is_ranks = |path: &Path| path.to_string_lossy().contains(&format!("/parcels/1-{rank}-"));
+        let files = trial.pool.files(&holders[rank as usize % 2]).into_iter();
+        let images = files.filter(|(path, size)| is_ranks(path) && *size > 300_000).map(|(path, _)| path);
+        images.max_by_key(|path| (path.as_os_str().len(), path.clone())).expect("the holder has an image")
+    };
+    let ranks = trial.job.history().ranks_on(&owner);
+    let old: Vec<_> =
+        ranks.iter().map(|rank| image(&trial, *rank)).map(|path| (fs::read(&path).unwrap(), path)).collect();
+    trial.job.until_all_saved(RANKS);
+    for (rank, (bytes, old_path)) in ranks.into_iter().zip(old) {
+        assert_ne!(image(&trial, rank), old_path);
+        fs::write(image(&trial, rank), bytes).unwrap();
+    }
+    trial.destroy_and_recover(&[&owner]);
+    trial.assert_survivors_kept_their_processes();
+    trial.finish();
 }

@@ -2,8 +2,9 @@
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::event::History;
+use holdfast_testbed::job::Outcome;
 use holdfast_testbed::process::Signal;
-use holdfast_testbed::wait;
+use holdfast_testbed::{programs, wait};
 
 use crate::trial::{self, MACHINES, OFTEN, RANKS, SLOTS, Trial};
 
@@ -117,4 +118,24 @@ fn jobs_share_a_pool_through_a_loss_and_one_anothers_end() {
     for (job, expected) in jobs.into_iter().zip(expected) {
         trial::judge(job.finish(), &expected, &pool);
     }
+}
+
+#[test]
+fn a_machine_with_256_mb_of_state_is_drained_within_10_s() {
+    let lane = Lane::take();
+    // Two ranks of 135 MB on each of two machines.
+    let ocean =
+        |steps| format!("{} --profile main --grid-for 32 --report-every 1 --steps {steps}", programs::shipped("ocean"));
+    let mut pool = trial::pool(&lane, 5, trial::hardware(&lane, 2));
+    let mut job = pool.holdfast("run", &format!("-n 4 {}", ocean(1_000_000)));
+    job.until_all_saved(4);
+    let leaver = job.history().machine_of(0);
+    let took = pool.holdfast("drain", &leaver).finish().succeeded().elapsed;
+    assert!(took.as_secs() < 10, "the drain took {took:?}");
+    pool.destroy(&[&leaver]);
+    job.until_printed(2);
+    job.process().signal(Signal::INT);
+    let Outcome { stdout, history, .. } = job.finish();
+    assert!(history.restorations().count() == 0 && history.ranks_on(&leaver).is_empty());
+    assert!(stdout == trial::oracle(&lane, &ocean(stdout.lines().count() - 1)));
 }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod budget;
+mod clocks;
 mod coordinators;
 mod copies;
 mod elasticity;
@@ -9,5 +10,7 @@ mod errors;
 mod losses;
 mod networks;
 mod pausing;
+mod placement;
 mod replay;
+mod security;
 mod trial;

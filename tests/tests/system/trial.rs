@@ -68,11 +68,18 @@ impl Trial {
 
     pub fn started_on(machines: usize, options: &str, adjust: impl FnOnce(&mut Hardware)) -> Trial {
         let lane = Lane::take();
-        let ocean = ocean(STEPS, 1);
-        let expected = oracle(&lane, &ocean);
+        // The oracle spins, so it has its turn before there are agents to starve.
+        oracle(&lane, &ocean(STEPS, 1));
         let mut hardware = hardware(&lane, SLOTS);
         adjust(&mut hardware);
         let pool = pool(&lane, machines, hardware);
+        Trial::on(lane, pool, options)
+    }
+
+    /// 64 ranks on any pool, once every rank has started.
+    pub fn on(lane: Lane, pool: Pool, options: &str) -> Trial {
+        let ocean = ocean(STEPS, 1);
+        let expected = oracle(&lane, &ocean);
         let mut job = pool.holdfast("run", &format!("-n {RANKS} {options} {ocean}"));
         job.until_events("every rank started", |history| history.placement().len() == RANKS);
         Trial { job, pool, expected, lane }

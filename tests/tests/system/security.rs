@@ -1,0 +1,54 @@
+//! Nothing is done for, or shown to, anybody who lacks the pool's secret.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::programs;
+use holdfast_testbed::site::Site;
+
+use crate::trial::{MACHINES, RANKS, Trial};
+
+#[test]
+fn without_a_secret_an_agent_listens_on_loopback_alone() {
+    let site = Site::open(Lane::take().cores());
+    for address in ["0.0.0.0:7400", "198.18.0.1:7400"] {
+        let mut agent = site.command(&site.desk, &programs::shipped("holdfast"));
+        agent.args(["agent", "--data-dir", "disk", "--listen", address]).env_remove("HOLDFAST_TOKEN_FILE");
+        let refusal = site.start("agent", &mut agent).finish();
+        assert!(refusal.code == Some(1) && refusal.stderr.contains("secret"), "{}", refusal.stderr);
+    }
+}
+
+#[test]
+fn a_stranger_can_neither_command_nor_join_a_pool_and_other_users_cannot_read_its_disks() {
+    let trial = Trial::saved();
+    let (site, pool) = (&trial.pool.site, trial.pool.contacts());
+    fs::write(site.path("guess"), "another secret").unwrap();
+    let stranger = |secret: Option<&str>, arguments: String| {
+        let mut command = site.command(&site.desk, &programs::shipped("holdfast"));
+        command.args(arguments.split(' ')).env_remove("HOLDFAST_TOKEN_FILE");
+        site.start("stranger", command.envs(secret.map(|file| ("HOLDFAST_TOKEN_FILE", site.path(file)))))
+    };
+    let _intruder = stranger(Some("guess"), format!("agent --listen 198.18.0.1:7400 --data-dir disk --join {pool}"));
+    for secret in [Some("guess"), None] {
+        for (verb, rest) in [("status", "--json"), ("cancel", "1"), ("drain", "m1"), ("run", "-n 1 touch intruded")] {
+            let refusal = stranger(secret, format!("{verb} --pool {pool} {rest}")).finish();
+            assert!(refusal.code == Some(1) && refusal.stderr.contains("secret"), "{verb}: {}", refusal.stderr);
+            assert_eq!(refusal.stdout, "");
+        }
+    }
+
+    let is_closed = |path: &std::path::Path| fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 0o077 == 0);
+    for machine in trial.pool.machines() {
+        let (disk, files) = (trial.pool.disk(&machine), trial.pool.files(&machine));
+        assert!(files.iter().any(|(_, size)| *size > 100_000));
+        for (path, _) in files.iter().filter(|(_, size)| *size > 0) {
+            let is_hidden = path.ancestors().take_while(|folder| folder.starts_with(&disk)).any(is_closed);
+            assert!(is_hidden || !path.exists(), "others can read {}", path.display());
+        }
+    }
+    let status = trial.pool.status().expect("the pool answers");
+    assert!(status.machines.len() == MACHINES && status.jobs.len() == 1 && !site.path("work/intruded").exists());
+    assert_eq!(trial.finish().incarnations().count(), RANKS);
+}
