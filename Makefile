@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball test independent-check chaos-check simulate fuzz lint demo packages clean
+.PHONY: dist install tarball test site-check independent-check chaos-check simulate fuzz lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
@@ -22,7 +22,19 @@ tarball: dist
 	tar --create --gzip --owner=0 --group=0 --transform 's,^dist,holdfast,S' --file build/holdfast.tar.gz dist
 
 test: lint dist build/witness build/python/ready
+	cargo build -p holdfast-bench
 	cargo test --workspace --no-fail-fast
+
+# As root. It installs Slurm and Prometheus, whose daemons Debian starts, so use a machine that you can spare.
+site-check: tarball build/site/debian
+	cargo test -p holdfast-testbed --features site --test site
+
+build/site/debian:
+	@scripts/install-packages.sh site-packages.txt
+	@rm -rf $@.new && mkdir -p $@.new
+	debootstrap --variant=minbase --include=systemd-sysv,cloud-init,curl bookworm $@.new
+	printf 'datasource_list: [NoCloud]\nnetwork: {config: disabled}\n' > $@.new/etc/cloud/cloud.cfg.d/90_here.cfg
+	mv $@.new $@
 
 # Faults from a fresh seed. tests/independent/README.md has the options for CHECK, such as a named pool.
 independent-check: dist build/witness build/witness-fortran
@@ -50,7 +62,7 @@ fuzz:
 
 lint: | packages
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- -D warnings
+	cargo clippy --workspace --all-targets --features holdfast-testbed/site -- -D warnings
 
 demo: dist
 	@scripts/demo.sh

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Installs whichever of packages.txt are missing, and Rust if there is none. With nothing missing it needs no root.
+# Installs whichever of packages.txt, or of the list that is named, are missing, and Rust if there is none.
+# With nothing missing it needs no root.
 set -euo pipefail
 cd "$(dirname "$0")"
 
-mapfile -t wanted <packages.txt
+mapfile -t wanted <"${1:-packages.txt}"
 # Debian 12's plain rustc is too old; the -web packages are current.
 command -v cargo >/dev/null || wanted+=(cargo-web rustc-web rustfmt-web rust-web-clippy ca-certificates)
 

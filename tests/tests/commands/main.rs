@@ -2,6 +2,7 @@
 
 mod checking;
 mod documents;
+mod examples_shown;
 mod launchers;
 mod monitoring;
 mod pipes;
