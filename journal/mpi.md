@@ -28,6 +28,21 @@ machine, and 285 instead of 3,103 across four.
 for two seconds, which swamped the agents until they were declared lost, over and over. A clock in a tight loop now ticks
 every 20 µs, and repeats leave no record (`rank/src/readings.rs`). The test that guards this lost the job without it.
 
+## Cancelling a send
+
+An unmatched send to another rank, cancelled and then tested for a second while its receiver sits in a barrier:
+
+| | Completes | Cancelled | Receiver finds it |
+| --- | --- | --- | --- |
+| MPICH 4.0.2, `Isend` of 1 byte | yes | no | yes |
+| MPICH 4.0.2, `Isend` of 1 MB, `Issend` of either | no | | yes |
+| Holdfast, all four | yes | no | yes |
+
+Calling a message back needs its receiver to say that it has not matched it, so the wait would no longer be local, and
+with lazy pulling the receiver may never read that port. MPICH marks its own tests of this as expected failures, and
+MPI-4 deprecates it. We keep the two guarantees of MPI-3.1 and give up the third: that a synchronous send which was
+not cancelled has been matched.
+
 ## Communicators without agreement
 
 The usual context is a small number found by a reduction over masks, which needs great care when several `MPI_Comm_idup`

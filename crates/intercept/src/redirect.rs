@@ -47,6 +47,11 @@ unsafe fn call<const N: usize>(number: c_long, given: [usize; N]) -> rustix::io:
     unsafe { dispatch(number, arguments) }
 }
 
+/// For a function that gives a pointer: null, with `errno` set, on failure.
+fn or_null(result: rustix::io::Result<usize>) -> rustix::io::Result<usize> {
+    Ok(returned(result).max(0) as usize)
+}
+
 /// libc's names, and what each becomes. Names of one function, such as `open` and `open64`, are listed once.
 #[rustfmt::skip]
 fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
@@ -133,13 +138,13 @@ fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
         (&[c"setxattr"], same!(SYS_setxattr)),
         (&[c"chdir"], same!(SYS_chdir)),
         (&[c"fchdir"], same!(SYS_fchdir)),
-        (&[c"getcwd"], working_folder),
+        (&[c"getcwd"], replacement!(|into, size| or_null(working_folder(into, size)))),
         // libc would make these names from an address and the time.
         (&[c"mkstemp"], replacement!(|name| make_temporary(name, 0, Some(0)))),
         (&[c"mkostemp"], replacement!(|name, flags| make_temporary(name, 0, Some(flags)))),
         (&[c"mkstemps"], replacement!(|name, suffix| make_temporary(name, suffix, Some(0)))),
         (&[c"mkostemps"], replacement!(|name, suffix, flags| make_temporary(name, suffix, Some(flags)))),
-        (&[c"mkdtemp"], make_temporary_folder),
+        (&[c"mkdtemp"], replacement!(|name| or_null(make_temporary(name, 0, None).map(|_| name)))),
         (&[c"_exit"], same!(SYS_exit_group)),
         (&[c"uname"], same!(SYS_uname)),
         (&[c"kill"], same!(SYS_kill)),
@@ -212,32 +217,15 @@ unsafe fn make_temporary(name: usize, suffix: usize, flags: Option<usize>) -> ru
     }
 }
 
-unsafe extern "C" fn make_temporary_folder(
-    name: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-) -> isize {
-    // SAFETY: the caller passes a template.
-    returned(unsafe { make_temporary(name, 0, None) }.map(|_| name)).max(0)
-}
-
-unsafe extern "C" fn working_folder(
-    into: usize,
-    size: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-) -> isize {
+/// `getcwd`, which gives the address of the path.
+///
+/// # Safety
+/// `into` must be null or have room for `size` bytes.
+unsafe fn working_folder(into: usize, size: usize) -> rustix::io::Result<usize> {
     let mut path = [0_u8; libc::PATH_MAX as usize];
     // SAFETY: `path` has that much room.
     let found = unsafe { call(libc::SYS_getcwd, [path.as_mut_ptr() as usize, path.len()]) };
-    let copied = found.and_then(|length| {
+    found.and_then(|length| {
         if size < length && (into != 0 || size != 0) {
             return Err(if size == 0 { Errno::INVAL } else { Errno::RANGE });
         }
@@ -247,6 +235,5 @@ unsafe extern "C" fn working_folder(
             std::ptr::NonNull::new(into).ok_or(Errno::NOMEM)?.as_ptr().copy_from(path.as_ptr(), length);
             Ok(into as usize)
         }
-    });
-    returned(copied).max(0)
+    })
 }

@@ -40,6 +40,11 @@ impl Outgoing {
         Ok(Work::SENT)
     }
 
+    /// The send is over before the receive starts, so both may use one buffer.
+    fn before(&self, incoming: Incoming) -> Result<Incoming> {
+        self.standard().map(|_| incoming)
+    }
+
     fn buffered(&self) -> Result<Work> {
         let (needed, room) = (self.data.bytes() + abi::BSEND_OVERHEAD, ATTACHED.get().map_or(0, |(_, size)| size));
         ensure!(
@@ -111,33 +116,55 @@ pub fn report(outcome: Outcome, status: Statuses) -> Result {
     outcome.result
 }
 
-#[call(Recv)]
-fn recv<C: Count>(
-    buffer: Address,
-    count: C,
-    datatype: i32,
-    from: i32,
-    tag: i32,
-    comm: Comm,
-    status: Statuses,
-) -> Result {
-    status.check(1)?;
-    report(Outcome::receive(comm.pattern(from, tag)?, buffer.items(count, datatype)?, &comm), status)
+/// A receive whose arguments are checked. It has no pattern if it is from `MPI_PROC_NULL`.
+type Incoming = (Option<Pattern>, Buffer);
+
+#[inline]
+fn incoming(buffer: Address, count: impl Count, datatype: i32, from: i32, tag: i32, comm: &Comm) -> Result<Incoming> {
+    Ok((comm.pattern(from, tag)?, buffer.items(count, datatype)?))
 }
 
-#[call(Irecv)]
-fn irecv<C: Count>(
-    buffer: Address,
-    count: C,
-    datatype: i32,
-    from: i32,
-    tag: i32,
-    comm: Comm,
-    request: Out<i32>,
-) -> Result {
-    let work = Work::receive(comm.pattern(from, tag)?, buffer.items(count, datatype)?);
-    request.set(request::of(comm, work))
+/// The blocking and immediate forms of a call that ends in a receive. The body does all that comes before it.
+macro_rules! ends_in_receive {
+    ($blocking:ident, $immediate:ident = |$($argument:ident: $type:ty),*; $comm:ident| $body:expr) => {
+        mod $blocking {
+            #![allow(non_snake_case)]
+            use super::*;
+
+            #[call($blocking)]
+            fn blocking<C: Count>($($argument: $type,)* $comm: Comm, status: Statuses) -> Result {
+                status.check(1)?;
+                let (pattern, into) = $body?;
+                report(Outcome::receive(pattern, into, &$comm), status)
+            }
+
+            #[call($immediate)]
+            fn immediate<C: Count>($($argument: $type,)* $comm: Comm, request: Out<i32>) -> Result {
+                let (pattern, into) = $body?;
+                request.set(request::of($comm, Work::receive(pattern, into)))
+            }
+        }
+    };
 }
+
+ends_in_receive!(Recv, Irecv = |buffer: Address, count: C, datatype: i32, from: i32, tag: i32; comm| {
+    incoming(buffer, count, datatype, from, tag, &comm)
+});
+
+ends_in_receive!(Sendrecv, Isendrecv = |
+    send: Address, send_count: C, send_type: i32, to: i32, send_tag: i32,
+    receive: Address, receive_count: C, receive_type: i32, from: i32, receive_tag: i32; comm
+| {
+    let outgoing = Outgoing::new(send.items(send_count, send_type)?, to, send_tag, &comm)?;
+    outgoing.before(incoming(receive, receive_count, receive_type, from, receive_tag, &comm)?)
+});
+
+ends_in_receive!(Sendrecv_replace, Isendrecv_replace = |
+    buffer: Address, count: C, datatype: i32, to: i32, send_tag: i32, from: i32, receive_tag: i32; comm
+| {
+    let outgoing = Outgoing::new(buffer.items(count, datatype)?, to, send_tag, &comm)?;
+    outgoing.before(incoming(buffer, count, datatype, from, receive_tag, &comm)?)
+});
 
 #[call(Recv_init)]
 fn recv_init<C: Count>(
@@ -149,82 +176,8 @@ fn recv_init<C: Count>(
     comm: Comm,
     request: Out<i32>,
 ) -> Result {
-    let (pattern, into) = (comm.pattern(from, tag)?, buffer.items(count, datatype)?);
+    let (pattern, into) = incoming(buffer, count, datatype, from, tag, &comm)?;
     request.set(request::persistent(comm, move || Ok(Work::receive(pattern, into.clone()))))
-}
-
-/// The send is over before the receive starts, so both may use one buffer.
-#[call(Sendrecv)]
-fn sendrecv<C: Count>(
-    send: Address,
-    send_count: C,
-    send_type: i32,
-    to: i32,
-    send_tag: i32,
-    receive: Address,
-    receive_count: C,
-    receive_type: i32,
-    from: i32,
-    receive_tag: i32,
-    comm: Comm,
-    status: Statuses,
-) -> Result {
-    status.check(1)?;
-    let outgoing = Outgoing::new(send.items(send_count, send_type)?, to, send_tag, &comm)?;
-    let (pattern, into) = (comm.pattern(from, receive_tag)?, receive.items(receive_count, receive_type)?);
-    outgoing.standard()?;
-    report(Outcome::receive(pattern, into, &comm), status)
-}
-
-#[call(Isendrecv)]
-fn isendrecv<C: Count>(
-    send: Address,
-    send_count: C,
-    send_type: i32,
-    to: i32,
-    send_tag: i32,
-    receive: Address,
-    receive_count: C,
-    receive_type: i32,
-    from: i32,
-    receive_tag: i32,
-    comm: Comm,
-    request: Out<i32>,
-) -> Result {
-    let outgoing = Outgoing::new(send.items(send_count, send_type)?, to, send_tag, &comm)?;
-    let (pattern, into) = (comm.pattern(from, receive_tag)?, receive.items(receive_count, receive_type)?);
-    outgoing.standard()?;
-    request.set(request::of(comm, Work::receive(pattern, into)))
-}
-
-#[call(Sendrecv_replace)]
-fn sendrecv_replace<C: Count>(
-    buffer: Address,
-    count: C,
-    datatype: i32,
-    to: i32,
-    send_tag: i32,
-    from: i32,
-    receive_tag: i32,
-    comm: Comm,
-    status: Statuses,
-) -> Result {
-    sendrecv(buffer, count, datatype, to, send_tag, buffer, count, datatype, from, receive_tag, comm, status)
-}
-
-#[call(Isendrecv_replace)]
-fn isendrecv_replace<C: Count>(
-    buffer: Address,
-    count: C,
-    datatype: i32,
-    to: i32,
-    send_tag: i32,
-    from: i32,
-    receive_tag: i32,
-    comm: Comm,
-    request: Out<i32>,
-) -> Result {
-    isendrecv(buffer, count, datatype, to, send_tag, buffer, count, datatype, from, receive_tag, comm, request)
 }
 
 /// Waits for, or looks for, a message, and sets the status if there is one. The inner `None` is `MPI_PROC_NULL`.

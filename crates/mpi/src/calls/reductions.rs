@@ -42,16 +42,60 @@ fn reduction(op: i32, datatype: i32) -> Result<Reduction> {
     Reduction::new(&*handles::find(op)?, &committed(datatype)?)
 }
 
-/// A rank's operand, which with `MPI_IN_PLACE` is where the result will go.
-fn operand(send: Address, receive: Address, count: impl Count, datatype: i32, comm: &Comm) -> Result<Buffer> {
-    if send.is_in_place() && comm.remote.is_none() {
-        return receive.items(count, datatype);
+/// The arguments that every reducing collective has, but for its count.
+#[derive(Clone, Copy)]
+struct Terms {
+    send: Address,
+    receive: Address,
+    datatype: i32,
+    op: i32,
+}
+
+impl Terms {
+    /// The rank's operand, which with `MPI_IN_PLACE` is where the result will go.
+    fn input(self, count: impl Count, comm: &Comm) -> Result<Buffer> {
+        if self.send.is_in_place() && comm.remote.is_none() {
+            return self.output(count);
+        }
+        let input = self.send.items(count, self.datatype)?;
+        if self.send == self.receive {
+            distinct(&input, &input)?;
+        }
+        Ok(input)
     }
-    let input = send.items(count, datatype)?;
-    if send == receive {
-        distinct(&input, &input)?;
+
+    fn output(self, count: impl Count) -> Result<Buffer> {
+        self.receive.items(count, self.datatype)
     }
-    Ok(input)
+
+    fn reduction(self) -> Result<Reduction> {
+        reduction(self.op, self.datatype)
+    }
+}
+
+macro_rules! reductions {
+    ($($name:ident = $algorithm:ident($count:ident: $type:ty $(, $root:ident)?);)*) => {$(
+        #[allow(non_snake_case)]
+        mod $name {
+            use super::*;
+
+            #[collective($name)]
+            fn reducing<C: Count>(
+                send: Address, receive: Address, $count: $type, datatype: i32, op: i32, $($root: i32,)? comm: Comm,
+            ) -> Result<impl Algorithm> {
+                $algorithm(Terms { send, receive, datatype, op }, $count, $($root,)? comm)
+            }
+        }
+    )*};
+}
+
+reductions! {
+    Reduce = reduce(count: C, root);
+    Allreduce = allreduce(count: C);
+    Reduce_scatter = reduce_scatter(counts: Array<C>);
+    Reduce_scatter_block = reduce_scatter_block(count: C);
+    Scan = scan(count: C);
+    Exscan = exscan(count: C);
 }
 
 #[call(Reduce_local)]
@@ -61,21 +105,11 @@ fn reduce_local<C: Count>(input: Address, output: Address, count: C, datatype: i
     reduction(op, datatype).map(|reduction| reduction.combine(&input, &output))
 }
 
-#[collective(Reduce)]
-fn reduce<C: Count>(
-    send: Address,
-    receive: Address,
-    count: C,
-    datatype: i32,
-    op: i32,
-    root: i32,
-    comm: Comm,
-) -> Result<impl Algorithm> {
+fn reduce<C: Count>(terms: Terms, count: C, root: i32, comm: Comm) -> Result<impl Algorithm> {
     let role = Role::of(root, &comm)?;
-    let output = role.is_root(&comm).then(|| receive.items(count, datatype)).transpose()?;
-    let input =
-        || if output.is_some() { operand(send, receive, count, datatype, &comm) } else { send.items(count, datatype) };
-    let input = if role.contributes() { Some((input()?, reduction(op, datatype)?)) } else { None };
+    let output = role.is_root(&comm).then(|| terms.output(count)).transpose()?;
+    let input = || if output.is_some() { terms.input(count, &comm) } else { terms.send.items(count, terms.datatype) };
+    let input = if role.contributes() { Some((input()?, terms.reduction()?)) } else { None };
     Ok(Round::next(&comm).run(async move |round| match (role, input, output) {
         (Role::Member(root), Some((input, reduction)), output) => {
             let total = algorithms::reduce(round.local(), root, &input, &reduction).await;
@@ -100,17 +134,9 @@ async fn total_at_first(round: &Round, input: &Buffer, reduction: &Reduction) ->
     Some(total)
 }
 
-#[collective(Allreduce)]
-fn allreduce<C: Count>(
-    send: Address,
-    receive: Address,
-    count: C,
-    datatype: i32,
-    op: i32,
-    comm: Comm,
-) -> Result<impl Algorithm> {
-    let (input, output) = (operand(send, receive, count, datatype, &comm)?, receive.items(count, datatype)?);
-    let reduction = reduction(op, datatype)?;
+fn allreduce<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> {
+    let (input, output) = (terms.input(count, &comm)?, terms.output(count)?);
+    let reduction = terms.reduction()?;
     Ok(Round::next(&comm).run(async move |round| {
         if round.remote().is_none() {
             return algorithms::allreduce(round.local(), &input, &output, &reduction).await;
@@ -120,16 +146,9 @@ fn allreduce<C: Count>(
     }))
 }
 
-fn reduce_and_scatter(
-    send: Address,
-    receive: Address,
-    counts: Vec<usize>,
-    datatype: i32,
-    op: i32,
-    comm: Comm,
-) -> Result<impl Algorithm> {
-    let input = operand(send, receive, counts.iter().sum::<usize>() as i64, datatype, &comm)?;
-    let (output, reduction) = (receive.items(counts[comm.rank] as i64, datatype)?, reduction(op, datatype)?);
+fn reduce_and_scatter(terms: Terms, counts: Vec<usize>, comm: Comm) -> Result<impl Algorithm> {
+    let input = terms.input(counts.iter().sum::<usize>() as i64, &comm)?;
+    let (output, reduction) = (terms.output(counts[comm.rank] as i64)?, terms.reduction()?);
     Ok(Round::next(&comm).run(async move |round| {
         let total = total_at_first(round, &input, &reduction).await;
         let blocks = total.as_ref().map(|total| {
@@ -140,60 +159,28 @@ fn reduce_and_scatter(
     }))
 }
 
-#[collective(Reduce_scatter)]
-fn reduce_scatter<C: Count>(
-    send: Address,
-    receive: Address,
-    counts: Array<C>,
-    datatype: i32,
-    op: i32,
-    comm: Comm,
-) -> Result<impl Algorithm> {
+fn reduce_scatter<C: Count>(terms: Terms, counts: Array<C>, comm: Comm) -> Result<impl Algorithm> {
     let counts = counts.read(comm.local.size())?.iter().map(|count| count.count()).collect::<Result<_>>()?;
-    reduce_and_scatter(send, receive, counts, datatype, op, comm)
+    reduce_and_scatter(terms, counts, comm)
 }
 
-#[collective(Reduce_scatter_block)]
-fn reduce_scatter_block<C: Count>(
-    send: Address,
-    receive: Address,
-    count: C,
-    datatype: i32,
-    op: i32,
-    comm: Comm,
-) -> Result<impl Algorithm> {
-    reduce_and_scatter(send, receive, vec![count.count()?; comm.local.size()], datatype, op, comm)
+fn reduce_scatter_block<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> {
+    reduce_and_scatter(terms, vec![count.count()?; comm.local.size()], comm)
 }
 
-#[collective(Scan)]
-fn scan<C: Count>(
-    send: Address,
-    receive: Address,
-    count: C,
-    datatype: i32,
-    op: i32,
-    comm: Comm,
-) -> Result<impl Algorithm> {
+fn scan<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> {
     comm.require_intra()?;
-    let (input, output) = (operand(send, receive, count, datatype, &comm)?, receive.items(count, datatype)?);
-    let reduction = reduction(op, datatype)?;
+    let (input, output) = (terms.input(count, &comm)?, terms.output(count)?);
+    let reduction = terms.reduction()?;
     Ok(Round::next(&comm).run(async move |round| {
         output.copy_from(&algorithms::scan(round.local(), &input, &reduction).await.inclusive);
     }))
 }
 
-#[collective(Exscan)]
-fn exscan<C: Count>(
-    send: Address,
-    receive: Address,
-    count: C,
-    datatype: i32,
-    op: i32,
-    comm: Comm,
-) -> Result<impl Algorithm> {
+fn exscan<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> {
     comm.require_intra()?;
-    let (input, reduction) = (operand(send, receive, count, datatype, &comm)?, reduction(op, datatype)?);
-    let output = (comm.rank > 0).then(|| receive.items(count, datatype)).transpose()?;
+    let (input, reduction) = (terms.input(count, &comm)?, terms.reduction()?);
+    let output = (comm.rank > 0).then(|| terms.output(count)).transpose()?;
     Ok(Round::next(&comm).run(async move |round| {
         let below = algorithms::scan(round.local(), &input, &reduction).await.exclusive;
         below.zip(output).into_iter().for_each(|(below, output)| output.copy_from(&below));
