@@ -4,6 +4,7 @@
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <fcntl.h>
+#include <ftw.h>
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -107,6 +108,21 @@ static void read_right_behind_a_write(void) {
     }
 }
 
+static int tiles_met;
+
+static int meet(const char *name, const struct stat *status, int kind, struct FTW *place) {
+    tiles_met += kind == FTW_F && place->level == 2;
+    return 0;
+}
+
+static void walk_nested_folders(void) {
+    CHECK(mkdir("nest", 0777) == 0 && mkdir("nest/inner", 0777) == 0);
+    write_file("nest/inner/tile", "w");
+    tiles_met = 0;
+    CHECK(nftw("nest", meet, 8, 0) == 0 && tiles_met == 1);
+    CHECK(unlink("nest/inner/tile") == 0 && rmdir("nest/inner") == 0 && rmdir("nest") == 0);
+}
+
 static void fill_a_folder(void) {
     char folder[32], name[320];
     sprintf(folder, "snapshot.%d", step);
@@ -172,6 +188,7 @@ int main(int argc, char **argv) {
         if (rank == 2) CHECK(system("wc -l < common.log >> commands.log") == 0);
         if (step % 2 == 1) read_right_behind_a_write();
         if (step % 4 == 1) fill_a_folder();
+        if (step % 4 == 2 && rank == 1) walk_nested_folders();
 
         uint64_t all;
         MPI_Allreduce(&seen, &all, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);

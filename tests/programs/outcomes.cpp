@@ -7,6 +7,7 @@
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/time.h>
+#include <sys/sysinfo.h>
 #include <sys/times.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -79,6 +80,12 @@ static void read_identity() {
     gethostname(host, sizeof host);
     check(getpid() == first, "the process id changed");
     see(system), see(host), see(first), see(getppid());
+    struct sysinfo machine;
+    double load[3];
+    cpu_set_t cores;
+    check(sysinfo(&machine) == 0 && getloadavg(load, 3) == 3, "the machine's load is unknown");
+    check(sched_getaffinity(first, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) > 0, "there are no cores");
+    see(machine), see(load), see(cores), see(sched_getcpu()), see(sysconf(_SC_AVPHYS_PAGES));
     std::string own = "/proc/" + std::to_string(first);
     for (std::string word; auto name : {own + "/statm", std::string("/proc/uptime")}) {
         check(bool(std::ifstream(name) >> word), "cannot read " + name);

@@ -3,6 +3,7 @@
 use holdfast_protocol::JobId;
 use holdfast_shm::descriptors;
 use holdfast_wire::Program;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
@@ -79,8 +80,15 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Ch
     command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).process_group(0);
     command.current_dir(if program.directory.is_dir() { &program.directory } else { &spawn.scratch });
     let agent = std::process::id() as i32;
-    // SAFETY: the closure makes only system calls, which are safe between fork and exec.
-    unsafe { command.pre_exec(move || prepare_child(&mut placed, agent, niceness)) };
+    // It decides where libraries are mapped too, so a rank that starts again must have the same.
+    let maximum = getrlimit(Resource::Stack).maximum;
+    let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };
+    // SAFETY: the closures make only system calls, which are safe between fork and exec.
+    unsafe {
+        command
+            .pre_exec(move || Ok(setrlimit(Resource::Stack, stack)?))
+            .pre_exec(move || prepare_child(&mut placed, agent, niceness))
+    };
     command.spawn().map_err(failed)
 }
 

@@ -21,6 +21,7 @@ pub fn describe(command: &[OsString]) -> Result<Program> {
         arguments: command.to_vec(),
         environment: std::env::vars_os().collect(),
         directory: std::env::current_dir().context("cannot tell the current directory")?,
+        stack_limit: rustix::process::getrlimit(rustix::process::Resource::Stack).current,
         launched: unix_time(),
         log_budget: None,
         needs: None,

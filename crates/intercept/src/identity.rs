@@ -12,7 +12,7 @@ static PARENT: OnceLock<pid_t> = OnceLock::new();
 static HOST: OnceLock<[u8; size_of::<utsname>()]> = OnceLock::new();
 
 /// Only a recorded answer is kept: another thread that asks first gets the truth of the moment.
-fn first_answer<T: Copy>(kept: &OnceLock<T>, record: impl FnOnce() -> T) -> T {
+pub(crate) fn first_answer<T: Copy>(kept: &OnceLock<T>, record: impl FnOnce() -> T) -> T {
     match kept.get() {
         Some(answer) => *answer,
         None if recording() => *kept.get_or_init(record),
@@ -65,9 +65,6 @@ interpose! {
     fn getpid() -> pid_t = |_| pid();
 
     fn getppid() -> pid_t = |_| first_pid(&PARENT, || rustix::process::Pid::as_raw(rustix::process::getppid()));
-
-    fn sched_getaffinity(pid: pid_t, size: usize, into: *mut libc::cpu_set_t) -> libc::c_int =
-        |real| real(to_kernel(pid), size, into);
 
     fn sigqueue(pid: pid_t, signal: libc::c_int, value: libc::sigval) -> libc::c_int =
         |real| real(to_kernel(pid), signal, value);

@@ -8,6 +8,7 @@
 mod children;
 mod clocks;
 mod files;
+mod hardware;
 mod identity;
 mod kernel;
 mod loaded;
@@ -31,6 +32,7 @@ enum Kind {
     Pid,
     Host,
     MachineFile,
+    Hardware,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

@@ -133,6 +133,8 @@ fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
         (&[c"utimes"], same!(SYS_utimes)),
         (&[c"utimensat"], same!(SYS_utimensat)),
         (&[c"futimens"], replacement!(|fd, times| call(SYS_utimensat, [fd, 0, times]))),
+        (&[c"futimes"], replacement!(|fd, times| set_times(fd, 0, times, 0))),
+        (&[c"lutimes"], replacement!(|path, times| set_times(CWD, path, times, AT_SYMLINK_NOFOLLOW))),
         (&[c"listxattr"], same!(SYS_listxattr)),
         (&[c"getxattr"], same!(SYS_getxattr)),
         (&[c"setxattr"], same!(SYS_setxattr)),
@@ -189,6 +191,19 @@ pub(crate) fn install() -> Result<(), String> {
             (entry as *mut __m128i).write_volatile(_mm_loadu_si128(slot.as_ptr().cast()));
         }
         mprotect(start as _, length, code).map_err(refused)
+    }
+}
+
+/// `utimensat`, with times in microseconds.
+///
+/// # Safety
+/// As for that call, but `times` must be null or two of `timeval`.
+unsafe fn set_times(folder: usize, path: usize, times: usize, flags: libc::c_int) -> rustix::io::Result<usize> {
+    // SAFETY: the caller says so.
+    unsafe {
+        let times = (times as *const [[i64; 2]; 2]).as_ref();
+        let times = times.map(|both| both.map(|[seconds, micros]| [seconds, micros.saturating_mul(1000)]));
+        call(libc::SYS_utimensat, [folder, path, times.as_ref().map_or(0, |it| it.as_ptr() as usize), flags as usize])
     }
 }
 

@@ -18,6 +18,8 @@ pub struct Program {
     /// The launcher's.
     pub environment: Environment,
     pub directory: PathBuf,
+    /// The launcher's, as `ulimit -s` sets it, in bytes. None if unlimited.
+    pub stack_limit: Option<u64>,
     /// In Unix seconds.
     pub launched: f64,
     /// Memory for this job's logs on each machine, in place of the agent's own setting.

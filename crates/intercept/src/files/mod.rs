@@ -9,6 +9,7 @@ mod names;
 mod places;
 mod script;
 mod structures;
+mod walks;
 
 use holdfast_files::client::{Client, Link};
 use holdfast_files::wire::script::Setting;

@@ -21,12 +21,13 @@ const INSTALLED: [&str; 16] = [
 ];
 const MACHINE: [&str; 5] = ["/proc", "/sys", "/dev", "/run", "/var/run"];
 /// Files that change by themselves, and that programs read to print or share.
-const CHANGING: [&str; 13] = [
+const CHANGING: [&str; 14] = [
     "/proc/self/status",
     "/proc/self/stat",
     "/proc/self/statm",
     "/proc/self/io",
     "/proc/self/smaps_rollup",
+    "/proc/cpuinfo",
     "/proc/meminfo",
     "/proc/stat",
     "/proc/uptime",
