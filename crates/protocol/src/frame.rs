@@ -231,13 +231,15 @@ pub struct Tally {
     /// One more than the latest stamp of any outcome.
     pub outcomes_below: Stamp,
     pub replaying: bool,
-    /// A rank is starting, moving, or lacks a holder.
+    /// A rank is being restored, is starting or is moving.
     pub unsettled: bool,
+    /// A rank lacks a holder.
+    pub insecure: bool,
     /// A rank has no snapshot for the ordered generation.
     pub unpledged: bool,
     /// A rank's checkpoint of that generation is not at its holders yet.
     pub unsealed: bool,
-    /// A log is filling, or a snapshot is left over from a generation that a loss broke off.
+    /// A log is filling or would burden a move, or a snapshot is left over from a generation that a loss broke off.
     pub wants_generation: bool,
     pub hurry: bool,
     /// What the last checkpoint cost a core.
@@ -251,6 +253,7 @@ impl Tally {
         self.outcomes_below = self.outcomes_below.max(other.outcomes_below);
         self.replaying |= other.replaying;
         self.unsettled |= other.unsettled;
+        self.insecure |= other.insecure;
         self.unpledged |= other.unpledged;
         self.unsealed |= other.unsealed;
         self.wants_generation |= other.wants_generation;

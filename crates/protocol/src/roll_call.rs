@@ -166,21 +166,22 @@ impl RollCall {
 
     fn conclude(&mut self, context: &mut Context, mut tally: Tally) {
         let (Some(chair), job) = (&mut self.chair, context.job) else { return };
-        tally.replaying |= job.posts.unplaced().next().is_some() || chair.may_have_missed;
-        tally.unsettled |= self.call.layout != job.layout;
+        let homeless = job.posts.unplaced().next().is_some();
+        tally.replaying |= homeless || chair.may_have_missed;
+        tally.unsettled |= homeless || chair.may_have_missed || self.call.layout != job.layout;
         let interval = schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally);
         let number = self.call.number;
         let order = match chair.next.order {
             None => {
-                let due = tally.wants_generation || context.now >= self.ordered_at + interval;
-                (due && !tally.replaying && !tally.unsettled).then_some(Order { generation: number + 1, pack: false })
+                let due = schedule::is_due(context.now - self.ordered_at, interval, &tally);
+                due.then_some(Order { generation: number + 1, pack: false })
             }
             Some(order) => {
                 if order.pack && !tally.unsealed {
                     let (generation, image_bytes) = (order.generation, tally.image_bytes);
                     chair.commit.get_or_insert(JobDecree::Commit { generation, layout: job.layout, image_bytes });
                 }
-                Some(Order { pack: order.pack || !tally.unpledged, ..order })
+                Some(Order { pack: order.pack || !tally.unpledged && !tally.insecure, ..order })
             }
         };
         // One call is not enough: a sender may have answered it just before it heard that it is behind.

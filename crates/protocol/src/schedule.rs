@@ -1,4 +1,4 @@
-//! How often to checkpoint.
+//! When to checkpoint.
 
 use crate::frame::Tally;
 use crate::ids::*;
@@ -12,6 +12,14 @@ const SHORTEST: Millis = 2_000;
 const LONGEST: Millis = 600_000;
 /// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
 const SPREAD_EFFICIENCY: f64 = 0.6;
+
+/// Whether to order a generation, `age` after the last.
+///
+/// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs next to nothing then.
+pub(crate) fn is_due(age: Millis, interval: Millis, tally: &Tally) -> bool {
+    let wait = if tally.replaying { interval / 4 } else { interval };
+    !tally.unsettled && (tally.wants_generation || age >= wait)
+}
 
 /// Young's interval: a checkpoint costs `c` every `t`, and a loss every `m` costs `t / 2` of replay at `s` times the
 /// speed, which is least at `t = sqrt(2 c m s)`.

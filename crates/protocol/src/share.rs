@@ -498,6 +498,7 @@ impl Share {
         let mut tally = Tally {
             outcomes_below: context.job.past_voids(self.streams.depends.max(self.keep.outcomes_below())),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
+            unsettled: !self.restores.is_empty(),
             wants_generation: gauges.log_bytes > (gauges.log_budget / 2).max(log_floor + gauges.log_budget / 4),
             hurry: self.gate.is_awaited(),
             cost: self.cost,

@@ -391,6 +391,11 @@ impl Streams {
         open.map(|(stream, _)| (*stream, tapes.log_end(*stream))).collect()
     }
 
+    /// How many bytes the logs of `rank` hold.
+    pub fn logged(&self, tapes: &mut dyn Tapes, rank: Rank) -> u64 {
+        self.log_ends(tapes, rank).iter().map(|(stream, end)| end - self.outbound[stream].start).sum()
+    }
+
     pub fn unpin(&mut self, tapes: &mut dyn Tapes, rank: Rank) {
         for (stream, out) in self.outbound.range_mut(sent_by(rank)) {
             out.pinned = None;

@@ -89,6 +89,8 @@ pub(crate) struct Tenant {
     pledge: Option<(Generation, bool)>,
     moving: Option<Move>,
     move_after: Millis,
+    /// It has been saved since it was given another home, so its log is as short as it will get.
+    saved_away: bool,
     parcels: u32,
     image_bytes: u64,
     warned: Option<String>,
@@ -120,8 +122,9 @@ impl Tenant {
             pledge: None,
             moving: None,
             move_after: 0,
+            saved_away: false,
             parcels: 0,
-            image_bytes: 0,
+            image_bytes: context.job.image_bytes,
             warned: None,
         };
         if manifest.exited {
@@ -168,6 +171,7 @@ impl Tenant {
     pub fn follow_layout(&mut self, context: &Context, around: &mut Surroundings) {
         self.copies.follow_layout(context, around.gate);
         self.pledge = None;
+        self.saved_away &= self.destination(context).is_some();
         if !self.is_sealing_alone() {
             self.unpack(around);
             self.draft.iter_mut().for_each(|draft| draft.waiting_since = context.now);
@@ -329,13 +333,12 @@ impl Tenant {
         let pledge = self.pledge.filter(|(of, _)| around.call.order.is_some_and(|order| order.generation == *of));
         Tally {
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
-            unsettled: starting
-                || self.has_crashed()
-                || !post.is_secure()
-                || post.home.is_some_and(|home| home != context.me),
+            unsettled: starting || self.has_crashed() || self.moving.is_some(),
+            insecure: !post.is_secure(),
             unpledged: pledge.is_none(),
             unsealed: pledge.is_none_or(|(_, kept)| !kept),
-            wants_generation: self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
+            wants_generation: self.draft.as_ref().is_some_and(|draft| draft.packed.is_none())
+                || self.caught_up && self.destination(context).is_some() && !self.travels_light(context, around),
             image_bytes: self.image_bytes,
             ..Tally::default()
         }

@@ -1,8 +1,8 @@
 //! Taking a live rank to another machine. It stands still from its snapshot on, so no work is lost. Its holders keep
 //! the checkpoint that they have, with a journal that reaches the snapshot.
 //!
-//! Its log goes first, while it still runs. That is often more than the image, and the answer says that it is this
-//! rank's turn.
+//! Its log goes first, while it still runs. That is often more than the image, so unless its machine is leaving, the rank
+//! waits for a generation to trim it.
 
 use super::{Draft, Life, Surroundings, Tenant};
 use crate::context::Context;
@@ -54,18 +54,31 @@ impl Tenant {
         }
     }
 
+    pub(super) fn destination(&self, context: &Context) -> Option<MachineId> {
+        context.post(self.rank).home.filter(|home| *home != context.me)
+    }
+
+    /// Whether there is no time, or no reason, to wait for a generation before moving.
+    pub(super) fn travels_light(&self, context: &Context, around: &mut Surroundings) -> bool {
+        let leaving = context.members.live[&context.me].draining;
+        leaving
+            || self.saved_away
+            || self.draft.is_none() && around.streams.logged(around.host, self.rank) <= self.image_bytes
+    }
+
     fn begin_move(&mut self, context: &mut Context, around: &mut Surroundings) {
-        let Some(to) = context.post(self.rank).home.filter(|home| *home != context.me) else { return };
+        let Some(to) = self.destination(context) else { return };
         // A checkpoint that holders may already have must be seen through, since the next machine would not know of it.
         let sealing = self.draft.as_ref().is_some_and(|draft| draft.packed.is_some());
         let leaving = context.members.live[&context.me].draining;
         let can_stop = matches!(self.life, Life::Running | Life::Exited { .. }) && (self.caught_up || leaving);
-        if !can_stop || sealing || context.now < self.move_after {
+        if !can_stop || sealing || context.now < self.move_after || !self.travels_light(context, around) {
             return;
         }
         self.drop_draft(around);
         let ends = around.streams.log_ends(around.host, self.rank);
-        let sent = around.streams.pin_owed(&ends, None);
+        // Receivers say that they are saved only a moment after the commit.
+        let sent = around.streams.pin_owed(&ends, Some(context.job.generation));
         let log = Manifest { owed: self.publish_owed(around, &sent), sent, ..Manifest::default() };
         let number = self.next_parcel().serial;
         let frame = HostFrame::Knock { number, log: Box::new(log.clone()) };

@@ -61,7 +61,8 @@ impl Tenant {
         // A global rollback must find every rank in the same generation.
         let overdue = overdue && context.job.spec.protect != Protect::Global;
         let Some(draft) = &mut self.draft else {
-            if ordered || overdue || exposed {
+            // A snapshot from the middle of a replay would leave the others owing all the rest of it.
+            if ordered && self.caught_up || overdue || exposed {
                 self.request_snapshot(context, around);
             }
             return;
@@ -79,9 +80,12 @@ impl Tenant {
             around.hurry = true;
             return;
         }
+        if !around.call.all_caught_up && draft.packed.is_none() {
+            draft.waiting_since = context.now;
+        }
         let waited = (context.now - draft.waiting_since).saturating_sub(grace);
         let impatient = match &draft.packed {
-            None => waited >= interval.max(2_000) || overdue && order.is_none(),
+            None => waited >= interval.max(2_000) || overdue && (order.is_none() || !around.call.all_caught_up),
             Some(_) => draft.sealed && waited >= (2 * interval).max(10_000),
         };
         let unpacked = draft.packed.is_none();
@@ -169,7 +173,7 @@ impl Tenant {
         let Draft { snapshot, taken_at, .. } = self.drop_draft(around).expect("seen above");
         self.journal.trim(self.base.journal, self.base.stamp);
         around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
-        self.saved_at = context.now;
+        (self.saved_at, self.saved_away) = (context.now, self.destination(context).is_some());
         around.saved = true;
         let holders: Vec<_> = context.post(self.rank).wanted_holders().filter(|holder| *holder != context.me).collect();
         if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
