@@ -28,7 +28,9 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 #[allow(deprecated)]
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    // Every parcel has a handshake of its own, and the default group takes twenty times as long.
+    let kx_groups = vec![ring::kx_group::X25519];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 });
 
 /// A session for the end `me` of a connection, with its handshake yet to run.

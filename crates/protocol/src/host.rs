@@ -120,6 +120,8 @@ pub trait Storage {
     /// Gets a manifest's parcels into memory for `start`. If an earlier fetch for this rank has succeeded and not been
     /// discarded, the logs go on from its. Unless `urgent`, it gives way to ranks. Answered by [`Report::Fetched`].
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool);
+    /// A hint that ranks are about to be restored somewhere, which the whole job waits for.
+    fn give_way(&mut self) {}
     /// Like `fetch`, from the archive that the job was restarted from.
     fn fetch_seed(&mut self, rank: Rank);
     /// What that got, once it has succeeded.

@@ -35,6 +35,7 @@ pub(crate) struct Share {
     layout: View,
     muster: View,
     generation: Generation,
+    losses: u32,
     frozen: bool,
     /// When ranks were last proposed as secured.
     secured_at: Option<Millis>,
@@ -141,6 +142,9 @@ impl Share {
         if std::mem::replace(&mut self.muster, context.job.muster) != self.muster {
             self.streams.stamp = self.streams.stamp.max(first_stamp(self.muster));
             self.roll_call.muster(context);
+        }
+        if std::mem::replace(&mut self.losses, context.job.losses) != context.job.losses {
+            host.give_way();
         }
         self.work_before_generation = None;
         self.keep.follow_layout(context);

@@ -231,6 +231,10 @@ impl Storage for Job {
         }
     }
 
+    fn give_way(&mut self) {
+        self.services.depot.give_way();
+    }
+
     fn fetch_seed(&mut self, rank: Rank) {
         self.discard(rank);
         let (job, post, serial) = (self.id, self.services.post.clone(), self.services.serial());

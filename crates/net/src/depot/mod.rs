@@ -22,6 +22,7 @@ use rustix::fs::MemfdFlags;
 
 pub use self::loan::{Lender, Loan};
 pub use self::outcome::{Delivery, Origin, Place, PullError, Pulled};
+use self::pace::RightOfWay;
 use self::parcel::Parcel;
 pub use self::parcel::Source;
 use self::protocol::Order;
@@ -48,6 +49,7 @@ struct Shared {
     encrypted: AtomicBool,
     shelf: Shelf,
     turnstile: Turnstile,
+    right_of_way: RightOfWay,
     /// Never held across I/O, since the event loop takes it.
     state: Mutex<State>,
     /// Held while a parcel's file gains or loses its name. Taken before `state`.
@@ -94,6 +96,7 @@ impl Depot {
             encrypted: AtomicBool::new(true),
             shelf,
             turnstile: Turnstile::default(),
+            right_of_way: RightOfWay::new(),
             state: Mutex::new(State { stored, ..State::default() }),
             naming: Mutex::default(),
             report: Box::new(report),
@@ -130,6 +133,11 @@ impl Depot {
         let pull = Pull { name: name.to_owned(), from, into, urgent, asked: Instant::now(), cancelled, named };
         lock(&self.0.state).waiting.push(Arc::new(pull));
         self.0.start_pulls();
+    }
+
+    /// Has the pulls that are not urgent stand still for a moment, and leave disks and the network to those that are.
+    pub fn give_way(&self) {
+        self.0.right_of_way.grant();
     }
 
     /// Ends every pull of `name` without a report. One that had just finished is still reported.
@@ -244,7 +252,7 @@ impl Shared {
         let length = supply.length();
         if pull.into == Place::Disk {
             let draft = self.shelf.draft(length).map_err(PullError::writing)?;
-            let checksum = pull.drain(&mut supply, &draft.file)?;
+            let checksum = self.drain(pull, &mut supply, &draft.file)?;
             drop(supply);
             draft.seal(length, checksum).map_err(PullError::writing)?;
             self.shelve(pull, draft)?;
@@ -252,8 +260,18 @@ impl Shared {
         }
         let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC);
         let memory = File::from(memory.map_err(|error| PullError::Failed(error.to_string()))?);
-        pull.drain(&mut supply, &memory)?;
+        self.drain(pull, &mut supply, &memory)?;
         Ok(Delivery { length, file: Some(memory.into()) })
+    }
+
+    fn drain(&self, pull: &Pull, supply: &mut Supply, sink: &File) -> Result<u64, PullError> {
+        let polite_until = pace::polite_until(pull.urgent, pull.asked.elapsed(), supply.length());
+        supply.drain(&pull.name, (sink, pull.into), polite_until, || {
+            if !pull.urgent {
+                self.right_of_way.wait();
+            }
+            puller::check(&pull.cancelled)
+        })
     }
 
     fn shelve(&self, pull: &Pull, draft: Draft) -> Result<(), PullError> {
@@ -318,11 +336,6 @@ impl Shared {
 }
 
 impl Pull {
-    fn drain(&self, supply: &mut Supply, sink: &File) -> Result<u64, PullError> {
-        let polite_until = pace::polite_until(self.urgent, self.asked.elapsed(), supply.length());
-        supply.drain(&self.name, (sink, self.into), polite_until, &self.cancelled)
-    }
-
     fn outcome(&self, result: Result<Delivery, PullError>) -> Pulled {
         Pulled { name: self.name.clone(), into: self.into, result }
     }

@@ -2,6 +2,7 @@
 
 use std::net::TcpStream;
 use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
@@ -18,9 +19,35 @@ const WINDOW_RATE: f64 = 128e6;
 /// The type of service that Linux's default queue puts in its last band.
 const BULK_SERVICE: u8 = 0x08;
 
+/// About how long it takes to fetch a lost machine's checkpoints, if nothing else is using a disk that holders share.
+const GIVE_WAY_FOR: Duration = Duration::from_millis(400);
+
+/// A moment in which only urgent transfers run. It takes no lock, which a thread on idle time could hold for long.
+pub(super) struct RightOfWay {
+    origin: Instant,
+    until_millis: AtomicU64,
+}
+
+impl RightOfWay {
+    pub fn new() -> Self {
+        Self { origin: Instant::now(), until_millis: AtomicU64::new(0) }
+    }
+
+    pub fn grant(&self) {
+        self.until_millis.store((self.origin.elapsed() + GIVE_WAY_FOR).as_millis() as u64, Relaxed);
+    }
+
+    pub fn wait(&self) {
+        std::thread::sleep(
+            Duration::from_millis(self.until_millis.load(Relaxed)).saturating_sub(self.origin.elapsed()),
+        );
+    }
+}
+
 /// Until when a transfer runs at low priority.
 pub(super) fn polite_until(urgent: bool, age: Duration, length: u64) -> Instant {
-    let allowance = POLITE_FOR + Duration::from_secs_f64(length as f64 / POLITE_RATE);
+    let allowance = std::env::var("XP").map_or(POLITE_FOR, |s| Duration::from_secs(s.parse().unwrap()))
+        + Duration::from_secs_f64(length as f64 / POLITE_RATE);
     Instant::now() + if urgent || length < TRIFLE { Duration::ZERO } else { allowance.saturating_sub(age) }
 }
 

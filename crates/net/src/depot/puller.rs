@@ -41,14 +41,14 @@ impl Supply<'_> {
         name: &str,
         (sink, place): (&File, Place),
         polite_until: Instant,
-        cancelled: &AtomicBool,
+        before_step: impl Fn() -> Result<(), PullError> + Sync,
     ) -> Result<u64, PullError> {
         let length = self.length();
         let mut buffer = Aligned::new(length.min(STEP as u64) as usize);
         let mut checksum = Checksum::new(name);
         let mut offset = 0;
         worker::repeat(polite_until, || {
-            check(cancelled)?;
+            before_step()?;
             let bytes = &mut buffer[..(length - offset).min(STEP as u64) as usize];
             match self {
                 Self::Local(parcel) if parcel.is_withdrawn() => return Err(PullError::Missing),
