@@ -116,6 +116,10 @@ impl Network for RealHost {
         self.transport.forget(node);
     }
 
+    fn is_deaf(&self, node: MachineId) -> bool {
+        self.transport.links.is_deaf(node.0)
+    }
+
     fn append(&mut self, decree: Decree) {
         self.coordination.ledger.append(encode(&decree));
     }

@@ -92,6 +92,10 @@ impl Network for Uplink {
         self.0.forget(node);
     }
 
+    fn is_deaf(&self, node: MachineId) -> bool {
+        self.0.links.is_deaf(node.0)
+    }
+
     fn append(&mut self, _: Decree) {
         unreachable!("a launcher holds no seat");
     }

@@ -19,6 +19,7 @@ pub mod fuzz;
 mod handshake;
 mod links;
 mod scribe;
+mod tcp_info;
 mod tls;
 mod worker;
 

@@ -1,6 +1,8 @@
-//! Letting in the ranks that move to this machine.
+//! Letting in the ranks that move to this machine, one for each core at a time.
 //!
-//! Their logs come first, while they run. Then all halt at once: the job stands still while any of them does.
+//! A rank that shares a core can stand still for a moment unnoticed, since the others use its turn. Were all to come at
+//! once, each would stand still until the last had arrived. Their logs all come first, on idle time: once ranks live
+//! here, there is little of that.
 
 use std::collections::BTreeMap;
 
@@ -11,13 +13,15 @@ use crate::ids::*;
 use crate::manifest::Manifest;
 use crate::pool::JobDecree;
 
+/// A rank that takes longer than this to halt loses its turn, though it may still come.
+const TURN: Millis = 300;
 /// A rank whose log is here waits this long at most for the others' logs.
 const LOGS_FIRST: Millis = 4_000;
 
 enum Step {
     FetchingLog,
     Queued(Millis),
-    Invited,
+    Invited(Millis),
     FetchingRest(Box<Handover>),
     Fetched(Box<Handover>),
 }
@@ -113,11 +117,17 @@ impl Door {
 
     pub fn advance(&mut self, context: &mut Context) {
         let now = context.now;
+        let has_turn = |arrival: &&Arrival| match arrival.step {
+            Step::Invited(at) => now < at + TURN,
+            _ => matches!(arrival.step, Step::FetchingRest(_)),
+        };
+        let cores = context.members.live[&context.me].spec.cores.max(1) as usize;
+        let free = cores.saturating_sub(self.arrivals.values().filter(has_turn).count());
         let logs_are_in = !self.arrivals.values().any(|arrival| matches!(arrival.step, Step::FetchingLog));
         let is_due = |step: &Step| matches!(*step, Step::Queued(since) if logs_are_in || now >= since + LOGS_FIRST);
-        for (rank, arrival) in self.arrivals.iter_mut().filter(|(_, arrival)| is_due(&arrival.step)) {
+        for (rank, arrival) in self.arrivals.iter_mut().filter(|(_, arrival)| is_due(&arrival.step)).take(free) {
             arrival.answer(context, *rank, true);
-            arrival.step = Step::Invited;
+            arrival.step = Step::Invited(now);
         }
     }
 }

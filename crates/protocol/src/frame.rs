@@ -54,6 +54,8 @@ pub enum Frame {
         accused: MachineId,
         needed: bool,
     },
+    /// To a seat: not even the kernel of this machine answers.
+    Deaf(MachineId),
     Job(JobId, JobFrame),
 }
 
@@ -239,7 +241,7 @@ pub struct Tally {
     pub unpledged: bool,
     /// A rank's checkpoint of that generation is not at its holders yet.
     pub unsealed: bool,
-    /// A log is filling or would burden a move, or a snapshot is left over from a generation that a loss broke off.
+    /// A log is filling, or a snapshot is left over from a generation that a loss broke off.
     pub wants_generation: bool,
     pub hurry: bool,
     /// What the last checkpoint cost a core.

@@ -17,6 +17,8 @@ pub trait Network {
     fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet);
     /// Nothing more will be sent to this node, or wanted from it.
     fn forget(&mut self, node: MachineId);
+    /// Whether not even the node's kernel acknowledges what it is sent.
+    fn is_deaf(&self, node: MachineId) -> bool;
     /// Tries to enter a decree in the ledger. Only seats are asked to.
     fn append(&mut self, decree: Decree);
     /// The pool as of `view` and what its last decree did, if a driver of many nodes has folded that already.
@@ -66,6 +68,8 @@ pub trait Processes {
     fn stop(&mut self, rank: Rank);
     /// Asks for [`Report::Snapshotted`], after which the rank stands still. This overwrites its last snapshot.
     fn snapshot(&mut self, rank: Rank);
+    /// A hint that the rank will stand still for a while after its next snapshot, so it should choose the moment.
+    fn seek_lull(&mut self, _rank: Rank) {}
     fn carry_on(&mut self, rank: Rank);
     /// Stops or lets run all processes, present and future.
     fn freeze(&mut self, frozen: bool);
@@ -75,6 +79,8 @@ pub trait Processes {
     /// A hint that ranks may come whose logs take this much. Fresh pages cost them more than the writing does.
     fn warm(&mut self, _bytes: u64) {}
     fn gauges(&mut self) -> Gauges;
+    /// About how large the ranks' images would be, all together.
+    fn state_bytes(&self) -> u64;
 }
 
 /// What a job uses of a machine.

@@ -13,6 +13,7 @@ pub mod marks;
 pub mod pool;
 
 mod context;
+mod cost;
 mod detector;
 mod door;
 mod gate;

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::context::Context;
-use crate::detector::{Detector, PING_OFTEN, overlay};
+use crate::detector::{Detector, overlay};
 use crate::event::{Event, RankEvent};
 use crate::frame::{Frame, JobFrame, Packet};
 use crate::herald::Herald;
-use crate::host::{Host, JobHost, Record, Report};
+use crate::host::{Host, JobHost, Network, Record, Report};
 use crate::ids::*;
 use crate::keep::Keep;
 use crate::lineage::{Kinship, Lineage};
@@ -194,8 +194,12 @@ impl Machine {
             mark("a packet from a lost machine is fenced");
             return;
         }
-        if let Some((accused, needed)) = self.node.handle_packet(from, packet, now) {
-            self.detector.handle_accusation(&mut self.node, from, accused, needed, now);
+        match self.node.handle_packet(from, packet, now) {
+            Some(Frame::Accuse { accused, needed }) => {
+                self.detector.handle_accusation(&mut self.node, from, accused, needed, now)
+            }
+            Some(Frame::Deaf(deaf)) => self.detector.handle_deaf(&mut self.node, from, deaf, now),
+            _ => {}
         }
     }
 
@@ -242,11 +246,11 @@ impl Machine {
             }
         }
         let ticking = now >= self.next_tick;
-        if ticking {
-            self.next_tick = now + PING_OFTEN;
-        }
         if ticking || self.shaken {
-            self.tend_membership(now);
+            self.tend_membership(now, host);
+        }
+        if ticking {
+            self.next_tick = now + self.detector.tick_every();
         }
         if self.standing != Standing::Member {
             self.node.flush(now, host);
@@ -337,7 +341,7 @@ impl Machine {
         self.with_shares(now, host, |share, context, host| share.evict(context, host));
     }
 
-    fn tend_membership(&mut self, now: Millis) {
+    fn tend_membership(&mut self, now: Millis, network: &dyn Network) {
         let me = self.spec.id;
         let shaken = std::mem::take(&mut self.shaken);
         let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
@@ -356,7 +360,7 @@ impl Machine {
         }
         needed.retain(|peer| *peer != me && self.node.pool.members.is_live(*peer));
         self.detector.watch(&self.node, &self.overlay, &needed);
-        self.detector.tick(&mut self.node, now);
+        self.detector.tick(&mut self.node, network, now);
 
         let Node { pool, outbox, serving, .. } = &mut self.node;
         for (id, event) in self.fenced.drain(..) {

@@ -208,8 +208,8 @@ impl Node {
         }
     }
 
-    /// Deals with a packet, but for an accusation, which is returned.
-    pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) -> Option<(MachineId, bool)> {
+    /// Deals with a packet, but for a frame that is the detector's, which is returned.
+    pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) -> Option<Frame> {
         let Packet { era, view, frame } = packet;
         // The fence around replaced coordinators and all who follow them.
         if !self.lineage.admits(era, view) {
@@ -234,7 +234,7 @@ impl Node {
             Frame::Propose(Decree::Found { .. }) => {}
             Frame::Propose(decree) if self.serving => self.outbox.proposals.push(decree),
             Frame::Propose(_) => {}
-            Frame::Accuse { accused, needed } => accusation = Some((accused, needed)),
+            Frame::Accuse { .. } | Frame::Deaf(_) => accusation = Some(frame),
             Frame::Job(job, frame) => self.waiting.entry(from).or_default().push_back((view, era, job, frame)),
         }
         let known = self.lineage.length();

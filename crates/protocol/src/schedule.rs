@@ -6,8 +6,6 @@ use crate::pool::Job;
 
 /// Until a job has seen losses, it behaves as if it had seen one in this long.
 const PRIOR_GAP: Millis = 70_000;
-/// The first checkpoint comes this early, since only it can tell what one costs.
-const FIRST: Millis = 3_000;
 const SHORTEST: Millis = 2_000;
 const LONGEST: Millis = 600_000;
 /// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
@@ -15,9 +13,9 @@ const SPREAD_EFFICIENCY: f64 = 0.6;
 
 /// Whether to order a generation, `age` after the last.
 ///
-/// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs next to nothing then.
+/// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs less then.
 pub(crate) fn is_due(age: Millis, interval: Millis, tally: &Tally) -> bool {
-    let wait = if tally.replaying { interval / 4 } else { interval };
+    let wait = if tally.replaying { interval / 2 } else { interval };
     !tally.unsettled && (tally.wants_generation || age >= wait)
 }
 
@@ -26,9 +24,6 @@ pub(crate) fn is_due(age: Millis, interval: Millis, tally: &Tally) -> bool {
 pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally) -> Millis {
     if let Some(every) = job.spec.checkpoint_every {
         return every;
-    }
-    if job.generation == 0 && tally.cost == 0 {
-        return FIRST;
     }
     let gap = (running_for + PRIOR_GAP) as f64 / f64::from(job.losses + 1);
     let spread = if job.spec.protect == crate::pool::Protect::Global { 1 } else { job.roster.len().saturating_sub(2) };

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::Context;
+use crate::cost::{CostMeter, Reading};
 use crate::door::Door;
 use crate::frame::{Handover, HostFrame, JobFrame, Reply, Tally};
 use crate::gate::Gate;
@@ -39,13 +40,16 @@ pub(crate) struct Share {
     frozen: bool,
     /// When ranks were last proposed as secured.
     secured_at: Option<Millis>,
-    /// The gauges when a checkpoint was last saved, and what the last generation cost a core.
+    /// The gauges when a checkpoint was last saved.
     at_save: Gauges,
-    /// None unless a generation is under way undisturbed: repairs and moves would count as its work.
-    work_before_generation: Option<Millis>,
-    cost: Millis,
+    meter: CostMeter,
     /// Something has happened beyond messages passing.
     pub stirred: bool,
+}
+
+fn reading(streams: &Streams, context: &Context, host: &mut dyn JobHost) -> Reading {
+    let cores = context.members.live[&context.me].spec.cores.max(1);
+    Reading { at: context.now, sent: streams.all_written(host), work: host.gauges().checkpoint_work / u64::from(cores) }
 }
 
 impl Share {
@@ -75,6 +79,11 @@ impl Share {
         Gauges { log_bytes: gauges.log_bytes + journals, ..gauges }
     }
 
+    /// Whether the job waits for a rank here, whose messages should not queue behind images.
+    fn is_replaying(&self) -> bool {
+        !self.restores.is_empty() || self.tenants.values().any(|tenant| !tenant.caught_up)
+    }
+
     /// Runs `act` on the ranks, and does what they ask of the machine.
     fn with_tenants(
         &mut self,
@@ -83,9 +92,19 @@ impl Share {
         act: impl FnOnce(&mut BTreeMap<Rank, Tenant>, &mut Context, &mut Surroundings),
     ) {
         let (call, durable) = (self.roll_call.call, self.roll_call.durable);
+        let replaying = self.is_replaying();
         let (streams, gate) = (&mut self.streams, &mut self.gate);
-        let mut around =
-            Surroundings { host, streams, gate, call, durable, hurry: false, saved: false, secured: Vec::new() };
+        let mut around = Surroundings {
+            host,
+            streams,
+            gate,
+            call,
+            durable,
+            replaying,
+            hurry: false,
+            saved: false,
+            secured: Vec::new(),
+        };
         act(&mut self.tenants, context, &mut around);
         let Surroundings { hurry, saved, secured, .. } = around;
         if hurry {
@@ -131,10 +150,7 @@ impl Share {
             self.with_tenants(context, host, |tenants, context, around| {
                 tenants.values_mut().for_each(|tenant| tenant.committed(context, around, generation));
             });
-            if let Some(before) = self.work_before_generation.take() {
-                let cores = context.members.live[&context.me].spec.cores.max(1);
-                self.cost = (host.gauges().checkpoint_work.saturating_sub(before) / u64::from(cores)).max(1);
-            }
+            self.meter.committed(reading(&self.streams, context, host));
         }
         if std::mem::replace(&mut self.layout, context.job.layout) == context.job.layout {
             return self.gate.forget_departed(context);
@@ -146,7 +162,7 @@ impl Share {
         if std::mem::replace(&mut self.losses, context.job.losses) != context.job.losses {
             host.give_way();
         }
-        self.work_before_generation = None;
+        self.meter.disturbed(|| reading(&self.streams, context, host));
         self.keep.follow_layout(context);
         self.close_departed(context, host);
         self.streams.follow_layout(context, host);
@@ -313,7 +329,7 @@ impl Share {
         frame: HostFrame,
     ) {
         match frame {
-            HostFrame::Offer(parcel) => self.keep.handle_offer(context, host, rank, from, parcel),
+            HostFrame::Offer(parcel) => self.keep.handle_offer(rank, parcel),
             HostFrame::Seal { number, manifest, source, generation } => {
                 self.keep.handle_seal(context, host, rank, (number, source), *manifest, generation);
             }
@@ -457,7 +473,11 @@ impl Share {
             self.streams.inherit(self.roll_call.call.settled);
         }
         if std::mem::take(&mut self.roll_call.fresh_order) {
-            self.work_before_generation = Some(host.gauges().checkpoint_work);
+            self.meter.ordered(reading(&self.streams, context, host));
+        }
+        match self.roll_call.call.all_caught_up {
+            true => self.meter.quiet(|| reading(&self.streams, context, host)),
+            false => self.meter.disturbed(|| reading(&self.streams, context, host)),
         }
         self.restores.values_mut().for_each(|restore| restore.advance(context, host));
         self.with_tenants(context, host, |tenants, context, around| {
@@ -466,6 +486,9 @@ impl Share {
         self.door.advance(context);
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
             self.keep.take_inventory(context, self.streams.depends_on_departed(context));
+        }
+        if !self.is_replaying() {
+            self.keep.take_offers(context, host);
         }
         self.keep.advance(context, host);
         if protected {
@@ -505,7 +528,7 @@ impl Share {
             unsettled: !self.restores.is_empty(),
             wants_generation: gauges.log_bytes > (gauges.log_budget / 2).max(log_floor + gauges.log_budget / 4),
             hurry: self.gate.is_awaited(),
-            cost: self.cost,
+            cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
             ranks_a_core: (self.tenants.len() as u32).div_ceil(member.spec.cores.max(1)),
             ..Tally::default()
         };

@@ -8,6 +8,7 @@ mod heap;
 mod hooks;
 mod journal;
 mod link;
+mod lull;
 mod readings;
 mod runtime;
 mod snapshot;

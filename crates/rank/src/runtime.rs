@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 
 use crate::journal::Journal;
 use crate::link::Link;
+use crate::lull::Lull;
 use crate::readings::Readings;
 use crate::streams::Ports;
 use crate::{exec, hooks};
@@ -25,6 +26,8 @@ pub(crate) struct Runtime {
     pub journal: Journal,
     pub readings: Readings,
     pub snapshot_wanted: bool,
+    /// What the wanted snapshot waits for.
+    pub lull: Option<Lull>,
     pub snapshots_barred: bool,
     pub halted: bool,
     pub finalized: bool,
@@ -96,6 +99,7 @@ fn join() -> World {
         journal: Journal::default(),
         readings: Readings::default(),
         snapshot_wanted: false,
+        lull: None,
         snapshots_barred: false,
         halted: false,
         finalized: false,

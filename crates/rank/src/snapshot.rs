@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::hooks;
 use crate::link::{Link, inherited, seconds};
+use crate::lull::Lull;
 use crate::runtime::{Runtime, exit};
 use rustix::time::ClockId;
 
@@ -21,8 +22,9 @@ impl Runtime {
     fn attend(&mut self) {
         self.read_mail();
         // A checkpoint ends between messages, so that a log can be read as messages from there.
-        if self.snapshot_wanted && !self.snapshots_barred && self.unsent == 0 {
-            self.snapshot_wanted = false;
+        let can_stop = self.snapshot_wanted && !self.snapshots_barred && self.unsent == 0;
+        if can_stop && self.lull.as_mut().is_none_or(Lull::has_come) {
+            (self.snapshot_wanted, self.lull) = (false, None);
             self.snapshot();
         }
     }
@@ -48,6 +50,7 @@ impl Runtime {
                     }
                 }
                 Mail::Snapshot => self.snapshot_wanted = true,
+                Mail::SeekLull => self.lull = Some(Lull::seek()),
                 Mail::CarryOn => self.halted = false,
             }
         }

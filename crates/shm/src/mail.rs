@@ -96,6 +96,8 @@ pub enum Mail {
     Source(Port, Cursor),
     /// Take a snapshot at the next safe point.
     Snapshot,
+    /// Put the next snapshot off until the rank would be waiting anyway.
+    SeekLull,
     /// Go on after a snapshot.
     CarryOn,
 }

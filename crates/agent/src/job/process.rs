@@ -5,7 +5,7 @@ use holdfast_protocol::pool::Crash;
 use holdfast_protocol::{JobId, Lane, Offset, Rank};
 use holdfast_shm::{Arena, BerthId, Cursor, Mail};
 use mio::Token;
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
@@ -99,6 +99,8 @@ pub(super) struct Process {
     pub scratch: PathBuf,
     /// The process that attached, which under a wrapper script is not the child.
     pub pid: Option<u32>,
+    /// Set while it runs ahead of the other ranks.
+    pub usual_niceness: Option<i32>,
     pub finalized: bool,
     pub abort: Option<(i32, String)>,
 }
@@ -116,6 +118,28 @@ impl Process {
         let State::Alive { child, .. } = &self.state else { return None };
         let is_ours = |pid: u32| rustix::process::getpgid(Pid::from_raw(pid as i32)) == Ok(Pid::from_child(child));
         self.pid.filter(|pid| *pid == child.id() || is_ours(*pid))
+    }
+
+    /// Gives it the agent's own precedence over the other ranks. False if that is not allowed.
+    pub fn run_ahead(&mut self) -> bool {
+        let Some(pid) = self.running_as().and_then(|pid| Pid::from_raw(pid as i32)) else { return false };
+        self.usual_niceness = self.usual_niceness.or(getpriority_process(Some(pid)).ok());
+        getpriority_process(None).and_then(|own| setpriority_process(Some(pid), own)).is_ok()
+    }
+
+    pub fn fall_back(&mut self) {
+        let pid = self.usual_niceness.and_then(|_| Pid::from_raw(self.running_as()? as i32));
+        if let Some((pid, niceness)) = pid.zip(self.usual_niceness.take()) {
+            let _ = setpriority_process(Some(pid), niceness);
+        }
+    }
+
+    /// The memory that it has touched and does not share.
+    pub fn private_bytes(&self) -> Option<u64> {
+        let figures = std::fs::read_to_string(format!("/proc/{}/statm", self.running_as()?)).ok()?;
+        let mut pages = figures.split(' ').skip(1).map(|figure| figure.parse::<u64>().ok());
+        let (resident, shared) = (pages.next()??, pages.next()??);
+        Some(resident.saturating_sub(shared) * 4096)
     }
 
     pub fn has_news(&self, arena: &Arena) -> bool {

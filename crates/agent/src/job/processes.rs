@@ -78,6 +78,7 @@ impl Job {
             snapshot: (image.map_or_else(|| memfd_create("holdfast-snapshot", MemfdFlags::CLOEXEC), Ok)?, 0),
             scratch: self.services.scratch.join(serial.to_string()),
             pid: None,
+            usual_niceness: None,
             finalized: false,
             abort: None,
         };
@@ -283,8 +284,18 @@ impl Processes for Job {
         }
     }
 
+    fn seek_lull(&mut self, rank: Rank) {
+        let shares_a_core = self.processes.len() > self.services.cores as usize;
+        let Some(process) = self.processes.get_mut(&rank).filter(|_| shares_a_core) else { return };
+        if process.run_ahead() {
+            process.post(made(&self.arena), &Mail::SeekLull);
+        }
+    }
+
     fn carry_on(&mut self, rank: Rank) {
-        self.processes.entry(rank).and_modify(|process| process.post(made(&self.arena), &Mail::CarryOn));
+        let Some(process) = self.processes.get_mut(&rank) else { return };
+        process.fall_back();
+        process.post(made(&self.arena), &Mail::CarryOn);
     }
 
     fn freeze(&mut self, frozen: bool) {
@@ -310,6 +321,10 @@ impl Processes for Job {
         if let Ok(arena) = self.make_arena() {
             self.services.janitor.see_to(move || arena.warm(bytes));
         }
+    }
+
+    fn state_bytes(&self) -> u64 {
+        self.processes.values().filter_map(Process::private_bytes).sum()
     }
 
     fn gauges(&mut self) -> Gauges {

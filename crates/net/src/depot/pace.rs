@@ -1,11 +1,12 @@
 //! How a transfer that is not urgent keeps out of the way of ranks and of the links' frames.
 
 use std::net::TcpStream;
-use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
+
+use crate::tcp_info::TcpInfo;
 
 /// A transfer lives on idle time for this long after it was asked for, plus its length at `POLITE_RATE`. After that it
 /// competes with the ranks, so that checkpoints are saved on a core that is never idle.
@@ -46,28 +47,14 @@ impl RightOfWay {
 
 /// Until when a transfer runs at low priority.
 pub(super) fn polite_until(urgent: bool, age: Duration, length: u64) -> Instant {
-    let allowance = std::env::var("XP").map_or(POLITE_FOR, |s| Duration::from_secs(s.parse().unwrap()))
-        + Duration::from_secs_f64(length as f64 / POLITE_RATE);
+    let allowance = POLITE_FOR + Duration::from_secs_f64(length as f64 / POLITE_RATE);
     Instant::now() + if urgent || length < TRIFLE { Duration::ZERO } else { allowance.saturating_sub(age) }
 }
 
 /// Caps the bytes in flight, since TCP would otherwise fill the narrowest queue on the path. Both are only hints.
 pub(super) fn limit_queueing(stream: &TcpStream) {
-    let window = WINDOW_MIN.max((round_trip(stream).as_secs_f64() * WINDOW_RATE) as usize);
+    let window = WINDOW_MIN.max((TcpInfo::of(stream).round_trip().as_secs_f64() * WINDOW_RATE) as usize);
     // The kernel doubles what it is given.
     let _ = sockopt::set_socket_send_buffer_size(stream, window / 2);
     let _ = sockopt::set_ip_tos(stream, BULK_SERVICE);
-}
-
-/// The shortest round trip that the kernel has seen on this connection, or zero.
-fn round_trip(stream: &TcpStream) -> Duration {
-    // `struct tcp_info` as words, as far as `tcpi_min_rtt`, which libc's definition lacks.
-    let mut info = [0u32; 38];
-    let mut size = size_of_val(&info) as libc::socklen_t;
-    // SAFETY: the kernel writes at most `size` bytes to `info`, and any bits are valid there.
-    unsafe {
-        libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut size)
-    };
-    let [.., microseconds] = info;
-    Duration::from_micros(if microseconds == u32::MAX { 0 } else { microseconds.into() })
 }

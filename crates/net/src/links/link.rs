@@ -18,7 +18,10 @@ use super::inbox::Inbox;
 use super::sockets::{Owner, Socket, Sockets};
 use super::wire::{Flow, Reader, Streams, Writer};
 use crate::handshake::{Author, Greetings, Key, Kind, Note, Position};
+use crate::tcp_info::TcpInfo;
 
+/// Twice as long as a kernel delays an acknowledgement.
+const DEAF_AFTER: Duration = Duration::from_millis(80);
 const STALL_AFTER: Duration = Duration::from_secs(1);
 /// An acknowledgement waits this long for a frame to ride on, unless it covers `ACKNOWLEDGE_BYTES`.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(200);
@@ -125,6 +128,12 @@ impl Link {
 
     pub fn is_connected(&self) -> bool {
         self.connection.is_some()
+    }
+
+    pub fn is_deaf(&self) -> bool {
+        let socket = self.connection.as_ref().map(|connection| &connection.socket);
+        let socket = socket.or(self.dials.first().map(|dial| &dial.socket));
+        socket.is_some_and(|socket| TcpInfo::of(&socket.channel.stream).is_unacknowledged_for(DEAF_AFTER))
     }
 
     fn wants_connection(&self, node: &Node) -> bool {

@@ -191,6 +191,11 @@ impl Links {
         self.links.get(&peer).map_or(0, |link| link.streams.outbox.unacknowledged())
     }
 
+    /// Whether not even the peer's kernel acknowledges what we send. That of a busy or stopped process does.
+    pub fn is_deaf(&self, peer: u64) -> bool {
+        self.links.get(&peer).is_some_and(Link::is_deaf)
+    }
+
     /// Drops the peer's address, connection and queued frames.
     ///
     /// A peer that still lives may dial again. Whole frames then flow in order as before, but those that were in flight

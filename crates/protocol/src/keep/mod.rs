@@ -72,6 +72,8 @@ pub(crate) struct Keep {
     own_journals: BTreeMap<Rank, (Epoch, Journal)>,
     /// In which revival, of which rank and to whom a journal has been sent.
     lent: BTreeSet<(View, Rank, MachineId)>,
+    /// The ranks whose offers have not been taken up.
+    offers: BTreeSet<Rank>,
     stored: BTreeSet<Parcel>,
     storing: BTreeSet<Parcel>,
     /// More has changed than journals growing, so the records must be written afresh.
@@ -201,17 +203,19 @@ impl Keep {
         }
     }
 
-    pub fn handle_offer(
-        &mut self,
-        context: &Context,
-        storage: &mut dyn Storage,
-        rank: Rank,
-        from: MachineId,
-        parcel: Parcel,
-    ) {
+    pub fn handle_offer(&mut self, rank: Rank, parcel: Parcel) {
         if let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host.is_some()) {
             estate.offered = Some(parcel);
-            self.store(context, storage, parcel, from);
+            self.offers.insert(rank);
+        }
+    }
+
+    /// Starts on the images that have been offered.
+    pub fn take_offers(&mut self, context: &Context, storage: &mut dyn Storage) {
+        for rank in std::mem::take(&mut self.offers) {
+            if let Some(&Estate { offered: Some(parcel), host: Some((_, from)), .. }) = self.estates.get(&rank) {
+                self.store(context, storage, parcel, from);
+            }
         }
     }
 

@@ -129,7 +129,9 @@ impl Job {
                 };
                 let preference = |(host, _): &&(&Member, u32)| {
                     let sharing = load(&replaying, host) / host.spec.cores.max(1);
-                    (sharing, host.spec.id != machine, load(&residents, host))
+                    // A home that cannot take them all is busy inheriting the lost machine's copies.
+                    let (is_home, crowded) = (host.spec.id == machine, load(&residents, host) > host.spec.cores);
+                    (sharing, is_home && crowded, !is_home, load(&residents, host))
                 };
                 machine =
                     limits.iter().filter(can_take).min_by_key(preference).map_or(machine, |(host, _)| host.spec.id);

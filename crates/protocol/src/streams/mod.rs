@@ -391,9 +391,9 @@ impl Streams {
         open.map(|(stream, _)| (*stream, tapes.log_end(*stream))).collect()
     }
 
-    /// How many bytes the logs of `rank` hold.
-    pub fn logged(&self, tapes: &mut dyn Tapes, rank: Rank) -> u64 {
-        self.log_ends(tapes, rank).iter().map(|(stream, end)| end - self.outbound[stream].start).sum()
+    /// How much the ranks here have written, from their start.
+    pub fn all_written(&self, tapes: &mut dyn Tapes) -> u64 {
+        self.outbound.keys().map(|stream| self.written(tapes, *stream)).sum()
     }
 
     pub fn unpin(&mut self, tapes: &mut dyn Tapes, rank: Rank) {

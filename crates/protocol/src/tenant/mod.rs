@@ -35,6 +35,8 @@ pub(crate) struct Surroundings<'a> {
     pub gate: &'a mut Gate,
     pub call: Call,
     pub durable: Stamp,
+    /// Some rank of this machine has yet to catch up.
+    pub replaying: bool,
     /// Set by a rank that waits for roll calls.
     pub hurry: bool,
     /// Set by a rank that has just been saved.
@@ -73,7 +75,7 @@ pub(crate) struct Tenant {
     rank: Rank,
     pub epoch: Epoch,
     life: Life,
-    caught_up: bool,
+    pub caught_up: bool,
     pub journal: Journal,
     /// Where the journal ended when this process began. A holder may have a checkpoint of an earlier epoch that is as far
     /// on as that, and no outcomes from before it.
@@ -337,8 +339,7 @@ impl Tenant {
             insecure: !post.is_secure(),
             unpledged: pledge.is_none(),
             unsealed: pledge.is_none_or(|(_, kept)| !kept),
-            wants_generation: self.draft.as_ref().is_some_and(|draft| draft.packed.is_none())
-                || self.caught_up && self.destination(context).is_some() && !self.travels_light(context, around),
+            wants_generation: self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
             image_bytes: self.image_bytes,
             ..Tally::default()
         }

@@ -1,8 +1,8 @@
 //! Taking a live rank to another machine. It stands still from its snapshot on, so no work is lost. Its holders keep
 //! the checkpoint that they have, with a journal that reaches the snapshot.
 //!
-//! Its log goes first, while it still runs. That is often more than the image, so unless its machine is leaving, the rank
-//! waits for a generation to trim it.
+//! Its log goes first, while it still runs. That is often more than the image, so if a generation is under way, the rank
+//! waits for that to trim it.
 
 use super::{Draft, Life, Surroundings, Tenant};
 use crate::context::Context;
@@ -13,6 +13,8 @@ use crate::marks::mark;
 use crate::pool::JobDecree;
 
 const RETRY: Millis = 2_000;
+/// A smaller image moves in a few milliseconds.
+const WORTH_A_LULL: u64 = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
@@ -58,21 +60,15 @@ impl Tenant {
         context.post(self.rank).home.filter(|home| *home != context.me)
     }
 
-    /// Whether there is no time, or no reason, to wait for a generation before moving.
-    pub(super) fn travels_light(&self, context: &Context, around: &mut Surroundings) -> bool {
-        let leaving = context.members.live[&context.me].draining;
-        leaving
-            || self.saved_away
-            || self.draft.is_none() && around.streams.logged(around.host, self.rank) <= self.image_bytes
-    }
-
     fn begin_move(&mut self, context: &mut Context, around: &mut Surroundings) {
         let Some(to) = self.destination(context) else { return };
         // A checkpoint that holders may already have must be seen through, since the next machine would not know of it.
         let sealing = self.draft.as_ref().is_some_and(|draft| draft.packed.is_some());
         let leaving = context.members.live[&context.me].draining;
         let can_stop = matches!(self.life, Life::Running | Life::Exited { .. }) && (self.caught_up || leaving);
-        if !can_stop || sealing || context.now < self.move_after || !self.travels_light(context, around) {
+        let in_generation = around.call.order.is_some() || self.draft.is_some() || self.snapshot_after.is_none();
+        let awaits_trim = in_generation && !leaving && !self.saved_away;
+        if !can_stop || sealing || context.now < self.move_after || awaits_trim {
             return;
         }
         self.drop_draft(around);
@@ -108,7 +104,12 @@ impl Tenant {
     pub(super) fn handle_received(&mut self, around: &mut Surroundings, number: u32, done: bool, now: Millis) {
         let Some(moving) = &mut self.moving else { return };
         moving.step = match moving.step {
-            Step::SendingLog(awaited) if awaited == number => Step::Halting,
+            Step::SendingLog(awaited) if awaited == number => {
+                if done && self.image_bytes >= WORTH_A_LULL {
+                    around.host.seek_lull(self.rank);
+                }
+                Step::Halting
+            }
             Step::SendingRest(awaited) if awaited == number => Step::Received,
             _ => return,
         };

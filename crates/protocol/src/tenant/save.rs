@@ -61,8 +61,7 @@ impl Tenant {
         // A global rollback must find every rank in the same generation.
         let overdue = overdue && context.job.spec.protect != Protect::Global;
         let Some(draft) = &mut self.draft else {
-            // A snapshot from the middle of a replay would leave the others owing all the rest of it.
-            if ordered && self.caught_up || overdue || exposed {
+            if ordered && !around.replaying || overdue || exposed {
                 self.request_snapshot(context, around);
             }
             return;

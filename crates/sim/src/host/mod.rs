@@ -50,6 +50,11 @@ impl Network for Body {
         self.requests.push(Request::Forget(node));
     }
 
+    /// There are no kernels here, so every second node seems deaf whenever it is silent, for whatever reason.
+    fn is_deaf(&self, node: MachineId) -> bool {
+        node.0.is_multiple_of(2)
+    }
+
     fn append(&mut self, decree: Decree) {
         self.requests.push(Request::Append(decree));
     }

@@ -197,6 +197,10 @@ impl Processes for Wing {
         }
     }
 
+    fn state_bytes(&self) -> u64 {
+        0
+    }
+
     fn gauges(&mut self) -> Gauges {
         Gauges { log_bytes: self.memory.log_bytes(), log_budget: self.log_budget, checkpoint_work: self.work }
     }

@@ -3,15 +3,21 @@
 //! Each machine pings its two successors on the ring of ids often, and its other neighbours seldom. It only accuses;
 //! a seat that cannot reach the accused either has it declared lost. A wrong verdict costs time, never safety.
 
+mod blackouts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::frame::Frame;
+use crate::host::Network;
 use crate::ids::*;
 use crate::marks::mark;
 use crate::node::Node;
 use crate::pool::{Decree, Members, Pool};
+use blackouts::Blackouts;
 
-pub(crate) const PING_OFTEN: Millis = 100;
+const PING_OFTEN: Millis = 100;
+/// How often a seat looks again while a machine is said to be deaf.
+const ALERT: Millis = 20;
 const PING_SELDOM: Millis = 1_000;
 const ACCUSE_AGAIN: Millis = 200;
 /// A case is dropped when nobody has complained for this long.
@@ -51,6 +57,7 @@ struct Watch {
     /// How long that was at the last tick.
     silence: Millis,
     accused_at: Millis,
+    called_deaf: bool,
 }
 
 /// A seat's own look at an accused machine.
@@ -67,6 +74,7 @@ pub(crate) struct Detector {
     pub patience: Millis,
     watches: BTreeMap<MachineId, Watch>,
     cases: BTreeMap<MachineId, Case>,
+    blackouts: Blackouts,
     /// Seats that were pinged because they gave no verdict, and since when they have not answered.
     mute_judges: BTreeMap<MachineId, Millis>,
     ticked_at: Millis,
@@ -84,6 +92,7 @@ impl Detector {
             patience,
             watches: BTreeMap::new(),
             cases: BTreeMap::new(),
+            blackouts: Blackouts::default(),
             mute_judges: BTreeMap::new(),
             ticked_at: now,
             sluggishness: 0,
@@ -94,7 +103,7 @@ impl Detector {
     }
 
     pub fn forget_all(&mut self) {
-        (self.watches, self.cases, self.mute_judges) = Default::default();
+        (self.watches, self.cases, self.blackouts, self.mute_judges) = Default::default();
     }
 
     /// Watches the overlay, the machines that jobs need, and a seat's fellows from now on.
@@ -111,11 +120,12 @@ impl Detector {
 
     pub fn heard(&mut self, peer: MachineId) {
         self.mute_judges.remove(&peer);
+        self.blackouts.heard(peer);
         if let Some(watch) = self.watches.get_mut(&peer) {
             // A longer silence was a cut or a pause, and says nothing of how busy the machines are.
             let waited = Some(std::mem::take(&mut watch.silence)).filter(|waited| *waited <= 2 * SLUGGISH_LIMIT);
             self.sluggishness = self.sluggishness.max(waited.unwrap_or(0).min(SLUGGISH_LIMIT));
-            watch.unanswered_since = None;
+            (watch.unanswered_since, watch.called_deaf) = (None, false);
         }
         self.cases.entry(peer).and_modify(|case| case.probed_at = None);
     }
@@ -142,7 +152,18 @@ impl Detector {
         node.ping(accused, now);
     }
 
-    pub fn tick(&mut self, node: &mut Node, now: Millis) {
+    pub fn handle_deaf(&mut self, node: &mut Node, by: MachineId, deaf: MachineId, now: Millis) {
+        if node.pool.members.is_live(by) && deaf != node.me {
+            self.blackouts.report(by, deaf, now);
+            node.ping(deaf, now);
+        }
+    }
+
+    pub fn tick_every(&self) -> Millis {
+        if self.blackouts.is_empty() { PING_OFTEN } else { ALERT }
+    }
+
+    pub fn tick(&mut self, node: &mut Node, network: &dyn Network, now: Millis) {
         // Time in which this machine did not run itself is not held against anybody.
         let overslept = (now - self.ticked_at).saturating_sub(2 * PING_OFTEN);
         let faded = (now / PING_OFTEN - self.ticked_at / PING_OFTEN).min(2);
@@ -153,7 +174,19 @@ impl Detector {
             *since += overslept;
         }
         self.ping_and_accuse(node, now);
-        self.judge(node, now);
+        self.name_the_deaf(node, network);
+        self.judge(node, network, now);
+    }
+
+    fn name_the_deaf(&mut self, node: &mut Node, network: &dyn Network) {
+        // A little less than an eighth, so that by default it is said at the first tick after a ping.
+        let after = (self.patience / 9).max(SLUGGISH_FACTOR * self.sluggishness);
+        for (&peer, watch) in self.watches.iter_mut().filter(|(_, watch)| watch.silence >= after && !watch.called_deaf)
+        {
+            watch.called_deaf = network.is_deaf(peer);
+            let judges = node.pool.members.seats.iter().filter(|seat| watch.called_deaf && **seat != peer);
+            node.outbox.frames.extend(judges.map(|judge| (*judge, Frame::Deaf(peer))));
+        }
     }
 
     fn ping_and_accuse(&mut self, node: &mut Node, now: Millis) {
@@ -194,9 +227,10 @@ impl Detector {
         }
     }
 
-    fn judge(&mut self, node: &mut Node, now: Millis) {
+    fn judge(&mut self, node: &mut Node, network: &dyn Network, now: Millis) {
         let members = &node.pool.members;
         self.cases.retain(|accused, case| members.is_live(*accused) && now < case.complained_at + CASE_EXPIRES);
+        self.blackouts.expire(members, now.saturating_sub(self.patience / 2));
         for case in self.cases.values_mut() {
             case.quarrels.retain(|by, (_, latest)| members.is_live(*by) && now < *latest + CASE_EXPIRES);
         }
@@ -210,6 +244,9 @@ impl Detector {
         }
         let silent = |case: &Case| case.probed_at.is_some_and(|at| now >= at + self.patience / 2);
         let mut verdicts: Vec<_> = self.cases.iter().filter(|(_, case)| silent(case)).map(|(id, _)| *id).collect();
+        let probed_by = now.saturating_sub((self.patience / 4).max(SLUGGISH_FACTOR * self.sluggishness));
+        let dark = self.blackouts.proven(node.me, &node.pool.members, probed_by).into_iter();
+        verdicts.extend(dark.filter(|deaf| network.is_deaf(*deaf)).inspect(|_| mark("a machine has gone dark")));
         if verdicts.is_empty() {
             verdicts.extend(self.worst_quarreller(&node.pool).inspect(|_| mark("one end of a cut link has to go")));
         }

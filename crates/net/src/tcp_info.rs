@@ -1,0 +1,34 @@
+//! What the kernel knows of a connection.
+
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+/// `struct tcp_info` as words, as far as `tcpi_min_rtt`, which libc's definition lacks.
+pub(crate) struct TcpInfo([u32; 38]);
+
+const SYN_SENT: u8 = 2;
+
+impl TcpInfo {
+    /// All zero if the kernel does not say.
+    pub fn of(socket: impl AsFd) -> Self {
+        let mut words = [0u32; 38];
+        let (descriptor, mut size) = (socket.as_fd().as_raw_fd(), size_of_val(&words) as libc::socklen_t);
+        // SAFETY: the kernel writes at most `size` bytes to `words`, and any bits are valid there.
+        unsafe {
+            libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, words.as_mut_ptr().cast(), &mut size)
+        };
+        Self(words)
+    }
+
+    /// The shortest round trip that has been seen, or zero.
+    pub fn round_trip(&self) -> Duration {
+        let [.., microseconds] = self.0;
+        Duration::from_micros(if microseconds == u32::MAX { 0 } else { microseconds.into() })
+    }
+
+    /// Whether segments are out, and the other kernel has acknowledged nothing for `long`.
+    pub fn is_unacknowledged_for(&self, long: Duration) -> bool {
+        let (state, segments_out, since_acknowledgement) = (self.0[0].to_ne_bytes()[0], self.0[6], self.0[14]);
+        state == SYN_SENT || segments_out > 0 && Duration::from_millis(since_acknowledgement.into()) >= long
+    }
+}

@@ -1,0 +1,98 @@
+//! What a generation costs the job, as one machine sees it.
+
+use crate::ids::Millis;
+
+/// The share of a checkpoint's processor time that is taken to fit into the ranks' idle time.
+const HIDDEN: f64 = 0.5;
+/// Until a generation has been measured, a core is taken to save this much a millisecond.
+const GUESSED_RATE: u64 = 500_000;
+/// A job's pace wavers by this much anyway.
+const NOISE: f64 = 0.2;
+/// A pace is not worked out from less.
+const SHORTEST_SAMPLE: Millis = 2_000;
+
+/// A machine's counters at one moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    pub at: Millis,
+    /// All that its ranks have sent, which stands for the program's progress.
+    pub sent: u64,
+    /// Each core's time on snapshots and their transfer.
+    pub work: Millis,
+}
+
+impl Reading {
+    fn pace_since(&self, earlier: &Reading) -> Option<f64> {
+        let elapsed = self.at - earlier.at;
+        (elapsed >= SHORTEST_SAMPLE).then(|| self.sent.saturating_sub(earlier.sent) as f64 / elapsed as f64)
+    }
+}
+
+/// Our own processor time is exact, but misses what a network costs the kernel and the hypervisor, and how long messages
+/// wait behind images. The job's pace shows all of that, if it is large enough. So the greater of the two counts.
+#[derive(Default)]
+pub(crate) struct CostMeter {
+    /// Since when nothing has changed: neither the layout, nor whether a generation is under way.
+    since: Option<Reading>,
+    /// The last pace to be seen outside a generation.
+    usual: Option<f64>,
+    /// Whether the generation under way has been undisturbed from its start.
+    generation: Option<bool>,
+    cost: Option<Millis>,
+}
+
+impl CostMeter {
+    pub fn cost(&self, state_bytes_a_core: impl FnOnce() -> u64) -> Millis {
+        self.cost.unwrap_or_else(|| state_bytes_a_core() / GUESSED_RATE)
+    }
+
+    /// A recovery, repair or move is going on, and would be taken for a generation's cost.
+    pub fn disturbed(&mut self, read: impl FnOnce() -> Reading) {
+        match (self.since.take(), &mut self.generation) {
+            (_, Some(whole)) => *whole = false,
+            (Some(since), None) => self.usual = read().pace_since(&since).or(self.usual),
+            (None, None) => {}
+        }
+    }
+
+    /// The job is running undisturbed.
+    pub fn quiet(&mut self, read: impl FnOnce() -> Reading) {
+        self.since.get_or_insert_with(read);
+    }
+
+    pub fn ordered(&mut self, now: Reading) {
+        self.usual = self.since.and_then(|since| now.pace_since(&since)).or(self.usual);
+        (self.generation, self.since) = (Some(self.since.is_some()), self.since.and(Some(now)));
+    }
+
+    pub fn committed(&mut self, now: Reading) {
+        let (Some(began), Some(whole)) = (self.since.replace(now), self.generation.take()) else { return };
+        let slowed = |(pace, usual): (f64, f64)| (now.at - began.at) as f64 * (1.0 - NOISE - pace / usual);
+        let lost = now.pace_since(&began).zip(self.usual.filter(|usual| *usual > 0.0)).map_or(0.0, slowed) as Millis;
+        if whole {
+            let sample = lost.max((now.work.saturating_sub(began.work) as f64 * (1.0 - HIDDEN)) as Millis);
+            self.cost = Some(self.cost.map_or(sample, |cost| (cost + sample).div_ceil(2)));
+        } else if lost > 0 {
+            // The whole would have cost no less than this part.
+            self.cost = self.cost.max(Some(lost));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cost_with(sent_meanwhile: u64) -> Millis {
+        let mut meter = CostMeter::default();
+        meter.quiet(|| Reading { at: 0, sent: 0, work: 0 });
+        meter.ordered(Reading { at: 10_000, sent: 1_000, work: 0 });
+        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, work: 2_000 });
+        meter.cost(|| 0)
+    }
+
+    #[test]
+    fn a_slower_pace_counts_only_beyond_the_noise() {
+        assert_eq!([1_200, 900, 300].map(|sent| (cost_with(sent) + 50) / 100), [10, 10, 50]);
+    }
+}
