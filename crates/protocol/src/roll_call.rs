@@ -58,7 +58,7 @@ pub(crate) struct RollCall {
     /// When the last generation was ordered.
     ordered_at: Millis,
     /// Whether that has yet to be committed.
-    uncommitted: bool,
+    pub uncommitted: bool,
     /// Set when snapshots are ordered afresh.
     pub fresh_order: bool,
 }

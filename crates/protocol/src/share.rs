@@ -92,7 +92,7 @@ impl Share {
         act: impl FnOnce(&mut BTreeMap<Rank, Tenant>, &mut Context, &mut Surroundings),
     ) {
         let (call, durable) = (self.roll_call.call, self.roll_call.durable);
-        let replaying = self.is_replaying();
+        let (replaying, in_generation) = (self.is_replaying(), self.roll_call.uncommitted);
         let (streams, gate) = (&mut self.streams, &mut self.gate);
         let mut around = Surroundings {
             host,
@@ -101,6 +101,7 @@ impl Share {
             call,
             durable,
             replaying,
+            in_generation,
             hurry: false,
             saved: false,
             secured: Vec::new(),

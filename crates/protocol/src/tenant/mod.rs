@@ -37,6 +37,8 @@ pub(crate) struct Surroundings<'a> {
     pub durable: Stamp,
     /// Some rank of this machine has yet to catch up.
     pub replaying: bool,
+    /// A generation has been ordered, in this layout or an earlier one, and none committed since.
+    pub in_generation: bool,
     /// Set by a rank that waits for roll calls.
     pub hurry: bool,
     /// Set by a rank that has just been saved.

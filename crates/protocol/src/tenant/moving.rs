@@ -66,8 +66,7 @@ impl Tenant {
         let sealing = self.draft.as_ref().is_some_and(|draft| draft.packed.is_some());
         let leaving = context.members.live[&context.me].draining;
         let can_stop = matches!(self.life, Life::Running | Life::Exited { .. }) && (self.caught_up || leaving);
-        let in_generation = around.call.order.is_some() || self.draft.is_some() || self.snapshot_after.is_none();
-        let awaits_trim = in_generation && !leaving && !self.saved_away;
+        let awaits_trim = around.in_generation && !leaving && !self.saved_away;
         if !can_stop || sealing || context.now < self.move_after || awaits_trim {
             return;
         }
