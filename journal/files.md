@@ -88,6 +88,9 @@ starts (`intercept/src/wrappers.rs`). The launcher's answers replay like any oth
   lock, so any threaded program diverged on replay. Reads by the interpreter without that lock are not recorded.
 - That a restore can set the clocks' offsets before anybody looks. Other threads wake first, and one pushed the monotonic
   clock on by days. It showed only because the test machines have different uptimes. Clocks now stand still around a snapshot.
+- That a program with `MPI_THREAD_SERIALIZED` replays if its results do not depend on scheduling. Whichever thread wins
+  OpenMP's `single` decides whether a clock there is recorded, so the job stopped as not deterministic. The first thread
+  now always wins. Recording every thread's clocks instead would block them while another waits in MPI.
 - That a job's number is a good seed. Every local run is job 1.
 
 ## MITgcm

@@ -147,7 +147,7 @@ fn build(source: &str, site: &Site) -> PathBuf {
     let (compiler, options) = match source.rsplit_once('.').unwrap().1 {
         "f90" => ("mpif90.mpich", "-I/usr/include -lnetcdff"),
         "cpp" => ("mpicxx.mpich", "-std=c++20"),
-        _ => ("mpicc.mpich", ""),
+        _ => ("mpicc.mpich", if source == "singles.c" { "-fopenmp" } else { "" }),
     };
     let (source, program) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("programs").join(source), site.path("program"));
     let mut command = Command::new(compiler);
@@ -201,6 +201,13 @@ fn outcomes_from_before_mpi_init_replay_under_a_wrapper_script() {
     let script = format!("date > /dev/null; head -c 8 /dev/urandom > /dev/null; {}; exit $?", trial.program.display());
     fs::write(&wrapper, script).unwrap();
     trial.program = format!("sh {}", wrapper.display()).into();
+    let outcome = trial.lose_ranks_before_any_checkpoint();
+    trial.assert_logs_agree(&outcome);
+}
+
+#[test]
+fn clocks_replay_in_openmp_single_whichever_thread_comes_first() {
+    let mut trial = Trial::of("singles.c");
     let outcome = trial.lose_ranks_before_any_checkpoint();
     trial.assert_logs_agree(&outcome);
 }

@@ -12,6 +12,7 @@ mod hardware;
 mod identity;
 mod kernel;
 mod loaded;
+mod openmp;
 mod python;
 mod random;
 mod redirect;

@@ -170,23 +170,32 @@ pub(crate) fn install() -> Result<(), String> {
             // SAFETY: the handle and the name are valid.
             match unsafe { libc::dlsym(library, name.as_ptr()) } as usize {
                 entry if entry == 0 || entry % 16 != 0 => return Err(format!("this libc's {name:?} is not glibc's")),
-                entry => jumps.push((entry, replacement)),
+                entry => jumps.push((entry, replacement as usize)),
             }
         }
     }
+    // SAFETY: each entry is one of libc's wrappers, and is replaced by a function that keeps its contract.
+    unsafe { write_jumps(&jumps) }
+}
+
+/// Makes each function, at the first address, jump to the second.
+///
+/// # Safety
+/// The functions must be of one library and aligned to 16 bytes, and each replacement must do for its function.
+pub(crate) unsafe fn write_jumps(jumps: &[(usize, usize)]) -> Result<(), String> {
     let entries = || jumps.iter().map(|(entry, _)| *entry);
     let start = entries().min().expect("there are some") / PAGE * PAGE;
     let length = (entries().max().expect("there are some") + 16).next_multiple_of(PAGE) - start;
     let code = MprotectFlags::READ | MprotectFlags::EXEC;
-    let refused = |error| format!("libc's code cannot be made writable ({error})");
-    // SAFETY: the range is libc's code, which stays executable, and each jump stays within its function's slot.
+    let refused = |error| format!("a library's code cannot be made writable ({error})");
+    // SAFETY: the range is the library's code, which stays executable, and each jump stays within its function's slot.
     unsafe {
         mprotect(start as _, length, code | MprotectFlags::WRITE).map_err(refused)?;
-        for (entry, replacement) in jumps {
+        for &(entry, replacement) in jumps {
             let mut slot = (entry as *const [u8; 16]).read();
             // mov rax, replacement; jmp rax
             slot[..2].copy_from_slice(&[0x48, 0xb8]);
-            slot[2..10].copy_from_slice(&(replacement as usize).to_le_bytes());
+            slot[2..10].copy_from_slice(&replacement.to_le_bytes());
             slot[10..12].copy_from_slice(&[0xff, 0xe0]);
             (entry as *mut __m128i).write_volatile(_mm_loadu_si128(slot.as_ptr().cast()));
         }

@@ -8,7 +8,7 @@ use holdfast_files::wire::script::Setting;
 use holdfast_rank::{Hooks, World};
 use std::sync::OnceLock;
 
-use crate::{children, clocks, files, loaded, python, random, redirect, stand_in, wrappers};
+use crate::{children, clocks, files, loaded, openmp, python, random, redirect, stand_in, wrappers};
 
 /// What a script at the launcher arranged for this program.
 static SETTING: OnceLock<Setting> = OnceLock::new();
@@ -53,7 +53,7 @@ fn after_attach(world: World) {
     files::start(world.rank, SETTING.get().cloned());
     // It reads a file of this machine's, which it could not once the calls are redirected.
     wrappers::report();
-    if let Err(problem) = redirect::install() {
+    if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
     python::report_early_writes();
