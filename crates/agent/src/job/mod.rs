@@ -16,6 +16,7 @@ use holdfast_shm::{Arena, BerthId, Cursor, TapeId};
 use holdfast_wire::decode;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::process::Child;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -41,6 +42,9 @@ pub(crate) struct Job {
     id: JobId,
     size: u32,
     protected: bool,
+    /// Under `--protect global`, survivors go back to the images that their last processes have left here.
+    rolls_back: bool,
+    left_images: HashMap<Parcel, OwnedFd>,
     runnable: Option<Arc<Runnable>>,
     services: Rc<Services>,
     /// Made when the first rank comes: most machines of a pool have none of a given job.
@@ -71,6 +75,8 @@ impl Job {
             id,
             size: spec.size,
             protected: spec.protect != Protect::None,
+            rolls_back: spec.protect == Protect::Global,
+            left_images: HashMap::new(),
             runnable: decode(&spec.program).map(|program| services.spawner.runnable(program)),
             services,
             arena: None,

@@ -1,6 +1,7 @@
 //! One rank's process: its own tapes, its pipes, and how it ends.
 
 use holdfast_protocol::host::Exit;
+use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::Crash;
 use holdfast_protocol::{JobId, Lane, Offset, Rank};
 use holdfast_shm::{Arena, BerthId, Cursor, Mail};
@@ -96,6 +97,8 @@ pub(super) struct Process {
     pub last_words: Vec<u8>,
     /// The buffer for snapshots, and the length of the last.
     pub snapshot: (OwnedFd, u64),
+    /// The image that is in that buffer, until another snapshot is asked for.
+    pub image: Option<Parcel>,
     pub scratch: PathBuf,
     /// The process that attached, which under a wrapper script is not the child.
     pub pid: Option<u32>,

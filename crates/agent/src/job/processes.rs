@@ -76,6 +76,7 @@ impl Job {
             last_words: Vec::new(),
             // Fresh pages are dear, so the image that it is restored from becomes its buffer.
             snapshot: (image.map_or_else(|| memfd_create("holdfast-snapshot", MemfdFlags::CLOEXEC), Ok)?, 0),
+            image: start.manifest.image,
             scratch: self.services.scratch.join(serial.to_string()),
             pid: None,
             usual_niceness: None,
@@ -266,6 +267,10 @@ impl Processes for Job {
 
     fn stop(&mut self, rank: Rank) {
         let Some(process) = self.processes.remove(&rank) else { return };
+        // A rank that has crashed may have scribbled on its buffer.
+        if let Some(image) = process.image.filter(|_| self.rolls_back && !matches!(process.state, State::Crashed)) {
+            self.left_images.extend(process.snapshot.0.try_clone().map(|file| (image, file)));
+        }
         self.vacated.push(process.berth);
         self.graveyard.extend(process.kill(&self.services));
         self.graveyard.extend(self.abandoned.extract_if(|_, (reader, _)| *reader == rank).map(|(_, (_, head))| head));
@@ -274,6 +279,8 @@ impl Processes for Job {
 
     fn snapshot(&mut self, rank: Rank) {
         let (arena, process) = (made(&self.arena), self.processes.get_mut(&rank).expect("started"));
+        process.image = None;
+        self.left_images.clear();
         process.post(arena, &Mail::Snapshot);
         if matches!(process.state, State::Exited) {
             let journal = process.journal_end;

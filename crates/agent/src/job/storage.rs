@@ -188,7 +188,9 @@ impl Job {
 
 impl Storage for Job {
     fn publish_image(&mut self, parcel: Parcel) {
-        let (file, length) = &self.processes[&parcel.rank].snapshot;
+        let process = self.processes.get_mut(&parcel.rank).expect("started");
+        process.image = Some(parcel);
+        let (file, length) = &process.snapshot;
         let source =
             Source::File { file: file.try_clone().expect("the agent has descriptors to spare"), length: *length };
         self.publish(parcel, source);
@@ -221,9 +223,10 @@ impl Storage for Job {
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool) {
         let (_, earlier) = self.fetches.remove(&rank).map(Fetch::into_parts).unwrap_or_default();
         let serial = self.services.serial();
-        self.fetches
-            .insert(rank, Fetch { serial, manifest: manifest.clone(), seed: None, image: None, logs: None, earlier });
-        manifest.parcels().for_each(|parcel| {
+        let image = manifest.image.and_then(|image| self.left_images.remove(&image));
+        let missing = manifest.image.filter(|_| image.is_none()).into_iter().chain(manifest.owed);
+        self.fetches.insert(rank, Fetch { serial, manifest: manifest.clone(), seed: None, image, logs: None, earlier });
+        missing.for_each(|parcel| {
             self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Memory, urgent)
         });
         if manifest.owed.is_none() {
