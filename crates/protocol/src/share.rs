@@ -363,7 +363,13 @@ impl Share {
         }
         match report {
             Report::Wrote(stream) => self.streams.wrote(context, stream),
-            Report::Consumed(stream) => self.streams.consumed(context, host, stream),
+            Report::Consumed(stream) => {
+                self.streams.consumed(context, host, stream);
+                let is_free = || self.tenants.get(&stream.to).is_some_and(Tenant::is_between_snapshots);
+                if context.job.spec.protect == Protect::Global && is_free() {
+                    self.streams.release_consumed(context, host, stream);
+                }
+            }
             Report::AwaitsReply(rank) => _ = self.urge_files(host, rank),
             Report::Running { rank, pid } => {
                 self.with_tenant(context, host, rank, |tenant, context, _| tenant.handle_running(context, pid))
@@ -441,6 +447,11 @@ impl Share {
             self.collect_outcomes(host);
         }
         for (stream, end) in leaving {
+            // In a global rollback the receiver goes back too, to before any outcome that is lost.
+            if context.job.spec.protect == Protect::Global && stream.to != Rank::LAUNCHER {
+                self.streams.clear(context, host, stream, end);
+                continue;
+            }
             self.gate.hold(stream, end);
             if stream.lane == Lane::Exit {
                 self.gate.urge(stream, end);

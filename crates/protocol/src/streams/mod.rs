@@ -51,6 +51,19 @@ impl End {
     }
 }
 
+pub(crate) fn is_between_ranks(stream: Stream) -> bool {
+    stream.from != Rank::LAUNCHER && stream.to != Rank::LAUNCHER
+}
+
+/// Whether the receiver may see a replay of what it already has, and so keeps checksums.
+fn outlasts_sender(context: &Context, stream: Stream) -> bool {
+    match context.job.spec.protect {
+        Protect::Log => true,
+        Protect::Global => !is_between_ranks(stream),
+        Protect::None => false,
+    }
+}
+
 fn sent_by(from: Rank) -> RangeInclusive<Stream> {
     Stream { from, to: Rank(0), lane: Lane::Data }..=Stream { from, to: Rank::LAUNCHER, lane: Lane::Exit }
 }
@@ -226,6 +239,13 @@ impl Streams {
         }
     }
 
+    /// Lets the sender trim all that has been read. Only a global rollback can do without that.
+    pub fn release_consumed(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
+        if self.inbound.get(&stream).is_some_and(|inbound| inbound.open) && is_between_ranks(stream) {
+            self.announce_saved(context, &[], &[(stream, tapes.consumed(stream, REPORT_EVERY))]);
+        }
+    }
+
     /// Passes a frame through the fence, and acts on it.
     pub fn handle(
         &mut self,
@@ -265,7 +285,7 @@ impl Streams {
                     "{stream:?} has a gap or a duplicate at {start}"
                 );
                 inbound.delivered += bytes.len() as u64;
-                if context.job.spec.protect != Protect::None {
+                if outlasts_sender(context, stream) {
                     inbound.digests.push(Digest { start, length: bytes.len() as u32, checksum }, replayable);
                 }
                 tapes.deliver(stream, &bytes);

@@ -1,7 +1,7 @@
 //! The sending end of a stream: its log, and how much of that the receiver has and may yet need.
 
-use super::End;
 use super::replay_check::ReplayCheck;
+use super::{End, outlasts_sender};
 use crate::context::Context;
 use crate::frame::{Digest, StreamFrame};
 use crate::host::Tapes;
@@ -70,7 +70,7 @@ impl Outbound {
             let start = flow.next;
             flow.next = self.cleared.min(flow.credit).min(start + FRAME);
             let bytes = tapes.read_log(stream, start..flow.next);
-            let checksum = if protected { crc32fast::hash(&bytes) } else { 0 };
+            let checksum = if outlasts_sender(context, stream) { crc32fast::hash(&bytes) } else { 0 };
             let frame = StreamFrame::Data { start, bytes, checksum, stamp, depends, replayable: self.replayable };
             self.end.send_forward(context, stream, frame);
         }

@@ -85,6 +85,8 @@ pub(crate) struct Tenant {
     /// The last saved checkpoint, or a later one that a holder has.
     base: Manifest,
     saved_at: Millis,
+    /// The tenure whose wanted holders have that checkpoint, if it was saved in a generation.
+    committed_in: Option<u32>,
     copies: Copies,
     /// None while a snapshot has been asked for; otherwise, when one may be.
     snapshot_after: Option<Millis>,
@@ -121,6 +123,7 @@ impl Tenant {
             journal,
             base,
             saved_at: context.now,
+            committed_in: None,
             snapshot_after: Some(0),
             draft: None,
             pledge: None,
@@ -161,6 +164,11 @@ impl Tenant {
 
     pub fn is_saving(&self) -> bool {
         self.draft.is_some()
+    }
+
+    /// Whether no snapshot exists or is asked for that could need messages which the rank has read.
+    pub fn is_between_snapshots(&self) -> bool {
+        self.snapshot_after.is_some() && self.draft.is_none() && self.moving.is_none()
     }
 
     pub fn has_crashed(&self) -> bool {
@@ -338,10 +346,11 @@ impl Tenant {
         Tally {
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
             unsettled: starting || self.has_crashed() || self.moving.is_some(),
-            insecure: !post.is_secure(),
+            insecure: !post.is_secure() && !self.needs_generation(context),
             unpledged: pledge.is_none(),
             unsealed: pledge.is_none_or(|(_, kept)| !kept),
-            wants_generation: self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
+            wants_generation: self.needs_generation(context)
+                || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
             image_bytes: self.image_bytes,
             ..Tally::default()
         }

@@ -27,8 +27,17 @@ pub(super) struct Packed {
 impl Tenant {
     /// Whether new holders can be given the checkpoint that the old ones have.
     fn can_repair(&self, context: &Context) -> bool {
-        let has_source = context.post(self.rank).sources(context.members).next().is_some();
+        let post = context.post(self.rank);
+        let has_source = post.sources(context.members).next().is_some() || self.committed_in == Some(post.tenure);
         (has_source || self.base.parcels().next().is_none()) && self.copies.most_failures() < REPAIR_TRIES
+    }
+
+    /// A global rollback must find every rank in the same generation. So under it no rank is ever saved alone, and one that
+    /// cannot repair its copies needs the next generation to do that.
+    pub(super) fn needs_generation(&self, context: &Context) -> bool {
+        context.job.spec.protect == Protect::Global
+            && !context.post(self.rank).is_secure()
+            && (self.draft.as_ref().is_some_and(|draft| draft.packed.is_some()) || !self.can_repair(context))
     }
 
     pub(super) fn is_sealing_alone(&self) -> bool {
@@ -37,8 +46,10 @@ impl Tenant {
 
     pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut Surroundings) {
         let post = context.post(self.rank);
-        let exposed = !post.is_secure() && !self.is_sealing_alone() && !self.can_repair(context);
-        if !post.is_secure() && !self.is_sealing_alone() && !exposed {
+        let may_go_alone = context.job.spec.protect != Protect::Global;
+        let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context);
+        let exposed = unrepaired && !self.can_repair(context);
+        if unrepaired && !exposed {
             let sources: Vec<_> = post.sources(context.members).collect();
             // A full disk may have been excused from roll calls, so it must write again before it replaces another.
             let lacks = |holder: &&Holder| !holder.ready || context.members.has_full_disk(holder.machine);
@@ -58,10 +69,8 @@ impl Tenant {
         // Going alone takes a decree, which every machine must hear, so the ranks of a large job wait longer.
         let grace = context.job.turn_at_ledger();
         let overdue = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 + grace && self.caught_up;
-        // A global rollback must find every rank in the same generation.
-        let overdue = overdue && context.job.spec.protect != Protect::Global;
         let Some(draft) = &mut self.draft else {
-            if ordered && !around.replaying || overdue || exposed {
+            if ordered && !around.replaying || overdue && may_go_alone || exposed {
                 self.request_snapshot(context, around);
             }
             return;
@@ -90,7 +99,7 @@ impl Tenant {
         let unpacked = draft.packed.is_none();
         // A checkpoint that is on its way alone stands in for a generation only if its manifest says so.
         let mislabelled = draft.packed.as_ref().is_some_and(|packed| Some(packed.manifest.generation) < draft.pledged);
-        if mislabelled || (exposed || impatient) && !self.is_sealing_alone() {
+        if mislabelled || (exposed || impatient && may_go_alone) && !self.is_sealing_alone() {
             match () {
                 _ if mislabelled => mark("a checkpoint that goes alone joins a generation"),
                 _ if exposed => mark("a rank has lost all of its holders"),
@@ -162,6 +171,7 @@ impl Tenant {
     pub fn committed(&mut self, context: &mut Context, around: &mut Surroundings, generation: Generation) {
         let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
         if packed.is_some_and(|packed| packed.generation == Some(generation)) {
+            self.committed_in = Some(context.post(self.rank).tenure);
             self.saved(context, around);
         }
     }
