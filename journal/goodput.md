@@ -74,7 +74,10 @@ Moving them home was dearer than guessed, and took three designs:
 
 Commit 1826cbc has, behind `HOLDFAST_VARIANT`, saving alone always, saving at scattered moments, and restarting together.
 The machines to compare them on were not to be had (`real-machines.md`). The arguments above are arithmetic.
-`--protect global` works and is unmeasured too; it still logs messages, so it is not the best that a global rollback could do.
+`--protect global` is the rival, so it pays only for what it needs. Logs are trimmed as they are read, but for the time from a
+snapshot to its commit; messages wait for no outcomes and carry no checksums; and survivors start again from the image in
+their own buffer, unless a newer snapshot has overwritten it. Outcomes still go to the holders in the background, since the
+snapshots do not line up and published output must be repeated.
 
 ### Fresh pages are the enemy
 

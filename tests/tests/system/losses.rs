@@ -6,7 +6,7 @@ use holdfast_testbed::event::{History, Kind};
 use holdfast_testbed::process::Signal;
 use holdfast_testbed::wait;
 
-use crate::trial::{MACHINES, RANKS, SLOTS, Trial};
+use crate::trial::{MACHINES, OFTEN, RANKS, SLOTS, Trial};
 
 fn restored_from(history: &History) -> Vec<u64> {
     let checkpoints = history.kinds().filter_map(|kind| match kind {
@@ -180,4 +180,14 @@ fn lost_copies_are_made_again_so_both_holders_and_the_owner_may_go_in_turn() {
         trial.pool.until_status("five seats again", |status| status.coordinators().len() == 5);
     }
     trial.finish();
+}
+
+#[test]
+fn a_global_rollback_takes_every_rank_back_and_gives_the_same_bytes() {
+    let mut trial = Trial::started(MACHINES, &format!("{OFTEN} --protect global")).once_saved();
+    let victim = trial.machine_of(50);
+    trial.pool.destroy(&[&victim]);
+    let outcome = trial.job.finish().succeeded();
+    assert!(outcome.stdout == trial.expected, "the output differs");
+    assert_eq!(outcome.history.restorations().count(), RANKS);
 }
