@@ -135,6 +135,17 @@ was reached, the rarest in 42 seeds. **Four seeds failed.** None published wrong
 | 507131 | Liveness | In a pool of two, both draining, a rank's sound holder is struck off in favour of one whose disk has been full. Both restart with their disks, and the job is given up. Bug 18 is therefore not wholly fixed. | Fixed: a holder with room stays while it drains, and a full one must write before it replaces another. The script failed under 28 of 40 timings |
 | 589087 | Promise 3 | Under `--protect global`, after a power cut, a holder acknowledges a checkpoint but keeps one of an earlier epoch whose *journal* is further on. It must, since it has dropped the outcomes between the two. | Fixed: a restored rank saves nothing until it has replayed its journal, and a holder refuses a checkpoint whose outcomes it lacks. The checker now demands the very checkpoint. 16 of 400 timings of its script failed before. |
 
+## Whole copysets, and stricter checkers
+
+The next 100,000 seeds, with bursts aimed at copysets and the narrowed checkers, failed six times. None published wrong bytes.
+
+- Two jobs on old disks were rightly stopped, but blamed the program.
+- A majority returned and let in a newcomer before it had noticed a death, so a job below its minimum resumed. After an
+  outage a seat now gives accusations 3.6 s to arrive, which is also what resuming costs. The script for this found that an
+  accusation read on waking was dated into the future by the length of the sleep.
+- A machine that had just booted vouched for a majority that it had never heard of.
+- A launcher that was still attaching said "resumed" of a paused job.
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no

@@ -240,6 +240,7 @@ impl Launcher {
         self.news.release(now);
         let (pool, me) = (&self.node.pool, self.node.me);
         let job = self.job.map(|id| &pool.jobs[&id]);
+        let coming = if let Some(Errand::Attach { job, .. }) = &self.errand { pool.jobs.get(job) } else { None };
         let ending = self.ending.clone().or(self.streams.failure.clone().map(Ending::failure));
         let wish = match (&self.errand, self.job) {
             (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {
@@ -253,7 +254,7 @@ impl Launcher {
         };
         let pause = match self.node.lacks_majority(now) {
             true => Some("no majority of the coordinators can be reached".into()),
-            false => job.and_then(|job| job.pause(&pool.members)),
+            false => job.or(coming).and_then(|job| job.pause(&pool.members)),
         };
         if pause != self.pause && job.is_none_or(|job| job.ending.is_none()) {
             self.news.ready.push_back(pause.clone().map_or(Event::Resumed, Event::Paused));

@@ -24,6 +24,9 @@ const HOP_AGE: Millis = 100;
 const OVERSLEPT: Millis = 2_000;
 /// which the seat takes at most this long to notice.
 const SEAT_NOTICES: Millis = 3_000;
+/// After an outage, a seat gives accusations this long to reach it before it lets jobs resume. A machine that has just
+/// woken accuses nobody for 3 s.
+const RECOUNT: Millis = 3_600;
 const DECREES_A_FRAME: usize = 4096;
 const DECREES_UNASKED: View = 256;
 /// Decrees that the asker has already are sent again, to show that both mean the same ledger.
@@ -47,10 +50,13 @@ pub(crate) struct Node {
     pub outbox: Outbox,
     /// Whether this node has a seat that is in touch with a majority.
     pub serving: bool,
-    /// Since when a verdict of this seat's has been due. It vouches for no later moment, or a job could run below its
-    /// minimum of machines while the verdict waits, and then for as long again once the majority has gone.
+    /// While a case is open, since when its verdict is due. The seat vouches for no later moment, or a job could run
+    /// below its minimum of machines while the verdict waits, and then for as long again once the majority has gone.
     pub undecided_since: Option<Millis>,
-    majority_at: Millis,
+    /// When a majority was last known of. A node that has never heard of one gives it time, but vouches for none.
+    majority_at: Option<Millis>,
+    born_at: Millis,
+    recounting_until: Millis,
     /// Later news of one, and the view that goes with it.
     majority_news: Option<(View, Millis)>,
     /// The decrees last offered to this node did not fit its own, so gossip may never move it on.
@@ -80,7 +86,9 @@ impl Node {
             outbox: Outbox::default(),
             serving: false,
             undecided_since: None,
-            majority_at: now,
+            majority_at: None,
+            born_at: now,
+            recounting_until: 0,
             majority_news: None,
             contradicted: false,
             polled_at: now,
@@ -105,9 +113,14 @@ impl Node {
         self.serving && now <= self.polled_at + OVERSLEPT && now >= self.doubts_seat_until
     }
 
-    pub fn majority_age(&self, now: Millis) -> Millis {
-        let vouched = if self.trusts_seat(now) { self.undecided_since.unwrap_or(now) } else { 0 };
-        now.saturating_sub(self.majority_at.max(vouched))
+    fn majority_at(&self, now: Millis) -> Option<Millis> {
+        let for_verdicts = if self.undecided_since.is_some() { PAUSE_AFTER } else { 0 };
+        let vouches = self.trusts_seat(now) && now >= self.recounting_until + for_verdicts;
+        self.majority_at.max(vouches.then(|| self.undecided_since.unwrap_or(now)))
+    }
+
+    fn majority_age(&self, now: Millis) -> Millis {
+        now.saturating_sub(self.majority_at(now).unwrap_or(self.born_at))
     }
 
     /// Notes that this node is running. One that has stood still cannot go by what its seat last said.
@@ -116,7 +129,11 @@ impl Node {
             self.doubts_seat_until = now + SEAT_NOTICES;
             mark("an agent has overslept");
         }
-        self.majority_at = now - self.majority_age(now);
+        let in_outage = || self.majority_at.is_none_or(|at| now > at + PAUSE_AFTER);
+        if !self.trusts_seat(now) && in_outage() && self.pool.running().next().is_some() {
+            self.recounting_until = now + RECOUNT;
+        }
+        self.majority_at = self.majority_at(now);
     }
 
     pub fn set_serving(&mut self, serving: bool, now: Millis) {
@@ -204,7 +221,7 @@ impl Node {
 
     fn heed_majority_news(&mut self) {
         if let Some((_, at)) = self.majority_news.take_if(|(view, _)| *view <= self.pool.view) {
-            self.majority_at = self.majority_at.max(at);
+            self.majority_at = self.majority_at.max(Some(at).filter(|at| *at > self.born_at));
         }
     }
 
@@ -218,9 +235,8 @@ impl Node {
         let mut accusation = None;
         match frame {
             Frame::Ping { sent_at } => {
-                self.outbox
-                    .frames
-                    .push((from, Frame::Pong { pinged_at: sent_at, majority_age: self.majority_age(now) }));
+                let majority_age = self.majority_at(now).map_or(Millis::MAX, |at| now.saturating_sub(at));
+                self.outbox.frames.push((from, Frame::Pong { pinged_at: sent_at, majority_age }));
             }
             Frame::Pong { .. } if era != self.lineage.era() => {}
             Frame::Pong { pinged_at, majority_age } => {

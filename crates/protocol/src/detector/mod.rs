@@ -171,7 +171,8 @@ impl Detector {
         self.ticked_at = now;
         let waits = self.watches.values_mut().map(|watch| &mut watch.unanswered_since);
         for since in waits.chain(self.cases.values_mut().map(|case| &mut case.probed_at)).flatten() {
-            *since += overslept;
+            // An accusation that was read on waking has not waited at all.
+            *since = now.min(*since + overslept);
         }
         self.ping_and_accuse(node, now);
         self.name_the_deaf(node, network);
@@ -235,7 +236,7 @@ impl Detector {
             case.quarrels.retain(|by, (_, latest)| members.is_live(*by) && now < *latest + CASE_EXPIRES);
         }
         let due = self.cases.values().filter_map(|case| Some(case.probed_at? + self.patience / 2));
-        node.undecided_since = due.min().filter(|due| *due <= now);
+        node.undecided_since = due.min().map(|due| due.min(now));
         if self.may_be_cut_off(node, now) {
             self.recess_until = now + RECESS;
         }

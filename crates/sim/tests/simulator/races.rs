@@ -188,3 +188,29 @@ fn a_launcher_that_was_cut_off_does_not_say_that_a_job_below_its_minimum_has_res
     };
     assert_completes(scenario, &["a job pauses"]);
 }
+
+#[test]
+fn a_returning_majority_counts_the_machines_before_a_job_resumes() {
+    let scenario = |seed: u64| {
+        // Two are lost for all to see and a third unseen, so that the two who join are one too few.
+        let mut scenario = Scenario::plain(seed, 9, 4)
+            .with(At(3_000), Burst(vec![Destroy(Any(7)), Destroy(Any(8))]))
+            .with(At(7_000), Burst(vec![PauseSeats(12_000), Destroy(Any(6))]))
+            .with(At(8_000 + seed), Burst(vec![Join, Join]));
+        (scenario.jobs[0].min_machines, scenario.calm_at) = (9, 40_000);
+        scenario
+    };
+    assert_completes(scenario, &["a job pauses"]);
+}
+
+#[test]
+fn a_launcher_that_attaches_to_a_paused_job_does_not_say_that_it_has_resumed() {
+    let scenario = |seed: u64| {
+        let mut scenario = Scenario::plain(seed, 6, 4)
+            .with(At(3_000), Destroy(Any(5)))
+            .with(At(7_000), Burst(vec![PauseSeats(20_000), ReplaceLauncher(0, 100)]));
+        (scenario.jobs[0].min_machines, scenario.calm_at, scenario.delays.ledger) = (6, 40_000, 3_000);
+        scenario
+    };
+    assert_completes(scenario, &["decree Attach"]);
+}
