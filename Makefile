@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball test site-check independent-check chaos-check simulate fuzz lint demo packages clean
+.PHONY: dist install tarball test site-check independent-check chaos-check simulate simulate-scale fuzz lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
@@ -59,6 +59,11 @@ simulate: | packages
 FUZZ_SECONDS = 600
 fuzz:
 	scripts/fuzz.sh $(FUZZ_SECONDS)
+
+# 2,000 machines and 16,000 ranks through the losses of 72 hours. journal/scale.md says how long that takes.
+WAVES = 2000 3600 --together 200 --gap 6000
+simulate-scale: | packages
+	cargo run --profile simulate -p holdfast-sim -- waves $(WAVES)
 
 lint: | packages
 	cargo fmt --all --check

@@ -2,7 +2,7 @@
 
 use holdfast_coordinators::{Backend, Event, Ledger, Seat};
 use holdfast_protocol::pool::{Decree, MachineSpec};
-use holdfast_protocol::{Era, Kinship, Machine, MachineId, Millis, Standing, View};
+use holdfast_protocol::{Annals, Era, Kinship, Machine, MachineId, Millis, Standing, View};
 use holdfast_wire::{Response, Scout, Survey, decode, encode, random_id};
 use std::fs;
 use std::net::SocketAddr;
@@ -90,7 +90,8 @@ fn seat(spec: &MachineSpec) -> Seat {
 }
 
 fn seated_since(machine: &Machine, view: View) -> bool {
-    machine.history()[view as usize..].iter().any(|decree| matches!(decree, Decree::Seated(_)))
+    let (from, decrees) = machine.excerpt(view);
+    decrees.iter().skip(view.saturating_sub(from) as usize).any(|decree| matches!(decree, Decree::Seated(_)))
 }
 
 impl Coordination {
@@ -103,8 +104,7 @@ impl Coordination {
         installation: &Installation,
         post: &Post,
     ) -> Coordination {
-        let (history, decrees) = History::open(&data.path);
-        machine.handle_decrees(0, decrees);
+        let history = History::open(&data.path, machine);
         let (era, spec) = (machine.lineage().era(), machine.spec());
         let opener = Opener {
             store: config.store.clone(),
@@ -156,6 +156,15 @@ impl Coordination {
         }
     }
 
+    fn has_outlived(&self, era: Era) -> bool {
+        era.pool == self.floor.pool && era < self.floor
+    }
+
+    /// The annals in an answer, if `machine` should take them.
+    pub fn annals_for(&self, machine: &Machine, survey: &Survey) -> Option<Annals> {
+        survey.annals().filter(|annals| annals.overtake(machine.lineage()) && !self.has_outlived(annals.lineage.era()))
+    }
+
     /// True if the answer voids what `machine` knows, so that the caller must have it start over.
     pub fn handle_survey(
         &mut self,
@@ -168,7 +177,7 @@ impl Coordination {
             return false;
         };
         let (era, name) = (survey.lineage.era(), survey.name);
-        if era.pool == self.floor.pool && era < self.floor {
+        if self.has_outlived(era) {
             return false;
         }
         let why = match machine.handle_survey(&survey.lineage, survey.from, survey.decrees) {
@@ -210,6 +219,7 @@ impl Coordination {
             lineage: machine.lineage().clone(),
             from,
             decrees: decrees.to_vec(),
+            pool: (known == 0 || known < from).then(|| machine.annals().pool),
             in_touch: !machine.is_adrift(now),
             serving: self.serving,
             complaint: Some(self.complaint.clone()).filter(|complaint| !complaint.is_empty()),
@@ -251,10 +261,11 @@ impl Coordination {
         }
         let era = machine.lineage().era().next(random_id());
         let founding = Decree::Found { era, founder: Arc::new(machine.spec().clone()) };
-        let entries = machine.history().iter().chain([&founding]).map(encode).collect();
+        let (first, recent) = machine.excerpt(0);
+        let entries = recent.iter().chain([&founding]).map(encode).collect();
         machine.handle_decrees(machine.pool().view, vec![founding]);
         self.follow_era(machine, now);
-        self.ledger.found_from(seat(machine.spec()), entries);
+        self.ledger.found_from(seat(machine.spec()), first, entries);
         Response::Done
     }
 
@@ -276,10 +287,11 @@ impl Coordination {
     pub fn tend(&mut self, machine: &mut Machine, now: Millis) {
         self.follow_era(machine, now);
         self.ledger.follow_from(machine.pool().view);
+        self.ledger.forget_before(machine.excerpt(0).0);
         self.follow_roster(machine);
         machine.handle_voting(self.is_voting());
         if !matches!(self.opener.store, Store::Embedded(_)) {
-            self.history.store(machine.history(), now);
+            self.history.store(machine, now);
         }
         if self.serving {
             self.pool_seen_at = now;
@@ -323,7 +335,7 @@ impl Coordination {
         }
         self.next_patrol = now + PATROL_EVERY;
         let pool = machine.pool();
-        let lost = machine.history().iter().rev().filter_map(|decree| match decree {
+        let lost = machine.excerpt(0).1.iter().rev().filter_map(|decree| match decree {
             Decree::Lost(id) => pool.members.spec(*id),
             _ => None,
         });

@@ -317,6 +317,12 @@ impl Agent {
         match news {
             News::Ledger(era, event) => self.host.coordination.handle_event(&mut self.machine, era, event, now),
             News::Surveyed(address, answer) => {
+                let annals = answer.as_ref().ok().and_then(|it| self.host.coordination.annals_for(&self.machine, it));
+                let id = MachineId(random_id());
+                if annals.is_some_and(|annals| self.machine.handle_annals(annals, id, now, &mut self.host)) {
+                    tracing::warn!("this machine has been away for thousands of decrees, and goes on as if restarted");
+                    self.host.transport.set_identity(id);
+                }
                 if self.host.coordination.handle_survey(&mut self.machine, &address, answer, now) {
                     let id = MachineId(random_id());
                     self.machine.start_over(id, now, &mut self.host);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use holdfast_protocol::pool::{Decree, Job, Pool};
-use holdfast_protocol::{JobId, Kinship, Lineage, View};
+use holdfast_protocol::{Annals, JobId, Kinship, Lineage, View};
 use holdfast_wire::{Request, Survey, request, survey};
 
 pub const TIMEOUT: Duration = Duration::from_secs(4);
@@ -60,6 +60,7 @@ pub struct Sight {
     contact: Contact,
     /// The agent that was last asked.
     pub address: String,
+    /// The last decrees that `pool` has applied.
     pub history: Vec<Decree>,
     pub lineage: Lineage,
     pub pool: Pool,
@@ -137,7 +138,15 @@ pub fn standing(survey: &Survey) -> (u32, View, bool) {
 }
 
 impl Sight {
+    /// What a launcher begins with.
+    pub fn annals(&self) -> Annals {
+        Annals { pool: self.pool.clone().into(), lineage: self.lineage.clone(), recent: self.history.clone() }
+    }
+
     fn learn(&mut self, survey: Survey) {
+        if let Some(annals) = survey.annals().filter(|annals| annals.overtake(&self.lineage)) {
+            (self.pool, self.lineage, self.history) = (Pool::clone(&annals.pool), annals.lineage, annals.recent);
+        }
         self.complaint = survey.complaint.map(|complaint| format!("{}: {complaint}", survey.name));
         match self.lineage.kinship(&survey.lineage) {
             Kinship::Agrees => self.in_touch = survey.in_touch,

@@ -116,7 +116,7 @@ impl JobOptions {
         ensure!(self.min_machines as usize <= shapes.len(), "--min-machines is above the local pool's {machines}");
         let mut pool = LocalPool::start(&shapes, wiring)?;
         let task = Task::Submit(self.spec(MachineId(random_id()), program, &vec![Processor::here(); shapes.len()])?);
-        let (contact, history) = pool.assemble()?;
-        Ok((pool, Launch { contact, history, task, output, progress }))
+        let (contact, annals) = pool.assemble()?;
+        Ok((pool, Launch { contact, annals, task, output, progress }))
     }
 }

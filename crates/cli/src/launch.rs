@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use holdfast_launcher::event::Record;
 use holdfast_launcher::{Parting, Remote, Session, Settings, Sink, Task};
-use holdfast_protocol::pool::{Decree, Ending};
-use holdfast_protocol::{Lane, Offset, Rank, Stream};
+use holdfast_protocol::pool::Ending;
+use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -83,7 +83,7 @@ impl Output {
 
 pub struct Launch {
     pub contact: Contact,
-    pub history: Vec<Decree>,
+    pub annals: Annals,
     pub task: Task,
     pub output: Output,
     pub progress: Progress,
@@ -106,14 +106,14 @@ impl Launch {
     }
 
     fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>)) -> Result<i32> {
-        let Launch { contact: Contact { addresses, secret }, history, task, output, mut progress } = self;
+        let Launch { contact: Contact { addresses, secret }, annals, task, output, mut progress } = self;
         let Output { stdout, stderr, folder, incomplete, .. } = output;
         if let Some(folder) = &folder {
             progress.continue_from(&folder.events(), append_to(&folder.events())?);
         }
         let (owns_pool, diary) = (folder.is_none(), folder.as_ref().map(JobFolder::diary));
         let settings =
-            Settings { addresses, secret, history, task, owns_pool, diary, rank_command, stdout, stderr, records };
+            Settings { addresses, secret, annals, task, owns_pool, diary, rank_command, stdout, stderr, records };
         let session = Session::new(settings)?;
         let signals = Signals::new(signals_to_heed(owns_pool))?;
         let (remote, stop_heeding) = (session.remote(), signals.handle());

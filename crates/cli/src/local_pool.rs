@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_coordinators::{Backend, EmbeddedStore, Event, Ledger, Seat};
+use holdfast_protocol::Annals;
 use holdfast_protocol::pool::{Decree, Pool};
 use holdfast_wire::{Request, request};
 use rustix::process::{self, Pid, Signal, WaitOptions};
@@ -208,22 +209,24 @@ impl LocalPool {
     }
 
     /// Waits until every machine has joined. Returns how to reach them, and the ledger so far.
-    pub fn assemble(&mut self) -> Result<(Contact, Vec<Decree>)> {
+    pub fn assemble(&mut self) -> Result<(Contact, Annals)> {
         if self.wiring.is_some() {
             return self.found();
         }
         let (_ledger, decrees) = self.follow_ledger();
-        let (mut pool, mut history, deadline) = (Pool::default(), Vec::new(), Instant::now() + STARTING_TIME);
-        while pool.members.live.len() < self.agents.len() || !pool.members.live.values().any(|member| member.seated) {
+        let (mut annals, deadline) = (Annals::default(), Instant::now() + STARTING_TIME);
+        let is_whole = |Pool { members, .. }: &Pool, machines| {
+            members.live.len() >= machines && members.live.values().any(|member| member.seated)
+        };
+        while !is_whole(&annals.pool, self.agents.len()) {
             if let Ok(decree) = decrees.recv_timeout(Duration::from_millis(50)) {
-                pool.apply(&decree);
-                history.push(decree);
+                annals.push(decree);
                 continue;
             }
             self.check_start(deadline)?;
         }
-        let addresses = pool.members.live.values().map(|member| member.spec.address.clone()).collect();
-        Ok((Contact { addresses, secret: self.secret.clone() }, history))
+        let addresses = annals.pool.members.live.values().map(|member| member.spec.address.clone()).collect();
+        Ok((Contact { addresses, secret: self.secret.clone() }, annals))
     }
 
     fn check_start(&mut self, deadline: Instant) -> Result<()> {
@@ -243,7 +246,7 @@ impl LocalPool {
         Some(Contact { addresses, secret: self.secret.clone() })
     }
 
-    fn found(&mut self) -> Result<(Contact, Vec<Decree>)> {
+    fn found(&mut self) -> Result<(Contact, Annals)> {
         let (contact, deadline) = (self.wired_contact().expect("it has wiring"), Instant::now() + STARTING_TIME);
         let mut founded = false;
         while !(founded && self.is_whole()) {
@@ -251,7 +254,7 @@ impl LocalPool {
             self.check_start(deadline)?;
             std::thread::sleep(Duration::from_millis(50));
         }
-        Ok((contact.clone(), contact.look()?.history))
+        Ok((contact.clone(), contact.look()?.annals()))
     }
 
     /// The machines that hold a seat in etcd, once all machines are in the pool and all seats are taken.

@@ -2,19 +2,22 @@
 //!
 //! Each batch is written once, under a key that no other batch has, and etcd's revisions give the order. So seats
 //! never compete for an index, a write can be repeated without doubling, and compaction removes nothing we need.
+//! Old batches are deleted, in one step with a note of the index that the log then starts at.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use etcd_client::{Client, Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp, WatchOptions};
+use etcd_client::{Client, Compare, CompareOp, EventType, GetOptions, KeyValue, Txn, TxnOp, WatchOptions};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use crate::batch;
 use crate::failure::{Failure, within};
+use crate::orders::Origin;
 use crate::worker::Worker;
 
 /// How often a seat checks that a majority answers.
@@ -26,6 +29,8 @@ const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_millis(20);
 /// For reading or writing the whole log.
 const BULK_LIMIT: Duration = Duration::from_secs(30);
+/// A site's etcd allows 128 operations in a transaction.
+const DELETED_AT_ONCE: usize = 100;
 
 pub(crate) struct EtcdLog<'a> {
     worker: &'a Worker,
@@ -34,14 +39,19 @@ pub(crate) struct EtcdLog<'a> {
     batches: String,
     /// This key exists once any seat has found the log too short, and then none serves.
     behind: String,
-    /// Entries read so far.
+    /// The key, among the batches, of the index of the log's first entry.
+    first: String,
+    /// The index after the entries read so far.
     length: Cell<u64>,
+    /// The keys of those that may still be there, each with the index after its last entry.
+    stored: RefCell<VecDeque<(Vec<u8>, u64)>>,
 }
 
 impl<'a> EtcdLog<'a> {
     pub fn new(worker: &'a Worker, client: Client, prefix: &str) -> EtcdLog<'a> {
         let (batches, behind) = (format!("{prefix}/log/"), format!("{prefix}/behind"));
-        EtcdLog { worker, client, batches, behind, length: Cell::new(0) }
+        let first = format!("{batches}first");
+        EtcdLog { worker, client, batches, behind, first, length: Cell::new(0), stored: RefCell::default() }
     }
 
     /// Reads and appends until something fails, which includes losing touch with the majority.
@@ -61,6 +71,7 @@ impl<'a> EtcdLog<'a> {
         tokio::select! {
             ended = self.watch(revision + 1) => ended,
             ended = self.probe() => ended,
+            ended = self.trim() => ended,
             ended = self.append() => match ended {},
         }
     }
@@ -80,34 +91,71 @@ impl<'a> EtcdLog<'a> {
         let known = self.worker.known();
         let mut kv = self.client.kv_client().max_decoding_message_size(usize::MAX);
         let mut all = kv.get(self.batches.as_str(), Some(GetOptions::new().with_prefix())).await?;
-        let mut batches = all.take_kvs();
+        let (notes, mut batches): (Vec<_>, Vec<_>) = all.take_kvs().into_iter().partition(|it| self.is_note(it));
+        let first = notes.first().map_or(Ok(0), |note| note.value().try_into().map(u64::from_be_bytes));
+        let first = first.map_err(|_| Failure::Malformed)?;
+        if first > self.worker.wanted_from() {
+            // The agent gets what has been dropped from its peers.
+            sleep(HEDGE_AFTER).await;
+            return Err(Failure::Interrupted);
+        }
         batches.sort_by_key(KeyValue::create_revision);
-        let entries: Option<Vec<_>> = batches.iter().map(|stored| batch::unpack(stored.value())).collect();
-        let entries = entries.ok_or(Failure::Malformed)?.concat();
-        if (entries.len() as u64) < known {
+        let counts = batches.iter().map(|stored| Some(batch::unpack(stored.value())?.len() as u64));
+        let length = first + counts.sum::<Option<u64>>().ok_or(Failure::Malformed)?;
+        if length < known {
             // Seats that know less would go on appending until the count looked right, so the verdict is stored.
-            let verdict = format!("they hold {} entries of the {known} that the pool has seen", entries.len());
+            let verdict = format!("they hold {length} entries of the {known} that the pool has seen");
             kv.put(self.behind.as_str(), verdict.as_str(), None).await?;
             return Err(Failure::Behind(verdict));
         }
-        self.deliver(entries);
+        self.length.set(first);
+        batches.iter().try_for_each(|stored| self.deliver(stored))?;
         Ok(all.header().ok_or(Failure::Malformed)?.revision())
     }
 
+    fn is_note(&self, stored: &KeyValue) -> bool {
+        stored.key() == self.first.as_bytes()
+    }
+
     async fn write_history(&self) -> Result<(), Failure> {
-        let history = self.worker.orders.borrow().history();
+        let Origin::Found { first, history, .. } = self.worker.orders.borrow().origin.clone() else { return Ok(()) };
+        self.write(&self.first, &first.to_be_bytes(), None).await?;
         let mut written = 0;
         while written < history.len() {
             let (batch, count) = batch::pack(&history[written..]);
-            self.write(&format!("{}history-{written}", self.batches), &batch).await?;
+            // Once the log has been trimmed, a batch that is absent must stay so.
+            let untrimmed = Compare::value(self.first.as_str(), CompareOp::Equal, first.to_be_bytes());
+            self.write(&format!("{}history-{written}", self.batches), &batch, Some(untrimmed)).await?;
             written += count;
         }
         Ok(())
     }
 
-    fn deliver(&self, entries: Vec<&[u8]>) {
-        for entry in entries {
+    fn deliver(&self, stored: &KeyValue) -> Result<(), Failure> {
+        for entry in batch::unpack(stored.value()).ok_or(Failure::Malformed)? {
             self.worker.deliver(self.length.replace(self.length.get() + 1), entry);
+        }
+        self.stored.borrow_mut().push_back((stored.key().to_vec(), self.length.get()));
+        Ok(())
+    }
+
+    /// Deletes the batches that the agent no longer wants, unless another seat has.
+    async fn trim(&self) -> Result<Infallible, Failure> {
+        loop {
+            let below = self.worker.orders.borrow().unwanted_below;
+            let next = || self.stored.borrow_mut().pop_front_if(|(_, end)| *end <= below);
+            let batches: Vec<_> = std::iter::from_fn(next).take(DELETED_AT_ONCE).collect();
+            if let Some(first) = batches.last().map(|(_, end)| end.to_be_bytes()) {
+                let deletions = batches.into_iter().map(|(key, _)| TxnOp::delete(key, None));
+                let steps: Vec<_> = deletions.chain([TxnOp::put(self.first.as_str(), first, None)]).collect();
+                let once = Txn::new().when([Compare::value(self.first.as_str(), CompareOp::Less, first)]);
+                let once = once.and_then(steps);
+                // Each step counts on those before it, and a change of leader may fail or swallow one.
+                while within(LAPSE, self.client.kv_client().txn(once.clone())).await.is_err() {
+                    sleep(HEDGE_AFTER).await;
+                }
+            }
+            sleep(PROBE_EVERY).await;
         }
     }
 
@@ -116,9 +164,11 @@ impl<'a> EtcdLog<'a> {
         let mut watcher = self.client.watch_client().max_decoding_message_size(usize::MAX);
         let mut stream = watcher.watch(self.batches.as_str(), Some(options)).await?;
         while let Some(news) = stream.message().await?.filter(|news| !news.canceled()) {
-            for event in news.events() {
-                let created = event.kv().filter(|stored| stored.version() == 1);
-                self.deliver(created.and_then(|stored| batch::unpack(stored.value())).ok_or(Failure::Malformed)?);
+            for event in news.events().iter().filter(|event| event.event_type() == EventType::Put) {
+                match event.kv() {
+                    Some(stored) if self.is_note(stored) => {}
+                    stored => self.deliver(stored.filter(|it| it.version() == 1).ok_or(Failure::Malformed)?)?,
+                }
             }
         }
         Err(Failure::Interrupted)
@@ -171,7 +221,7 @@ impl<'a> EtcdLog<'a> {
             if Instant::now() >= expires {
                 return Err(Failure::Silence);
             }
-            self.write(key, batch).await
+            self.write(key, batch, None).await
         };
         let mut attempts = FuturesUnordered::from_iter([attempt(Duration::ZERO)]);
         loop {
@@ -183,9 +233,10 @@ impl<'a> EtcdLog<'a> {
         }
     }
 
-    async fn write(&self, key: &str, batch: &[u8]) -> Result<(), Failure> {
+    async fn write(&self, key: &str, batch: &[u8], condition: Option<Compare>) -> Result<(), Failure> {
         let absent = |key: &str| Compare::version(key, CompareOp::Equal, 0);
-        let once = Txn::new().when([absent(key), absent(&self.behind)]).and_then([TxnOp::put(key, batch, None)]);
+        let conditions: Vec<_> = [absent(key), absent(&self.behind)].into_iter().chain(condition).collect();
+        let once = Txn::new().when(conditions).and_then([TxnOp::put(key, batch, None)]);
         self.client.kv_client().txn(once).await?;
         Ok(())
     }

@@ -111,16 +111,16 @@ impl Ledger {
 
     /// Begins a new, empty ledger whose only seat is this agent. Repeating the call changes nothing.
     pub fn found(&self, me: Seat) {
-        self.found_from(me, Vec::new());
+        self.found_from(me, 0, Vec::new());
     }
 
-    /// Begins a new ledger that starts with `entries`, to rebuild one whose majority is gone for good.
+    /// Begins a new ledger that has `entries` from index `first` on, to rebuild one whose majority is gone for good.
     /// To fence the old seats, give the new ledger another `secret` or `prefix`.
-    pub fn found_from(&self, me: Seat, entries: Vec<Vec<u8>>) {
+    pub fn found_from(&self, me: Seat, first: u64, entries: Vec<Vec<u8>>) {
         self.order(|orders| {
             if !matches!(orders.origin, Origin::Found { .. }) {
                 orders.set_roster(me.id, vec![me.clone()]);
-                orders.origin = Origin::Found { me, history: entries.into() };
+                orders.origin = Origin::Found { me, first, history: entries.into() };
                 orders.uninvited = true;
             }
         });
@@ -173,6 +173,14 @@ impl Ledger {
         self.orders.send_if_modified(|orders| {
             orders.wanted_from = orders.wanted_from.max(index);
             orders.known = orders.known.max(index);
+            false
+        });
+    }
+
+    /// Lets etcd drop the entries below `index`. A seat serves only while its agent has heard of all that are dropped.
+    pub fn forget_before(&self, index: u64) {
+        self.orders.send_if_modified(|orders| {
+            orders.unwanted_below = index;
             false
         });
     }

@@ -14,7 +14,7 @@ pub(crate) enum Origin {
     #[default]
     Invitation,
     /// It begins the ledger.
-    Found { me: Seat, history: Arc<[Vec<u8>]> },
+    Found { me: Seat, first: u64, history: Arc<[Vec<u8>]> },
     /// It restarts the seat of an earlier incarnation.
     Resume,
 }
@@ -32,6 +32,8 @@ pub(crate) struct Orders {
     pub wanted_from: u64,
     /// This many entries are known to have been committed; a shorter log has lost some.
     pub known: u64,
+    /// The entries below this may be dropped.
+    pub unwanted_below: u64,
 }
 
 impl Orders {

@@ -12,7 +12,7 @@ use holdfast_net::Links;
 use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::{Network, Tapes};
 use holdfast_protocol::pool::{Decree, Ending, JobSpec};
-use holdfast_protocol::{Errand, JobId, Kinship, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
+use holdfast_protocol::{Annals, Errand, JobId, Kinship, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
 use holdfast_wire::{Incoming, Scout, Transport, random_id};
 use mio::{Events, Poll, Token, Waker};
 
@@ -51,7 +51,7 @@ pub struct Settings {
     /// The pool's secret.
     pub secret: Vec<u8>,
     /// The ledger, as one of the agents knew it.
-    pub history: Vec<Decree>,
+    pub annals: Annals,
     /// The job.
     pub task: Task,
     /// Where to keep what [`Legacy::read`] needs, if the job is to outlive this session.
@@ -77,7 +77,8 @@ pub enum Parting {
     Left(Option<JobId>),
     /// Another launcher has taken the job over.
     Superseded(JobId),
-    /// The coordinators were rebuilt, or restarted from old disks, without the last decrees that this launcher knew.
+    /// The coordinators were rebuilt, or restarted from old disks, without the last decrees that this launcher knew;
+    /// or nobody remembers the decrees that it has missed.
     Outdated,
 }
 
@@ -177,7 +178,7 @@ impl Session {
             uplink: Uplink(Transport::new(links)),
             scout,
             mail,
-            launcher: Launcher::new(me, errand, settings.history, 0),
+            launcher: Launcher::new(me, errand, settings.annals, 0),
             tapes: legacy.tapes,
             stdout: Printer::start(Lane::Stdout, settings.stdout, remote.clone()),
             stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
@@ -304,7 +305,9 @@ impl Session {
                     "cannot write the job's output: {error}; put that right and run the job again"
                 ))),
                 Mail::Survey(survey) => {
+                    let is_too_far_behind = survey.from > self.launcher.pool().view && survey.pool.is_some();
                     let kinship = self.launcher.handle_survey(&survey.lineage, survey.from, survey.decrees);
+                    self.outdated |= is_too_far_behind && kinship == Kinship::Agrees;
                     self.outdated |=
                         kinship == Kinship::Supersedes || kinship == Kinship::Contradicts && survey.serving;
                 }

@@ -11,7 +11,7 @@ use crate::pool::Members;
 /// The bits of an id that one level of the tree takes.
 const DIGIT: u32 = 3;
 /// The root gathers decrees for a millisecond for each so many machines, since every packet of its costs one a machine.
-const MACHINES_A_MILLISECOND: usize = 100;
+const MACHINES_A_MILLISECOND: usize = 50;
 
 fn children(me: MachineId, members: &Members) -> Vec<MachineId> {
     let first_in = |low: u64, shift: u32| {

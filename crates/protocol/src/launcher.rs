@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::annals::Annals;
 use crate::context::Context;
 use crate::event::{Event, RankEvent};
 use crate::frame::{JobFrame, Packet};
@@ -58,11 +59,10 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    /// `history` is the ledger as some agent knew it.
-    pub fn new(id: MachineId, errand: Errand, history: Vec<Decree>, now: Millis) -> Launcher {
+    /// `annals` are the ledger as some agent knew it.
+    pub fn new(id: MachineId, errand: Errand, annals: Annals, now: Millis) -> Launcher {
         let mut node = Node::new(id, now);
-        node.learn(0, history);
-        while node.apply_next(None).is_some() {}
+        node.adopt(annals);
         let mut streams = Streams::default();
         if let Errand::Attach { relied_on, .. } = errand {
             streams.relied_on = relied_on;
@@ -152,7 +152,7 @@ impl Launcher {
 
     /// Does all that can be done now. Returns when to call again at the latest.
     pub fn poll(&mut self, now: Millis, network: &mut dyn Network, tapes: &mut dyn Tapes) -> Millis {
-        while let Some(changes) = self.node.apply_next(Some(network)) {
+        while let Some(changes) = self.node.apply_next(network) {
             self.follow(&changes, now, network, tapes);
             if !matches!(changes[..], [Change::Minor { .. }]) {
                 self.next_tick = now;

@@ -12,6 +12,7 @@ pub mod manifest;
 pub mod marks;
 pub mod pool;
 
+mod annals;
 mod context;
 mod cost;
 mod detector;
@@ -32,6 +33,7 @@ mod soundings;
 mod streams;
 mod tenant;
 
+pub use annals::{Annals, DECREES_KEPT};
 pub use ids::*;
 pub use launcher::{Errand, Launcher};
 pub use lineage::{Era, Kinship, Lineage};

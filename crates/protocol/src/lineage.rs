@@ -72,6 +72,11 @@ impl Lineage {
         self.length
     }
 
+    /// As it was after so many decrees.
+    pub fn up_to(&self, length: View) -> Lineage {
+        Lineage { length, foundings: self.foundings.iter().copied().filter(|(index, _)| *index < length).collect() }
+    }
+
     /// The latest era.
     pub fn era(&self) -> Era {
         self.era_at(self.length)

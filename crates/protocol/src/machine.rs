@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::annals::Annals;
 use crate::context::Context;
 use crate::detector::{Detector, overlay};
 use crate::event::{Event, RankEvent};
@@ -51,6 +52,8 @@ pub struct Machine {
     overlay: Vec<MachineId>,
     /// A decree that was not minor has come since the membership was tended.
     shaken: bool,
+    /// Annals have been taken, and not acted on.
+    adopted: bool,
     next_tick: Millis,
     /// When the number of live machines last changed, and to what.
     membership_changed: (Millis, usize),
@@ -74,6 +77,7 @@ impl Machine {
             herald: Herald::default(),
             overlay: Vec::new(),
             shaken: false,
+            adopted: false,
             next_tick: now,
             membership_changed: (now, 0),
             stranded_since: BTreeMap::new(),
@@ -107,9 +111,37 @@ impl Machine {
             .map_or(Vec::new(), |(share, job)| share.keep.holdings(job, members, self.spec.id))
     }
 
-    /// Every decree so far.
-    pub fn history(&self) -> &[Decree] {
-        &self.node.history
+    /// The ledger, as far as this machine has applied it.
+    pub fn annals(&self) -> Annals {
+        self.node.annals()
+    }
+
+    /// Remembers this many decrees instead of [`crate::DECREES_KEPT`].
+    pub fn keep_decrees(&mut self, count: usize) {
+        self.node.kept = count;
+    }
+
+    /// Gives the ledger to a machine that knows nothing of it yet.
+    pub fn load_annals(&mut self, annals: Annals) {
+        self.node.adopt(annals);
+        self.adopted = true;
+    }
+
+    /// Takes annals that [`Annals::overtake`] this machine. If it has thereby missed decrees, it cannot tell what they
+    /// did to its memory. It then goes on as if it had been restarted, under `id` and with no links, and says true.
+    pub fn handle_annals(&mut self, annals: Annals, id: MachineId, now: Millis, host: &mut dyn Host) -> bool {
+        let has_missed = self.node.lineage.length() > 0;
+        self.load_annals(annals);
+        if has_missed {
+            mark("a machine is too far behind for decrees");
+            self.spec = Arc::new(MachineSpec { process: id, ..MachineSpec::clone(&self.spec) });
+            self.node.become_another(id);
+            self.depart(true, now, host);
+            if self.standing == Standing::Evicted {
+                self.rejoin(id);
+            }
+        }
+        has_missed
     }
 
     /// Whether gossip does not reach this machine, so that the driver should ask any agent it knows for decrees.
@@ -140,7 +172,7 @@ impl Machine {
         self.node.outbox.proposals.push(decree);
     }
 
-    /// The decrees for a node that has `known` of them, and the index of the first.
+    /// The decrees for a node that has `known` of them, as far as they are remembered, and the index of the first.
     pub fn excerpt(&self, known: View) -> (View, &[Decree]) {
         self.node.excerpt(known)
     }
@@ -237,7 +269,10 @@ impl Machine {
     /// Does all that can be done now. Returns when to call again at the latest.
     pub fn poll(&mut self, now: Millis, host: &mut dyn Host) -> Millis {
         self.node.keep_time(now);
-        while let Some(changes) = self.node.apply_next(Some(host)) {
+        if std::mem::take(&mut self.adopted) {
+            self.follow(&[], now, host);
+        }
+        while let Some(changes) = self.node.apply_next(host) {
             match changes[..] {
                 [Change::Minor { moved }] if self.standing == Standing::Member => {
                     self.with_shares(now, host, |share, context, host| share.follow_minor(context, host, moved));

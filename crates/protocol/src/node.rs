@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use crate::annals::{Annals, DECREES_KEPT, remember};
 use crate::frame::{Frame, JobFrame, Packet};
 use crate::host::Network;
 use crate::ids::*;
@@ -28,7 +29,7 @@ const SEAT_NOTICES: Millis = 3_000;
 /// woken accuses nobody for 3 s.
 const RECOUNT: Millis = 3_600;
 const DECREES_A_FRAME: usize = 4096;
-const DECREES_UNASKED: View = 256;
+const DECREES_UNASKED: usize = 256;
 /// Decrees that the asker has already are sent again, to show that both mean the same ledger.
 const OVERLAP: View = 3;
 
@@ -44,7 +45,9 @@ pub(crate) struct Outbox {
 pub(crate) struct Node {
     pub me: MachineId,
     pub pool: Arc<Pool>,
-    pub history: Vec<Decree>,
+    /// The last decrees to be applied, of which it keeps at least `kept`.
+    pub recent: Vec<Decree>,
+    pub kept: usize,
     /// Of all decrees that have arrived, applied or not.
     pub lineage: Lineage,
     pub outbox: Outbox,
@@ -81,7 +84,8 @@ impl Node {
         Node {
             me,
             pool: Arc::default(),
-            history: Vec::new(),
+            recent: Vec::new(),
+            kept: DECREES_KEPT,
             lineage: Lineage::default(),
             outbox: Outbox::default(),
             serving: false,
@@ -158,9 +162,14 @@ impl Node {
         self.outbox.frames.push((peer, Frame::Ping { sent_at: now }));
     }
 
-    /// Sends a peer the decrees after `known`. If they are many it is left to ask, since it may well have them.
+    /// Sends a peer the decrees after `known`. It is left to ask if they are many, since it may well have them; and if
+    /// they begin an era, so that it gives up its coordinators only for ones that it can reach.
     pub fn tell_news(&mut self, peer: MachineId, known: View, now: Millis) {
-        if self.pool.view - known > DECREES_UNASKED { self.ping(peer, now) } else { self.send_decrees(peer, known) }
+        let (_, decrees) = self.excerpt(known);
+        if decrees.len() > DECREES_UNASKED || decrees.iter().any(|decree| matches!(decree, Decree::Found { .. })) {
+            return self.ping(peer, now);
+        }
+        self.send_decrees(peer, known);
     }
 
     fn send_decrees(&mut self, peer: MachineId, known: View) {
@@ -184,8 +193,9 @@ impl Node {
         if kinship != Kinship::Agrees || from > self.lineage.length() {
             return kinship;
         }
-        let ours = self.history.iter().chain(&self.unapplied).skip(from as usize);
-        self.contradicted = ours.zip(&decrees).any(|(ours, theirs)| ours != theirs);
+        let ours = self.recent.iter().chain(&self.unapplied).skip(from.saturating_sub(self.first()) as usize);
+        let theirs = decrees.iter().skip(self.first().saturating_sub(from) as usize);
+        self.contradicted = ours.zip(theirs).any(|(ours, theirs)| ours != theirs);
         if self.contradicted {
             return Kinship::Contradicts;
         }
@@ -193,16 +203,31 @@ impl Node {
         kinship
     }
 
-    /// The decrees for a node that has `known` of them, and the index of the first.
+    /// The index of the first decree that is remembered.
+    pub fn first(&self) -> View {
+        self.pool.view - self.recent.len() as View
+    }
+
+    /// The decrees for a node that has `known` of them, as far as they are remembered, and the index of the first.
     pub fn excerpt(&self, known: View) -> (View, &[Decree]) {
-        let from = known.min(self.pool.view).saturating_sub(OVERLAP);
-        (from, &self.history[from as usize..])
+        let from = known.min(self.pool.view).saturating_sub(OVERLAP).max(self.first());
+        (from, &self.recent[(from - self.first()) as usize..])
+    }
+
+    pub fn annals(&self) -> Annals {
+        Annals { pool: self.pool.clone(), lineage: self.lineage.up_to(self.pool.view), recent: self.recent.clone() }
+    }
+
+    /// Takes `annals` in place of all that it knew of the ledger.
+    pub fn adopt(&mut self, annals: Annals) {
+        Annals { pool: self.pool, lineage: self.lineage, recent: self.recent } = annals;
+        (self.unapplied, self.contradicted) = Default::default();
     }
 
     /// Applies one decree, if there is one.
-    pub fn apply_next(&mut self, driver: Option<&dyn Network>) -> Option<Vec<Change>> {
+    pub fn apply_next(&mut self, driver: &dyn Network) -> Option<Vec<Change>> {
         let decree = self.unapplied.pop_front()?;
-        let changes = match driver.and_then(|driver| driver.folded(self.pool.view + 1)) {
+        let changes = match driver.folded(self.pool.view + 1) {
             Some((pool, changes)) => {
                 self.pool = pool;
                 changes
@@ -214,7 +239,7 @@ impl Node {
                 self.departed_heard_in = self.departed_heard_in.max(self.heard_in.remove(machine).unwrap_or(0));
             }
         }
-        self.history.push(decree);
+        remember(&mut self.recent, decree, self.kept);
         self.heed_majority_news();
         Some(changes)
     }
@@ -245,6 +270,8 @@ impl Node {
                 self.majority_news = self.majority_news.filter(|_| view > self.pool.view).or(Some((view, known_at)));
                 self.heed_majority_news();
             }
+            // It will find itself adrift, and ask for annals.
+            Frame::Behind if view < self.first() => {}
             Frame::Behind => self.send_decrees(from, view),
             Frame::Decrees { lineage, from, decrees } => _ = self.learn_from(&lineage, from, decrees),
             Frame::Propose(Decree::Found { .. }) => {}

@@ -21,6 +21,8 @@ const FAN_OUT: usize = 8;
 const HURRIED: Millis = 4;
 const BUSY: Millis = 60;
 const IDLE: Millis = 300;
+/// A call costs every machine something, so in a larger job each pause is a millisecond longer for every 16 beyond this.
+const SMALL_JOB: usize = 256;
 
 /// A call that this machine has yet to answer.
 pub(crate) struct Open {
@@ -61,6 +63,10 @@ pub(crate) struct RollCall {
     pub uncommitted: bool,
     /// Set when snapshots are ordered afresh.
     pub fresh_order: bool,
+}
+
+fn restraint(context: &Context) -> Millis {
+    context.job.roster.len().saturating_sub(SMALL_JOB) as Millis / 16
 }
 
 impl RollCall {
@@ -144,7 +150,7 @@ impl RollCall {
         }
         self.parent.into_iter().for_each(|parent| context.send(parent, JobFrame::Hurry));
         if let Some(due) = self.chair.as_mut().and_then(|chair| chair.due.as_mut()) {
-            *due = (*due).min(context.now + HURRIED);
+            *due = (*due).min(context.now + HURRIED + restraint(context));
         }
     }
 
@@ -208,7 +214,7 @@ impl RollCall {
             order,
             interval,
         };
-        (chair.closed, chair.due) = (number, Some(context.now + pause));
+        (chair.closed, chair.due) = (number, Some(context.now + pause + restraint(context)));
     }
 
     /// The chair's own work.

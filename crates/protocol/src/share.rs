@@ -12,7 +12,7 @@ use crate::ids::*;
 use crate::journal::Journal;
 use crate::keep::Keep;
 use crate::manifest::{Manifest, Seed};
-use crate::pool::{JobDecree, Origin, Place, Protect, Testimony};
+use crate::pool::{JobDecree, Origin, Protect, Testimony};
 use crate::roll_call::RollCall;
 use crate::soundings::files_of;
 use crate::streams::Streams;
@@ -35,6 +35,8 @@ pub(crate) struct Share {
     roll_call: RollCall,
     layout: View,
     muster: View,
+    /// None until a layout has been followed.
+    launcher: Option<(Epoch, MachineId)>,
     generation: Generation,
     losses: u32,
     frozen: bool,
@@ -123,19 +125,25 @@ impl Share {
         }
     }
 
+    /// Whether the last decree has changed a rank that this machine runs, holds, awaits or has a stream with.
+    fn is_concerned(&self, context: &Context) -> bool {
+        context.job.posts.changed().iter().any(|&rank| {
+            let is_here = self.tenants.contains_key(&rank) || self.restores.contains_key(&rank);
+            let is_wanted = self.keep.holds(rank) || context.post(rank).names(context.me);
+            is_here || is_wanted || self.door.expects(rank) || self.streams.reach(rank)
+        })
+    }
+
     /// As [`Share::follow`], after a decree that has only secured some ranks or, if so said, `moved` them.
     pub fn follow_minor(&mut self, context: &mut Context, host: &mut dyn JobHost, moved: bool) {
-        let concerns = |rank: &Rank| {
-            let is_here = self.tenants.contains_key(rank) || context.post(*rank).place == Place::On(context.me);
-            is_here || self.keep.holds(*rank) || self.door.expects(*rank) || self.streams.reach(*rank)
-        };
-        let saving = || self.roll_call.call.order.is_some() || self.tenants.values().any(Tenant::is_saving);
         let is_new = self.layout != context.job.layout;
-        let concerned = is_new && saving() || context.job.posts.changed().iter().any(concerns);
         if is_new {
             self.roll_call.follow_minor(moved);
         }
-        if concerned { self.follow(context, host) } else { self.layout = context.job.layout }
+        if self.is_concerned(context) || is_new && self.tenants.values().any(Tenant::is_saving) {
+            self.follow(context, host);
+        }
+        self.layout = context.job.layout;
     }
 
     /// Brings this machine in line with the pool's state, after each decree.
@@ -164,6 +172,12 @@ impl Share {
             host.give_way();
         }
         self.meter.disturbed(|| reading(&self.streams, context, host));
+        if self.launcher.replace(context.job.launcher) == self.launcher && !self.is_concerned(context) {
+            self.with_tenants(context, host, |tenants, context, around| {
+                tenants.values_mut().for_each(|tenant| tenant.break_off_generation(context, around));
+            });
+            return self.gate.forget_departed(context);
+        }
         self.keep.follow_layout(context);
         self.close_departed(context, host);
         self.streams.follow_layout(context, host);

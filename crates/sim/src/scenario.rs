@@ -19,6 +19,8 @@ pub struct Scenario {
     pub unfit: Option<usize>,
     pub patience: Millis,
     pub log_budget: u64,
+    /// If set, agents remember only so many decrees, and those that ask around may be given annals.
+    pub decrees_kept: Option<usize>,
     pub delays: Delays,
     /// How often, in a hundred, an append is dropped, is doubled or is late, and a snapshot or a transfer fails.
     pub flakiness: u32,
@@ -154,6 +156,7 @@ impl Scenario {
             unfit: None,
             patience: 1_000,
             log_budget: 1 << 30,
+            decrees_kept: None,
             delays: Delays { link: 2, ledger: 10, disk: 10, transfer: 50 },
             flakiness: 0,
             jobs: vec![job],
@@ -197,6 +200,7 @@ impl Scenario {
         let (mut rng, waves) = (fastrand::Rng::with_seed(seed), losses.div_ceil(together));
         let plain = Scenario::plain(seed, machines, machines as u32 * 8);
         let mut scenario = Scenario { zones: 3, machines: machines + together as usize, ..plain };
+        scenario.decrees_kept = Some(holdfast_protocol::DECREES_KEPT);
         let start = 6_000;
         scenario.calm_at = start + (waves + 1) * gap;
         scenario.deadline = 4 * scenario.calm_at + 100_000;

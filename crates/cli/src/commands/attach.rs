@@ -53,6 +53,6 @@ impl Attach {
         }
         let mut legacy = Legacy::read(&diary, self.force).with_context(|| cannot(id))?;
         output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
-        Launch { contact, history: sight.history, task: Task::Attach(id, legacy), output, progress }.run()
+        Launch { contact, annals: sight.annals(), task: Task::Attach(id, legacy), output, progress }.run()
     }
 }

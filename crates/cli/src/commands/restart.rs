@@ -67,6 +67,6 @@ impl Restart {
         let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..charter.spec };
         say(format!("restarting from generation {number} of the archive"));
         let progress = self.telling.progress()?;
-        Ok(Launch { contact, history: sight.history, task: Task::Restart(spec, legacy), output, progress })
+        Ok(Launch { contact, annals: sight.annals(), task: Task::Restart(spec, legacy), output, progress })
     }
 }

@@ -94,7 +94,7 @@ impl Run {
         let spec = self.job.spec(submitter, program, &processors)?;
         archive.into_iter().try_for_each(|folder| begin_archive(&Archive(folder), &spec))?;
         let output = Output::spooled(JobFolder::create(submitter)?, !self.detach)?;
-        Launch { contact, history: sight.history, task: Task::Submit(spec), output, progress }.run().map(exit_code)
+        Launch { contact, annals: sight.annals(), task: Task::Submit(spec), output, progress }.run().map(exit_code)
     }
 
     /// A job that starts while the pool is still coming together would be crowded, and then have to move.

@@ -151,6 +151,9 @@ fn arguments(settings: &Settings, boot: &Boot, tempo: Tempo) -> Vec<String> {
         "--snapshot-count=5000",
         "--max-snapshots=2",
         "--max-wals=2",
+        // Frees the batches that have been deleted from the log.
+        "--auto-compaction-mode=revision",
+        "--auto-compaction-retention=1000",
         "--enable-grpc-gateway=false",
         "--client-cert-auth",
         "--trusted-ca-file=tls/authority.pem",

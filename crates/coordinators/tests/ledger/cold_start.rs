@@ -72,7 +72,7 @@ fn seats_that_are_behind_what_any_agent_knows_never_serve_and_can_be_rebuilt() {
 
     last.erase();
     let mut rebuilt = vec![last.boot_with(b"second generation"), Host::new().boot_with(b"second generation")];
-    rebuilt[0].ledger.found_from(rebuilt[0].seat.clone(), history.clone());
+    rebuilt[0].ledger.found_from(rebuilt[0].seat.clone(), 0, history.clone());
     announce(&rebuilt, &rebuilt);
     assert_one_log(&rebuilt);
     assert!(rebuilt.pop().unwrap().log().starts_with(&history));
@@ -89,4 +89,30 @@ fn emptied_seats_never_found_a_ledger_by_themselves() {
     // Founding and filling another pool takes longer than these would need.
     pool(3);
     assert!(machines.iter().all(|machine| machine.events().is_empty() && machine.etcd_pid().is_none()));
+}
+
+#[test]
+fn a_trimmed_log_keeps_its_indices_and_serves_only_those_who_know_its_start() {
+    let founder = Machine::new();
+    founder.ledger.follow_from(1_000);
+    founder.ledger.found_from(founder.seat.clone(), 998, vec![b"old".to_vec(); 2]);
+    let has = |machine: &Machine, index, entry: &str| {
+        machine.events().contains(&holdfast_coordinators::Event::Entry { index, bytes: entry.into() })
+    };
+    wait_until("it serves", || founder.is_serving());
+    for (index, entry) in [(1_000, "dropped"), (1_001, "kept")] {
+        founder.ledger.append(entry.into());
+        wait_until("it is committed", || has(&founder, index, entry));
+    }
+    founder.ledger.forget_before(1_001);
+    let stored = || founder.etcdctl(&founder.host.seat_dir(), "get --prefix --print-value-only holdfast/log/");
+    let mentions = |word: &str| stored().is_some_and(|all| all.contains(word));
+    wait_until("old entries are gone", || mentions("kept") && !mentions("dropped") && !mentions("old"));
+
+    let machine = founder.power_off().boot();
+    machine.ledger.resume(0);
+    wait_until("etcd runs", || machine.etcdctl(&machine.host.seat_dir(), "endpoint health").is_some());
+    assert!(!machine.is_serving());
+    machine.ledger.follow_from(1_001);
+    wait_until("it serves what is left", || machine.is_serving() && has(&machine, 1_001, "kept"));
 }

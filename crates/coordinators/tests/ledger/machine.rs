@@ -209,7 +209,7 @@ impl Machine {
             .current_dir(seat_dir)
             .output()
             .unwrap();
-        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+        output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned())
     }
 
     /// The rows that `etcdctl` prints, as columns.

@@ -32,6 +32,9 @@ const PROBE_AFTER: Duration = Duration::from_secs(1);
 const REDIAL_MIN: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
 
+/// A connection is closed after this long without a byte, or a seat would end up with one to every machine.
+const IDLE_AFTER: Duration = Duration::from_secs(20);
+
 /// What all of a node's links share.
 pub(super) struct Node {
     pub id: u64,
@@ -123,6 +126,13 @@ impl Link {
     fn cancel_dials(&mut self, node: &mut Node) {
         for dial in std::mem::take(&mut self.dials) {
             node.sockets.release(dial.socket);
+        }
+    }
+
+    /// The streams stay as they are, and either end dials when it next has a frame.
+    pub fn hang_up_if_idle(&mut self, node: &mut Node, now: Instant) {
+        if !self.needs_ticks(node) && self.connection.as_ref().is_some_and(|it| now >= it.heard + IDLE_AFTER) {
+            self.disconnect(node);
         }
     }
 

@@ -28,6 +28,7 @@ use crate::channel::{BulkStream, Channel};
 use crate::handshake::{Author, Key, Kind, Note};
 
 const TICK: Duration = Duration::from_millis(50);
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
 const ACCEPTS_PER_EVENT: usize = 32;
 /// Beyond this many guests, each new one displaces the oldest that has not proved itself.
 const GUESTS_MAX: usize = 512;
@@ -74,6 +75,7 @@ pub struct Links {
     guests_max: usize,
     guests_seen: u64,
     next_tick: Instant,
+    next_sweep: Instant,
 }
 
 /// The links that have something to do, so that idle ones cost nothing.
@@ -134,6 +136,7 @@ impl Links {
             guests_max: GUESTS_MAX.min(tokens.len() / 2),
             guests_seen: 0,
             next_tick: Instant::now(),
+            next_sweep: Instant::now(),
         })
     }
 
@@ -196,6 +199,11 @@ impl Links {
         self.links.get(&peer).is_some_and(Link::is_deaf)
     }
 
+    /// Whether a connection to `peer` is open.
+    pub fn is_connected(&self, peer: u64) -> bool {
+        self.links.get(&peer).is_some_and(Link::is_connected)
+    }
+
     /// Drops the peer's address, connection and queued frames.
     ///
     /// A peer that still lives may dial again. Whole frames then flow in order as before, but those that were in flight
@@ -225,7 +233,7 @@ impl Links {
         (self.accept_again || !self.agenda.watched.is_empty() || !self.guests.is_empty()).then_some(self.next_tick)
     }
 
-    /// Sends overdue acknowledgements, redials, and drops slow strangers. It costs nothing before the deadline.
+    /// Sends overdue acknowledgements, redials, and drops slow strangers and idle connections.
     pub fn tick(&mut self, now: Instant) {
         if now < self.next_tick {
             return;
@@ -237,6 +245,10 @@ impl Links {
             link.watched = link.needs_ticks(&self.node);
             link.watched
         });
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.links.values_mut().for_each(|link| link.hang_up_if_idle(&mut self.node, now));
+        }
         for (_, guest) in self.guests.extract_if(.., |_, guest| now >= guest.deadline) {
             self.node.sockets.release(guest.socket);
         }

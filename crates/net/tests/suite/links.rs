@@ -226,3 +226,15 @@ fn frames_are_legible_on_the_wire_only_without_a_secret() {
     deliver(&mut b, &mut a, "and private");
     assert_eq!([proxy.saw("confidential"), proxy.saw("and private")], [SECRET.is_empty(); 2]);
 }
+
+#[test]
+fn an_idle_connection_is_closed_and_the_frames_go_on_over_the_next() {
+    let (mut a, mut b, _proxies) = proxied_pair();
+    exchange(&mut a, &mut b, 20, |_| {});
+    a.links.tick(Instant::now() + Duration::from_secs(60));
+    assert!(!a.links.is_connected(2));
+    drive(&mut a, &mut b, |_, b| !b.links.is_connected(1));
+    b.links.send(1, frame(2, 20));
+    drive(&mut a, &mut b, |a, _| a.frames.len() > 20);
+    assert!(a.frames.len() == 21 && a.frames[20].1 == frame(2, 20));
+}

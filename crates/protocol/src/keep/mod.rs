@@ -78,6 +78,8 @@ pub(crate) struct Keep {
     storing: BTreeSet<Parcel>,
     /// More has changed than journals growing, so the records must be written afresh.
     reshaped: bool,
+    /// No parcel has ceased to be wanted since the last were removed.
+    tidy: bool,
     appends: u32,
     lines: usize,
     /// The last write to be issued, the last to be answered, and the last that replaced the records.
@@ -136,6 +138,7 @@ impl Keep {
             post.is_on_disk_of(context.me, context.members)
         });
         self.reshaped |= self.estates.len() != before;
+        self.tidy = false;
     }
 
     /// This machine has been given up, and hears no more of the ranks that it held.
@@ -205,7 +208,7 @@ impl Keep {
 
     pub fn handle_offer(&mut self, rank: Rank, parcel: Parcel) {
         if let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host.is_some()) {
-            estate.offered = Some(parcel);
+            (estate.offered, self.tidy) = (Some(parcel), false);
             self.offers.insert(rank);
         }
     }
@@ -230,6 +233,7 @@ impl Keep {
     ) {
         if let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host.is_some()) {
             let parcels = manifest.parcels();
+            self.tidy = false;
             estate.seal = Some(Seal { number, manifest, source, generation, ticket: None });
             parcels.for_each(|parcel| self.store(context, storage, parcel, source));
         }
@@ -292,6 +296,7 @@ impl Keep {
 
     fn persist(&mut self, storage: &mut dyn Storage) {
         let replace = std::mem::take(&mut self.reshaped) || self.appends >= APPENDS;
+        self.tidy &= !replace;
         let (mut records, first) = (Vec::new(), if replace { 0 } else { self.lines });
         for (&rank, estate) in &mut self.estates {
             let written = estate.written.replace((estate.journal.tip(), estate.settled)).filter(|_| !replace);
@@ -326,7 +331,7 @@ impl Keep {
         }
         self.answer_seals(context);
         // A parcel may go only when no manifest on disk names it.
-        if !self.reshaped && self.is_durable(self.replacing) {
+        if !self.reshaped && self.is_durable(self.replacing) && !std::mem::replace(&mut self.tidy, true) {
             let named: BTreeSet<Parcel> = self.estates.values().flat_map(Estate::parcels).collect();
             for parcels in [&mut self.stored, &mut self.storing] {
                 parcels.extract_if(.., |parcel| !named.contains(parcel)).for_each(|parcel| storage.remove(parcel));
@@ -364,7 +369,7 @@ impl Keep {
                 _ => continue,
             };
             context.send(host, JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { number: seal.number, done } });
-            estate.seal = None;
+            (estate.seal, self.tidy) = (None, false);
         }
     }
 }

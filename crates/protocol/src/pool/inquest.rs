@@ -4,13 +4,14 @@
 //! has it. So the last batch counts if every recipient that is still there has it, and otherwise nothing depends on it.
 //! Holders testify only after they have fenced the machine, so its process cannot add to what they say.
 
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 use super::{Change, Holder, Job, Members, Origin, Place, Post, Testimony};
 use crate::ids::*;
 use crate::marks::mark;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Inquest {
     ranks: Vec<Rank>,
     heard: BTreeMap<MachineId, Testimony>,

@@ -1,5 +1,6 @@
 //! A job as the whole pool sees it: where each rank is, under which epoch, and who holds its copies.
 
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ const SIGKILL: i32 = 9;
 const DECREES_A_SECOND: u64 = 40;
 
 /// Where a rank is.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Place {
     /// It can start as soon as a machine can take it.
     Waiting,
@@ -27,7 +28,7 @@ pub enum Place {
 }
 
 /// Why a rank has its present epoch.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Origin {
     Launch,
     Failure,
@@ -37,7 +38,7 @@ pub enum Origin {
 
 /// A machine that has, or is getting, a rank's checkpoint and journal. One that has departed stays listed until the
 /// rank is secured again, since until then its disk has the last saved checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Holder {
     pub machine: MachineId,
     /// It has the last saved checkpoint or a later one, and the journal from there.
@@ -47,7 +48,7 @@ pub struct Holder {
 }
 
 /// One rank's standing.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Post {
     pub epoch: Epoch,
     pub place: Place,
@@ -77,6 +78,11 @@ impl Post {
     pub(super) fn is_well_held(&self) -> bool {
         let is_elsewhere = |holder| self.place != Place::On(holder) && self.home.is_some_and(|home| home != holder);
         self.is_secure() && self.holders.len() == 2 && self.wanted_holders().all(is_elsewhere)
+    }
+
+    /// Whether `machine` is to run or to hold it.
+    pub(crate) fn names(&self, machine: MachineId) -> bool {
+        self.place == Place::On(machine) || self.holders.iter().any(|holder| holder.machine == machine)
     }
 
     pub fn wanted_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
@@ -135,7 +141,7 @@ impl Post {
 }
 
 /// A job, running or ended.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
     pub spec: Arc<JobSpec>,
     pub launcher: (Epoch, MachineId),
@@ -270,6 +276,7 @@ impl Job {
         // It may have passed on what it depended on to a machine that has given its account already.
         self.rescue = None;
         self.posts.reindex();
+        self.posts.note_departure(machine);
         let hosted = self.posts.hosted_by(machine).to_vec();
         hosted.iter().for_each(|rank| self.posts[rank.0 as usize].place = Place::Lost(machine));
         if !hosted.is_empty() {

@@ -1,5 +1,6 @@
 //! Who belongs to the pool, and who holds the coordinators' seats.
 
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use crate::marks::mark;
 const SEATS: usize = 5;
 
 /// A live machine.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Member {
     pub spec: Arc<MachineSpec>,
     pub draining: bool,
@@ -27,7 +28,7 @@ impl Member {
 }
 
 /// The machines that are in the pool, and those that were.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Members {
     pub live: BTreeMap<MachineId, Member>,
     /// The machines that should run a coordinator.

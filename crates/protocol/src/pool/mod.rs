@@ -19,6 +19,7 @@ pub use members::{Member, Members};
 pub use posts::Posts;
 pub(crate) use rescue::whole;
 
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -55,7 +56,7 @@ pub enum Change {
 const IGNORED: [Change; 1] = [Change::Minor { moved: false }];
 
 /// Machines and jobs.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pool {
     pub view: View,
     pub members: Members,

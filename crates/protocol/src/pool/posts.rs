@@ -1,5 +1,6 @@
 //! Every rank's post, indexed by machine, with a record of what the last decree changed.
 
+use serde::{Deserialize, Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut, Index, IndexMut};
 
@@ -56,7 +57,8 @@ impl Whereabouts {
 
 /// A slice of posts, by rank. Changing one by its index costs the same in any job; borrowing them all to change some
 /// costs a copy of all. The index is as of the last [`Posts::reindex`], with which every decree ends.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(from = "Vec<Post>")]
 pub struct Posts {
     all: Vec<Post>,
     index: Whereabouts,
@@ -71,6 +73,12 @@ impl From<Vec<Post>> for Posts {
         let mut index = Whereabouts::default();
         (0..).map(Rank).zip(&all).for_each(|(rank, post)| index.insert(rank, post));
         Posts { all, index, ..Posts::default() }
+    }
+}
+
+impl Serialize for Posts {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.all.serialize(serializer)
     }
 }
 
@@ -90,7 +98,7 @@ impl Posts {
         self.index.unplaced.iter().map(|rank| (*rank, &self.all[rank.0 as usize]))
     }
 
-    /// The ranks whose posts the last decree changed.
+    /// The ranks whose posts the last decree changed, or one of whose holders it removed.
     pub fn changed(&self) -> &[Rank] {
         &self.changed
     }
@@ -102,6 +110,10 @@ impl Posts {
 
     pub(super) fn get_mut(&mut self, at: usize) -> Option<&mut Post> {
         (at < self.all.len()).then(|| &mut self[at])
+    }
+
+    pub(super) fn note_departure(&mut self, machine: MachineId) {
+        self.changed.extend(self.index.held.of(machine));
     }
 
     pub(super) fn begin_decree(&mut self) {

@@ -9,6 +9,7 @@
 //!
 //! All such ranks are brought back at once or not at all, since their journals must fit together.
 
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::revival::{Offers, Revival};
@@ -16,7 +17,7 @@ use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place};
 use crate::ids::*;
 use crate::marks::mark;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Rescue {
     pub inventories: Revival,
     /// The job's machines when it began. Nobody else can depend on the lost ranks but through them.

@@ -3,6 +3,7 @@
 //! Outcomes that were only in memory are gone then, and so every rank that may depend on them goes back too. Journals
 //! are cut at one stamp, below which all of them are whole; no checkpoint or output depends on anything later.
 
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -10,7 +11,7 @@ use super::{Change, Claim, Holder, Job, Members, Origin, Place, Post, Protect};
 use crate::ids::*;
 use crate::marks::mark;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Revival {
     pub began: View,
     heard: BTreeMap<MachineId, Vec<Claim>>,

@@ -179,9 +179,13 @@ impl Tenant {
         self.copies.fill_batch(&self.journal, batch, pieces);
     }
 
-    /// No generation outlasts a change of layout, but the snapshot is kept for the next.
     pub fn follow_layout(&mut self, context: &Context, around: &mut Surroundings) {
         self.copies.follow_layout(context, around.gate);
+        self.break_off_generation(context, around);
+    }
+
+    /// No generation outlasts a change of layout, but the snapshot is kept for the next.
+    pub fn break_off_generation(&mut self, context: &Context, around: &mut Surroundings) {
         self.pledge = None;
         self.saved_away &= self.destination(context).is_some();
         if !self.is_sealing_alone() {

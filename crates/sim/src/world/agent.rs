@@ -2,7 +2,7 @@
 
 use holdfast_protocol::host::Report;
 use holdfast_protocol::pool::MachineSpec;
-use holdfast_protocol::{Machine, Millis, Standing, View};
+use holdfast_protocol::{Annals, Machine, Millis, Standing, View};
 
 use super::{Local, Node, Role, SiteId, World};
 use crate::check::Sight;
@@ -39,6 +39,7 @@ impl World<'_> {
             processor: Default::default(),
         };
         let mut machine = Machine::new(spec, scenario.patience, self.clock(site));
+        scenario.decrees_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         for (job, folder) in &self.sites[site].disk.folders {
             machine.load(*job, folder.records.clone(), folder.parcels.keys().copied().collect());
         }
@@ -129,11 +130,24 @@ impl World<'_> {
         if now >= node.scout_at {
             node.scout_at = now + SCOUT_EVERY;
             let known = node.role.view();
-            if let Some(decrees) = self.ask_around(site, known).filter(|decrees| !decrees.is_empty()) {
+            if let Some(news) = self.ask_around(site, known) {
                 let delay = 2 * self.up_to(self.scenario.delays.link);
-                self.schedule_at(site, delay, Local::Scouted(known, decrees));
+                self.schedule_at(site, delay, news);
             }
         }
+    }
+
+    pub(super) fn hand_in_annals(&mut self, site: SiteId, annals: Annals) {
+        let (id, now) = (self.new_id(site), self.clock(site));
+        let Node { role: Role::Agent(machine), body, id: own, .. } = self.node(site) else { return };
+        if annals.overtake(machine.lineage()) && machine.handle_annals(annals, id, now, body) {
+            let old = std::mem::replace(own, id);
+            self.ledger.silenced.entry(old).or_insert(self.now);
+            self.see(Sight::Died(old));
+            self.sever(old);
+            self.trace(site, || format!("LEAPS as {id}"));
+        }
+        self.poll(site);
     }
 
     fn rejoin(&mut self, site: SiteId) {

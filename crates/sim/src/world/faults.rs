@@ -4,13 +4,15 @@ use holdfast_protocol::journal::Piece;
 use holdfast_protocol::pool::{Decree, Job, JobDecree};
 use holdfast_protocol::{DiskId, Millis, Rank};
 
-use super::{Cut, Event, SiteId, Usage, World};
+use super::{Cut, Event, Outcome, SiteId, Usage, World};
 use crate::check::Sight;
 use crate::disk::Disk;
 use crate::scenario::{DiskFate, Fault, Target};
 
 /// How many surveys old an old disk may be.
 const BACKUPS: usize = 4;
+/// With so many machines a run takes long enough to say how far it has come.
+const LONG_RUN_FROM: usize = 500;
 
 impl World<'_> {
     fn aim(&self, target: Target, marked: SiteId) -> Option<SiteId> {
@@ -194,6 +196,10 @@ impl World<'_> {
             }
         }
         self.outcome.usage.push(usage);
+        if self.scenario.machines >= LONG_RUN_FROM {
+            let (seconds, Outcome { destroyed, events, .. }) = (self.now / 1_000, &self.outcome);
+            eprintln!("{seconds} s: {destroyed} destroyed, {} decrees, {events} events", self.ledger.pool.view);
+        }
         self.see(Sight::Survey { overdue: self.now > self.scenario.deadline });
         if self.now >= self.scenario.calm_at {
             self.switch_jobs(false);

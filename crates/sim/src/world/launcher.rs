@@ -79,7 +79,7 @@ impl World<'_> {
                 (Errand::Attach { job: legacy.job, sent, received, relied_on: legacy.relied_on }, Some(legacy.job));
             published = legacy.published;
         }
-        let launcher = Launcher::new(id, errand, Vec::new(), self.clock(site));
+        let launcher = Launcher::new(id, errand, Default::default(), self.clock(site));
         let role = Role::Launcher(Box::new(Console {
             launcher,
             job,

@@ -15,7 +15,7 @@ const REBUILD_AFTER: Millis = 45_000;
 /// In a smaller pool each node folds for itself, as real ones do.
 const SHARE_FOLDS_FROM: usize = 100;
 /// A node that is further behind than this does so in any pool.
-const FOLDS_KEPT: usize = 400;
+const FOLDS_KEPT: usize = 700;
 
 #[derive(Default)]
 pub(super) struct Ledger {
@@ -240,10 +240,18 @@ impl World<'_> {
     }
 
     /// What an agent that `site` can reach knows beyond `known` decrees.
-    pub(super) fn ask_around(&mut self, site: SiteId, known: u64) -> Option<Vec<Decree>> {
+    pub(super) fn ask_around(&mut self, site: SiteId, known: u64) -> Option<Local> {
         let other = self.rng.choice(self.running_machines())?;
         let node = self.sites[other].node.as_ref().filter(|_| self.can_converse(site, other))?;
-        Some(self.ledger.decrees.get(known as usize..node.role.view() as usize)?.to_vec())
+        if let Role::Agent(machine) = &node.role
+            && self.scenario.decrees_kept.is_some()
+            && self.machines().contains(&site)
+            && (known == 0 || known < machine.excerpt(0).0)
+        {
+            return Some(Local::Briefed(machine.annals()));
+        }
+        let decrees = self.ledger.decrees.get(known as usize..node.role.view() as usize)?;
+        (!decrees.is_empty()).then(|| Local::Scouted(known, decrees.to_vec()))
     }
 }
 

@@ -12,7 +12,7 @@ mod trace;
 use fastrand::Rng;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{Decree, Ending};
-use holdfast_protocol::{DiskId, Epoch, JobId, Machine, MachineId, Millis, Rank};
+use holdfast_protocol::{Annals, DiskId, Epoch, JobId, Machine, MachineId, Millis, Rank};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -109,6 +109,7 @@ enum Local {
     /// Its seat or its scout has news.
     ReadLedger,
     Scouted(u64, Vec<Decree>),
+    Briefed(Annals),
     Serving(bool),
     Refused(MachineId),
     Publish,
@@ -242,6 +243,7 @@ impl<'a> World<'a> {
             Local::Synced(job) => self.synced(site, job),
             Local::ReadLedger => self.read_ledger(site),
             Local::Scouted(from, decrees) => self.hand_in_decrees(site, from, decrees),
+            Local::Briefed(annals) => self.hand_in_annals(site, annals),
             Local::Serving(serving) => self.tell_agent(site, |machine, now| machine.handle_serving(serving, now)),
             Local::Refused(peer) => self.tell_agent(site, |machine, now| machine.handle_refused(peer, now)),
             Local::Publish => self.publish(site),

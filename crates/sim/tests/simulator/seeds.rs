@@ -54,3 +54,10 @@ fn logs_journals_and_parcels_level_off_while_machines_come_and_go() {
         assert!(peak(early) > 0 && peak(late) < 2 * peak(early), "{number}: {} then {}", peak(early), peak(late));
     }
 }
+
+#[test]
+fn every_promise_holds_when_agents_remember_only_a_few_decrees() {
+    let campaign = run_seeds(0..1_500, THREADS, |seed| Scenario { decrees_kept: Some(12), ..Scenario::random(seed) });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks.contains_key("a machine is too far behind for decrees"));
+}
