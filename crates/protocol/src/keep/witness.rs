@@ -32,9 +32,12 @@ impl Keep {
         let ranks = rescued.unwrap_or_else(|| job.ranks().map(|(rank, _)| rank).collect());
         let held = ranks.into_iter().filter(|rank| context.post(*rank).is_on_disk_of(witness, members));
         let claims: Vec<_> = held.map(|rank| self.claim(rank)).collect();
-        // A borrowed journal is claimed only once it is on disk, since its lender may be struck off.
-        let written = !self.reshaped && self.is_durable(self.replacing);
-        if (is_summoned || !claims.is_empty()) && heard.is_none_or(|heard| written && heard != claims) {
+        // A journal is claimed only once it is on disk, since holders that have less of it may be struck off.
+        let is_unwritten = |estate: &Estate| estate.written.map_or(0, |(_, settled)| settled) != estate.settled;
+        self.reshaped |= claims.iter().filter_map(|claim| self.estates.get(&claim.rank)).any(is_unwritten);
+        let written = !self.reshaped && self.is_durable(self.issued);
+        let is_news = heard.map_or(written || self.failed_at.is_some(), |heard| written && heard != claims);
+        if (is_summoned || !claims.is_empty()) && is_news {
             let journals = self.own_journals.iter().map(|(rank, (_, journal))| (*rank, journal.start())).collect();
             let outcomes_below = depends.max(self.to_be_replayed(context));
             let account = Account { outcomes_below, departed_heard_in: context.departed_heard_in, journals };

@@ -214,3 +214,19 @@ fn a_launcher_that_attaches_to_a_paused_job_does_not_say_that_it_has_resumed() {
     };
     assert_completes(scenario, &["decree Attach"]);
 }
+
+#[test]
+fn the_power_fails_just_after_a_revival_from_journals_that_new_holders_have_only_been_sent() {
+    let scenario = |seed: u64| {
+        let holders = Burst(vec![Pause(HolderOf(0, 0), 5_000), Pause(HolderOf(0, 1), 5_000)]);
+        let told = When::After { mark: "a new holder is added to the batch in flight", count: 2, delay: seed % 8 };
+        let mut scenario = Scenario::plain(seed, 9, 1)
+            .with(At(5_000), holders)
+            .with(told, Restart(HostOf(0), DiskFate::Same, 5_000))
+            .with(after("decree Inventory", 4), PowerCut(500));
+        (scenario.delays.disk, scenario.jobs[0].checkpoint_every) = (150, Some(60_000));
+        (scenario.jobs[0].program.clock_rate, scenario.jobs[0].program.print_rate) = (100, 100);
+        scenario
+    };
+    assert_completes(scenario, &["decree Revive"]);
+}
