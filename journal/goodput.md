@@ -70,10 +70,64 @@ Moving them home was dearer than guessed, and took three designs:
 | One at a time, each log just before its rank | 2 to 3 s of moves, and the whole job idle for 1 to 2 s of them: the urgent transfer of later logs starved the ranks that had already moved. |
 | **All logs first, on idle time; then one rank at a time** | About 1 s of moves, after 1 to 7 s of logs during which the job runs. |
 
-### The three other sides were built, and not measured
+### The three other sides, measured
 
-Commit 1826cbc has, behind `HOLDFAST_VARIANT`, saving alone always, saving at scattered moments, and restarting together.
-The machines to compare them on were not to be had (`real-machines.md`). The arguments above are arithmetic.
+Commit 1826cbc has, behind `HOLDFAST_VARIANT`, saving `alone` always, saving alone at `scattered` moments, and restarting
+`together` on a spare (with the shorter interval that slow replay calls for). **None beat the default.**
+
+They ran in turn on an otherwise idle 32-core EPYC virtual machine: `main` on 18 machines of 16 ranks and 6 spares, since
+`alone` was expected to overfill the 84 GB of disk with 24. Only the harness was changed: it had 4a0a623's sampling, checked
+that every agent had the variable, and destroyed the machines of ranks 100 and 200 at 40 s and 85 s. In all 17 runs the
+output was stock MPICH's, the events kept the promises, and there was no false alarm.
+
+Goodput here is against a single run of stock MPICH, which about half of these runs beat; `--protect none` was not timed.
+**It compares the rows, and is no figure for the target.** Checkpoints are counted by rank, 288 to a generation. Memory and
+disk are the most that one machine had, sampled every 15 s; the last column is the peak of all disks together.
+
+80 steps, stock 81.2 s. These came out shorter than planned, and only `scattered` lasted until the second loss.
+
+| | Round | Seconds | Goodput | Checkpoints | Stalls, s | Memory, MB | Disk, MB | All, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| default | 1 | 79.8 | 1.018 | 288 | 3.64 | 1,681 | 843 | 15 |
+| | 2 | 73.5 | 1.104 | 288 | 3.56 | 1,685 | 1,241 | 22 |
+| | 3 | 71.4 | 1.138 | 576 | 3.80 | 1,657 | 1,445 | 24 |
+| `alone` | 1 | 78.2 | 1.038 | 363 | 3.69 | 1,656 | 1,908 | 32 |
+| | 2 | 72.8 | 1.115 | 307 | 3.36 | 1,692 | 1,030 | 21 |
+| | 3 | 78.8 | 1.030 | 362 | 3.44 | 1,660 | 1,828 | 31 |
+| `scattered` | 1 | 95.3 | 0.852 | 1,283 | 3.52, 3.44 | 1,306 | 1,697 | 28 |
+| | 2 | 98.3 | 0.826 | 1,524 | 5.15, 4.83 | 1,207 | 1,714 | 28 |
+| | 3 | 99.6 | 0.815 | 1,383 | 5.82, 5.25 | 1,378 | 1,689 | 27 |
+| `together` | 1 | 81.7 | 0.994 | 1,152 | 7.96 | 1,665 | 1,446 | 24 |
+| | 2 | 82.7 | 0.982 | 1,152 | 8.80 | 1,666 | 1,445 | 24 |
+| | 3 | 81.8 | 0.992 | 1,152 | 8.29 | 1,666 | 1,443 | 24 |
+
+Those ended about when the second generation was due, which is the first to have much log to copy. So `alone` and the
+default ran again, on a fresh machine of the same kind, for 130 steps (stock 142.9 s). Time ran out before the default's third run.
+
+| | Round | Seconds | Goodput | Checkpoints | Stalls, s | Memory, MB | Disk, MB | All, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| default | 1 | 139.8 | 1.023 | 864 | 3.62, 3.33 | 1,662 | 1,443 | 24 |
+| | 2 | 133.7 | 1.069 | 864 | 3.72, 3.38 | 1,739 | 1,444 | 24 |
+| `alone` | 1 | 164.5 | 0.869 | 560 | 3.46, 6.58 | 1,730 | 2,375 | 39 |
+| | 2 | 149.0 | 0.959 | 722 | 3.48, 6.16 | 1,758 | 2,683 | 45 |
+| | 3 | 134.2 | 1.065 | 576 | 3.60, 3.27 | 1,713 | 2,030 | 34 |
+
+- **Spreading halves the stall**: a median of 3.64 s against 8.29 s (worst 3.80 and 8.80). `together` took 11% longer at the
+  median, and its best run was slower than the default's worst, though by less than the default's own range. Its loss came
+  within 5 s of rank 0's latest save, so this was probably a kind case for it.
+- **Scattered moments are the worst**: 34% longer than the default and 26% longer than `alone`, of which the second loss's
+  stall explains 3 to 5 s in 20 to 25. It also saved four times as often as `alone`, and the runs do not separate the moments
+  from their number. It did use a fifth less memory.
+- **Covering the log saves disk; that it saves time is not shown.** In the longer runs `alone` took 1.4 to 1.9 times the disk
+  for fewer checkpoints. It was 11% and 18% slower in the two pairs, but it always went first while the host was growing
+  quieter (the cores waited 25, 12, 6, 2 and 2 s for it, in order), and its last run matched the default's best. In the
+  shorter runs the ranges overlap.
+
+These are runs of one to three minutes with the losses at fixed moments, on one disk and with no real network. They say nothing of
+a long run's steady state or of real machines, and the code has changed since.
+
+### The global rollback
+
 `--protect global` is the rival, so it pays only for what it needs. Logs are trimmed as they are read, but for the time from a
 snapshot to its commit; messages wait for no outcomes and carry no checksums; and survivors start again from the image in
 their own buffer, unless a newer snapshot has overwritten it. Outcomes still go to the holders in the background, since the
