@@ -33,6 +33,10 @@ pub(crate) fn find() -> bool {
     INTERPRETER.set(Interpreter { code, holds_lock }).is_ok()
 }
 
+pub(crate) fn is_found() -> bool {
+    INTERPRETER.get().is_some()
+}
+
 /// Whether a call from `caller` is the interpreter's own, while it waits for its global lock. How often that happens
 /// depends on scheduling, and no Python code sees the result, so it must not be recorded.
 #[inline]
@@ -66,7 +70,7 @@ pub(crate) fn report_early_writes() {
 
 interpose! {
     fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int = |real| {
-        let is_early = INTERPRETER.get().is_some() && !holdfast_rank::under_agent();
+        let is_early = is_found() && !holdfast_rank::under_agent();
         if is_early && flags & libc::O_ACCMODE != libc::O_RDONLY && !path.is_null() {
             let name = CStr::from_ptr(path).to_string_lossy();
             if !name.starts_with("/dev/") && !name.contains("__pycache__") {

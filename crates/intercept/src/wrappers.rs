@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::files::{self, Launcher};
-use crate::loaded;
+use crate::{loaded, python};
 
 const SHELLS: [&str; 11] = ["sh", "dash", "bash", "ksh", "ksh93", "mksh", "zsh", "csh", "bsd-csh", "tcsh", "perl"];
 /// These only start their command, and touch no file.
@@ -41,9 +41,10 @@ pub(crate) fn meet() {
     IS_FIRST.store(noted.and_then(|file| files::write_all(file, name.as_bytes())).is_ok(), Relaxed);
 }
 
-/// Tells the user, now that the program has attached, of a wrapper that ran on this machine.
+/// Tells the user, now that the program has attached, of what ran on this machine before.
 pub(crate) fn report() {
-    if let Some(name) = std::fs::read_to_string(first_wrapper()).ok().filter(|_| !IS_FIRST.load(Relaxed)) {
+    let Ok(name) = std::fs::read_to_string(first_wrapper()) else { return };
+    if !IS_FIRST.load(Relaxed) {
         files::report(|| {
             format!(
                 "was started by {name}, which runs on the rank's machine. Files that it and its other children write \
@@ -51,6 +52,9 @@ pub(crate) fn report() {
                  A shell script runs exactly once, at the launcher, unless HOLDFAST_SCRIPTS=machine"
             )
         });
+    } else if !python::is_found() {
+        // Of Python it is known whether it wrote any.
+        files::report(|| format!("joined the job only in MPI_Init; files that {name} wrote before are not protected"));
     }
 }
 
