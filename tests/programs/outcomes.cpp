@@ -69,6 +69,9 @@ static void read_randomness() {
     check(getrandom(words, 8, 0) == 8 && getentropy(words + 1, 8) == 0, "no random bytes");
     device.read(reinterpret_cast<char *>(words + 2), 8);
     check(words[0] && words[1] && words[2], "random bytes are zero");
+    char temporary[] = "scratch.XXXXXX", name[L_tmpnam] = {};
+    check(*mktemp(temporary) && tmpnam(name), "no temporary names");
+    see(temporary), see(name);
     see(words), see(arc4random()), see(std::random_device()());
 }
 

@@ -268,6 +268,17 @@ interpose! {
         now
     };
 
+    // The structure begins with seconds and milliseconds.
+    fn ftime(into: *mut time_t) -> c_int = |real| {
+        let result = real(into);
+        if from_program() {
+            let now = time_of_day();
+            into.write(now / SECOND);
+            into.add(1).cast::<u16>().write((now % SECOND / 1_000_000) as u16);
+        }
+        result
+    };
+
     fn timespec_get(into: *mut timespec, base: c_int) -> c_int = |real| {
         const TIME_UTC: c_int = 1;
         if !from_program() || base != TIME_UTC {

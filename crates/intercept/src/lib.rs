@@ -19,6 +19,7 @@ mod redirect;
 mod stand_in;
 mod startup;
 mod system_calls;
+mod temporary_names;
 mod waits;
 mod wrappers;
 

@@ -60,6 +60,23 @@ fn kill(launcher: Job) -> Outcome {
 }
 
 #[test]
+fn a_scripts_redirection_outlives_its_launcher_and_its_lost_commands_are_named() {
+    let logbook = Logbook::new();
+    let work = logbook.pool.site.path("work");
+    fs::write(work.join("wrapper"), "./logbook > out.$PMI_RANK; touch after").unwrap();
+    let mut launcher = logbook.pool.holdfast("run", &format!("-n {RANKS} sh wrapper"));
+    let printed = |rank| fs::read_to_string(work.join(format!("out.{rank}"))).unwrap_or_default();
+    launcher.until("every rank has printed", |_| (0..RANKS).all(|rank| printed(rank).lines().count() > 50));
+    kill(launcher);
+    let launcher = logbook.pool.holdfast("attach", "1");
+    logbook.stop();
+    let outcome = launcher.finish().succeeded();
+    logbook.assert_complete(&String::from_iter((0..RANKS).map(printed)));
+    assert!(outcome.stderr.contains("commands after the program have not been run"), "{}", outcome.stderr);
+    assert!(!work.join("after").exists());
+}
+
+#[test]
 fn attach_goes_on_where_each_killed_launcher_stopped() {
     let logbook = Logbook::new();
     let (mut launcher, mut stdout) = (logbook.run(""), String::new());

@@ -8,6 +8,18 @@ use crate::contact::PoolOptions;
 use crate::job_folder::JobFolder;
 use crate::launch::{Launch, Output, Telling};
 
+/// The options of a launcher that goes on from another's diary.
+#[derive(clap::Args)]
+pub struct Takeover {
+    #[command(flatten)]
+    pub pool: PoolOptions,
+    #[command(flatten)]
+    pub telling: Telling,
+    /// Repeat a rename, removal or command that the last launcher may or may not have finished
+    #[arg(long)]
+    pub force: bool,
+}
+
 /// Become a job's launcher: print the output that no launcher has printed, follow it, and exit with its code
 ///
 /// This works after `run --detach`, after the terminal has closed, and after the launcher was killed. A launcher that
@@ -15,19 +27,14 @@ use crate::launch::{Launch, Output, Telling};
 #[derive(clap::Args)]
 pub struct Attach {
     #[command(flatten)]
-    pool: PoolOptions,
-    #[command(flatten)]
-    telling: Telling,
-    /// Repeat a rename, removal or command that the last launcher may or may not have finished
-    #[arg(long)]
-    force: bool,
+    takeover: Takeover,
     /// The job's number [default: the latest job]
     job: Option<u32>,
 }
 
 impl Attach {
     pub fn run(self) -> Result<i32> {
-        let contact = self.pool.contact()?;
+        let contact = self.takeover.pool.contact()?;
         let mut sight = contact.look()?;
         let (id, job) = sight.job(self.job)?;
         let cannot = |id: JobId| format!("cannot attach to job {id}");
@@ -36,7 +43,7 @@ impl Attach {
             "{}: under --protect none ranks keep no output for a second launcher; try `holdfast logs --follow {id}`",
             cannot(id)
         );
-        let (progress, mut folder) = (self.telling.progress()?, JobFolder::find(id, &job.spec)?);
+        let (progress, mut folder) = (self.takeover.telling.progress()?, JobFolder::find(id, &job.spec)?);
         ensure!(
             job.ending.is_some() || !unconfirmed(&folder.diary()).exists(),
             "{}: it has yet to repeat the output that came after its archived generation; wait, or if its launcher has \
@@ -51,7 +58,7 @@ impl Attach {
             ending.reason.iter().for_each(say);
             return Ok(ending.code);
         }
-        let mut legacy = Legacy::read(&diary, self.force).with_context(|| cannot(id))?;
+        let mut legacy = Legacy::read(&diary, self.takeover.force).with_context(|| cannot(id))?;
         output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
         Launch { contact, annals: sight.annals(), task: Task::Attach(id, legacy), output, progress }.run()
     }

@@ -7,10 +7,10 @@ use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{Lane, MachineId};
 use holdfast_wire::Program;
 
+use super::attach::Takeover;
 use crate::console::say;
-use crate::contact::PoolOptions;
 use crate::job_folder::JobFolder;
-use crate::launch::{Launch, Output, Telling};
+use crate::launch::{Launch, Output};
 use crate::spool::Reader;
 
 /// Go on with a job that has stopped, from the last generation in its archive
@@ -20,12 +20,7 @@ use crate::spool::Reader;
 #[derive(clap::Args)]
 pub struct Restart {
     #[command(flatten)]
-    pool: PoolOptions,
-    #[command(flatten)]
-    telling: Telling,
-    /// Repeat a rename, removal or command that the last launcher may or may not have finished
-    #[arg(long)]
-    force: bool,
+    takeover: Takeover,
     /// Vouch that no wildcard or clock decides the order in which ranks use a file that they share
     #[arg(long)]
     same_order: bool,
@@ -41,7 +36,7 @@ impl Restart {
     }
 
     fn prepare(self) -> Result<Launch> {
-        let (archive, contact) = (Archive(std::path::absolute(&self.archive)?), self.pool.contact()?);
+        let (archive, contact) = (Archive(std::path::absolute(&self.archive)?), self.takeover.pool.contact()?);
         let (mut charter, sight) = (archive.charter()?, contact.look()?);
         if let Some((id, _)) = sight.pool.running().find(|(_, job)| charter.submitters.contains(&job.spec.submitter)) {
             bail!("it is job {id}, which has not ended; attach to that, or cancel it first");
@@ -49,7 +44,7 @@ impl Restart {
         let mut folder = JobFolder::of_stopped_job(&charter.submitters)?;
         let number = archive.latest().context("it has no whole generation; run the job from its start")?;
         let index = archive.index(number)?;
-        let mut legacy = Legacy::read(&folder.diary(), self.force)?;
+        let mut legacy = Legacy::read(&folder.diary(), self.takeover.force)?;
 
         let submitter = MachineId(holdfast_wire::random_id());
         charter.submitters.push(submitter);
@@ -66,7 +61,7 @@ impl Restart {
         program.archive.iter_mut().for_each(|terms| (terms.folder, terms.seed) = (archive.0.clone(), Some(number)));
         let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..charter.spec };
         say(format!("restarting from generation {number} of the archive"));
-        let progress = self.telling.progress()?;
+        let progress = self.takeover.telling.progress()?;
         Ok(Launch { contact, annals: sight.annals(), task: Task::Restart(spec, legacy), output, progress })
     }
 }
