@@ -90,6 +90,8 @@ impl Trial {
         job.until_printed(1);
         self.destroy(&mut job, &[0, 1]);
         job.until_all_saved(RANKS);
+        // These machines hold seats. A third that went before the two were refilled would rightly pause the job.
+        self.pool.until_status("the seats were refilled", |status| status.coordinators().len() == 5);
         self.make_zombie(&mut job, 2);
         job.until_all_saved(RANKS);
         self.destroy(&mut job, &[3]);
