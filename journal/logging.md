@@ -1,5 +1,8 @@
 # How nondeterministic outcomes are logged
 
+This is the first design. Its gate and inquest remain, but outcomes now travel with the messages when they are few
+enough, and then nothing waits: see `causal-logging.md`.
+
 ## The problem
 
 A replayed rank must make the choices that it first made (which sender a wildcard matched, whether a poll found

@@ -44,6 +44,20 @@ impl<'a> Context<'a> {
         self.outbox.frames.push((to, Frame::Job(self.id, frame)));
     }
 
+    /// Lets `escort` put a frame ahead of each of this job's that has yet to leave.
+    pub fn precede(&mut self, mut escort: impl FnMut(MachineId, &JobFrame) -> Option<JobFrame>) {
+        let mut at = 0;
+        while let Some((to, frame)) = self.outbox.frames.get(at) {
+            if let Frame::Job(id, frame) = frame
+                && *id == self.id
+                && let Some(ahead) = escort(*to, frame)
+            {
+                self.outbox.frames.insert(at, (*to, Frame::Job(self.id, ahead)));
+            }
+            at += 1;
+        }
+    }
+
     pub fn propose(&mut self, decree: JobDecree) {
         self.outbox.proposals.push(Decree::Job(self.id, decree));
     }

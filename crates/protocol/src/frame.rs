@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::event::Event;
+use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::journal::{Journal, Piece};
 use crate::lineage::{Era, Lineage};
@@ -85,9 +86,18 @@ pub enum JobFrame {
         /// Later outcomes will be stamped no earlier than this.
         stamp: Stamp,
         recipients: Vec<MachineId>,
+        /// Others may have heard of outcomes that the holders have not.
+        warning: bool,
         pieces: Vec<(Rank, Epoch, Piece)>,
     },
     OutcomesHeld(Batch),
+    /// Outcomes that the next frames may depend on.
+    Rumours(Vec<Rumour>),
+    /// Up the tree after a loss: what has been heard from the lost machines.
+    Canvassed {
+        muster: View,
+        rumours: Vec<Rumour>,
+    },
     /// Between the holders of a rank that a revival finds stranded: a journal that is whole below `settled`.
     Lend {
         revival: View,

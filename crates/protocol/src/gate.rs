@@ -1,16 +1,36 @@
-//! Nothing leaves a machine before the outcomes that it may depend on are at the holders.
+//! Nothing leaves a machine before the outcomes that it may depend on are at the holders, or can leave with it.
 //!
-//! This is pessimistic logging with the machine as its unit. Messages between its own ranks never wait, and neither
-//! does anything in a program that reads no clock and has no wildcard. One batch is in flight at a time, and carries all
-//! that was recorded meanwhile.
+//! The machine is the unit: messages between its own ranks never wait. Outcomes go to the holders in batches, one in
+//! flight at a time. Until then they travel as rumours (`grapevine.rs`), and nothing waits, if two things are so:
+//!
+//! - They fit in the machine's allowance. The allowances of a job add up to a constant, which so bounds what any frame
+//!   carries and any machine remembers. In a very large job nothing fits, and bytes wait for each batch.
+//! - The holders have been warned. If they have not, an inquest need ask nobody else.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::context::Context;
 use crate::frame::JobFrame;
+use crate::hearsay::{Entry, Hearsay, Rumour};
 use crate::ids::*;
 use crate::journal::Piece;
 use crate::marks::mark;
+
+/// The allowances of all of a job's machines, in bytes.
+const ALLOWANCES: u64 = 64 << 10;
+/// Rumours take at most this share of the memory for logs.
+const LOG_TO_RUMOURS: u64 = 8;
+/// The warning is withdrawn when no bytes have left right after new outcomes for this long.
+const QUIET: Millis = 2_000;
+
+/// A log end that waits.
+struct Waiting {
+    barrier: Batch,
+    /// Where this machine's rumour ended when the log did.
+    rumour_end: Offset,
+    stream: Stream,
+    end: Offset,
+}
 
 #[derive(Default)]
 pub(crate) struct Gate {
@@ -19,9 +39,25 @@ pub(crate) struct Gate {
     /// The recipients that have not acknowledged batch `sent`.
     awaited: BTreeSet<MachineId>,
     /// Some holder lacks something that is in no batch yet.
-    pub unsent: bool,
-    /// Log ends, each waiting for a batch to be held.
-    held: VecDeque<(Batch, Stream, Offset)>,
+    unsent: bool,
+    /// The last batch that somebody waits for. No other is sent.
+    wanted: Batch,
+    /// Whether batch `sent` warns of rumours, and who has acknowledged such a warning.
+    warning: bool,
+    warned: Vec<MachineId>,
+    recorded_at: Option<Millis>,
+    allowance: usize,
+    /// The entries that may travel and are not held.
+    own: Rumour,
+    /// Where those ended when batch `sent` was made.
+    own_sent: Offset,
+    /// The batches with the last outcome that may travel, and with the last that may not.
+    rumoured: Batch,
+    floor: Batch,
+    /// The entries of the collection that is under way, and whether any has been left out.
+    cut: Vec<u8>,
+    cut_is_short: bool,
+    held: VecDeque<Waiting>,
     /// Ends of output, each waiting for its stamp to be durable: what is published cannot be taken back after a power cut.
     unpublished: VecDeque<(Stamp, Stream, Offset)>,
     /// How far somebody waits for each stream of output. Printing, or writing a log, never makes anybody wait.
@@ -29,17 +65,92 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    /// The batch after which all outcomes collected so far are safe.
-    pub fn barrier(&self) -> Batch {
+    /// The batch that will have all outcomes collected so far.
+    pub fn latest(&self) -> Batch {
         self.sent + Batch::from(self.unsent)
+    }
+
+    /// The batch after which all outcomes collected so far are held. It is sent as soon as can be.
+    pub fn barrier(&mut self) -> Batch {
+        self.wanted = self.latest();
+        self.wanted
+    }
+
+    /// Likewise for only those that others may have heard of.
+    pub fn secure_rumours(&mut self) -> Batch {
+        self.wanted = self.wanted.max(self.rumoured);
+        self.rumoured
     }
 
     pub fn has_passed(&self, barrier: Batch) -> bool {
         barrier <= self.sent - Batch::from(!self.awaited.is_empty())
     }
 
+    /// Some holder lacks something, and is to get it soon.
+    pub fn update_holders(&mut self) {
+        self.unsent = true;
+        self.barrier();
+    }
+
+    /// There are outcomes that cannot travel, so nothing that is written from now on leaves before they are held.
+    pub fn close(&mut self) {
+        self.update_holders();
+        self.floor = self.latest();
+    }
+
+    pub fn share_out(&mut self, machines: usize, log_budget: u64) {
+        self.allowance = ALLOWANCES.min(log_budget / LOG_TO_RUMOURS) as usize / machines.max(1);
+    }
+
+    /// Takes in what a rank with these `holders` has recorded. [`Gate::end_cut`] follows the last rank.
+    pub fn record(&mut self, entry: Entry, mut holders: impl Iterator<Item = MachineId>) {
+        self.cut_is_short |= entry.bytes.len() > self.allowance || !holders.all(|holder| self.warned.contains(&holder));
+        if !self.cut_is_short {
+            entry.append_to(&mut self.cut);
+        }
+    }
+
+    /// The outcomes of one collection may depend on each other, so they travel together or not at all. True if there
+    /// were any.
+    pub fn end_cut(&mut self, stamp: Stamp) -> bool {
+        if self.cut.is_empty() && !self.cut_is_short {
+            return false;
+        }
+        self.unsent = true;
+        if std::mem::take(&mut self.cut_is_short) || self.warned.is_empty() {
+            self.close();
+        } else if self.own.text.len() + self.cut.len() > self.allowance {
+            mark("outcomes exceed the allowance");
+            self.close();
+        } else {
+            self.own.text.extend_from_slice(&self.cut);
+            (self.own.stamp, self.rumoured) = (stamp, self.latest());
+            // Early enough that the other half lasts until the holders answer.
+            if self.own.end() - self.own_sent > self.allowance as u64 / 2 {
+                self.barrier();
+            }
+        }
+        self.cut.clear();
+        true
+    }
+
+    /// Bytes are leaving right after new outcomes, so it is worth warning the holders.
+    pub fn expect_more(&mut self, now: Millis) {
+        self.recorded_at = Some(now);
+    }
+
+    fn must_warn(&self, now: Millis) -> bool {
+        self.recorded_at.is_some_and(|at| now < at + QUIET) || !self.has_passed(self.rumoured)
+    }
+
+    pub fn advance(&mut self, now: Millis) {
+        if self.warning && !self.must_warn(now) {
+            self.update_holders();
+        }
+    }
+
     pub fn can_send(&self) -> bool {
-        self.unsent && self.awaited.is_empty()
+        self.wanted > self.sent && self.awaited.is_empty()
     }
 
     /// Sends the next batch. Every holder gets one, if only empty, so that all can say whether the last one arrived.
@@ -49,20 +160,32 @@ impl Gate {
         stamp: Stamp,
         pieces: BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>,
     ) {
-        (self.sent, self.unsent) = (self.sent + 1, false);
+        self.warning = self.must_warn(context.now);
+        (self.sent, self.unsent, self.own_sent) = (self.sent + 1, false, self.own.end());
         self.recipients = pieces.keys().copied().collect();
         self.awaited = pieces.keys().copied().collect();
-        for (holder, pieces) in pieces {
-            context.send(
-                holder,
-                JobFrame::Outcomes { batch: self.sent, stamp, recipients: self.recipients.clone(), pieces },
-            );
-        }
+        self.warned.retain(|holder| self.warning && pieces.contains_key(holder));
+        pieces.into_iter().for_each(|(holder, pieces)| self.send_to(context, holder, stamp, pieces));
+        self.note_passing();
+    }
+
+    fn send_to(&self, context: &mut Context, holder: MachineId, stamp: Stamp, pieces: Vec<(Rank, Epoch, Piece)>) {
+        let (batch, recipients, warning) = (self.sent, self.recipients.clone(), self.warning);
+        context.send(holder, JobFrame::Outcomes { batch, stamp, recipients, warning, pieces });
     }
 
     pub fn acknowledged(&mut self, holder: MachineId, batch: Batch) {
-        if batch == self.sent {
-            self.awaited.remove(&holder);
+        if batch == self.sent && self.awaited.remove(&holder) {
+            self.note_passing();
+        }
+    }
+
+    fn note_passing(&mut self) {
+        if self.awaited.is_empty() {
+            self.own.forget_before(self.own_sent);
+            if self.warning {
+                self.warned.clone_from(&self.recipients);
+            }
         }
     }
 
@@ -72,21 +195,21 @@ impl Gate {
         if self.awaited.is_empty() {
             return;
         }
-        self.forget_departed(context);
         for &holder in holders {
             if !self.recipients.contains(&holder) {
                 self.recipients.push(holder);
                 self.awaited.insert(holder);
                 mark("a new holder is added to the batch in flight");
-                let recipients = self.recipients.clone();
-                context.send(holder, JobFrame::Outcomes { batch: self.sent, stamp: 0, recipients, pieces: Vec::new() });
+                self.send_to(context, holder, 0, Vec::new());
             }
         }
+        self.forget_departed(context);
     }
 
     /// A recipient may depart after it has ceased to be a holder, which changes no layout.
     pub fn forget_departed(&mut self, context: &Context) {
         self.awaited.retain(|holder| context.members.is_live(*holder));
+        self.note_passing();
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = MachineId> + '_ {
@@ -94,7 +217,7 @@ impl Gate {
     }
 
     pub fn hold(&mut self, stream: Stream, end: Offset) {
-        self.held.push_back((self.barrier(), stream, end));
+        self.held.push_back(Waiting { barrier: self.floor, rumour_end: self.own.end(), stream, end });
     }
 
     /// Somebody waits for this much of a stream to be published.
@@ -102,11 +225,22 @@ impl Gate {
         self.urgent.insert(stream, end);
     }
 
-    /// The next log end that may leave. No outcome that has had any effect here is stamped later than `stamp`.
-    pub fn release(&mut self, stamp: Stamp, durable: Stamp) -> Option<(Stream, Offset)> {
-        while let Some(&(_, stream, end)) = self.held.front().filter(|(barrier, ..)| self.has_passed(*barrier)) {
+    /// The next log end that may leave, once `hearsay` goes ahead of it. No outcome that has had any effect here is
+    /// stamped later than `stamp`.
+    pub fn release(
+        &mut self,
+        (me, hearsay): (MachineId, &mut Hearsay),
+        stamp: Stamp,
+        durable: Stamp,
+    ) -> Option<(Stream, Offset)> {
+        while let Some(&Waiting { rumour_end, stream, end, .. }) =
+            self.held.front().filter(|waiting| self.has_passed(waiting.barrier))
+        {
             self.held.pop_front();
             if stream.to != Rank::LAUNCHER {
+                self.own.origin = me;
+                // Later entries may follow outcomes that cannot travel, and must not be heard of before those are held.
+                hearsay.hear_until(&self.own, rumour_end);
                 return Some((stream, end));
             }
             self.unpublished.push_back((stamp, stream, end));
@@ -125,7 +259,7 @@ impl Gate {
 
     pub fn drop_rank(&mut self, rank: Rank) {
         self.urgent.retain(|stream, _| stream.from != rank);
-        self.held.retain(|(_, stream, _)| stream.from != rank);
+        self.held.retain(|waiting| waiting.stream.from != rank);
         self.unpublished.retain(|(_, stream, _)| stream.from != rank);
     }
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::hearsay::Entry;
 use crate::ids::*;
 
 /// How far a journal had come by some stamp.
@@ -66,6 +67,16 @@ impl Journal {
         self.bytes.extend_from_slice(bytes);
         self.mark(Mark { stamp: stamp.max(before.stamp), end: self.end(), polled: polled.max(before.polled) });
         true
+    }
+
+    /// Adds an entry that was heard of, unless it is here already. True if it was not.
+    pub(crate) fn recall(&mut self, entry: Entry) -> bool {
+        let Some(known) = self.end().checked_sub(entry.start) else {
+            // As after any gap, the journal will not be offered with its checkpoint.
+            *self = Journal { start: entry.start, ..Journal::default() };
+            return self.recall(entry);
+        };
+        self.record(entry.stamp, entry.bytes.get(known as usize..).unwrap_or_default(), entry.polled)
     }
 
     fn mark(&mut self, mark: Mark) {

@@ -6,6 +6,7 @@
 pub mod envelope;
 pub mod event;
 pub mod frame;
+pub mod hearsay;
 pub mod host;
 pub mod journal;
 pub mod manifest;
@@ -13,11 +14,13 @@ pub mod marks;
 pub mod pool;
 
 mod annals;
+mod canvass;
 mod context;
 mod cost;
 mod detector;
 mod door;
 mod gate;
+mod grapevine;
 mod herald;
 mod ids;
 mod keep;

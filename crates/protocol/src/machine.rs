@@ -336,7 +336,10 @@ impl Machine {
                         share.keep.conclude_revival(&jobs[&job], *view, below)
                     });
                 }
-                Change::Revived { .. } | Change::Minor { .. } => {}
+                Change::Recalled { job, ref rumour } if self.standing == Standing::Member => {
+                    self.with_share(job, now, host, |share, context, _| share.keep.recall(context, rumour));
+                }
+                Change::Revived { .. } | Change::Recalled { .. } | Change::Minor { .. } => {}
             }
         }
         let pool = &self.node.pool;

@@ -51,8 +51,8 @@ pub(crate) struct RollCall {
     pub call: Call,
     pub durable: Stamp,
     pub open: Option<Open>,
-    parent: Option<MachineId>,
-    children: Vec<MachineId>,
+    pub parent: Option<MachineId>,
+    pub children: Vec<MachineId>,
     chair: Option<Chair>,
     /// The chair knows that somebody here is waiting.
     hurried: bool,

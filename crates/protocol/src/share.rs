@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::canvass::Canvass;
 use crate::context::Context;
 use crate::cost::{CostMeter, Reading};
 use crate::door::Door;
 use crate::frame::{Handover, HostFrame, JobFrame, Reply, Tally};
 use crate::gate::Gate;
+use crate::grapevine::Grapevine;
 use crate::host::{Gauges, JobHost, Report, Start, TransferError};
 use crate::ids::*;
 use crate::journal::Journal;
@@ -32,6 +34,8 @@ pub(crate) struct Share {
     door: Door,
     streams: Streams,
     gate: Gate,
+    grapevine: Grapevine,
+    canvass: Option<Canvass>,
     roll_call: RollCall,
     layout: View,
     muster: View,
@@ -167,6 +171,9 @@ impl Share {
         if std::mem::replace(&mut self.muster, context.job.muster) != self.muster {
             self.streams.stamp = self.streams.stamp.max(first_stamp(self.muster));
             self.roll_call.muster(context);
+            self.gate.share_out(context.job.roster.len(), host.gauges().log_budget);
+            self.grapevine.forget_departed(context);
+            self.canvass = Canvass::begin(context, &self.roll_call, &mut self.gate);
         }
         if std::mem::replace(&mut self.losses, context.job.losses) != context.job.losses {
             host.give_way();
@@ -202,6 +209,13 @@ impl Share {
             host.discard(rank);
             self.streams.close_rank(host, rank, false);
         }
+        // Its holders may all have gone while it ran, and then it cannot be restored without this.
+        for (rank, tenant) in self.tenants.iter().filter(|(_, tenant)| tenant.has_crashed()) {
+            let next = Epoch(tenant.epoch.0 + 1);
+            if context.is_current(*rank, next, context.me) {
+                self.keep.remember(*rank, next, tenant.journal.clone());
+            }
+        }
         self.close_tenants(context, host, |rank, epoch, context| !context.is_current(rank, epoch, context.me));
     }
 
@@ -227,7 +241,9 @@ impl Share {
         self.close_departed(context, host);
         self.door.turn_away(context, host, true);
         self.keep.stop_following();
-        *self = Share { keep: std::mem::take(&mut self.keep), frozen: self.frozen, ..Share::default() };
+        let grapevine = std::mem::take(&mut self.grapevine).into_memory();
+        self.keep.last_rumours = grapevine.hearsay.rumours().cloned().collect();
+        *self = Share { keep: std::mem::take(&mut self.keep), grapevine, frozen: self.frozen, ..Share::default() };
     }
 
     fn admit(&mut self, context: &mut Context, host: &mut dyn JobHost, rank: Rank, epoch: Epoch, origin: Origin) {
@@ -255,6 +271,7 @@ impl Share {
     ) {
         let Handover { ref manifest, base, journal, .. } = handover;
         let (post, tip) = (context.post(rank), journal.tip());
+        self.keep.forget(rank);
         let start = Start {
             rank,
             epoch: post.epoch,
@@ -284,9 +301,11 @@ impl Share {
     }
 
     pub fn handle_frame(&mut self, context: &mut Context, host: &mut dyn JobHost, from: MachineId, frame: JobFrame) {
-        let is_traffic =
-            matches!(frame, JobFrame::Stream { .. } | JobFrame::Outcomes { .. } | JobFrame::OutcomesHeld(_));
-        self.stirred |= !is_traffic || self.roll_call.open.is_some();
+        let is_traffic = matches!(
+            frame,
+            JobFrame::Stream { .. } | JobFrame::Outcomes { .. } | JobFrame::OutcomesHeld(_) | JobFrame::Rumours(_)
+        );
+        self.stirred |= !is_traffic || self.roll_call.open.is_some() || self.canvass.is_some();
         match frame {
             JobFrame::Stream { stream, epochs, frame } => {
                 self.streams.handle(context, host, from, (stream, epochs), frame)
@@ -302,16 +321,20 @@ impl Share {
                     }),
                 }
             }
-            JobFrame::Outcomes { batch, stamp, recipients, pieces } => {
+            JobFrame::Outcomes { batch, stamp, recipients, warning, pieces } => {
                 self.keep.handle_outcomes(
                     context,
                     from,
-                    Testimony { batch, recipients, received_as: context.me },
+                    Testimony { batch, recipients, warning, received_as: context.me },
                     stamp,
                     pieces,
                 );
             }
             JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
+            JobFrame::Rumours(rumours) => self.grapevine.handle_rumours(context, from, &rumours),
+            JobFrame::Canvassed { muster, rumours } => {
+                self.canvass.iter_mut().for_each(|canvass| canvass.handle_answer(from, muster, &rumours))
+            }
             JobFrame::Lend { revival, rank, settled, journal } => {
                 self.keep.handle_loan(context, revival, rank, settled, journal)
             }
@@ -441,14 +464,16 @@ impl Share {
         }
     }
 
-    fn collect_outcomes(&mut self, host: &mut dyn JobHost) {
+    /// True if there were any.
+    fn collect_outcomes(&mut self, host: &mut dyn JobHost) -> bool {
         host.collect_outcomes(&mut |rank, bytes, polled| {
             let tenant = self.tenants.get_mut(&rank).expect("only started ranks have outcomes");
-            if tenant.journal.record(self.streams.stamp, bytes, polled) {
-                (self.gate.unsent, self.streams.exposed) = (true, self.streams.stamp);
+            if tenant.record(&mut self.gate, self.streams.stamp, bytes, polled) {
+                self.streams.exposed = self.streams.stamp;
                 self.streams.depends = self.streams.depends.max(tenant.journal.outcomes_below());
             }
         });
+        self.gate.end_cut(self.streams.stamp)
     }
 
     /// Carries what ranks have written. This is the hot path.
@@ -457,8 +482,8 @@ impl Share {
         if context.job.spec.protect == Protect::None {
             return leaving.into_iter().for_each(|(stream, end)| self.streams.clear(context, host, stream, end));
         }
-        if !leaving.is_empty() {
-            self.collect_outcomes(host);
+        if !leaving.is_empty() && self.collect_outcomes(host) {
+            self.gate.expect_more(context.now);
         }
         for (stream, end) in leaving {
             // In a global rollback the receiver goes back too, to before any outcome that is lost.
@@ -472,16 +497,19 @@ impl Share {
             }
         }
         if self.gate.can_send() {
-            let (batch, mut pieces) = (self.gate.barrier(), BTreeMap::new());
+            let (batch, mut pieces) = (self.gate.latest(), BTreeMap::new());
             self.tenants.values_mut().for_each(|tenant| tenant.fill_batch(batch, &mut pieces));
             self.gate.send(context, self.streams.stamp, pieces);
         }
-        while let Some((stream, end)) = self.gate.release(self.streams.exposed, self.roll_call.durable) {
+        while let Some((stream, end)) =
+            self.gate.release((context.me, &mut self.grapevine.hearsay), self.streams.exposed, self.roll_call.durable)
+        {
             self.streams.clear(context, host, stream, end);
         }
         if self.gate.is_awaited() {
             self.roll_call.hurry(context);
         }
+        self.grapevine.escort(context);
     }
 
     /// Takes every step that is possible now, apart from carrying messages.
@@ -495,6 +523,8 @@ impl Share {
             self.roll_call.advance(context);
             self.streams.stamp = self.streams.stamp.max(self.roll_call.call.number);
             self.streams.relied_on = self.streams.relied_on.max(self.roll_call.call.relied_on);
+            self.grapevine.settle(self.roll_call.call.settled);
+            self.gate.advance(context.now);
             // So may output, on a machine that has heard the next call.
             self.streams.inherit(self.roll_call.call.settled);
         }
@@ -517,6 +547,9 @@ impl Share {
             self.keep.take_offers(context, host);
         }
         self.keep.advance(context, host);
+        if !self.has_orphans(context) {
+            self.canvass.iter_mut().for_each(|canvass| canvass.advance(context, &self.gate, &self.grapevine.hearsay));
+        }
         if protected {
             self.answer_call(context, host);
         }

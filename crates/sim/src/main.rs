@@ -13,6 +13,9 @@ struct Arguments {
     /// Breaks a rule of the protocol on purpose.
     #[arg(long, global = true)]
     bug: Option<Bug>,
+    /// Draws only jobs that record outcomes all the time, and faults that strike neighbours together.
+    #[arg(long, global = true)]
+    chatty: bool,
 }
 
 #[derive(Subcommand)]
@@ -53,11 +56,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, bug } = Arguments::parse();
+    let Arguments { command, bug, chatty } = Arguments::parse();
+    let draw = if chatty { Scenario::chatty } else { Scenario::random };
     let began = Instant::now();
     let passed = match command {
         Command::Seeds { count, first, threads } => {
-            let campaign = run_seeds(first..first + count, threads, |seed| Scenario { bug, ..Scenario::random(seed) });
+            let campaign = run_seeds(first..first + count, threads, |seed| Scenario { bug, ..draw(seed) });
             campaign.marks.iter().for_each(|(mark, seeds)| println!("{seeds:>9} {mark}"));
             for (seed, violation) in &campaign.failures {
                 println!("seed {seed} breaks {:?}: {}", violation.promise, violation.what);
@@ -70,7 +74,7 @@ fn main() -> ExitCode {
             failed == 0
         }
         Command::Trace { seed } => {
-            let scenario = Scenario { bug, ..Scenario::random(seed) };
+            let scenario = Scenario { bug, ..draw(seed) };
             let outcome = run(&scenario, true);
             println!("{scenario:?}\n{}", outcome.trace.join("\n"));
             conclude(&outcome, began)

@@ -17,8 +17,16 @@ pub enum Bug {
     NoDuplicateSuppression,
     /// A checkpoint is saved without the log that it still owes.
     NoOwedLog,
-    /// Messages leave before the outcomes that they depend on are at the holders.
+    /// Outcomes count as held as soon as they are sent to the holders.
     NoOutcomeGate,
+    /// Messages leave without the outcomes that they depend on.
+    NoRumours,
+    /// They carry only those of their own machine.
+    NoSecondHand,
+    /// Holders are not warned of rumours, so inquests go by their word alone.
+    NoWarning,
+    /// Only the chair's own knowledge counts in a canvass.
+    NoCanvassAnswers,
     /// Holders say that they have a checkpoint as soon as they are asked to keep it.
     SealedAtOnce,
     /// Everybody claims to have just heard from a majority of the coordinators.
@@ -28,7 +36,7 @@ pub enum Bug {
 }
 
 /// What is sent in place of `packet`, and what its sender hears back at once.
-pub(crate) fn on_send(bug: Option<Bug>, mut packet: Packet) -> (Option<Packet>, Option<Packet>) {
+pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> (Option<Packet>, Option<Packet>) {
     if let (Some(Bug::NoPause), Frame::Pong { majority_age, .. }) = (bug, &mut packet.frame) {
         *majority_age = 0;
     }
@@ -50,7 +58,12 @@ pub(crate) fn on_send(bug: Option<Bug>, mut packet: Packet) -> (Option<Packet>, 
             let frame = JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { number, done: true } };
             echo = Some(Packet { era: packet.era, view: packet.view, frame: Frame::Job(*job, frame) });
         }
-        (Bug::NoOutcomeGate, JobFrame::OutcomesHeld(_)) => return (None, None),
+        (Bug::NoOutcomeGate, JobFrame::OutcomesHeld(_)) | (Bug::NoRumours, JobFrame::Rumours(_)) => {
+            return (None, None);
+        }
+        (Bug::NoSecondHand, JobFrame::Rumours(rumours)) => rumours.retain(|rumour| rumour.origin == from),
+        (Bug::NoWarning, JobFrame::Outcomes { warning, .. }) => *warning = false,
+        (Bug::NoCanvassAnswers, JobFrame::Canvassed { rumours, .. }) => rumours.clear(),
         (
             Bug::NoDuplicateSuppression,
             JobFrame::Stream { stream, frame: StreamFrame::Resume { from, digests, .. }, .. },

@@ -10,7 +10,7 @@ use crate::scenario::*;
 const KINDS: u32 = 18;
 
 /// The moments that faults are aimed at.
-const CUES: [&str; 14] = [
+const CUES: [&str; 17] = [
     "a rank starts",
     "a snapshot is taken",
     "a seal is sent",
@@ -18,6 +18,9 @@ const CUES: [&str; 14] = [
     "a rank is handed over",
     "a holder is queried",
     "outcomes are sent",
+    "a rumour is sent",
+    "a canvass is answered",
+    "decree Canvassed",
     "a rank exits",
     "decree Lost",
     "decree Testify",
@@ -76,6 +79,50 @@ impl Scenario {
         if machines > 5 && rng.bool() {
             let at = during(rng);
             scenario.faults.extend(copyset_faults(rng, at));
+        }
+        scenario
+    }
+}
+
+impl Scenario {
+    /// Ranks that record in every round and talk fast, so that rumours are always on their way; and several faults within
+    /// moments of each other, among neighbours.
+    pub fn chatty(seed: u64) -> Scenario {
+        let rng = &mut Rng::with_seed(seed ^ 0xc4a7_7e25);
+        let machines = pick(rng, &[4, 6, 6, 9, 9]);
+        let size = machines as u32 * pick(rng, &[1, 1, 2]);
+        let mut scenario = Scenario::plain(seed, machines, size);
+        scenario.log_budget = pick(rng, &[1 << 30, 1 << 30, 20_000]);
+        (scenario.patience, scenario.delays.link) = (600, pick(rng, &[1, 2, 10]));
+        let program = &mut scenario.jobs[0].program;
+        (program.rounds, program.pace, program.clock_rate, program.pipeline) = (50, 20, 100, rng.u32(..3) == 0);
+        let (first, at) = (rng.u32(..size), rng.u64(1_800..2_400));
+        for turn in 0..rng.usize(2..6) {
+            let near = |rng: &mut Rng| {
+                let rank = first + rng.u32(..3) * (size / machines as u32);
+                if rng.u32(..3) == 0 { Target::HolderOf(rank, rng.usize(..2)) } else { Target::HostOf(rank) }
+            };
+            let (one, lasting) = (near(rng), rng.u64(200..3_000));
+            let fault = match rng.u32(..16) {
+                0..=3 => Fault::Fade(one, rng.u64(1..200)),
+                4 | 5 => Fault::Destroy(one),
+                6 | 7 => Fault::Pause(one, lasting),
+                8 | 9 => Fault::CutLink { ends: (one, near(rng)), both_ways: false, lasting },
+                10 => Fault::Slow(one, rng.u64(20..300), lasting),
+                11 | 12 => {
+                    let targets = (0..rng.usize(2..5)).map(|_| near(rng)).collect();
+                    Fault::Isolate { targets, outwards: true, inwards: true, lasting }
+                }
+                13 => Fault::KillRank(first + rng.u32(..3)),
+                14 => Fault::Drain(one),
+                _ => Fault::Restart(one, DiskFate::Same, lasting),
+            };
+            let cues = ["decree Lost", "a canvass is answered", "decree Canvassed", "a rank is handed over"];
+            let when = match turn > 0 && rng.u32(..4) == 0 {
+                true => When::After { mark: pick(rng, &cues), count: rng.u64(1..3), delay: pick(rng, &[0, 0, 3, 30]) },
+                false => When::At(at + pick(rng, &[0, 0, 0, 10, 30, 100])),
+            };
+            scenario.faults.push((when, fault));
         }
         scenario
     }

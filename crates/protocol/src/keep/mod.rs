@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::Context;
 use crate::frame::{JobFrame, Reply};
+use crate::hearsay::Rumour;
 use crate::host::{Checkpoints, Record, Storage, TransferError};
 use crate::ids::*;
 use crate::journal::{Journal, Mark, Piece};
@@ -68,8 +69,10 @@ pub(crate) struct Keep {
     estates: BTreeMap<Rank, Estate>,
     /// The last batch from each machine, and where the journals stood before it.
     last_batches: BTreeMap<MachineId, (Testimony, Tips)>,
-    /// The journals of the ranks that ran here when this machine was given up, until those run again.
+    /// The journals of the ranks that crashed here, or ran here when this machine was given up, until those run again.
     own_journals: BTreeMap<Rank, (Epoch, Journal)>,
+    /// What this machine had heard when it was given up.
+    pub last_rumours: Vec<Rumour>,
     /// In which revival, of which rank and to whom a journal has been sent.
     lent: BTreeSet<(View, Rank, MachineId)>,
     /// The ranks whose offers have not been taken up.
@@ -182,6 +185,18 @@ impl Keep {
                 None => (estate.following, estate.settled) = (false, 0),
             });
             self.reshaped = true;
+        }
+    }
+
+    /// Adds what an inquest has found to the journals.
+    pub fn recall(&mut self, context: &Context, rumour: &Rumour) {
+        for entry in rumour.entries() {
+            // A holder that is reinstated does not follow yet.
+            let is_source = context.post(entry.rank).sources(context.members).any(|holder| holder == context.me);
+            let estate = self.estates.get_mut(&entry.rank).filter(|estate| estate.following || is_source);
+            if estate.is_some_and(|estate| estate.journal.recall(entry)) {
+                mark("a holder learns of an outcome from an inquest");
+            }
         }
     }
 

@@ -14,13 +14,20 @@ impl Keep {
         let witness = context.me;
         for lost in context.job.summonses(witness, context.members) {
             let testimony = self.last_batches.get(&lost).map(|(said, _)| said.clone()).unwrap_or_default();
-            context.propose(JobDecree::Testify { lost, witness, testimony });
+            let has_returned = testimony.batch > 0 && testimony.received_as != witness;
+            let rumours = if has_returned { self.last_rumours.clone() } else { Vec::new() };
+            context.propose(JobDecree::Testify { lost, witness, testimony, rumours });
         }
     }
 
     /// Keeps the journal of a rank that ran here. If its holders are lost too, nobody else may have all of it.
     pub fn remember(&mut self, rank: Rank, epoch: Epoch, journal: Journal) {
         self.own_journals.insert(rank, (epoch, journal));
+    }
+
+    /// The rank runs here again, so what was remembered is no longer all.
+    pub fn forget(&mut self, rank: Rank) {
+        self.own_journals.remove(&rank);
     }
 
     /// Has its say in a revival or a rescue. `depends` is what this machine's own ranks have from departed machines.
@@ -40,7 +47,8 @@ impl Keep {
         if (is_summoned || !claims.is_empty()) && is_news {
             let journals = self.own_journals.iter().map(|(rank, (_, journal))| (*rank, journal.start())).collect();
             let outcomes_below = depends.max(self.to_be_replayed(context));
-            let account = Account { outcomes_below, departed_heard_in: context.departed_heard_in, journals };
+            let rumours = if self.own_journals.is_empty() { Vec::new() } else { self.last_rumours.clone() };
+            let account = Account { outcomes_below, departed_heard_in: context.departed_heard_in, journals, rumours };
             context.propose(JobDecree::Inventory { revival, witness, claims, account });
         }
         self.lend_journals(context, revival, is_summoned);

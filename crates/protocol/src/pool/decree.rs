@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::lineage::Era;
 
@@ -58,6 +59,8 @@ pub struct JobSpec {
 pub struct Testimony {
     pub batch: Batch,
     pub recipients: Vec<MachineId>,
+    /// The machine may have let out outcomes that its holders do not have.
+    pub warning: bool,
     /// The id that the holder had then.
     pub received_as: MachineId,
 }
@@ -85,6 +88,8 @@ pub struct Account {
     pub departed_heard_in: View,
     /// The ranks that it ran when it was given up, and where its journals of them start.
     pub journals: Vec<(Rank, Offset)>,
+    /// What those may depend on.
+    pub rumours: Vec<Rumour>,
 }
 
 /// How a rank's process died.
@@ -143,6 +148,13 @@ pub enum JobDecree {
         lost: MachineId,
         witness: MachineId,
         testimony: Testimony,
+        /// From a holder that has come back, and so is in no canvass: what its journals may depend on.
+        rumours: Vec<Rumour>,
+    },
+    /// All that the machines of this muster have heard from those that were lost before it.
+    Canvassed {
+        muster: View,
+        rumours: Vec<Rumour>,
     },
     /// The rank's process died, and all of its outcomes are at its holders.
     Crashed {

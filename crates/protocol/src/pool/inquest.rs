@@ -1,13 +1,16 @@
 //! Deciding, once, which outcomes of a lost machine count.
 //!
-//! A machine has at most one batch of outcomes in flight, and lets nothing that depends on it out until every recipient
-//! has it. So the last batch counts if every recipient that is still there has it, and otherwise nothing depends on it.
+//! A machine has at most one batch of outcomes in flight. That counts if every recipient that is still there has it.
 //! Holders testify only after they have fenced the machine, so its process cannot add to what they say.
+//!
+//! Whatever depends on other outcomes than these left with a rumour of them, and the holders were warned of that. Then
+//! all counts that a canvass of the survivors finds (`canvass.rs`), and every holder takes it from the ledger.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 use super::{Change, Holder, Job, Members, Origin, Place, Post, Testimony};
+use crate::hearsay::{Hearsay, Rumour};
 use crate::ids::*;
 use crate::marks::mark;
 
@@ -39,8 +42,8 @@ fn witnesses<'a>(post: &'a Post, members: &'a Members) -> impl Iterator<Item = M
 }
 
 impl Inquest {
-    pub fn new(ranks: Vec<Rank>) -> Inquest {
-        Inquest { ranks, heard: BTreeMap::new() }
+    fn is_warned(&self) -> bool {
+        self.heard.values().any(|testimony| testimony.warning)
     }
 
     pub fn hear(&mut self, witness: MachineId, testimony: &Testimony) {
@@ -97,6 +100,34 @@ impl Inquest {
 }
 
 impl Job {
+    pub(super) fn open_inquest(&mut self, lost: MachineId, ranks: Vec<Rank>, view: View) {
+        if self.inquests.is_empty() {
+            self.hearsay = Hearsay::default();
+        }
+        self.inquests.insert(lost, Inquest { ranks, heard: BTreeMap::new() });
+        self.canvass_from = Some(view);
+    }
+
+    pub(super) fn hear_rumours(&mut self, rumours: &[Rumour]) {
+        rumours.iter().for_each(|rumour| self.hearsay.hear(rumour));
+    }
+
+    pub(crate) fn has_inquest(&self, lost: MachineId) -> bool {
+        self.inquests.contains_key(&lost)
+    }
+
+    /// Whether an inquest may need a canvass that it has not had.
+    pub(crate) fn lacks_canvass(&self) -> bool {
+        self.canvass_from.is_some() && !self.inquests.is_empty()
+    }
+
+    /// Whether it is known to.
+    pub(crate) fn awaits_canvass(&self, members: &Members) -> bool {
+        self.canvass_from.is_some()
+            && self.inquests.values().any(Inquest::is_warned)
+            && self.roster.iter().any(|machine| members.is_live(*machine))
+    }
+
     /// The lost machines that `witness` has yet to testify about.
     pub fn summonses(&self, witness: MachineId, members: &Members) -> Vec<MachineId> {
         let awaits = |inquest: &Inquest| inquest.awaited(self, members).any(|awaited| awaited == witness);
@@ -110,6 +141,7 @@ impl Job {
 
     pub(super) fn has_pending_inquest(&self, members: &Members) -> bool {
         self.inquests.values().any(|inquest| inquest.awaited(self, members).next().is_some())
+            || self.awaits_canvass(members)
     }
 
     /// What can be concluded, if no departed machine has been heard from in a later view than `heard_in`.
@@ -123,12 +155,19 @@ impl Job {
     pub(super) fn enforce(&mut self, verdict: Verdict, id: JobId, view: View, changes: &mut Vec<Change>) {
         let Verdict { lost, last, ranks, holders } = verdict;
         self.inquests.remove(&lost);
+        let mut rumour = Rumour { origin: lost, ..Rumour::default() };
+        for entry in self.hearsay.take(lost).iter().flat_map(Rumour::entries) {
+            if ranks.contains(&entry.rank) && self.posts[entry.rank.0 as usize].epoch == entry.epoch {
+                entry.append_to(&mut rumour.text);
+            }
+        }
         for (rank, holders) in ranks.into_iter().zip(holders) {
             let post = &mut self.posts[rank.0 as usize];
             post.holders = holders;
             post.renew(Place::Waiting, Origin::Failure, view);
         }
         changes.push(Change::InquestConcluded { job: id, lost, last });
+        changes.push(Change::Recalled { job: id, rumour });
     }
 
     /// Frees the ranks of every inquest that has heard enough. True if there was one.
@@ -141,11 +180,20 @@ impl Job {
     ) -> bool {
         let findings: Vec<_> =
             self.inquests.iter().map(|(lost, inquest)| inquest.find(*lost, self, members, None)).collect();
+        // A journal that is yet to turn up may depend on a rumour that only its holder has heard.
+        let is_complete = || {
+            let is_stranded = |post: &Post| post.is_in_doubt(members) && !matches!(post.place, Place::Lost(_));
+            findings.iter().all(|finding| matches!(finding, Finding::Concluded(_)))
+                && !self.awaits_canvass(members)
+                && !self.posts.iter().any(is_stranded)
+        };
+        let must_wait = self.inquests.values().any(Inquest::is_warned) && !is_complete();
         let mut concluded = false;
         for finding in findings {
             match finding {
                 Finding::Pending => {}
                 Finding::Stranded(ranks) => self.stranded.extend(ranks),
+                Finding::Concluded(verdict) if must_wait && self.inquests[&verdict.lost].is_warned() => {}
                 Finding::Concluded(verdict) => {
                     self.enforce(verdict, id, view, changes);
                     concluded = true;

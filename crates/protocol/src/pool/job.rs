@@ -9,6 +9,7 @@ use super::inquest::Inquest;
 use super::rescue::Rescue;
 use super::revival::Revival;
 use super::{Crash, Ending, JobDecree, JobSpec, Members, Posts, Protect};
+use crate::hearsay::Hearsay;
 use crate::ids::*;
 
 const SIGKILL: i32 = 9;
@@ -166,6 +167,10 @@ pub struct Job {
     pub unfit: BTreeMap<MachineId, String>,
     pub ending: Option<Ending>,
     pub(super) inquests: BTreeMap<MachineId, Inquest>,
+    /// The inquests need a canvass of this muster or a later one, and have not had it.
+    pub(super) canvass_from: Option<View>,
+    /// What they have learnt from those who are not holders.
+    pub(super) hearsay: Hearsay,
     pub(super) rescue: Option<Rescue>,
     pub(super) revival: Option<Revival>,
     /// The stamps whose outcomes revivals have discarded.
@@ -202,6 +207,8 @@ impl Job {
             unfit: BTreeMap::new(),
             ending: None,
             inquests: BTreeMap::new(),
+            canvass_from: None,
+            hearsay: Hearsay::default(),
             rescue: None,
             revival: None,
             void: Vec::new(),
@@ -282,7 +289,7 @@ impl Job {
         if !hosted.is_empty() {
             self.losses += 1;
             match self.spec.protect {
-                Protect::Log => _ = self.inquests.insert(machine, Inquest::new(hosted)),
+                Protect::Log => self.open_inquest(machine, hosted, view),
                 Protect::Global => self.begin_revival(view),
                 Protect::None => {
                     let (name, ranks) = (members.name(machine), name_ranks(&hosted));
@@ -300,9 +307,16 @@ impl Job {
                 self.launcher = (Epoch(epoch.0 + 1), launcher);
                 true
             }
-            JobDecree::Testify { lost, witness, ref testimony } => {
+            JobDecree::Testify { lost, witness, ref testimony, ref rumours } => {
                 if let Some(inquest) = self.inquests.get_mut(&lost) {
-                    inquest.hear(witness, testimony)
+                    inquest.hear(witness, testimony);
+                    self.hear_rumours(rumours);
+                }
+                false
+            }
+            JobDecree::Canvassed { muster, ref rumours } => {
+                if self.canvass_from.take_if(|from| *from <= muster).is_some() {
+                    self.hear_rumours(rumours);
                 }
                 false
             }
@@ -340,6 +354,7 @@ impl Job {
             JobDecree::Inventory { revival, witness, ref claims, ref account } => {
                 self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));
                 self.rescue.iter_mut().for_each(|current| current.hear(revival, witness, claims, account));
+                self.hear_rumours(&account.rumours);
                 false
             }
             JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {

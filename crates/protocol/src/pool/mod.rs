@@ -23,13 +23,14 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::hearsay::Rumour;
 use crate::ids::*;
 
 /// The most ranks that a job may have.
 pub const MAX_RANKS: u32 = 1 << 20;
 
 /// What a decree did that cannot be read off the state afterwards.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Change {
     /// Nothing has changed but [`Posts::changed`], whose ranks have been secured or, if so said, have `moved`. Most
     /// decrees are such, and they cost next to nothing on a machine that has no dealings with those ranks.
@@ -45,6 +46,11 @@ pub enum Change {
         job: JobId,
         lost: MachineId,
         last: Batch,
+    },
+    /// These outcomes of a lost machine count too, whether or not its holders have them.
+    Recalled {
+        job: JobId,
+        rumour: Rumour,
     },
     /// Of the ranks that this decree has revived, outcomes stamped `below` or later do not count.
     Revived {
@@ -105,7 +111,13 @@ impl Pool {
                 let Some(job) = self.jobs.get_mut(id).filter(|job| job.ending.is_none()) else { return IGNORED.into() };
                 let changed = job.apply(decree, &self.members, self.view);
                 // Dozens of these follow every loss, and none bears on where a rank should live.
-                if matches!(decree, JobDecree::Testify { .. } | JobDecree::Secured(_) | JobDecree::Moved { .. }) {
+                if matches!(
+                    decree,
+                    JobDecree::Testify { .. }
+                        | JobDecree::Canvassed { .. }
+                        | JobDecree::Secured(_)
+                        | JobDecree::Moved { .. }
+                ) {
                     let moved = changed && matches!(decree, JobDecree::Moved { .. });
                     return self.settle_aftermath(*id, changed, moved);
                 }

@@ -41,6 +41,13 @@ impl Rescue {
             self.accounts.entry(witness).or_insert_with(|| account.clone());
         }
     }
+
+    /// Whether the machine that a rank was lost with is back alive, and has no journal of it.
+    fn never_started(&self, rank: Rank, place: Place, members: &Members) -> bool {
+        let Place::Lost(host) = place else { return false };
+        let account = members.heir_to_memory(host).and_then(|heir| self.accounts.get(&heir));
+        account.is_some_and(|account| account.journals.iter().all(|(of, _)| *of != rank))
+    }
 }
 
 /// Where a journal is cut that lacks nothing, in a rescue that began in this view.
@@ -158,6 +165,12 @@ impl Job {
         let need = need.max(super::revival::relied_on(&offers));
         let (mut present, mut possible) = (whole, whole);
         for (rank, claims) in &mut offers {
+            let post = &self.posts[rank.0 as usize];
+            if rescue.never_started(*rank, post.place, members) {
+                mark("a rank that was lost before it started lacks nothing");
+                let current = claims.iter_mut().filter(|(witness, _)| post.sources(members).any(|it| it == *witness));
+                current.for_each(|(_, claim)| claim.settled = whole);
+            }
             let own = rescue.accounts.values().flat_map(|account| &account.journals).filter(|(of, _)| of == rank);
             let mut journals: Vec<_> = claims.iter().map(|(_, claim)| (claim.journal_start, claim.settled)).collect();
             journals.extend(own.map(|(_, start)| (*start, whole)));
@@ -182,7 +195,8 @@ impl Job {
                 mark("a rank that was being restored gets its holders back");
                 post.holders = returners;
                 post.renew(Place::Waiting, Origin::Failure, view);
-                changed = true;
+                // What their journals depend on, they may be the only ones to have heard.
+                (self.canvass_from, changed) = (Some(view), true);
             }
         }
         changed

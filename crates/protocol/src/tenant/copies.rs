@@ -53,7 +53,9 @@ impl Copies {
         let live = || context.post(self.rank).live_holders(context.members).map(|holder| holder.machine);
         self.copies.retain(|machine, _| live().any(|holder| holder == *machine));
         for holder in live() {
-            gate.unsent |= self.copies.entry(holder).or_default().told.is_none();
+            if self.copies.entry(holder).or_default().told.is_none() {
+                gate.update_holders();
+            }
         }
     }
 

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::event::RankEvent;
 use crate::frame::{Call, Reply, Tally};
 use crate::gate::Gate;
+use crate::hearsay::Entry;
 use crate::host::JobHost;
 use crate::ids::*;
 use crate::journal::{Journal, Piece};
@@ -145,7 +146,7 @@ impl Tenant {
     pub fn retell_journal(&mut self, context: &Context, gate: &mut Gate) {
         self.copies = Copies::new(context, self.rank, self.epoch, &Journal::default());
         self.copies.follow_layout(context, gate);
-        gate.unsent = true;
+        gate.close();
     }
 
     /// The machines that this rank needs, beside its peers.
@@ -173,6 +174,16 @@ impl Tenant {
 
     pub fn has_crashed(&self) -> bool {
         matches!(self.life, Life::Crashed(..))
+    }
+
+    /// Takes in what the rank has recorded. True if that is anything.
+    pub fn record(&mut self, gate: &mut Gate, stamp: Stamp, bytes: &[u8], polled: u64) -> bool {
+        let (rank, epoch, start) = (self.rank, self.epoch, self.journal.end());
+        let is_news = self.journal.record(stamp, bytes, polled);
+        if is_news {
+            gate.record(Entry { rank, epoch, stamp, start, bytes, polled }, self.copies.holders());
+        }
+        is_news
     }
 
     pub fn fill_batch(&mut self, batch: Batch, pieces: &mut BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>) {
@@ -217,12 +228,12 @@ impl Tenant {
     }
 
     /// The rank's outcomes must have been collected.
-    pub fn handle_crashed(&mut self, crash: Crash, gate: &Gate) {
+    pub fn handle_crashed(&mut self, crash: Crash, gate: &mut Gate) {
         self.life = Life::Crashed(JobDecree::Crashed { rank: self.rank, epoch: self.epoch, crash }, gate.barrier());
     }
 
     /// As after a crash, the rank's streams stay open until the decree fences it, since peers go on sending till then.
-    pub fn handle_cannot_run(&mut self, context: &Context, reason: String, gate: &Gate) {
+    pub fn handle_cannot_run(&mut self, context: &Context, reason: String, gate: &mut Gate) {
         let decree = JobDecree::Unfit { machine: context.me, rank: Some((self.rank, self.epoch)), reason };
         self.life = Life::Crashed(decree, gate.barrier());
     }

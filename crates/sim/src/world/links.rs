@@ -84,7 +84,7 @@ impl World<'_> {
             self.trace(site, || format!("  to {to}: {frame:?}"));
             name_frame(frame).into_iter().for_each(|name| self.mark(site, name));
         }
-        let (packet, echo) = crate::planted::on_send(self.scenario.bug, packet);
+        let (packet, echo) = crate::planted::on_send(self.scenario.bug, from, packet);
         echo.into_iter().for_each(|echo| self.enqueue(to, from, true, 0, echo));
         if let Some(packet) = packet {
             let delay = self.link_delay(site, self.directory[&to]);
@@ -172,6 +172,8 @@ fn name_frame(frame: &JobFrame) -> Option<&'static str> {
         JobFrame::FromHost { frame: HostFrame::Query, .. } => "a holder is queried",
         JobFrame::ToHost { frame: Reply::Sealed { .. }, .. } => "a seal is answered",
         JobFrame::Outcomes { .. } => "outcomes are sent",
+        JobFrame::Rumours(_) => "a rumour is sent",
+        JobFrame::Canvassed { .. } => "a canvass is answered",
         _ => return None,
     })
 }

@@ -5,6 +5,7 @@ mod model;
 mod planted;
 mod races;
 mod rescues;
+mod rumour_model;
 mod seeds;
 
 const THREADS: usize = 8;

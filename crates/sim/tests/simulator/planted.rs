@@ -57,6 +57,15 @@ fn sending_before_outcomes_are_held_is_caught() {
 }
 
 #[test]
+fn every_way_of_losing_a_rumour_is_caught() {
+    for bug in [Bug::NoRumours, Bug::NoSecondHand, Bug::NoWarning, Bug::NoCanvassAnswers] {
+        let campaign = run_seeds(0..300, THREADS, |seed| Scenario { bug: Some(bug), ..Scenario::chatty(seed) });
+        let is_orphan = |what: &str| what.contains("not deterministic") || what.contains("diverged");
+        assert!(campaign.failures.values().any(|violation| is_orphan(&violation.what)), "{bug:?} goes unnoticed");
+    }
+}
+
+#[test]
 fn calling_a_checkpoint_saved_too_early_is_caught() {
     assert_caught(Bug::SealedAtOnce, &[Promise::Saved], |scenario| scenario);
 }

@@ -106,3 +106,29 @@ fn the_launcher_says_so_if_outcomes_are_gone_and_survivors_must_go_back() {
     assert!(marks["decree Revive"] > TIMINGS / 2);
     assert_eq!(marks["survivors go back"], marks["decree Revive"]);
 }
+
+#[test]
+fn a_rank_crashes_while_both_of_its_holders_are_away() {
+    let scenario = |seed| {
+        let holders = Burst(vec![Pause(COPYSET[1], 4_000), Pause(COPYSET[2], 4_000)]);
+        let mut scenario = Scenario::plain(seed, 12, 12).with(At(5_000 + 7 * seed), holders);
+        let program = &mut scenario.jobs[0].program;
+        (program.clock_rate, program.pace, program.rounds, program.pipeline) = (100, 100, 150, seed % 2 == 0);
+        scenario.delays.transfer = 600;
+        let exposed = When::After { mark: "decree Testify", count: 2 + seed % 3, delay: 10 * seed };
+        scenario.with(exposed, KillRank(RANK))
+    };
+    assert_nobody_else_goes_back(scenario, "decree Unrestorable");
+}
+
+#[test]
+fn the_last_of_a_copyset_stops_just_as_it_is_given_anothers_rank() {
+    let scenario = |seed| {
+        let holders = Burst(vec![Pause(COPYSET[1], 6_000), Pause(COPYSET[2], 6_000)]);
+        let soon = When::After { mark: "decree Testify", count: 1 + seed % 4, delay: seed % 30 };
+        let mut scenario = Scenario::plain(seed, 7, 7).with(At(5_000 + 7 * seed), holders);
+        scenario.delays.transfer = 600;
+        scenario.with(soon, Pause(COPYSET[0], 6_000))
+    };
+    assert_nobody_else_goes_back(scenario, "a rank that was lost before it started lacks nothing");
+}

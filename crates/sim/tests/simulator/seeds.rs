@@ -7,7 +7,11 @@ use std::path::Path;
 use crate::THREADS;
 
 /// These are reached in fewer than one seed in a thousand. `make simulate` shows how often.
-const TOO_RARE: [&str; 2] = ["a holder borrows a journal", "output has relied on outcomes that no disk has"];
+const TOO_RARE: [&str; 3] = [
+    "a rank that was lost before it started lacks nothing",
+    "a holder borrows a journal",
+    "output has relied on outcomes that no disk has",
+];
 
 /// The names in every call of `mark` under `path`.
 fn marks_in(path: &Path, marks: &mut BTreeSet<String>) {
@@ -31,6 +35,13 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
     assert!(marks.len() > TOO_RARE.len());
     marks.retain(|mark| !campaign.marks.contains_key(mark.as_str()) && !TOO_RARE.contains(&mark.as_str()));
     assert!(marks.is_empty(), "no seed reached {marks:?}");
+}
+
+#[test]
+fn outcomes_on_their_way_survive_faults_among_neighbours() {
+    let campaign = run_seeds(0..1_000, THREADS, Scenario::chatty);
+    assert!(campaign.failures.is_empty(), "to see why, trace a seed with --chatty\n{:#?}", campaign.failures);
+    assert!(campaign.marks["a holder learns of an outcome from an inquest"] > 300);
 }
 
 #[test]

@@ -1,0 +1,96 @@
+//! Passing outcomes on with whatever depends on them.
+//!
+//! The rule: whoever has an outcome, or bytes that depend on one, has all outcomes that led to it and are not held. So
+//! ahead of each frame with either goes all that this machine has heard and that peer has not been told. Then what the
+//! survivors of any loss know between them fits together, and includes all that they depend on.
+
+use std::collections::BTreeMap;
+
+use crate::context::Context;
+use crate::frame::{HostFrame, JobFrame, Reply, StreamFrame};
+use crate::hearsay::{Hearsay, Rumour};
+use crate::ids::*;
+use crate::marks::mark;
+
+#[derive(Default)]
+pub(crate) struct Grapevine {
+    /// This machine's own outcomes are among it, once they may travel.
+    pub hearsay: Hearsay,
+    /// By peer and origin, where the rumour ends that the peer is known to have.
+    told: BTreeMap<MachineId, BTreeMap<MachineId, Offset>>,
+    /// Every outcome that is stamped below this is held.
+    settled: Stamp,
+}
+
+/// Output is not among these, since it waits until its outcomes are on disk.
+fn depends_on_outcomes(frame: &JobFrame) -> bool {
+    match frame {
+        JobFrame::Stream { stream, frame: StreamFrame::Data { .. }, .. } => stream.to != Rank::LAUNCHER,
+        JobFrame::Outcomes { .. } | JobFrame::Lend { .. } => true,
+        JobFrame::FromHost { frame: HostFrame::Handover(_), .. } => true,
+        JobFrame::ToHost { frame: Reply::Estate(_), .. } => true,
+        _ => false,
+    }
+}
+
+/// Whether anybody may yet need what `origin` has told. What an inquest has not found, nothing depends on.
+fn matters(context: &Context, origin: MachineId) -> bool {
+    context.members.is_live(origin) || context.job.has_inquest(origin)
+}
+
+impl Grapevine {
+    pub fn handle_rumours(&mut self, context: &Context, from: MachineId, rumours: &[Rumour]) {
+        let told = self.told.entry(from).or_default();
+        for rumour in rumours.iter().filter(|rumour| rumour.stamp >= self.settled && matters(context, rumour.origin)) {
+            let end = told.entry(rumour.origin).or_default();
+            *end = rumour.end().max(*end);
+            self.hearsay.hear(rumour);
+        }
+    }
+
+    /// Puts rumours ahead of the frames that are about to leave.
+    pub fn escort(&mut self, context: &mut Context) {
+        if self.hearsay.is_empty() {
+            return;
+        }
+        let (me, mut escorted) = (context.me, Vec::new());
+        context.precede(|peer, frame| {
+            if peer == me || !depends_on_outcomes(frame) || escorted.contains(&peer) {
+                return None;
+            }
+            escorted.push(peer);
+            let (told, mut news) = (self.told.entry(peer).or_default(), Vec::new());
+            for rumour in self.hearsay.rumours().filter(|rumour| rumour.origin != peer) {
+                let end = told.entry(rumour.origin).or_default();
+                if *end < rumour.end() {
+                    news.push(rumour.after(std::mem::replace(end, rumour.end())));
+                    if rumour.origin != me {
+                        mark("a rumour is passed on");
+                    }
+                }
+            }
+            (!news.is_empty()).then_some(JobFrame::Rumours(news))
+        });
+    }
+
+    /// A roll call has found every outcome held that is stamped below `settled`.
+    pub fn settle(&mut self, settled: Stamp) {
+        if settled > self.settled {
+            self.settled = settled;
+            self.hearsay.retain(|rumour| rumour.stamp >= settled);
+        }
+    }
+
+    pub fn forget_departed(&mut self, context: &Context) {
+        self.hearsay.retain(|rumour| matters(context, rumour.origin));
+        self.told.retain(|peer, told| {
+            told.retain(|origin, _| matters(context, *origin));
+            context.members.is_live(*peer)
+        });
+    }
+
+    /// What is left for a machine that has been given up. The journals that it keeps may depend on it.
+    pub fn into_memory(self) -> Grapevine {
+        Grapevine { told: BTreeMap::new(), ..self }
+    }
+}

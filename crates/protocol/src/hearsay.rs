@@ -1,0 +1,111 @@
+//! Outcomes that are not known to be at their holders, as other machines have them.
+//!
+//! Each machine writes the outcomes that it lets travel one after another, and a *rumour* is a stretch of that text. Those
+//! who pass it on never look inside. Only the holders of a lost machine read it.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+use crate::ids::*;
+
+/// What one rank added to its journal at one collection.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry<'a> {
+    pub rank: Rank,
+    pub epoch: Epoch,
+    pub stamp: Stamp,
+    /// Where the bytes go in the journal.
+    pub start: Offset,
+    #[serde(with = "serde_bytes", borrow)]
+    pub bytes: &'a [u8],
+    pub polled: u64,
+}
+
+impl Entry<'_> {
+    pub(crate) fn append_to(&self, text: &mut Vec<u8>) {
+        *text = postcard::to_extend(self, std::mem::take(text)).expect("a vector has room");
+    }
+}
+
+/// A stretch of one machine's entries. It begins and ends at cuts that are consistent across the machine's ranks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rumour {
+    pub origin: MachineId,
+    /// The entries before this are at the holders. Those from here to `start` have been told before.
+    pub held: Offset,
+    pub start: Offset,
+    #[serde(with = "serde_bytes")]
+    pub text: Vec<u8>,
+    /// No entry has a later stamp.
+    pub stamp: Stamp,
+}
+
+impl Rumour {
+    pub fn end(&self) -> Offset {
+        self.start + self.text.len() as u64
+    }
+
+    pub(crate) fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let mut rest = Some(&self.text[..]);
+        std::iter::from_fn(move || {
+            let (entry, after) = postcard::take_from_bytes(rest.filter(|rest| !rest.is_empty())?).expect("it is whole");
+            rest = Some(after);
+            Some(entry)
+        })
+    }
+
+    /// The part from `offset` on.
+    pub(crate) fn after(&self, offset: Offset) -> Rumour {
+        let start = offset.max(self.start);
+        Rumour { start, text: self.text[(start - self.start) as usize..].to_vec(), ..*self }
+    }
+
+    pub(crate) fn forget_before(&mut self, held: Offset) {
+        if held > self.start {
+            self.text.drain(..((held - self.start) as usize).min(self.text.len()));
+            (self.held, self.start) = (held, held);
+        }
+    }
+}
+
+/// All that somebody has heard, and does not know to be held: one rumour for each origin.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Hearsay(BTreeMap<MachineId, Rumour>);
+
+impl Hearsay {
+    pub fn hear(&mut self, rumour: &Rumour) {
+        self.hear_until(rumour, rumour.end());
+    }
+
+    pub fn hear_until(&mut self, rumour: &Rumour, end: Offset) {
+        if end <= rumour.start && !self.0.contains_key(&rumour.origin) {
+            return;
+        }
+        let known =
+            self.0.entry(rumour.origin).or_insert_with(|| Rumour { origin: rumour.origin, ..Rumour::default() });
+        // What was told before and is not here has been forgotten, and so is held.
+        known.forget_before(if rumour.start > known.end() { rumour.start } else { rumour.held });
+        let news = (known.end() - rumour.start) as usize..end.saturating_sub(rumour.start) as usize;
+        known.text.extend_from_slice(rumour.text.get(news).unwrap_or_default());
+        known.stamp = known.stamp.max(rumour.stamp);
+        if known.text.is_empty() {
+            self.0.remove(&rumour.origin);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn rumours(&self) -> impl Iterator<Item = &Rumour> {
+        self.0.values()
+    }
+
+    pub fn take(&mut self, origin: MachineId) -> Option<Rumour> {
+        self.0.remove(&origin)
+    }
+
+    pub fn retain(&mut self, keeps: impl Fn(&Rumour) -> bool) {
+        self.0.retain(|_, rumour| keeps(rumour));
+    }
+}
