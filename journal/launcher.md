@@ -58,13 +58,35 @@ So the launcher gives the files to the seats, and every machine fetches them fro
 job. They lie in each agent's own folder, at different paths, and the restorer is told where to look. Inputs need no
 staging, since they are read through the launcher.
 
-## Tried by hand
+A script runs at the launcher and names its program by the launcher's path, so the rank looks for a staged file of that
+name first. Nothing can tell beforehand which program a script will start or what `dlopen` will load, so the user names
+them with `--stage-also`.
 
-These need daemons that `make test` should not install on anybody's machine.
+## Cuts without privileges
 
-- `promtool check metrics` from Debian 12 passes on a working agent's metrics.
-- Debian 12's Slurm, on one host, ran `deploy/slurm/agent.sbatch` as an array of three under `ocean`. `scontrol requeue`
-  of one signalled its ranks too, which were restored; the element later rejoined and took ranks back. SIGTERM to the
-  batch shell alone moved ranks with no replay. The output equalled an undisturbed run's.
-- The report was read in Chromium for a real run with 62 losses, and for made-up events of 16,000 ranks and 3,338 losses
-  in 72 hours. Those were 187 MB, and gave a page of 389 kB in 1.6 s.
+`chaos` could not cut the network, since a local pool's agents share the loopback device and one store.
+
+| Option | Why not, or why |
+| --- | --- |
+| Namespaces and `nft`, as in the tests | Needs user namespaces and two programs that `dist/` does not ship, and gives no delay. |
+| A switch in the agent that drops frames | Test code in the data path, and etcd would not be cut. |
+| **A relay before each machine's three ports** | Chosen. The agent is unchanged: it listens on one loopback address and advertises another. |
+
+The relay learns who is calling from `/proc/net/tcp` and the agents' descriptors, and only once a line is damaged. Such a
+pool runs etcd: a seat that was cut off but still reached the embedded store could have had all the others given up,
+which no real cut allows. A relay cuts a stream, not packets, so after a one-way cut the other direction goes on for ever,
+where TCP would stall for want of acknowledgements. It cannot lose single packets either. The system tests do both.
+
+## Beside a site's own programs
+
+`make site-check` needs root and daemons that `make test` should not install on anybody's machine.
+
+- **Slurm.** The first run failed. Agents that listened on `0.0.0.0` gave the pool their host's name, which the other
+  machines could not resolve, so they joined and were lost over and over. They now give their address towards `--join`.
+- **The report** is laid out by Chromium, and a script in the page counts overlapping labels. I looked at a real run with
+  40 losses, and at made-up events of 16,000 ranks and 3,699 losses in 72 hours, which fit in 2,000 pixels.
+
+## The version
+
+The protocol's version was a constant that stayed 1 through every change of the packets. It is now a checksum of the
+sources of `protocol`, `wire` and `net`. That also refuses builds that differ by a comment, which costs only a reinstall.

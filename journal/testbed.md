@@ -61,3 +61,22 @@ causes are inferred from where the silence began, and shown only in a few lines 
   processes, had not finished its 15 s loop after 60 s; with the thread leaving the idle class first, its worst
   wait was 44 ms. A thread can still lose the processor while holding a lock in mid-transfer, but there it is
   lifted within 0.8 s.
+
+## What a second pass over the promises found
+
+Zones, memory, stale copies, clock jumps, a slow machine, strangers and a large drain had no test with real processes.
+
+- A machine with free slots but no memory was counted as room, so after a loss the job paused although the others could
+  have taken more than their slots. Shares are now worked out again without the machines that memory limits.
+- The clocks of agents are moved by a preloaded library. etcd is written in Go and does not use libc, so its clocks are not.
+
+## Fuzzing
+
+`make fuzz`, ten minutes each on one core of a busy host. None crashed.
+
+| Target | Decodes | Inputs |
+| --- | --- | --- |
+| `decode` | Images | 22,476,407 |
+| `framing` | A link's frames | 233,380 |
+| `port` | What a stranger or a peer sends to the port | 682,538 |
+| `messages` | Packets, decrees, requests, responses and programs | 11,001,187 |

@@ -1,6 +1,7 @@
 //! This agent's dealings with the ledger: its seat, if the pool gives it one, and finding the pool when it has none.
 
 use holdfast_coordinators::{Backend, Event, Ledger, Seat};
+use holdfast_net::AskError;
 use holdfast_protocol::pool::{Decree, MachineSpec};
 use holdfast_protocol::{Annals, Era, Kinship, Machine, MachineId, Millis, Standing, View};
 use holdfast_wire::{Response, Scout, Survey, decode, encode, random_id};
@@ -173,6 +174,12 @@ impl Coordination {
         answer: Result<Survey, holdfast_wire::Error>,
         now: Millis,
     ) -> bool {
+        if let Err(holdfast_wire::Error::Ask(refusal @ (AskError::WrongSecret | AskError::WrongVersion { .. }))) =
+            &answer
+            && machine.lineage().length() == 0
+        {
+            self.complain(format!("cannot join the pool that --join names: {refusal}"));
+        }
         let Ok(survey) = answer.inspect_err(|error| tracing::debug!(address, %error, "no answer")) else {
             return false;
         };

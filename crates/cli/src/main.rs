@@ -68,3 +68,19 @@ fn first_paragraph(error: &clap::Error) -> String {
     let lines = text.trim_start_matches("error: ").lines().take_while(|line| !line.is_empty());
     lines.map(str::trim).collect::<Vec<_>>().join(" ")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_verb_has_examples_that_it_accepts() {
+        for verb in Arguments::command().get_subcommands() {
+            let examples = verb.get_after_help().unwrap_or_else(|| panic!("{verb} has no example")).to_string();
+            for example in examples.lines().filter(|line| line.starts_with("  holdfast ")) {
+                let words = example.split_whitespace().take_while(|word| *word != ">");
+                assert!(Arguments::try_parse_from(words).is_ok(), "{example}");
+            }
+        }
+    }
+}

@@ -9,8 +9,11 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
 const MAGIC: &[u8; 8] = b"HOLDFAST";
-/// Covers everything that crosses the port, the callers' frames included.
-pub(crate) const VERSION: u32 = 1;
+/// Covers everything that crosses the port, the callers' frames included: see `build.rs`.
+pub(crate) const VERSION: u32 = match u32::from_str_radix(env!("PROTOCOL_VERSION"), 16) {
+    Ok(version) => version,
+    Err(_) => panic!("the build script gives a number"),
+};
 
 pub(crate) const GREETING_LEN: usize = MAGIC.len() + 4 + 16;
 const BODY_LEN: usize = 1 + 7 * 8;

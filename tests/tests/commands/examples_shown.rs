@@ -10,7 +10,7 @@ use holdfast_testbed::site::Site;
 const COMMANDS: [&str; 7] = ["holdfast ", "make ", "mkdir ", "mpi", "etcdctl ", "bench/run ", "tar "];
 
 /// What stands for the documents' machines, folders and sizes here.
-const STAND_INS: [(&str, &str); 17] = [
+const STAND_INS: [(&str, &str); 18] = [
     ("A,B,C", "$POOL"),
     (" a:7400", " $POOL"),
     ("head:7400", "$POOL"),
@@ -24,6 +24,7 @@ const STAND_INS: [(&str, &str); 17] = [
     ("-n 1024", "-n 4"),
     ("-n 16000", "-n 4"),
     ("--min-machines 32", "--min-machines 3"),
+    ("--slots 16", "--slots 16 --name $1"),
     ("1010", "3"),
     ("--profile main --steps 2000", "--profile small --steps 100"),
     ("--profile main --steps 100", "--profile small --steps 10"),

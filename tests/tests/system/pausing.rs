@@ -44,6 +44,11 @@ fn with_most_coordinators_cut_off_nothing_is_remapped() {
     seats[..3].iter().for_each(|seat| trial.pool.isolate(seat));
     assert!(pause(&mut trial).contains("majority"));
     assert_eq!(trial.job.history().restorations().count(), 0);
+    let status = trial.pool.status().expect("the other agents answer");
+    assert!(
+        !status.majority && status.jobs[0].reason.as_ref().is_some_and(|why| why.contains("majority")),
+        "{status:?}"
+    );
     trial.pool.heal();
     resume_and_finish(trial);
 }

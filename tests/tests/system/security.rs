@@ -30,7 +30,8 @@ fn a_stranger_can_neither_command_nor_join_a_pool_and_other_users_cannot_read_it
         command.args(arguments.split(' ')).env_remove("HOLDFAST_TOKEN_FILE");
         site.start("stranger", command.envs(secret.map(|file| ("HOLDFAST_TOKEN_FILE", site.path(file)))))
     };
-    let _intruder = stranger(Some("guess"), format!("agent --listen 198.18.0.1:7400 --data-dir disk --join {pool}"));
+    let mut intruder = stranger(Some("guess"), format!("agent --listen 198.18.0.1:7400 --data-dir disk --join {pool}"));
+    intruder.until("it said why it cannot join", |agent| agent.stderr().contains("different secret"));
     for secret in [Some("guess"), None] {
         for (verb, rest) in [("status", "--json"), ("cancel", "1"), ("drain", "m1"), ("run", "-n 1 touch intruded")] {
             let refusal = stranger(secret, format!("{verb} --pool {pool} {rest}")).finish();

@@ -14,7 +14,7 @@ const LOOKS_WITHOUT_LAUNCHER: u32 = 20;
 
 /// Print all that a job has printed so far
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  holdfast logs --rank 12 --stderr --follow 3")]
+#[command(after_help = "Example:\n  holdfast logs --pool a:7400 --rank 12 --stderr --follow 3")]
 pub struct Logs {
     #[command(flatten)]
     pool: PoolOptions,

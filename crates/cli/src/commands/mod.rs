@@ -27,28 +27,43 @@ use crate::launch::exit_code;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Run(run::Run),
+    #[command(after_help = "Example:\n  holdfast attach --pool a:7400 3 > model.out")]
     Attach(attach::Attach),
+    #[command(after_help = "Example:\n  holdfast restart --pool a:7400 /shared/run7")]
     Restart(restart::Restart),
     Logs(logs::Logs),
+    #[command(after_help = "Example:\n  holdfast jobs --pool a:7400 --all --json")]
     Jobs(jobs::Jobs),
     /// End jobs, and delete their checkpoints
+    #[command(after_help = "Example:\n  holdfast cancel --pool a:7400 3 4")]
     Cancel(jobs::Chosen),
     /// Stop jobs where they are. They keep their machines and memory, and use no processor
+    #[command(after_help = "Example:\n  holdfast suspend --pool a:7400 3")]
     Suspend(jobs::Chosen),
     /// Let suspended jobs go on
+    #[command(after_help = "Example:\n  holdfast resume --pool a:7400 3")]
     Resume(jobs::Chosen),
+    #[command(after_help = "Example:\n  holdfast status --pool a:7400,b:7400 --json")]
     Status(status::Status),
+    #[command(after_help = "Example:\n  holdfast top --pool a:7400")]
     Top(top::Top),
     Report(report::Report),
     Plan(plan::Plan),
     Check(check::Check),
     Chaos(chaos::Chaos),
+    #[command(after_help = "Example:\n  holdfast doctor --pool a:7400")]
     Doctor(doctor::Doctor),
     Agent(agent::Agent),
+    #[command(after_help = "Example:\n  holdfast init --pool a:7400,b:7400,c:7400")]
     Init(init::Init),
+    #[command(after_help = "Example:\n  holdfast drain --pool a:7400 m7 m8")]
     Drain(drain::Drain),
+    #[command(after_help = "Example:\n  holdfast rebuild --pool a:7400,b:7400")]
     Rebuild(rebuild::Rebuild),
     /// Print a script that completes this command in a shell
+    #[command(
+        after_help = "Example:\n  holdfast completions bash > ~/.local/share/bash-completion/completions/holdfast"
+    )]
     Completions {
         shell: clap_complete::Shell,
     },
