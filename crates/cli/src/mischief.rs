@@ -14,7 +14,7 @@ use crate::wiring::Damage;
 const NOTICING_TIME: Duration = Duration::from_secs(30);
 /// The shortest notice that clouds give.
 const DRAINING_TIME: Duration = Duration::from_secs(30);
-/// Long enough for the pool to have to act on it.
+/// The least that a fault of the network lasts.
 const DAMAGE_TIME: Duration = Duration::from_secs(5);
 /// Long enough to see the job stand still after the 15 s in which it must pause.
 const OUTAGE_TIME: Duration = Duration::from_secs(19);
@@ -179,6 +179,11 @@ impl<'a> Mischief<'a> {
             victims.truncate(victims.len().div_ceil(2));
         } else if fault == Fault::Cut {
             others.retain(|other| other != machine);
+            // One with ranks if there is any, since a spare may have nothing to say to this one.
+            let is_busy = |other: &String| !self.tally.ranks_on(other).is_empty();
+            if others.iter().any(is_busy) {
+                others.retain(is_busy);
+            }
             others = Vec::from_iter(self.random.choice(others));
         }
         let pairs = victims.iter().flat_map(|victim| others.iter().map(move |other| (victim.clone(), other.clone())));
@@ -189,7 +194,7 @@ impl<'a> Mischief<'a> {
 
     /// The launcher still reaches every machine, so that it hears whatever a replaced process has to say.
     fn disturb_network(&mut self, fault: Fault, machine: &str) {
-        let lines = self.lines(fault, machine);
+        let (lines, losses) = (self.lines(fault, machine), self.tally.losses);
         let damage = if fault == Fault::Slow { Damage::Slow(DELAY) } else { Damage::Cut };
         let mut spell = |most| Duration::from_millis(self.random.u64(..most));
         let spells = match fault {
@@ -204,6 +209,10 @@ impl<'a> Mischief<'a> {
                 .iter()
                 .for_each(|wiring| lines.iter().for_each(|(from, to)| wiring.damage(from, to, damage)));
             self.linger(damaged);
+            // The pool takes longest over a quarrel between two, and never notices one between two that do not talk.
+            if matches!(fault, Fault::Isolate | Fault::Deaf | Fault::Mute | Fault::Cut) {
+                self.wait(NOTICING_TIME - DAMAGE_TIME, |tally| tally.losses > losses);
+            }
             if index + 1 == spells.len() {
                 self.records.send(Record::now(Event::Mended { fault: fault.name() })).ok();
             }
