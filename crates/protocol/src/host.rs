@@ -126,7 +126,7 @@ pub trait Storage {
     /// Gets a manifest's parcels into memory for `start`. If an earlier fetch for this rank has succeeded and not been
     /// discarded, the logs go on from its. Unless `urgent`, it gives way to ranks. Answered by [`Report::Fetched`].
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool);
-    /// A hint that ranks are about to be restored somewhere, which the whole job waits for.
+    /// A hint to hold back transfers that can wait, for a moment: ranks are being restored, or replay here.
     fn give_way(&mut self) {}
     /// Like `fetch`, from the archive that the job was restarted from.
     fn fetch_seed(&mut self, rank: Rank);

@@ -367,7 +367,7 @@ impl Share {
         frame: HostFrame,
     ) {
         match frame {
-            HostFrame::Offer(parcel) => self.keep.handle_offer(rank, parcel),
+            HostFrame::Offer(parcel) => self.keep.handle_offer(context, host, rank, from, parcel),
             HostFrame::Seal { number, manifest, source, generation } => {
                 self.keep.handle_seal(context, host, rank, (number, source), *manifest, generation);
             }
@@ -543,8 +543,8 @@ impl Share {
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
             self.keep.take_inventory(context, self.streams.depends_on_departed(context));
         }
-        if !self.is_replaying() {
-            self.keep.take_offers(context, host);
+        if self.is_replaying() && !self.keep.is_pressed() && !self.tenants.values().any(Tenant::is_sealing_alone) {
+            host.give_way();
         }
         self.keep.advance(context, host);
         if !self.has_orphans(context) {

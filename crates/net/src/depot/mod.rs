@@ -135,7 +135,7 @@ impl Depot {
         self.0.start_pulls();
     }
 
-    /// Has the pulls that are not urgent stand still for a moment, and leave disks and the network to those that are.
+    /// Has the transfers that are not urgent stand still for a moment, and leave disks and the network to those that are.
     pub fn give_way(&self) {
         self.0.right_of_way.grant();
     }
@@ -172,7 +172,7 @@ impl Depot {
         let shared = self.0.clone();
         // Any failure closes the connection, which tells the puller.
         let _ = worker::spawn("depot-serve", move || {
-            let _ = server::serve(&mut stream.0, &shared.turnstile, |name| shared.find(name));
+            let _ = server::serve(&mut stream.0, &shared.turnstile, &shared.right_of_way, |name| shared.find(name));
         });
     }
 }
@@ -267,9 +267,9 @@ impl Shared {
     fn drain(&self, pull: &Pull, supply: &mut Supply, sink: &File) -> Result<u64, PullError> {
         let polite_until = pace::polite_until(pull.urgent, pull.asked.elapsed(), supply.length());
         supply.drain(&pull.name, (sink, pull.into), polite_until, || {
-            if !pull.urgent {
-                self.right_of_way.wait();
-            }
+            // The server gives up on a puller that takes nothing for long.
+            let until = Instant::now() + server::PATIENCE / 4;
+            while !pull.urgent && self.right_of_way.wait() && Instant::now() < until {}
             puller::check(&pull.cancelled)
         })
     }

@@ -38,10 +38,11 @@ impl RightOfWay {
         self.until_millis.store((self.origin.elapsed() + GIVE_WAY_FOR).as_millis() as u64, Relaxed);
     }
 
-    pub fn wait(&self) {
-        std::thread::sleep(
-            Duration::from_millis(self.until_millis.load(Relaxed)).saturating_sub(self.origin.elapsed()),
-        );
+    /// Sleeps until the moment is over. False if there was none; it may have been prolonged otherwise.
+    pub fn wait(&self) -> bool {
+        let left = Duration::from_millis(self.until_millis.load(Relaxed)).saturating_sub(self.origin.elapsed());
+        std::thread::sleep(left);
+        !left.is_zero()
     }
 }
 

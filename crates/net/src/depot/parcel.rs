@@ -89,6 +89,10 @@ impl Parcel {
         }
     }
 
+    pub fn is_stored(&self) -> bool {
+        matches!(self.contents, Contents::Stored(_))
+    }
+
     pub fn withdraw(&self) {
         self.withdrawn.store(true, Ordering::SeqCst);
     }

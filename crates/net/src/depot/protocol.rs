@@ -1,7 +1,7 @@
 //! What is said on a bulk connection, after the handshake.
 //!
 //! The puller sends an [`Order`]. The server answers `Queued` any number of times, then `Length`, then the bytes in
-//! steps with `Step` before each. Once the puller has them all it sends one byte, and only then does the server send
+//! steps with `Step` before each, and perhaps `Queued` between them. Once the puller has them all it sends one byte, and only then does the server send
 //! `Checksum`: until that moment the kernel may still read the publisher's pages, so only then can the server know that
 //! they were not withdrawn too early. `Missing` or `Corrupt` may stand in for any answer, and ends the transfer.
 

@@ -110,9 +110,12 @@ impl<'a> Remote<'a> {
         if bytes.is_empty() {
             return Ok(());
         }
-        match self.answer()? {
-            Answer::Step => self.read(bytes),
-            other => Err(other.into_error()),
+        loop {
+            match self.answer()? {
+                Answer::Queued => check(self.cancelled)?,
+                Answer::Step => return self.read(bytes),
+                other => return Err(other.into_error()),
+            }
         }
     }
 

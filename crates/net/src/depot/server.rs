@@ -8,6 +8,7 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use super::direct::Aligned;
+use super::pace::RightOfWay;
 use super::parcel::{Checksum, Parcel, STEP};
 use super::protocol::{Answer, Order, QUEUED_EVERY};
 use super::{PullError, pace};
@@ -17,7 +18,7 @@ use crate::worker::{self, lock};
 /// Transfers that are not urgent and are served at once.
 const SERVING_MAX: usize = 4;
 /// How long a puller may take nothing. It is longer than the puller's own patience, as it covers the puller's disk.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Lets a few transfers run at a time, in order of arrival.
 #[derive(Default)]
@@ -61,6 +62,7 @@ impl Drop for Ticket<'_> {
 pub(super) fn serve(
     stream: &mut Channel<TcpStream>,
     turnstile: &Turnstile,
+    right_of_way: &RightOfWay,
     find: impl FnOnce(&str) -> Result<Arc<Parcel>, PullError>,
 ) -> io::Result<()> {
     stream.stream.set_nonblocking(false)?;
@@ -85,6 +87,10 @@ pub(super) fn serve(
     worker::repeat(pace::polite_until(order.urgent, order.age + arrived.elapsed(), parcel.length), || {
         if offset == parcel.length || parcel.is_withdrawn() {
             return Ok(false);
+        }
+        // Whoever wants a stored parcel is short of a copy.
+        if !order.urgent && !parcel.is_stored() && right_of_way.wait() {
+            return Answer::Queued.write(stream).map(|()| true);
         }
         let length = (parcel.length - offset).min(STEP as u64) as usize;
         let buffer = &mut buffer[..length];

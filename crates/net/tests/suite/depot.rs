@@ -176,6 +176,29 @@ fn a_server_that_falls_silent_fails_its_whole_queue_at_once_and_holds_up_no_othe
 }
 
 #[test]
+fn a_server_that_gives_way_holds_a_pull_past_its_patience_but_not_an_urgent_one_or_a_repair() {
+    let (owner, holder, bytes) = (Machine::new(), Machine::new(), noise(1, 2 * MB));
+    owner.publish("image", &bytes);
+    owner.store("copy", &bytes);
+    let until = Instant::now() + Duration::from_secs(4);
+    std::thread::scope(|scope| {
+        let depot = &owner.depot;
+        depot.give_way();
+        scope.spawn(move || {
+            while Instant::now() < until {
+                depot.give_way();
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        });
+        holder.depot.pull("image", owner.origin(), Place::Disk, false);
+        assert!(holder.pull("copy", owner.origin(), Place::Memory).unwrap() == bytes);
+        holder.depot.pull("image", owner.origin(), Place::Memory, true);
+        assert_eq!(holder.next().into, Place::Memory);
+        assert!(holder.next().result.is_ok() && Instant::now() >= until);
+    });
+}
+
+#[test]
 fn a_busy_server_queues_pulls_past_their_patience_but_serves_urgent_ones_at_once() {
     let owner = Machine::new();
     owner.publish("slow", &noise(1, 600_000));

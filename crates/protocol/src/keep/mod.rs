@@ -75,8 +75,6 @@ pub(crate) struct Keep {
     pub last_rumours: Vec<Rumour>,
     /// In which revival, of which rank and to whom a journal has been sent.
     lent: BTreeSet<(View, Rank, MachineId)>,
-    /// The ranks whose offers have not been taken up.
-    offers: BTreeSet<Rank>,
     stored: BTreeSet<Parcel>,
     storing: BTreeSet<Parcel>,
     /// More has changed than journals growing, so the records must be written afresh.
@@ -221,20 +219,23 @@ impl Keep {
         }
     }
 
-    pub fn handle_offer(&mut self, rank: Rank, parcel: Parcel) {
+    pub fn handle_offer(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        rank: Rank,
+        from: MachineId,
+        parcel: Parcel,
+    ) {
         if let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host.is_some()) {
-            (estate.offered, self.tidy) = (Some(parcel), false);
-            self.offers.insert(rank);
+            estate.offered = Some(parcel);
+            self.store(context, storage, parcel, from);
         }
     }
 
-    /// Starts on the images that have been offered.
-    pub fn take_offers(&mut self, context: &Context, storage: &mut dyn Storage) {
-        for rank in std::mem::take(&mut self.offers) {
-            if let Some(&Estate { offered: Some(parcel), host: Some((_, from)), .. }) = self.estates.get(&rank) {
-                self.store(context, storage, parcel, from);
-            }
-        }
+    /// Whether a checkpoint is on its way here that waits for no generation: a repair, or one that goes alone.
+    pub fn is_pressed(&self) -> bool {
+        self.estates.values().any(|estate| estate.seal.as_ref().is_some_and(|seal| seal.generation.is_none()))
     }
 
     pub fn handle_seal(

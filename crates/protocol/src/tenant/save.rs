@@ -40,7 +40,7 @@ impl Tenant {
             && (self.draft.as_ref().is_some_and(|draft| draft.packed.is_some()) || !self.can_repair(context))
     }
 
-    pub(super) fn is_sealing_alone(&self) -> bool {
+    pub fn is_sealing_alone(&self) -> bool {
         self.draft.as_ref().and_then(|draft| draft.packed.as_ref()).is_some_and(|packed| packed.generation.is_none())
     }
 
