@@ -58,9 +58,10 @@ impl Dial {
         self.stage == Stage::AwaitingWelcome
     }
 
-    pub fn say_hello(&mut self, key: &Key, hello: Note, now: Instant) -> io::Result<()> {
+    /// The wait for the welcome doubles with each of the `unwelcomed` hellos before, or a slow peer would never be reached.
+    pub fn say_hello(&mut self, key: &Key, hello: Note, unwelcomed: u32, now: Instant) -> io::Result<()> {
         (self.stage, self.filled) = (Stage::AwaitingWelcome, 0);
-        self.deadline = now + WELCOME_PATIENCE + now.saturating_duration_since(self.started);
+        self.deadline = now + WELCOME_PATIENCE * (1 << unwelcomed.min(3)) + now.saturating_duration_since(self.started);
         self.socket.write_whole(&key.seal(&self.greetings, Author::Dialer, hello))
     }
 

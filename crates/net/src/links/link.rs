@@ -23,6 +23,8 @@ use crate::tcp_info::TcpInfo;
 /// Twice as long as a kernel delays an acknowledgement.
 const DEAF_AFTER: Duration = Duration::from_millis(80);
 const STALL_AFTER: Duration = Duration::from_secs(1);
+/// If the peer's kernel has our bytes, the peer is probably only busy, and a handshake would make it busier.
+const BUSY_STALL_AFTER: Duration = Duration::from_secs(8);
 /// An acknowledgement waits this long for a frame to ride on, unless it covers `ACKNOWLEDGE_BYTES`.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(200);
 const ACKNOWLEDGE_BYTES: u64 = 64 << 10;
@@ -85,6 +87,8 @@ pub(super) struct Link {
     next_dial: Option<Instant>,
     /// Dials since the last connection.
     attempts: usize,
+    /// Those of them that were greeted, and then not welcomed in time.
+    unwelcomed: u32,
     /// Refusals in a row, and how many it takes to have tried all that the address stands for.
     refusals: usize,
     candidates: usize,
@@ -105,6 +109,7 @@ impl Link {
             dials: Vec::new(),
             next_dial: None,
             attempts: 0,
+            unwelcomed: 0,
             refusals: 0,
             candidates: 0,
             dirty: false,
@@ -190,6 +195,7 @@ impl Link {
 
     pub fn tick(&mut self, node: &mut Node, mut address: Option<&mut Address>, now: Instant) {
         for dial in self.dials.extract_if(.., |dial| now >= dial.deadline) {
+            self.unwelcomed += u32::from(dial.has_said_hello());
             node.sockets.release(dial.socket);
             self.refusals = 0;
         }
@@ -198,7 +204,9 @@ impl Link {
             connection.writer.header_wanted |= passed(connection.owing_since, ACKNOWLEDGE_AFTER);
             connection.writer.probe_wanted |=
                 !node.listens && connection.waiting_since.is_none() && now >= connection.heard + PROBE_AFTER;
-            if passed(connection.waiting_since, STALL_AFTER) {
+            let is_deaf = || TcpInfo::of(&connection.socket.channel.stream).is_unacknowledged_for(DEAF_AFTER);
+            let since = connection.waiting_since;
+            if passed(since, STALL_AFTER) && (passed(since, BUSY_STALL_AFTER) || is_deaf()) {
                 match &mut address {
                     Some(address) => self.dial(node, address, now),
                     // Closing is the only way to make the peer dial.
@@ -279,7 +287,7 @@ impl Link {
                 // The old connection ends here, so the position in the hello stays true until the welcome.
                 self.close(node);
                 let hello = self.note(node, Kind::Link);
-                match dial.say_hello(&node.key, hello, now) {
+                match dial.say_hello(&node.key, hello, self.unwelcomed, now) {
                     Ok(()) => self.dials.push(dial),
                     Err(_) => self.abandon(node, dial, now),
                 }
@@ -374,6 +382,7 @@ impl Link {
             owing_since: None,
         });
         (self.attempts, self.refusals, self.next_dial) = (0, 0, Some(now + REDIAL_MIN));
+        self.unwelcomed = 0;
         emit(LinkEvent::Heard(self.peer));
     }
 }

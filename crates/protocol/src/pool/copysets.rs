@@ -5,6 +5,7 @@
 //! place in the triple.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use super::placement::{Loads, count_homes};
 use super::{Holder, Job, Members, Origin, Place, Post};
@@ -13,6 +14,8 @@ use crate::ids::*;
 const COPIES: usize = 2;
 /// How many strangers are looked at for one from another zone.
 const SHORTLIST: usize = 64;
+/// And how many where zones do not count.
+const SHORTLIST_WITHOUT_ZONES: usize = 8;
 
 struct Copysets<'a> {
     members: &'a Members,
@@ -26,8 +29,8 @@ struct Copysets<'a> {
 }
 
 /// The holders chosen for a run of ranks that are alike.
-struct Choice<'a> {
-    posts: &'a mut [Post],
+struct Choice {
+    ranks: Range<usize>,
     home: MachineId,
     holders: Vec<MachineId>,
 }
@@ -90,7 +93,9 @@ impl Copysets<'_> {
 
     fn best_addition(&self, post: &Post, home: MachineId, chosen: &[MachineId], ranks: u32) -> Option<MachineId> {
         let set = || chosen.iter().chain([&home]);
-        let strangers = self.by_partners.iter().take(SHORTLIST).map(|(_, _, machine)| machine);
+        let has_zone = |machine| self.members.spec(machine).is_some_and(|spec| spec.zone.is_some());
+        let shortlist = if set().copied().any(has_zone) { SHORTLIST } else { SHORTLIST_WITHOUT_ZONES };
+        let strangers = self.by_partners.iter().take(shortlist).map(|(_, _, machine)| machine);
         let acquaintances = set().filter_map(|machine| self.partners.get(machine)).flatten();
         let candidates = post.holders.iter().map(|holder| &holder.machine).chain(acquaintances).chain(strangers);
         let suits = |machine: &&MachineId| {
@@ -110,7 +115,7 @@ impl Copysets<'_> {
     /// Machines that are left over from the triples burden others and hold little themselves, and a checkpoint is as
     /// slow as its busiest holder. So they relieve those others, while there is nothing to copy yet.
     fn even_out(&mut self, choice: &mut Choice) {
-        let (home, ranks) = (choice.home, choice.posts.len() as u32);
+        let (home, ranks) = (choice.home, choice.ranks.len() as u32);
         for index in 0..choice.holders.len() {
             let busy = choice.holders[index];
             if self.held(busy) <= self.share(busy, home) {
@@ -141,47 +146,58 @@ impl Job {
             partners: BTreeMap::new(),
             by_partners: BTreeSet::new(),
         };
-        count_homes(self, &mut sets.residents);
         let alike = |a: &Post, b: &Post| (a.home, a.place, &a.holders) == (b.home, b.place, &b.holders);
         let home_of = |post: &Post| match post.place {
             Place::On(machine) => Some(post.home.unwrap_or(machine)),
             _ => None,
         };
-        let is_served =
-            |post: &Post, home| sets.kept(post, home).len() == COPIES && post.wanted_holders().count() == COPIES;
-        if self.posts.chunk_by(alike).all(|group| home_of(&group[0]).is_none_or(|home| is_served(&group[0], home))) {
+        let (mut groups, mut start) = (Vec::new(), 0);
+        for group in self.posts.chunk_by(alike) {
+            let home = home_of(&group[0]).or(group[0].home);
+            groups.extend(home.map(|home| (start..start + group.len(), home, sets.kept(&group[0], home))));
+            start += group.len();
+        }
+        let is_served = |(ranks, _, kept): &(Range<usize>, _, Vec<_>)| {
+            let post = &self.posts[ranks.start];
+            home_of(post).is_none() || kept.len() == COPIES && post.wanted_holders().count() == COPIES
+        };
+        if groups.iter().all(is_served) {
             return false;
         }
-        for group in self.posts.chunk_by(alike) {
-            let Some(home) = home_of(&group[0]).or(group[0].home) else { continue };
-            let kept = sets.kept(&group[0], home);
-            sets.residents.entry(home).or_default();
-            kept.iter().for_each(|holder| *sets.held.entry(*holder).or_default() += group.len() as u32);
-            sets.link(home, &kept);
+        count_homes(self, &mut sets.residents);
+        let mut pairs = Vec::new();
+        for (ranks, home, kept) in &groups {
+            sets.residents.entry(*home).or_default();
+            kept.iter().for_each(|holder| *sets.held.entry(*holder).or_default() += ranks.len() as u32);
+            let set = || kept.iter().chain([home]).copied();
+            pairs.extend(set().flat_map(|one| set().filter(move |other| *other != one).map(move |other| (one, other))));
         }
+        pairs.sort_unstable();
+        let partners = |pairs: &[(MachineId, MachineId)]| (pairs[0].0, pairs.iter().map(|(_, it)| *it).collect());
+        sets.partners = pairs.chunk_by(|a, b| a.0 == b.0).map(partners).collect();
         sets.by_partners = members.live.keys().filter(|id| sets.can_hold(**id)).map(|id| sets.key(*id)).collect();
 
+        groups.retain(|group| !is_served(group));
         let mut choices = Vec::new();
-        for group in self.posts.chunk_by_mut(alike) {
-            let Some(home) = home_of(&group[0]) else { continue };
-            let mut chosen = sets.kept(&group[0], home);
+        for (ranks, home, mut chosen) in groups {
+            let post = &self.posts[ranks.start];
             while chosen.len() < COPIES {
-                let Some(holder) = sets.best_addition(&group[0], home, &chosen, group.len() as u32) else {
-                    sets.make_do(&group[0], home, &mut chosen);
+                let Some(holder) = sets.best_addition(post, home, &chosen, ranks.len() as u32) else {
+                    sets.make_do(post, home, &mut chosen);
                     break;
                 };
                 chosen.push(holder);
-                *sets.held.entry(holder).or_default() += group.len() as u32;
+                *sets.held.entry(holder).or_default() += ranks.len() as u32;
                 sets.link(home, &chosen);
             }
-            choices.push(Choice { posts: group, home, holders: chosen });
+            choices.push(Choice { ranks, home, holders: chosen });
         }
         let mut changed = false;
         for mut choice in choices {
-            if choice.posts[0].holders.is_empty() && !choice.holders.contains(&choice.home) {
+            if self.posts[choice.ranks.start].holders.is_empty() && !choice.holders.contains(&choice.home) {
                 sets.even_out(&mut choice);
             }
-            choice.posts.iter_mut().for_each(|post| changed |= want(post, &choice.holders));
+            choice.ranks.for_each(|at| changed |= want(&mut self.posts[at], &choice.holders));
         }
         changed
     }

@@ -11,8 +11,12 @@ pub(super) type Loads = BTreeMap<MachineId, u32>;
 
 /// Adds this job's ranks to `loads` by their homes.
 pub(super) fn count_homes(job: &Job, loads: &mut Loads) {
-    for alike in job.posts.chunk_by(|a, b| a.home == b.home) {
-        if let Some(home) = alike[0].home {
+    count(&job.posts.iter().map(|post| post.home).collect::<Vec<_>>(), loads);
+}
+
+fn count(homes: &[Option<MachineId>], loads: &mut Loads) {
+    for alike in homes.chunk_by(|a, b| a == b) {
+        if let Some(home) = alike[0] {
             *loads.entry(home).or_default() += alike.len() as u32;
         }
     }
@@ -55,30 +59,31 @@ impl Job {
     /// any home changed.
     pub(super) fn choose_homes(&mut self, members: &Members, mut loads: Loads) -> bool {
         let mut hosts = self.hosts(members);
-        let before: Vec<_> = self.posts.iter().map(|post| post.home).collect();
-        for alike in self.posts.chunk_by_mut(|a, b| a.home == b.home) {
+        let mut homes: Vec<_> = self.posts.iter().map(|post| post.home).collect();
+        for alike in homes.chunk_by_mut(|a, b| a == b) {
             let is_host = |home| hosts.binary_search_by_key(&home, |host| host.spec.id).is_ok();
-            if !alike[0].home.is_some_and(is_host) {
-                alike.iter_mut().for_each(|post| post.home = None);
+            if !alike[0].is_some_and(is_host) {
+                alike.fill(None);
             }
         }
         let demand = u64::from(self.spec.size + hosts.iter().map(|host| load(&loads, host)).sum::<u32>());
         let fair = self.fair_shares(&hosts, demand);
-        count_homes(self, &mut loads);
+        count(&homes, &mut loads);
         let capacities: Loads =
             hosts.iter().map(|host| (host.spec.id, fair(host).min(self.memory_limit(host)))).collect();
         let room = |loads: &Loads, host: &Member| capacities[&host.spec.id].saturating_sub(load(loads, host));
 
         // Ranks that have a home give it up only for room that the homeless leave over.
-        let homeless = self.posts.iter().filter(|post| post.home.is_none()).count() as u32;
+        let homeless = homes.iter().filter(|home| home.is_none()).count() as u32;
         let mut left_over = hosts.iter().map(|host| room(&loads, host)).sum::<u32>().saturating_sub(homeless);
         if left_over > 0 && hosts.iter().any(|host| load(&loads, host) > fair(host)) {
             for only_crowding in [true, false] {
-                for post in self.posts.iter_mut().rev().filter(|post| post.crowding || !only_crowding) {
-                    let Some(host) = post.home.map(|home| &members.live[&home]) else { continue };
-                    if left_over > 0 && load(&loads, host) > fair(host) {
+                let posts = self.posts.iter().zip(&mut homes).rev();
+                for (_, home) in posts.filter(|(post, _)| post.crowding || !only_crowding) {
+                    let Some(host) = home.filter(|_| left_over > 0).map(|home| &members.live[&home]) else { continue };
+                    if load(&loads, host) > fair(host) {
                         *loads.entry(host.spec.id).or_default() -= 1;
-                        (post.home, left_over) = (None, left_over - 1);
+                        (*home, left_over) = (None, left_over - 1);
                     }
                 }
             }
@@ -86,8 +91,9 @@ impl Job {
 
         // The roomiest machine first, in rank order: few machines, and neighbours together. A rank's own holder comes
         // last, since it would then need another.
-        let mut homeless: Vec<_> = self.posts.iter_mut().filter(|post| post.home.is_none()).collect();
-        if let Some(first) = homeless.first() {
+        let homeless: Vec<_> = (0..homes.len()).filter(|at| homes[*at].is_none()).collect();
+        if let Some(first) = homeless.first().map(|at| &self.posts[*at]) {
+            hosts.retain(|host| room(&loads, host) > 0);
             let holds = |host: &Member| first.holders.iter().any(|holder| holder.machine == host.spec.id);
             hosts.sort_by_cached_key(|host| (Reverse(room(&loads, host)), holds(host), host.order()));
         }
@@ -95,10 +101,14 @@ impl Job {
             let taken = load(&loads, host);
             (taken..taken + room(&loads, host)).map(|bed| (host.spec.id, bed >= host.spec.slots))
         });
-        for (post, (home, crowding)) in homeless.iter_mut().zip(&mut beds) {
-            (post.home, post.crowding) = (Some(home), crowding);
+        let mut changed = false;
+        for at in homeless {
+            let (bed, post) = (beds.next(), &mut self.posts[at]);
+            let home = bed.map(|(home, _)| home);
+            changed |= post.home != home;
+            (post.home, post.crowding) = (home, bed.map_or(post.crowding, |(_, crowding)| crowding));
         }
-        !self.posts.iter().map(|post| post.home).eq(before)
+        changed
     }
 
     /// Starts the ranks that wait. True if there were any.
@@ -106,8 +116,10 @@ impl Job {
     /// Everybody waits for lost ranks, so cores are idle everywhere. Those that would share a core at home therefore
     /// replay as guests of other machines, one a core, and move home afterwards.
     pub(super) fn place_waiting(&mut self, members: &Members) -> bool {
-        let is_due = |post: &super::Post| post.place == Place::Waiting && post.home.is_some();
-        if !self.posts.iter().any(is_due) {
+        self.posts.reindex();
+        let due = self.posts.unplaced().filter(|(_, post)| post.place == Place::Waiting && post.home.is_some());
+        let due: Vec<_> = due.map(|(rank, _)| rank).collect();
+        if due.is_empty() {
             return false;
         }
         let mut residents = Loads::new();
@@ -119,26 +131,41 @@ impl Job {
                 _ => {}
             }
         }
-        let limits: Vec<_> = self.hosts(members).into_iter().map(|host| (host, self.memory_limit(host))).collect();
-        for post in self.posts.iter_mut().filter(|post| is_due(post)) {
+        let lodging = |host| Lodging {
+            host,
+            limit: self.memory_limit(host),
+            residents: load(&residents, host),
+            replaying: load(&replaying, host),
+        };
+        let mut lodgings: Vec<_> = self.hosts(members).into_iter().map(lodging).collect();
+        for rank in due {
+            let post = &mut self.posts[rank.0 as usize];
             let mut machine = post.home.expect("filtered");
             if post.origin == Origin::Failure {
-                let can_take = |(host, limit): &&(&Member, u32)| {
+                let can_take = |Lodging { host, limit, residents, replaying }: &&mut Lodging| {
                     let holds = post.wanted_holders().any(|holder| holder == host.spec.id);
-                    host.spec.id == machine || !holds && load(&residents, host) + load(&replaying, host) < *limit
+                    host.spec.id == machine || !holds && residents + replaying < *limit
                 };
-                let preference = |(host, _): &&(&Member, u32)| {
-                    let sharing = load(&replaying, host) / host.spec.cores.max(1);
+                let preference = |Lodging { host, residents, replaying, .. }: &&mut Lodging| {
+                    let sharing = replaying / host.spec.cores.max(1);
                     // A home that cannot take them all is busy inheriting the lost machine's copies.
-                    let (is_home, crowded) = (host.spec.id == machine, load(&residents, host) > host.spec.cores);
-                    (sharing, is_home && crowded, !is_home, load(&residents, host))
+                    let (is_home, crowded) = (host.spec.id == machine, *residents > host.spec.cores);
+                    (sharing, is_home && crowded, !is_home, *residents)
                 };
-                machine =
-                    limits.iter().filter(can_take).min_by_key(preference).map_or(machine, |(host, _)| host.spec.id);
-                *replaying.entry(machine).or_default() += 1;
+                if let Some(best) = lodgings.iter_mut().filter(can_take).min_by_key(preference) {
+                    (machine, best.replaying) = (best.host.spec.id, best.replaying + 1);
+                }
             }
             post.place = Place::On(machine);
         }
         true
     }
+}
+
+/// A machine that might take a guest, and the ranks that it has.
+struct Lodging<'a> {
+    host: &'a Member,
+    limit: u32,
+    residents: u32,
+    replaying: u32,
 }

@@ -132,7 +132,10 @@ impl Posts {
         let posts = before.iter().flat_map(|(rank, old)| [old, &self.all[rank.0 as usize]]);
         let host = |post: &Post| if let Place::On(machine) = post.place { Some(machine) } else { None };
         let machines = posts.flat_map(|post| post.holders.iter().map(|holder| holder.machine).chain(host(post)));
-        let had_part: BTreeMap<_, _> = machines.map(|machine| (machine, self.has_part(machine))).collect();
+        let mut machines: Vec<_> = machines.collect();
+        machines.sort_unstable();
+        machines.dedup();
+        let had_part: Vec<_> = machines.into_iter().map(|machine| (machine, self.has_part(machine))).collect();
         for (rank, old) in before {
             self.index.remove(rank, &old);
             self.index.insert(rank, &self.all[rank.0 as usize]);
