@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball test site-check independent-check chaos-check simulate simulate-scale fuzz lint demo packages clean
+.PHONY: dist install tarball test site-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale fuzz lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
@@ -36,15 +36,23 @@ build/site/debian:
 	printf 'datasource_list: [NoCloud]\nnetwork: {config: disabled}\n' > $@.new/etc/cloud/cloud.cfg.d/90_here.cfg
 	mv $@.new $@
 
-# Faults from a fresh seed. tests/independent/README.md has the options for CHECK, such as a named pool.
-independent-check: dist build/witness build/witness-fortran
+# Faults from fresh seeds. tests/independent/README.md has the options for CHECK, such as a named pool.
+independent-check: random-check aimed-check archive-check
+
+random-check: dist build/witness build/witness-fortran
 	PATH="$(CURDIR)/dist/bin:$$PATH" tests/independent/run.py --doubt $(CHECK)
+
+aimed-check: dist build/witness build/relay
+	PATH="$(CURDIR)/dist/bin:$$PATH" tests/independent/run.py --aimed --ranks 10 $(CHECK)
+
+archive-check: dist build/relay
+	PATH="$(CURDIR)/dist/bin:$$PATH" tests/independent/archives.py
 
 # The same checker, on a run of `holdfast chaos` with the options in CHAOS.
 chaos-check: dist build/witness
 	PATH="$(CURDIR)/dist/bin:$$PATH" tests/independent/chaos.py $(CHAOS)
 
-build/witness: tests/independent/witness.c tests/independent/tap.h | packages
+build/witness build/relay: build/%: tests/independent/%.c $(wildcard tests/independent/*.h) | packages
 	@mkdir -p build
 	$(MPICC) $(CFLAGS) -fopenmp -o $@ $< -lm
 

@@ -107,6 +107,10 @@ class Check:
     def complain(self, promise, what):
         self.broken.append((promise, what))
 
+    def during(self, name, event):
+        spans = (map(float, line.split()) for line in lines(self.folder / name))
+        return any(begin <= event["time"] <= end for begin, end in spans)
+
     def same_bytes(self, undisturbed):
         def output(folder):
             files = [*folder.glob("field.*"), *folder.glob("draft.*")]
@@ -157,9 +161,13 @@ class Check:
                 self.complain("4 fenced", f"{event} comes after epoch {fence[rank]}")
             if kind == "lost":
                 excused |= {rank for rank, machine in home.items() if machine == event["machine"]}
-            elif kind == "paused" and "copy" in event["reason"]:
-                # The one documented case in which survivors go back.
-                excused |= home.keys()
+            elif kind == "warning" and "every rank goes back" in event["message"]:
+                # The one documented case in which survivors go back. It takes restarts of a machine and its holders.
+                if not self.during("spared", event):
+                    excused |= home.keys()
+            elif kind == "accepted" and self.during("unwatched", event):
+                # Events from the time without a launcher are lost, those of losses and new homes too.
+                home.clear()
             elif kind == "saved":
                 if len(set(event["holders"]) - {home.get(rank)}) < 2:
                     self.complain("3 holders", f"{event} while the rank is on {home.get(rank)}")

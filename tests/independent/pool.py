@@ -42,11 +42,15 @@ class Machine:
     def name(self):
         return f"m{self.number}-{self.lives}"
 
+    @property
+    def zone(self):
+        return f"z{self.number % self.pool.zones}" if self.pool.zones else self.name
+
     def start(self):
         command = (
             f"{self.inside} holdfast agent --name {self.name} --listen {self.address}:7400"
-            f" --join {self.pool.addresses} --data-dir {self.disk} --slots 2"
-        )
+            f" --join {self.pool.addresses} --data-dir {self.disk} --slots {self.pool.slots}"
+        ) + (f" --zone {self.zone}" if self.pool.zones else "")
         with open(self.pool.folder / f"m{self.number}.log", "a") as log:
             self.agent = subprocess.Popen(command.split(), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
@@ -93,8 +97,8 @@ class Machine:
 
 
 class Pool:
-    def __init__(self, folder, size):
-        self.folder = folder
+    def __init__(self, folder, size, slots=2, zones=0):
+        self.folder, self.slots, self.zones = folder, slots, zones
         token = folder / "token"
         token.write_text(os.urandom(16).hex())
         token.chmod(0o600)

@@ -13,6 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from aimed import Aimed
 from check import Check, lines
 from doubt import doubt
 from faults import Faults
@@ -21,7 +22,7 @@ from pool import LAUNCHER, Pool
 HERE = Path(__file__).resolve().parent
 # A job that takes no checkpoint for this long after a fault has ended is hanging.
 PATIENCE = 90
-MACHINES, MINIMUM = 7, 5
+MACHINES, AIMED_MACHINES, MINIMUM = 7, 9, 5
 
 
 class Job:
@@ -68,7 +69,7 @@ class Job:
 
 def recover(jobs, pool):
     moment = time.time()
-    while not all(job.saved_twice_since(moment) for job in jobs) or len(pool.status()) < MACHINES:
+    while not all(job.saved_twice_since(moment) for job in jobs) or len(pool.status()) < len(pool.machines):
         assert time.time() < moment + PATIENCE, "a job hangs, or a machine has not rejoined"
         time.sleep(0.3)
     for machine in pool.machines:
@@ -77,7 +78,7 @@ def recover(jobs, pool):
 
 def harm(pool, jobs, options):
     draw = random.Random(options.seed)
-    faults = Faults(pool, jobs, draw, MINIMUM)
+    faults = (Aimed if options.aimed else Faults)(pool, jobs, draw, MINIMUM)
     kinds = [fault for fault in faults.all if not options.only or fault.__name__ in options.only]
     recover(jobs, pool)
     for machine in pool.machines:
@@ -95,6 +96,8 @@ def short_jobs(folder, addresses, options):
     jobs = []
     while not (folder / "c/stop").exists():
         job = Job(folder / f"short{len(jobs)}", 4, options.programs / "witness", [1, 1])
+        if options.aimed:
+            job.program = HERE / "wrapper.sh"
         job.start(["--pool", addresses, "--checkpoint-every", "1s"], 60, options.pause)
         job.finish()
         if job.events():
@@ -107,11 +110,15 @@ def short_jobs(folder, addresses, options):
 
 
 def witness(folder, options):
-    pool = None if options.pool else Pool(folder, MACHINES)
-    jobs = [
-        Job(folder / "c", options.ranks, options.programs / "witness", [2, 2]),
-        Job(folder / "fortran", max(3, options.ranks // 2), options.programs / "witness-fortran", []),
-    ]
+    if options.aimed:
+        pool = None if options.pool else Pool(folder, AIMED_MACHINES, options.slots, options.zones)
+        jobs = [Job(folder / "c", options.ranks, options.programs / "relay", ["racing"])]
+    else:
+        pool = None if options.pool else Pool(folder, MACHINES)
+        jobs = [
+            Job(folder / "c", options.ranks, options.programs / "witness", [2, 2]),
+            Job(folder / "fortran", max(3, options.ranks // 2), options.programs / "witness-fortran", []),
+        ]
     with open(jobs[0].folder / "tap", "w") as file:
         tap = subprocess.Popen([sys.executable, HERE / "tap.py", "7999"], stdout=file)
     try:
@@ -140,19 +147,8 @@ def witness(folder, options):
     return held and (not options.doubt or doubt(jobs[0].folder))
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--programs", type=lambda path: Path(path).resolve(), default=HERE / "../../build")
-    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a fresh one")
-    parser.add_argument("--times", type=int, default=1, help="how often each fault comes")
-    parser.add_argument("--only", nargs="+", metavar="FAULT", help="names from faults.py")
-    parser.add_argument("--ranks", type=int, default=6)
-    parser.add_argument("--pause", type=int, default=2, help="milliseconds of sleep in each round")
-    parser.add_argument("--doubt", action="store_true", help="then see that the checker notices forged records")
-    parser.add_argument("--pool", help="use this pool, which you harm yourself")
-    parser.add_argument("--address", default=LAUNCHER, help="with --pool: this computer's IPv4 address")
-    parser.add_argument("--seconds", type=int, default=1200, help="with --pool: how long to run")
-    options = parser.parse_args()
+def set_up(options):
+    """Starts afresh in namespaces of its own, unless the pool is a named one."""
     if not options.pool and os.getpid() != 1:
         apart = "unshare --user --map-root-user --net --pid --fork --kill-child --mount-proc".split()
         os.execvp("unshare", [*apart, sys.executable, *sys.argv, "--seed", str(options.seed)])
@@ -160,7 +156,28 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix=f"independent-{options.seed}-"))
     print(f"seed {options.seed}, in {folder}", flush=True)
     os.environ.update(OMP_WAIT_POLICY="passive", HOLDFAST_STATE_DIR=str(folder / "state"))
+    os.environ.update(WITNESS=str(options.programs / "witness"))
     os.environ.pop("HOLDFAST_POOL", None)
+    return folder
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--programs", type=lambda path: Path(path).resolve(), default=HERE / "../../build")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a fresh one")
+    parser.add_argument("--times", type=int, default=1, help="how often each fault comes")
+    parser.add_argument("--only", nargs="+", metavar="FAULT", help="names from faults.py")
+    parser.add_argument("--aimed", action="store_true", help="the relay, wrapper scripts and the faults of aimed.py")
+    parser.add_argument("--slots", type=int, default=2, help="with --aimed: ranks a machine")
+    parser.add_argument("--zones", type=int, default=0, help="with --aimed: how many")
+    parser.add_argument("--ranks", type=int, default=6)
+    parser.add_argument("--pause", type=int, default=2, help="milliseconds of sleep in each round")
+    parser.add_argument("--doubt", action="store_true", help="then see that the checker notices forged records")
+    parser.add_argument("--pool", help="use this pool, which you harm yourself")
+    parser.add_argument("--address", default=LAUNCHER, help="with --pool: this computer's IPv4 address")
+    parser.add_argument("--seconds", type=int, default=1200, help="with --pool: how long to run")
+    options = parser.parse_args()
+    folder = set_up(options)
     try:
         if not witness(folder, options):
             sys.exit(1)
