@@ -21,7 +21,7 @@ class Aimed(Faults):
             self.split_off_a_copyset, self.restart_a_copyset, self.kill_an_owner_with_frozen_holders,
             self.kill_an_owner_cut_from_its_holders, self.kill_during_a_replay, self.kill_a_peer_during_a_replay,
             self.kill_during_a_move, self.kill_during_a_save, self.kill_the_launcher_and_an_owner, self.kill_a_zone,
-            self.kill_beside_a_full_disk, self.kill_among_strangers, self.stutter,
+            self.kill_beside_a_full_disk, self.kill_among_strangers, self.stutter, self.squall, self.storm,
         ]  # fmt: skip
 
     def named(self, name):
@@ -267,3 +267,43 @@ class Aimed(Faults):
                 time.sleep(self.random.uniform(0.2, 0.6))
                 machine.plug()
                 self.linger(0.5)
+
+    def overlap(self, harms):
+        """Up to four faults at a time, none waiting for the recovery from another. No disk is harmed."""
+        cures = {}
+        for _ in range(30):
+            machine = self.random.choice(list(cures) if len(cures) == 4 else self.pool.machines)
+            if machine in cures:
+                self.say(f"  {machine.name} is mended")
+                cures.pop(machine)()
+            else:
+                harm = self.random.choice(harms)
+                self.say(f"  {machine.name} is {harm.__name__}")
+                cures[machine] = harm(machine)
+            self.linger(0.9)
+        for cure in cures.values():
+            cure()
+
+    def frozen(self, machine):
+        machine.signal(signal.SIGSTOP)
+        return lambda: machine.signal(signal.SIGCONT)
+
+    def unplugged(self, machine):
+        machine.unplug()
+        return machine.plug
+
+    def half_mute(self, machine):
+        for other in self.random.sample([other for other in self.pool.machines if other is not machine], 3):
+            machine.mute(other.address)
+        return machine.unmute
+
+    def switched_off(self, machine):
+        machine.power_off()
+        return machine.power_on
+
+    def squall(self):
+        with self.no_survivor_may_go_back():
+            self.overlap([self.frozen, self.unplugged, self.half_mute])
+
+    def storm(self):
+        self.overlap([self.frozen, self.unplugged, self.half_mute, self.switched_off, self.switched_off])
