@@ -62,13 +62,7 @@ simulator's logs then peaked twice as high under steady losses, and it went back
 Together on a spare, 16 ranks replay at about real speed, so half of a 50 s interval would be the stall. Spread over idle
 cores they replayed about 11 times faster on one host, and 6.5 times on 12 real machines.
 
-Moving them home was dearer than guessed, and took three designs:
-
-| Design | What happened |
-| --- | --- |
-| All at once, each with its log | Not measured. Every rank stands still until the last has arrived. |
-| One at a time, each log just before its rank | 2 to 3 s of moves, and the whole job idle for 1 to 2 s of them: the urgent transfer of later logs starved the ranks that had already moved. |
-| **All logs first, on idle time; then one rank at a time** | About 1 s of moves, after 1 to 7 s of logs during which the job runs. |
+Moving them home was dearer than guessed, and has [a page of its own](moves.md), as has [detection](detection.md).
 
 ### The three other sides, measured
 

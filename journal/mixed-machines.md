@@ -45,6 +45,13 @@ that it is unfit only when a rank is sent to it. Two things went wrong on the wa
 
 A restorer that gives up makes its machine unfit too, with its own line as the reason.
 
+## From a real Intel machine to a real AMD one
+
+A program of four ranks, each with three OpenMP threads that iterate `sin`, `cos`, `exp`, `log`, `pow` and `atan`
+chaotically, ran on a Xeon with `--archive`, and its pool was killed after 54 of 300 lines. The archive was carried to an
+EPYC, where `holdfast restart` restored the images (0740dea). The two outputs together equal an undisturbed run's on the
+Xeon. The other direction, and a pool that has both at once, were not tried.
+
 ## Limits
 
 - What a program loads later (Python modules), or a script starts, is not in the fingerprint. The restorer checks every

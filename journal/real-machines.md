@@ -1,14 +1,40 @@
 # Real machines
 
-**One short run on 64 machines gave a goodput of 0.66, well below the target of 0.90.** It had three losses, so it is no
-headline figure. Machines could not be had for most of the time that was set aside, and these runs were **not made**:
+The machines were virtual, of one AMD core and 4 GB each. `bench/real-pool` runs the main job on any such pool, and
+[the commands for a large one](../docs/thousand-machines.md) take addresses as arguments.
 
-- 64 machines through ten losses or more, and 256 machines at all.
-- Saving alone, saving at scattered moments, restarting together and `--protect global`, against the default (1826cbc).
+## Why they fall short: the network
 
-[The commands for a large pool](../docs/thousand-machines.md) take addresses as arguments.
+A bare TCP stream between two of them carries 50 to 120 MB/s, and costs a core 4 to 5 ms a MB to receive and 2 to 5 to send,
+whatever the window or congestion control. A generation is 656 MB each way, so the network alone takes 5.6 s of every core;
+with our own share and the wait of small messages behind images, it costs the job 10 to 13 s.
 
-## 64 machines and 6 spares
+Four runs of 150 steps on 19 machines and 2 spares, each with the same three losses and with the same output:
+
+| Commit | Seconds | Unprotected, scaled from 10 steps | Goodput | From verdict to caught up, s | What it showed |
+| --- | --- | --- | --- | --- | --- |
+| 1d957d4 | 287.8 | 205.5 | 0.71 | 6.6, 4.5, 7.8 | Moves cost 5 to 6 s |
+| just before 671d5ad | 245.4 | 177.1 | 0.72 | 5.5, 6.3, 8.5 | Moves cost 2 to 3 s, but each loss brings a generation |
+| 0740dea | 292.0 | 212.4 | 0.73 | 12.9, 3.8, 16.9 | A generation under way slows a replay to a third |
+| e1695a1 | 285.5 | 192.2 | 0.67 | 6.4, 7.2, 7.1 | Not any more; the generation is paid for afterwards |
+
+So the work on moves and detection **gave no gain in goodput that these runs can show**, since the machines' speed drifts
+by more. It did halve the worst stall.
+
+Three designs were worked out from these figures, and not built. A loss costs about 21 s in all at present.
+
+- *The slowest machines hold nothing, and send one copy that is passed on.* Idle time is steady and large, 15% to 68% by
+  machine, but 15% of it is latency that all share. The second tier would need 45 s to hide the extra work, and the later
+  save lengthens every replay by about as much as is gained.
+- *Trickle a generation over a minute.* The same: up to 4 s gained, and 4.7 s more of replay.
+- *Checkpoint only during stalls, leaving out the guests' hosts.* No generation is paid for, but checkpoints are then 100 s
+  old on average at 64 machines, and guests move with long logs. It comes to 21 s again, and about 17 s at 1,000 machines.
+
+What would help is fewer bytes, which promise 3 rules out, or a faster replay. Replay is bound by latency here: a step takes
+125 ms where its computation takes 40. Keeping a copy of the *small* messages among a machine's ranks on its holders would
+leave one hop a step in place of dozens.
+
+## An earlier run on 64 machines and 6 spares
 
 Commit 4a0a623, default settings, `ocean --profile main --report-every 1` on 1,024 ranks. The machines were virtual, of one
 core and 4 GB each, and the launcher had another. Their traffic went through tunnels that use that core, and their speeds

@@ -1,18 +1,22 @@
 //! A model of a job under churn. journal/projection.md has its calibration, and what it leaves out.
 //!
-//! Times are in seconds and sizes in bytes. The rates are a core's, measured on 12 one-core machines with TLS.
+//! Times are in seconds and sizes in bytes. The rates are a core's, measured on 21 one-core machines with TLS.
 
 /// A checkpoint takes from the job as long as one pass over the state at this rate.
-const CHECKPOINT_RATE: f64 = 38.6e6;
+const CHECKPOINT_RATE: f64 = 31.2e6;
 /// It is saved this many times as long after its snapshot.
-const SAVING_FACTOR: f64 = 1.76;
-const DETECTION: f64 = 1.0;
-/// A holder serves a restore, or a machine hands a rank over, at this rate.
-const SERVING_RATE: f64 = 68e6;
+const SAVING_FACTOR: f64 = 1.48;
+const DETECTION: f64 = 0.45;
+/// A holder serves a restore at this rate.
+const SERVING_RATE: f64 = 137e6;
+/// A machine takes in the ranks that move to it at this rate.
+const MOVING_RATE: f64 = 47e6;
 /// Moving guests home and repairing copies take from the job as long as one pass at this rate.
-const AFTERMATH_RATE: f64 = 55e6;
+const AFTERMATH_RATE: f64 = 76e6;
 /// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
-const SPREAD_EFFICIENCY: f64 = 0.5;
+const SPREAD_EFFICIENCY: f64 = 0.6;
+/// The pace of a job that only logs, against that of an unprotected one.
+const LOGGED_PACE: f64 = 0.95;
 const HOLDERS: f64 = 2.0;
 /// The share of the time for which there should be a spare.
 const SPARE_CONFIDENCE: f64 = 0.99;
@@ -50,14 +54,14 @@ impl Setting {
         spread.min(self.network_rate / self.halo_rate).max(1.0)
     }
 
-    /// To get a machine's state from so many others. Ranks that share cores go to many machines, the rest to one spare.
-    fn transfer_time(&self, sources: f64) -> f64 {
-        let links = if self.ranks_a_core > 1.0 { sources } else { 1.0 };
-        self.state / (sources * self.cores * SERVING_RATE).min(links * self.network_rate)
+    /// Ranks that share cores go to many machines, the rest to one spare.
+    fn restore_time(&self) -> f64 {
+        let links = if self.ranks_a_core > 1.0 { HOLDERS } else { 1.0 };
+        self.state / (HOLDERS * self.cores * SERVING_RATE).min(links * self.network_rate)
     }
 
     pub fn drain_time(&self) -> f64 {
-        self.transfer_time(1.0)
+        self.state / (self.cores * MOVING_RATE).min(self.network_rate)
     }
 
     /// Silent losses a second. A notice that is too short to empty a machine is as good as none.
@@ -71,18 +75,20 @@ impl Setting {
 
     /// The share of the time that drains leave to the job.
     fn undrained(&self) -> f64 {
-        (-(self.drain_time() + self.aftermath()) * (1.0 / self.loss_gap - self.silent_rate())).exp()
+        // Ranks that share cores move in their lulls.
+        let halt = if self.ranks_a_core > 1.0 { 0.0 } else { self.drain_time() };
+        (-(halt + self.aftermath()) * (1.0 / self.loss_gap - self.silent_rate())).exp()
     }
 
     /// What a silent loss takes from a job that has this goodput: less work has to be replayed if less was done.
     pub fn stall(&self, interval: f64, goodput: f64) -> f64 {
         let replay = goodput * (interval / 2.0 + self.saving_time()) / self.replay_speed();
-        DETECTION + self.transfer_time(HOLDERS) + replay + self.aftermath()
+        DETECTION + self.restore_time() + replay + self.aftermath()
     }
 
     /// Losses come at Poisson times and their recoveries overlap, so none is under way with chance `exp(-stall * rate)`.
     pub fn goodput(&self, interval: f64) -> f64 {
-        let undisturbed = (1.0 - self.checkpoint_cost() / interval).max(0.0) * self.undrained();
+        let undisturbed = LOGGED_PACE * (1.0 - self.checkpoint_cost() / interval).max(0.0) * self.undrained();
         let implied = |goodput| undisturbed * (-self.stall(interval, goodput) * self.silent_rate()).exp();
         let halve = |(low, high): (f64, f64), _| match (low + high) / 2.0 {
             middle if implied(middle) > middle => (middle, high),
@@ -94,7 +100,7 @@ impl Setting {
     /// Daly's formula, for the same checkpoints if every loss took all ranks back to them.
     pub fn coordinated_goodput(&self, interval: f64) -> f64 {
         let (cost, rate) = (self.checkpoint_cost(), self.silent_rate());
-        let restart = DETECTION + self.transfer_time(HOLDERS) + (self.saving_time() - cost);
+        let restart = DETECTION + self.restore_time() + (self.saving_time() - cost);
         (interval - cost).max(0.0) * rate / ((restart * rate).exp() * (interval * rate).exp_m1()) * self.undrained()
     }
 
@@ -135,11 +141,11 @@ mod tests {
     use super::*;
 
     const CALIBRATION: Setting = Setting {
-        machines: 13.0,
+        machines: 21.0,
         cores: 1.0,
         ranks_a_core: 16.0,
         state: 16.0 * 20.5e6,
-        halo_rate: 20e6,
+        halo_rate: 8.6e6,
         network_rate: 1.25e9,
         loss_gap: 70.0,
         notice: 0.0,
@@ -150,9 +156,8 @@ mod tests {
     #[test]
     fn the_model_gives_back_what_it_was_calibrated_on() {
         let it = CALIBRATION;
-        let modelled =
-            [it.checkpoint_cost(), it.saving_time(), it.transfer_time(HOLDERS), it.replay_speed(), it.aftermath()];
-        for (modelled, measured) in modelled.into_iter().zip([8.5, 15.0, 2.4, 6.5, 6.0]) {
+        let modelled = [it.checkpoint_cost(), it.saving_time(), it.restore_time(), it.replay_speed(), it.aftermath()];
+        for (modelled, measured) in modelled.into_iter().zip([10.5, 15.5, 1.2, 9.6, 4.3]) {
             assert!((modelled / measured - 1.0).abs() < 0.01, "{modelled} for {measured}");
         }
     }
@@ -166,9 +171,9 @@ mod tests {
     fn rare_losses_give_youngs_interval() {
         let calm = Setting { loss_gap: 1e6, ..CALIBRATION };
         for (goodput, speed) in
-            [(Setting::goodput as fn(&Setting, f64) -> f64, 6.5), (Setting::coordinated_goodput, 1.0)]
+            [(Setting::goodput as fn(&Setting, f64) -> f64, 9.6 / LOGGED_PACE), (Setting::coordinated_goodput, 1.0)]
         {
-            let young = f64::sqrt(2.0 * 8.5 * 1e6 * speed);
+            let young = f64::sqrt(2.0 * 10.5 * 1e6 * speed);
             assert!((calm.best_interval(goodput) / young - 1.0).abs() < 0.02);
         }
     }
@@ -182,6 +187,6 @@ mod tests {
     #[test]
     fn spares_and_bursts_follow_their_distributions() {
         assert_eq!(CALIBRATION.spares(), 7);
-        assert_eq!([2.0, 13.0].map(|burst| CALIBRATION.burst_risk(burst)), [0.0, 1.0]);
+        assert_eq!([2.0, 21.0].map(|burst| CALIBRATION.burst_risk(burst)), [0.0, 1.0]);
     }
 }

@@ -9,9 +9,9 @@ use crate::units::{parse_duration, parse_size, seconds};
 
 /// Predict a job's goodput, and what it needs, before running it
 ///
-/// This is a model, calibrated on a dozen one-core machines. For anything much larger it is a projection.
+/// This is a model, calibrated on 21 one-core machines. For anything much larger it is a projection.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  holdfast plan --machines 256 --ranks-a-core 16 --state 313M --halo-rate 20M")]
+#[command(after_help = "Example:\n  holdfast plan --machines 256 --ranks-a-core 16 --state 313M --halo-rate 9M")]
 pub struct Plan {
     /// How many machines the job fills
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(3..))]

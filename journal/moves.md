@@ -1,0 +1,35 @@
+# Moving ranks home after a replay
+
+## The problem
+
+Lost ranks replay as guests of 16 machines, and must then go to the spare. On 21 real one-core machines that cost the job
+about as much as the replay: steps of 1.3 s took 5.7 and 6.6 s while the ranks moved. Their network carries 50 to 100 MB/s,
+and a machine's images are 328 MB.
+
+A rank stands still from its snapshot until it runs again, and in a tightly coupled job so does everybody else. We had
+thought that one rank at a time would go unnoticed, since it needs only a sixteenth of its core. But snapshots are taken
+in MPI calls. Ranks that share a core finish a long computation nearly together, and make their calls just when all others
+are waiting for them. Once one had halted there, each of the next was in a call too, and the job crept through all 16.
+
+## Designs
+
+| Design | What happened |
+| --- | --- |
+| All at once, each with its log | Not measured. Every rank stands still until the last has arrived. |
+| One at a time, each log just before its rank | On one host, 2 to 3 s of moves, and the job idle for 1 to 2 s of them: the urgent transfer of later logs starved the ranks that had already moved. |
+| All logs first, on idle time; then one rank at a time (4a0a623) | On real machines, 4 to 4.4 s of moves, which cost the job 5.0 and 6.3 s with the logs (two losses). |
+| After a generation has trimmed the logs, all at once (a578b01) | Built, but dropped unmeasured once the network's speed was known: 3 to 6 s with the whole job idle. |
+| **Each in a lull** (671d5ad) | On the same machines, 5 to 9 s of moves, which cost the job 1.4 to 3.1 s (five losses). |
+
+**A lull** is made, not waited for. The agent gives the rank its own precedence, so the rank finishes the next long
+computation well before the 16 others on its core. It takes its snapshot at the first call after that, and has fifteen
+sixteenths of the phase to arrive in (`rank/src/lull.rs`). Nothing in this knows the solver: a computation counts as long
+from 16 ms, the bar halves every 0.4 s, and after 2 s any call will do. An agent that may not raise priorities, a rank with
+a core of its own, and an image under 4 MB all move at once, as before.
+
+If a generation is under way, guests wait for it and then have next to no log to bring.
+
+## What is left
+
+Three or four ranks often meet the same lull, and together overrun it on a slow network. Fewer at a time would cost less,
+and make a drain take longer.
