@@ -33,9 +33,14 @@ does every rank go back, with a warning.
 
 - *A program with no clocks and no wildcards records nothing.* It vouches for its choices at each snapshot. So the first
   version, in which a survivor reported all that it depended on, rolled back in 5 of 60 timings: survivors had taken
-  snapshots after the burst. They now report only what came through machines that have departed, and it is 0 of 60.
+  snapshots after the burst. They now report only what came through machines that have departed, and it was 0 of 60.
+- *That settles it.* It was luck: a change of timing elsewhere made it 8 of 60, from snapshots just *before* the burst. Only
+  the checkpoint rests on that note, so it now travels with the snapshot and counts as no dependency.
 - *Reinstating holders when all are back is safe.* By reading: a holder that was given up in an earlier epoch passed for
   whole if the rank's new machine was lost before its first batch. A post now knows the view in which its epoch began.
+
+A holder that was given up can lag behind the published output without any disk showing it. So the launcher enters what
+it has relied on in the ledger whenever disks are needed, and the job waits for a better copy instead of failing.
 
 ## What is left
 

@@ -12,6 +12,8 @@ pub struct Mark {
     pub end: Offset,
     /// Choices before this one that have no record came out as usual. This is what spares empty polls a record each.
     pub polled: u64,
+    /// A replay up to here depends only on outcomes, of any rank, that are stamped below this.
+    pub depends: Stamp,
 }
 
 /// A window of one rank's outcomes.
@@ -41,7 +43,7 @@ impl Journal {
     }
 
     pub fn tip(&self) -> Mark {
-        self.marks.last().copied().unwrap_or(Mark { stamp: 0, end: self.start, polled: 0 })
+        self.marks.last().copied().unwrap_or(Mark { end: self.start, ..Mark::default() })
     }
 
     /// All of its outcomes are stamped below this.
@@ -65,8 +67,17 @@ impl Journal {
             return false;
         }
         self.bytes.extend_from_slice(bytes);
-        self.mark(Mark { stamp: stamp.max(before.stamp), end: self.end(), polled: polled.max(before.polled) });
+        let stamp = stamp.max(before.stamp);
+        self.mark(Mark { stamp, end: self.end(), polled: polled.max(before.polled), depends: stamp + 1 });
         true
+    }
+
+    /// Adds that the choices before a snapshot came out as usual. Only that checkpoint rests on this, so it adds nothing
+    /// to what the rank `depends` on. True if it is news.
+    pub fn record_snapshot(&mut self, stamp: Stamp, polled: u64, depends: Stamp) -> bool {
+        let depends = depends.max(self.tip().depends);
+        let is_news = self.record(stamp, &[], polled);
+        self.marks.last_mut().filter(|_| is_news).map(|mark| mark.depends = depends).is_some()
     }
 
     /// Adds an entry that was heard of, unless it is here already. True if it was not.

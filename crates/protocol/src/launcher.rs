@@ -242,6 +242,10 @@ impl Launcher {
         let job = self.job.map(|id| &pool.jobs[&id]);
         let coming = if let Some(Errand::Attach { job, .. }) = &self.errand { pool.jobs.get(job) } else { None };
         let ending = self.ending.clone().or(self.streams.failure.clone().map(Ending::failure));
+        // Disks hear of this a call later, or never if they have been given up.
+        let needs_disks = |job: &&Job| !job.stranded.is_empty() || job.inventory_of(me).is_some();
+        let untold = job.filter(needs_disks).filter(|job| job.relied_on < self.streams.relied_on);
+        let relied = untold.map(|_| JobDecree::Relied(self.streams.relied_on));
         let wish = match (&self.errand, self.job) {
             (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {
                 Some(Decree::Submit(Arc::new(JobSpec { submitter: me, ..spec.clone() })))
@@ -250,7 +254,7 @@ impl Launcher {
                 let epoch = pool.jobs.get(job).map(|job| job.launcher.0);
                 epoch.map(|epoch| Decree::Job(*job, JobDecree::Attach { launcher: me, epoch }))
             }
-            (_, id) => id.zip(ending).map(|(id, ending)| Decree::Job(id, JobDecree::End(ending))),
+            (_, id) => id.zip(ending.map(JobDecree::End).or(relied)).map(|(id, decree)| Decree::Job(id, decree)),
         };
         let pause = match self.node.lacks_majority(now) {
             true => Some("no majority of the coordinators can be reached".into()),

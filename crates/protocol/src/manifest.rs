@@ -22,6 +22,9 @@ pub struct Snapshot {
     pub sent: Vec<(Stream, Offset)>,
     pub received: Vec<(Stream, Offset)>,
     pub journal: Offset,
+    /// How many choices it had made. Holders may keep this checkpoint while an earlier one is replayed, which must then
+    /// make the same.
+    pub polled: u64,
 }
 
 /// All that is needed, beside the journal, to run a rank again. The default is the program's start.

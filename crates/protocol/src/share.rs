@@ -286,7 +286,7 @@ impl Share {
         }
         self.streams.stamp = self.streams.stamp.max(tip.stamp).max(manifest.stamp);
         self.streams.exposed = self.streams.stamp;
-        self.streams.inherit(journal.outcomes_below().max(manifest.relied_on));
+        self.streams.inherit(tip.depends.max(manifest.relied_on));
         let mut sent = manifest.sent.clone();
         for (stream, range) in &mut sent {
             range.start =
@@ -525,8 +525,7 @@ impl Share {
             self.streams.relied_on = self.streams.relied_on.max(self.roll_call.call.relied_on);
             self.grapevine.settle(self.roll_call.call.settled);
             self.gate.advance(context.now);
-            // So may output, on a machine that has heard the next call.
-            self.streams.inherit(self.roll_call.call.settled);
+            self.streams.inherit(self.roll_call.call.relied_on);
         }
         if std::mem::take(&mut self.roll_call.fresh_order) {
             self.meter.ordered(reading(&self.streams, context, host));
@@ -582,7 +581,7 @@ impl Share {
         let log_floor = self.at_save.log_bytes.min(gauges.log_bytes);
         self.at_save.log_bytes = log_floor;
         let mut tally = Tally {
-            outcomes_below: context.job.past_voids(self.streams.depends.max(self.keep.outcomes_below())),
+            outcomes_below: self.streams.depends.max(self.keep.outcomes_below()),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
             wants_generation: gauges.log_bytes > (gauges.log_budget / 2).max(log_floor + gauges.log_budget / 4),
@@ -594,6 +593,7 @@ impl Share {
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values().for_each(|tenant| tally.merge(&tenant.tally(context, around)));
         });
+        tally.outcomes_below = context.job.past_voids(tally.outcomes_below);
         self.roll_call.answer(context, &tally);
     }
 }

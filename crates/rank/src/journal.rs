@@ -22,7 +22,7 @@ const PACE_STEP: u64 = 256 << 10;
 #[derive(Default)]
 pub(crate) struct Journal {
     /// The index of the next choice or outcome.
-    index: u64,
+    pub index: u64,
     /// Bytes recorded or replayed so far.
     pub offset: Offset,
     /// Where the tape stood when its pace was last looked at, and when.

@@ -72,13 +72,12 @@ impl Runtime {
 
     fn stand_still(&mut self, length: u64, took: f64) {
         let received = self.ports.sources.offsets();
-        // Holders may keep this checkpoint while an earlier one is replayed, which must then pass through the same state.
-        self.vouch_for_choices();
         self.halted = true;
         self.link.note(&Note::Snapshotted {
             length,
             received,
             journal: self.journal.offset,
+            polled: self.journal.index,
             micros: (took * 1e6) as u64,
         });
         while self.halted {

@@ -124,6 +124,8 @@ pub enum Note {
         received: Vec<(Port, Offset)>,
         /// Bytes of outcomes that have been recorded or replayed.
         journal: Offset,
+        /// How many choices and outcomes those stand for.
+        polled: u64,
         /// Processor time that the snapshot took.
         micros: u64,
     },

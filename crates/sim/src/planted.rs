@@ -77,6 +77,9 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
 
 /// Tampers with a decree on its way into the ledger.
 pub(crate) fn on_append(bug: Option<Bug>, decree: &mut Decree) {
+    if let (Some(Bug::OldDiskPasses), Decree::Job(_, JobDecree::Relied(stamp))) = (bug, &mut *decree) {
+        *stamp = 0;
+    }
     if let (Some(Bug::OldDiskPasses), Decree::Job(_, JobDecree::Inventory { claims, .. })) = (bug, decree) {
         for claim in claims {
             (claim.checkpoint, claim.relied_on) = (claim.checkpoint.map(|(_, journal)| (u64::MAX, journal)), 0);

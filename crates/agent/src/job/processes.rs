@@ -242,14 +242,19 @@ impl Job {
                     process.pid = Some(pid);
                     self.reports.push_back(Report::Running { rank, pid });
                 }
-                Note::Snapshotted { length, received: read, journal, micros } => {
+                Note::Snapshotted { length, received: read, journal, polled, micros } => {
                     process.snapshot.1 = length;
                     self.snapshot_micros += micros;
                     // The rank stands still, so its logs end where its image has them, and its pipes can be emptied.
                     while self.read_output(rank) {}
                     let received = read.into_iter().map(|(port, offset)| (received(rank, port), offset)).collect();
-                    let snapshot =
-                        Snapshot { image_bytes: Some(length), sent: self.log_ends(rank).collect(), received, journal };
+                    let snapshot = Snapshot {
+                        image_bytes: Some(length),
+                        sent: self.log_ends(rank).collect(),
+                        received,
+                        journal,
+                        polled,
+                    };
                     self.reports.push_back(Report::Snapshotted(rank, snapshot));
                 }
                 Note::CannotSnapshot(reason) => self.reports.push_back(Report::CannotSnapshot(rank, reason)),
@@ -286,7 +291,8 @@ impl Processes for Job {
             let journal = process.journal_end;
             let inboxes = self.inboxes.iter().filter(|(stream, _)| stream.to == rank);
             let received = inboxes.map(|(stream, inbox)| (*stream, inbox.consumed(arena))).collect();
-            let snapshot = Snapshot { image_bytes: None, sent: self.log_ends(rank).collect(), received, journal };
+            let snapshot =
+                Snapshot { image_bytes: None, sent: self.log_ends(rank).collect(), received, journal, polled: 0 };
             self.reports.push_back(Report::Snapshotted(rank, snapshot));
         }
     }

@@ -60,7 +60,7 @@ impl Keep {
         let orphaned = followed.filter(|(rank, estate)| {
             estate.host.is_none() || estate.journal.tip().stamp < first_stamp(context.post(**rank).current_since)
         });
-        orphaned.map(|(_, estate)| estate.journal.outcomes_below()).max().unwrap_or(0)
+        orphaned.map(|(_, estate)| estate.journal.tip().depends).max().unwrap_or(0)
     }
 
     /// The ranks whose first holder this is.

@@ -202,6 +202,8 @@ pub enum JobDecree {
         claims: Vec<Claim>,
         account: Account,
     },
+    /// The launcher's output has relied on outcomes stamped below this, so a disk that has fewer is not current.
+    Relied(Stamp),
     /// The copies that stranded ranks need have not come back.
     GiveUp {
         layout: View,

@@ -158,6 +158,8 @@ pub struct Job {
     pub generation: Generation,
     /// The size of the largest image in the last generation.
     pub image_bytes: u64,
+    /// What the launcher has last said that its output relies on.
+    pub(crate) relied_on: Stamp,
     pub losses: u32,
     /// How often the user has suspended or resumed it.
     pub switches: u32,
@@ -201,6 +203,7 @@ impl Job {
             roster: Vec::new(),
             generation: 0,
             image_bytes: 0,
+            relied_on: 0,
             losses: 0,
             switches: 0,
             stranded: Vec::new(),
@@ -355,6 +358,10 @@ impl Job {
                 self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));
                 self.rescue.iter_mut().for_each(|current| current.hear(revival, witness, claims, account));
                 self.hear_rumours(&account.rumours);
+                false
+            }
+            JobDecree::Relied(stamp) => {
+                self.relied_on = self.relied_on.max(stamp);
                 false
             }
             JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {

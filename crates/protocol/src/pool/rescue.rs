@@ -162,7 +162,7 @@ impl Job {
     fn prospect(&self, rescue: &Rescue, ranks: &[Rank], members: &Members, need: Stamp) -> Option<Prospect> {
         let whole = whole(rescue.inventories.began);
         let mut offers = self.offers(&rescue.inventories, ranks, members)?;
-        let need = need.max(super::revival::relied_on(&offers));
+        let need = need.max(super::revival::relied_on(&offers)).max(self.relied_on);
         let (mut present, mut possible) = (whole, whole);
         for (rank, claims) in &mut offers {
             let post = &self.posts[rank.0 as usize];

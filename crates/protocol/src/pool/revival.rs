@@ -144,7 +144,7 @@ impl Job {
         let Some(mut offers) = self.offers(revival, &ranks, members) else { return false };
         // An old disk shows itself by a checkpoint from before the last saved one, or by a journal that stops short of
         // what others know was relied on.
-        let relied_on = relied_on(&offers);
+        let relied_on = relied_on(&offers).max(self.relied_on);
         for (_, claims) in &mut offers {
             let all = claims.clone();
             claims.retain(|(_, claim)| self.has_saved_checkpoint(claim) && claim.settled >= relied_on);

@@ -80,6 +80,8 @@ pub(crate) struct Tenant {
     life: Life,
     pub caught_up: bool,
     pub journal: Journal,
+    /// The most choices that this process has said its messages may depend on.
+    vouched: u64,
     /// Where the journal ended when this process began. A holder may have a checkpoint of an earlier epoch that is as far
     /// on as that, and no outcomes from before it.
     replay_end: Offset,
@@ -122,6 +124,7 @@ impl Tenant {
             copies: Copies::new(context, rank, epoch, &journal),
             replay_end: journal.end(),
             journal,
+            vouched: 0,
             base,
             saved_at: context.now,
             committed_in: None,
@@ -183,7 +186,10 @@ impl Tenant {
         if is_news {
             gate.record(Entry { rank, epoch, stamp, start, bytes, polled }, self.copies.holders());
         }
-        is_news
+        // The journal may have the same from a snapshot, but only now do others come to depend on it.
+        let is_vouched = polled > self.vouched;
+        self.vouched = self.vouched.max(polled);
+        is_news || is_vouched
     }
 
     pub fn fill_batch(&mut self, batch: Batch, pieces: &mut BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>) {
@@ -247,6 +253,12 @@ impl Tenant {
 
     /// The rank's outcomes must have been collected.
     pub fn handle_snapshotted(&mut self, context: &Context, around: &mut Surroundings, snapshot: Snapshot) {
+        let (rank, epoch, stamp, polled) = (self.rank, self.epoch, around.streams.stamp, snapshot.polled);
+        if self.journal.record_snapshot(stamp, polled, around.streams.depends) {
+            let entry = Entry { rank, epoch, stamp, start: self.journal.end(), bytes: &[], polled };
+            around.gate.record(entry, self.copies.holders());
+            around.gate.end_cut(stamp);
+        }
         if self.moving.is_none() && snapshot.journal < self.replay_end {
             mark("a snapshot is dropped since its rank has outcomes to replay");
             self.snapshot_after = Some(context.now + REPLAY_RETRY);
@@ -359,6 +371,7 @@ impl Tenant {
         let starting = matches!(self.life, Life::Starting(..));
         let pledge = self.pledge.filter(|(of, _)| around.call.order.is_some_and(|order| order.generation == *of));
         Tally {
+            outcomes_below: self.journal.outcomes_below(),
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
             unsettled: starting || self.has_crashed() || self.moving.is_some(),
             insecure: !post.is_secure() && !self.needs_generation(context),

@@ -90,9 +90,10 @@ impl Wing {
             sent: offsets(&toy.sent),
             received: offsets(&toy.received),
             journal: *journal,
+            polled: if process.reaped { 0 } else { *index },
         };
         if !process.reaped {
-            (process.state, process.recorder.polled) = (State::Halted, *index);
+            process.state = State::Halted;
             let image = Rc::new(process.image.clone());
             self.snapshots.insert(rank, image);
         }

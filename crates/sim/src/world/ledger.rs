@@ -276,6 +276,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Unfit { .. } => "decree Unfit",
             JobDecree::Commit { .. } => "decree Commit",
             JobDecree::Rescue { .. } => "decree Rescue",
+            JobDecree::Relied(_) => "decree Relied",
             JobDecree::Revive { .. } => "decree Revive",
             JobDecree::Inventory { .. } => "decree Inventory",
             JobDecree::GiveUp { .. } => "decree GiveUp",

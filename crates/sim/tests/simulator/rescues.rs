@@ -1,6 +1,6 @@
 //! A rank's machine and both of its holders go at once and come back. The other ranks must stay as they are.
 
-use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Target, Target::*, When, When::At, run, run_seeds};
+use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Target, Target::*, When, When::At, run_seeds};
 
 use crate::THREADS;
 
@@ -50,39 +50,15 @@ fn one_wakes_and_two_restart() {
     assert_nobody_else_goes_back(scenario, "a holder borrows a journal");
 }
 
-fn burst_under_a_program_that_records_nothing(seed: u64) -> Scenario {
-    let mut scenario = burst(seed, |_, target| reboot(target));
-    let program = &mut scenario.jobs[0].program;
-    (program.clock_rate, program.wildcard_rate, program.pipeline) = (0, 0, true);
-    scenario
-}
-
 #[test]
 fn all_restart_under_a_program_that_records_nothing() {
     let scenario = |seed| {
-        let mut scenario = burst_under_a_program_that_records_nothing(seed);
-        scenario.jobs[0].checkpoint_every = Some(60_000);
+        let mut scenario = burst(seed, |_, target| reboot(target));
+        let program = &mut scenario.jobs[0].program;
+        (program.clock_rate, program.wildcard_rate, program.pipeline) = (0, 0, true);
         scenario
     };
     assert_nobody_else_goes_back(scenario, "ranks are rescued from disks");
-}
-
-/// A snapshot records how many waits ended as usual, and that takes two roll calls to reach the disks.
-#[test]
-fn under_such_a_program_only_a_snapshot_just_before_the_burst_takes_others_back() {
-    const TWO_CALLS: u64 = 150;
-    let mut rescued = 0;
-    for seed in 0..TIMINGS {
-        let outcome = run(&burst_under_a_program_that_records_nothing(seed), true);
-        assert!(outcome.violation.is_none() && outcome.marks.contains_key("a job completes"), "timing {seed}");
-        let before: Vec<_> = outcome.trace.iter().take_while(|line| !line.contains("IS STRUCK")).collect();
-        let time = |line: &&String| line[..7].trim().parse::<u64>().unwrap();
-        let recorded = before.iter().rfind(|line| line.contains("Outcomes {")).map(time).unwrap();
-        let is_recent = recorded + TWO_CALLS >= before.last().map(time).unwrap();
-        assert!(is_recent || !outcome.marks.contains_key("decree Revive"), "timing {seed}");
-        rescued += u64::from(!is_recent && outcome.marks.contains_key("ranks are rescued from disks"));
-    }
-    assert!(rescued > 0);
 }
 
 #[test]
