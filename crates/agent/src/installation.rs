@@ -4,11 +4,10 @@ use holdfast_platform::Environment;
 use holdfast_protocol::JobId;
 use holdfast_wire::Program;
 use std::ffi::{OsStr, OsString};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use crate::Error;
+use crate::child::Invocation;
 
 /// Where the parts of Holdfast are on this machine.
 #[derive(Clone)]
@@ -35,18 +34,17 @@ impl Installation {
     }
 
     /// The job's command, with the environment that one of its ranks gets.
-    pub fn rank_command(&self, program: &Program, job: JobId, rank: u32, size: u32) -> Command {
+    pub fn rank_command(&self, program: &Program, job: JobId, rank: u32, size: u32) -> Invocation {
         let mut environment = program.environment.clone();
         program.needs.iter().for_each(|needs| needs.confine(&mut environment));
         self.add_library(&mut environment);
-        let mut command = Command::new(&program.path);
-        command.arg0(program.arguments.first().map_or(program.path.as_os_str(), OsString::as_os_str));
-        command.args(program.arguments.iter().skip(1)).env_clear().envs(environment);
-        command.env("HOLDFAST_RANK", rank.to_string()).env("HOLDFAST_JOB", job.to_string());
-        // Job scripts know these from MPICH's launcher.
-        command.env("PMI_RANK", rank.to_string()).env("PMI_SIZE", size.to_string());
-        command.env("HOLDFAST_DIR", &program.directory);
-        command
+        // Job scripts know the last two from MPICH's launcher.
+        let numbers = [("HOLDFAST_RANK", rank), ("HOLDFAST_JOB", job.0), ("PMI_RANK", rank), ("PMI_SIZE", size)];
+        environment.extend(numbers.map(|(name, number)| (name.into(), number.to_string().into())));
+        environment.insert("HOLDFAST_DIR".into(), program.directory.clone().into());
+        let name = program.arguments.first().cloned().unwrap_or_else(|| program.path.clone().into());
+        let arguments = [name].into_iter().chain(program.arguments.iter().skip(1).cloned()).collect();
+        Invocation { path: program.path.clone(), arguments, environment: environment.into_iter().collect() }
     }
 
     /// Makes a program that starts in `environment` use our MPI.

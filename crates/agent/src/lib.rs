@@ -3,6 +3,7 @@
 
 mod archiving;
 mod binding;
+mod child;
 mod coordination;
 mod data_dir;
 mod event_loop;
@@ -18,6 +19,7 @@ mod staging;
 mod vigil;
 mod vitals;
 
+pub use child::Invocation;
 pub use installation::Installation;
 
 use std::io;

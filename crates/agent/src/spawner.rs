@@ -1,17 +1,19 @@
-//! Starts ranks' processes, on a thread of its own: a fork on a busy core can take longer than a machine may be silent.
+//! Starts ranks' processes, on a thread of its own: a start on a busy core can take longer than a machine may be silent.
 
 use holdfast_protocol::JobId;
 use holdfast_shm::descriptors;
 use holdfast_wire::Program;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::ffi::{CString, OsString};
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::process::CommandExt;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 
+use crate::child::{Child, Invocation};
 use crate::inbox::{News, Post};
 use crate::installation::Installation;
 use crate::job::JobNews;
@@ -72,24 +74,26 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Ch
     let mut command = installation.rank_command(program, spawn.job, spawn.rank, spawn.size);
     let mut placed: Vec<_> = spawn.inherited.iter().map(AsRawFd::as_raw_fd).zip(descriptors::ALL).collect();
     if spawn.restored {
-        command = Command::new(&installation.restorer);
-        command.arg(descriptors::SNAPSHOT.to_string()).env_clear();
-        command.args(program.path.parent().filter(|_| !program.staged.is_empty()));
+        let (path, snapshot) = (installation.restorer.clone(), descriptors::SNAPSHOT.to_string());
+        let staged = program.path.parent().filter(|_| !program.staged.is_empty()).map(OsString::from);
+        let arguments = [path.clone().into(), snapshot.into()].into_iter().chain(staged).collect();
+        command = Invocation { path, arguments, environment: Vec::new() };
     }
-    let [stdout, stderr] = spawn.output;
-    command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).process_group(0);
-    command.current_dir(if program.directory.is_dir() { &program.directory } else { &spawn.scratch });
+    let (stdin, [stdout, stderr]) = (File::open("/dev/null").map_err(failed)?, &spawn.output);
+    placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
+    let directory = if program.directory.is_dir() { &program.directory } else { &spawn.scratch };
+    let directory = CString::new(directory.as_os_str().as_bytes()).map_err(|error| failed(error.into()))?;
     let agent = std::process::id() as i32;
     // It decides where libraries are mapped too, so a rank that starts again must have the same.
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };
-    // SAFETY: the closures make only system calls, which are safe between fork and exec.
-    unsafe {
-        command
-            .pre_exec(move || Ok(setrlimit(Resource::Stack, stack)?))
-            .pre_exec(move || prepare_child(&mut placed, agent, niceness))
+    let prepare = || {
+        rustix::process::setpgid(None, None)?;
+        rustix::process::chdir(directory.as_c_str())?;
+        setrlimit(Resource::Stack, stack)?;
+        prepare_child(&mut placed, agent, niceness)
     };
-    command.spawn().map_err(failed)
+    Child::spawn(command, prepare).map_err(failed)
 }
 
 fn prepare_child(placed: &mut [(i32, i32)], agent: i32, niceness: i32) -> io::Result<()> {
@@ -100,6 +104,8 @@ fn prepare_child(placed: &mut [(i32, i32)], agent: i32, niceness: i32) -> io::Re
         if libc::getppid() != agent {
             libc::_exit(1);
         }
+        // Rust ignores it, which a program would inherit.
+        libc::signal(libc::SIGPIPE, libc::SIG_DFL);
         libc::setpriority(libc::PRIO_PROCESS, 0, niceness);
         // A rank that restarts from the program's beginning must get the addresses that it had.
         libc::personality(libc::ADDR_NO_RANDOMIZE as _);

@@ -42,7 +42,7 @@ pub fn needs(program: &Program, processors: &[Processor], ceiling: Level, any_pr
 pub fn rank_command(job: JobId, spec: &JobSpec, rank: Rank) -> io::Result<Command> {
     let program: Program = holdfast_wire::decode(&spec.program).ok_or(io::ErrorKind::InvalidData)?;
     let installation = holdfast_agent::Installation::find().map_err(io::Error::other)?;
-    let mut command = installation.rank_command(&program, job, rank.0, spec.size);
+    let mut command = Command::from(installation.rank_command(&program, job, rank.0, spec.size));
     command.current_dir(&program.directory);
     Ok(command)
 }

@@ -17,11 +17,11 @@ use holdfast_wire::decode;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::os::fd::OwnedFd;
-use std::process::Child;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::child::Child;
 use crate::host::Services;
 use crate::runnable::Runnable;
 use process::Process;

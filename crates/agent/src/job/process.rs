@@ -10,8 +10,9 @@ use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::process::{Child, ExitStatus};
+use std::process::ExitStatus;
 
+use crate::child::Child;
 use crate::host::Services;
 
 /// How much of the end of stderr is kept, to show with a crash.
@@ -39,7 +40,7 @@ impl ProcessToken {
 }
 
 fn signal_group(child: &Child, signal: Signal) {
-    let _ = rustix::process::kill_process_group(Pid::from_child(child), signal);
+    let _ = rustix::process::kill_process_group(child.pid, signal);
 }
 
 /// A process that has been killed, with all that it started.
@@ -119,7 +120,7 @@ impl Process {
     /// The process that attached, if the number that it gave means the same here: a wrapper may start a namespace.
     pub fn running_as(&self) -> Option<u32> {
         let State::Alive { child, .. } = &self.state else { return None };
-        let is_ours = |pid: u32| rustix::process::getpgid(Pid::from_raw(pid as i32)) == Ok(Pid::from_child(child));
+        let is_ours = |pid: u32| rustix::process::getpgid(Pid::from_raw(pid as i32)) == Ok(child.pid);
         self.pid.filter(|pid| *pid == child.id() || is_ours(*pid))
     }
 

@@ -8,16 +8,16 @@ use holdfast_wire::encode;
 use mio::Interest;
 use mio::unix::SourceFd;
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
-use rustix::process::{Pid, PidfdFlags};
+use rustix::process::PidfdFlags;
 use rustix::time::{ClockId, clock_gettime};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::process::Child;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::Job;
 use super::process::{Channel, Dying, Process, ProcessToken, State};
 use super::tapes::{Log, made};
+use crate::child::Child;
 use crate::spawner::Spawn;
 
 /// The lanes that the agent writes for a rank.
@@ -139,8 +139,7 @@ impl Job {
             self.processes.iter().find(|(_, process)| matches!(process.state, State::Spawning(of) if of == serial));
         match (awaited.map(|(rank, _)| *rank), result) {
             (Some(rank), Ok(child)) => {
-                let pidfd =
-                    rustix::process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).map_err(io::Error::from);
+                let pidfd = rustix::process::pidfd_open(child.pid, PidfdFlags::empty()).map_err(io::Error::from);
                 let pidfd = pidfd.and_then(|pidfd| self.watch(rank, &pidfd).map(|()| pidfd));
                 let process = self.processes.get_mut(&rank).expect("found above");
                 process.state = State::Alive { child, _pidfd: pidfd.expect("the agent can watch its own child") };

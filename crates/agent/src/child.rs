@@ -1,0 +1,88 @@
+//! Starting a process without copying the agent.
+//!
+//! The standard library forks whenever the child has anything to prepare. A fork holds the lock on the agent's address
+//! space, so the event loop stops at its next page fault for as long as the fork is kept waiting: seconds, on a busy host.
+
+use rustix::process::{Pid, WaitOptions, waitpid};
+use std::ffi::{CString, OsString, c_char, c_int, c_void};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus};
+
+const STACK: usize = 256 << 10;
+
+/// What to run.
+pub struct Invocation {
+    pub path: PathBuf,
+    /// The first is the program's name.
+    pub arguments: Vec<OsString>,
+    pub environment: Vec<(OsString, OsString)>,
+}
+
+impl From<Invocation> for Command {
+    fn from(Invocation { path, arguments, environment }: Invocation) -> Command {
+        let mut command = Command::new(path);
+        command.arg0(&arguments[0]).args(&arguments[1..]).env_clear().envs(environment);
+        command
+    }
+}
+
+/// A process of ours, whose id stays taken until it has been seen to end.
+pub(crate) struct Child {
+    pub pid: Pid,
+    status: Option<ExitStatus>,
+}
+
+impl Child {
+    /// Runs `prepare` in the new process, which shares our memory until then. So it may only make system calls.
+    pub fn spawn(invocation: Invocation, mut prepare: impl FnMut() -> io::Result<()>) -> io::Result<Child> {
+        extern "C" fn run(begin: *mut c_void) -> c_int {
+            // SAFETY: it points to `begin` below, whose thread stands still until this process has gone on or ended.
+            unsafe { (*begin.cast::<&mut dyn FnMut()>())() };
+            127
+        }
+        let Invocation { path, arguments, environment } = invocation;
+        let text = |text: OsString| CString::new(text.into_vec());
+        let setting = |(name, value)| text([name, value].join("=".as_ref()));
+        let path = text(path.into())?;
+        let arguments = arguments.into_iter().map(text).collect::<Result<Vec<_>, _>>()?;
+        let environment = environment.into_iter().map(setting).collect::<Result<Vec<_>, _>>()?;
+        let (argv, envp, mut failure) = (pointers(&arguments), pointers(&environment), None);
+        let mut begin: &mut dyn FnMut() = &mut || {
+            failure = prepare().err().or_else(|| {
+                // SAFETY: both lists end with a null pointer, and their strings outlive the call.
+                unsafe { libc::execvpe(path.as_ptr(), argv.as_ptr(), envp.as_ptr()) };
+                Some(io::Error::last_os_error())
+            });
+        };
+        // For a script without `#!`, the C library copies the arguments to the stack.
+        let mut stack = Vec::<u128>::with_capacity(STACK / size_of::<u128>() + argv.len());
+        let (top, flags) = (stack.spare_capacity_mut().as_mut_ptr_range().end, libc::CLONE_VM | libc::CLONE_VFORK);
+        // SAFETY: the child has a stack of its own, and borrows the rest from this thread, which waits.
+        let id = unsafe { libc::clone(run, top.cast(), flags | libc::SIGCHLD, (&raw mut begin).cast()) };
+        let pid = Pid::from_raw(id.max(0)).ok_or_else(io::Error::last_os_error)?;
+        match failure {
+            Some(error) => Err(error).inspect_err(|_| _ = waitpid(Some(pid), WaitOptions::empty())),
+            None => Ok(Child { pid, status: None }),
+        }
+    }
+
+    pub fn id(&self) -> u32 {
+        self.pid.as_raw_nonzero().get() as u32
+    }
+
+    /// How it ended, if it has.
+    pub fn try_wait(&mut self) -> io::Result<Option<ExitStatus>> {
+        if self.status.is_none() {
+            let ended = waitpid(Some(self.pid), WaitOptions::NOHANG)?;
+            self.status = ended.map(|(_, status)| ExitStatus::from_raw(status.as_raw()));
+        }
+        Ok(self.status)
+    }
+}
+
+fn pointers(strings: &[CString]) -> Vec<*const c_char> {
+    strings.iter().map(|string| string.as_ptr()).chain([std::ptr::null()]).collect()
+}
