@@ -1,7 +1,7 @@
 //! What protection costs when nothing fails.
 
 use crate::statistics::{median, with_all};
-use crate::workload::{self, Workload};
+use crate::workload::{self, Timing, Workload};
 
 /// A way to run the solver.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -50,8 +50,9 @@ fn run(workload: &Workload, contender: Contender, steps: u64) -> (String, f64) {
     };
     let outcome = job.finish().succeeded();
     println!(
-        "{contender:?}, {steps} steps: {:.2} s, {:.1} checkpoints saved a rank, {} false alarms",
+        "{contender:?}, {steps} steps: {:.2} s ({:.2} s stepping), {:.1} checkpoints saved a rank, {} false alarms",
         outcome.elapsed.as_secs_f64(),
+        Timing::of(&outcome).stepping,
         workload::checkpoints_saved(&outcome, workload.ranks),
         outcome.history.lost().count()
     );

@@ -36,11 +36,11 @@ pub struct Timing {
     pub stdout: String,
     pub seconds: f64,
     /// The part of that which the solver spent on its steps.
-    stepping: f64,
+    pub stepping: f64,
 }
 
 impl Timing {
-    fn of(outcome: &Outcome) -> Timing {
+    pub fn of(outcome: &Outcome) -> Timing {
         let stepping =
             outcome.stderr.split_once(" ranks in ").and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
         let stepping = stepping.expect("the solver reports its time");
@@ -160,8 +160,9 @@ impl Workload {
         let mut command = std::process::Command::new("mpiexec.mpich");
         command.args(["-n", &self.cores.len().to_string(), "-bind-to", &format!("user:{}", cores::list(&self.cores))]);
         let outcome = self.pool.site.start("stock", command.args(self.ocean(steps).split(' '))).finish().succeeded();
-        println!("stock MPICH, {steps} steps: {:.2} s", outcome.elapsed.as_secs_f64());
-        Timing::of(&outcome)
+        let timing = Timing::of(&outcome);
+        println!("stock MPICH, {steps} steps: {:.2} s ({:.2} s stepping)", timing.seconds, timing.stepping);
+        timing
     }
 
     /// Times `--protect none`, and prints the load that it puts on its machines.

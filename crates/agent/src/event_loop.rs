@@ -27,7 +27,7 @@ use crate::host::{RealHost, Services};
 use crate::inbox::{News, Post};
 use crate::installation::Installation;
 use crate::janitor::Janitor;
-use crate::job::{Job, ProcessToken, parse_parcel};
+use crate::job::{ProcessToken, parse_parcel};
 use crate::spawner::Spawner;
 use crate::staging::Stockkeeper;
 use crate::vigil::{self, Vigil};
@@ -149,6 +149,7 @@ impl Agent {
         let doorbell =
             rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
         poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
+        let vigil = Vigil::new(&doorbell)?;
         let (for_depot, for_scribe) = (post.clone(), post.clone());
         let depot =
             Depot::open(data.path.join("parcels"), &config.secret, move |pulled| for_depot.send(News::Pulled(pulled)));
@@ -196,7 +197,7 @@ impl Agent {
             archiving: Archiving::default(),
             stockkeeper,
             poll,
-            vigil: Vigil::default(),
+            vigil,
             prompt: false,
             news,
             started,
@@ -241,38 +242,9 @@ impl Agent {
 
     fn wait(&mut self, events: &mut Events, due: Instant) -> Result<(), Error> {
         let due = self.host.transport.links.deadline().map_or(due, |deadline| deadline.min(due));
-        if self.stay_awake(events, due) {
-            return Ok(());
-        }
-        let busy = self.host.jobs.values().fold(false, |busy, job| busy | !job.prepare_to_sleep());
-        let timeout = if busy { Duration::ZERO } else { due.saturating_duration_since(Instant::now()) };
-        match self.poll.poll(events, Some(timeout)) {
+        match self.vigil.wait(&mut self.poll, events, &self.host, due) {
             Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
             _ => Ok(()),
-        }
-    }
-
-    /// Looks for work without sleeping, for as long as the core is not missed. True if it found some.
-    fn stay_awake(&mut self, events: &mut Events, due: Instant) -> bool {
-        if !self.host.core_is_idle() || !self.vigil.is_worth_trying() {
-            return false;
-        }
-        let until = due.min(Instant::now() + vigil::WINDOW);
-        loop {
-            if self.poll.poll(events, Some(Duration::ZERO)).is_err() {
-                return false;
-            }
-            if !events.is_empty() || self.host.jobs.values().any(Job::has_news) {
-                self.vigil.paid();
-                return true;
-            }
-            if Instant::now() >= until {
-                self.vigil.was_in_vain();
-                return false;
-            }
-            if !self.host.core_is_idle() {
-                return false;
-            }
         }
     }
 

@@ -5,6 +5,7 @@ use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::{Host, JobHost, Network, Report};
 use holdfast_protocol::pool::{Decree, JobSpec};
 use holdfast_protocol::{JobId, MachineId};
+use holdfast_shm::Attention;
 use holdfast_wire::{Transport, encode};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -80,8 +81,7 @@ impl RealHost {
     /// What is done about ten times a second.
     pub fn tidy(&mut self) {
         self.services.dying.borrow_mut().retain_mut(|process| !process.is_gone());
-        let ranks_have_cores = self.ranks_have_cores();
-        self.jobs.values_mut().for_each(|job| job.tidy(ranks_have_cores));
+        self.jobs.values_mut().for_each(Job::tidy);
         self.binding.follow(self.jobs.values().flat_map(Job::pids).collect());
     }
 
@@ -92,6 +92,16 @@ impl RealHost {
     /// Whether there are ranks, and each has a core to itself.
     pub fn ranks_have_cores(&self) -> bool {
         (1..=self.services.cores as usize).contains(&self.processes())
+    }
+
+    /// Tells every rank how to call the agent from now on.
+    pub fn set_attention(&self, attention: Attention) {
+        let core = rustix::thread::sched_getcpu() as u32;
+        self.jobs.values().for_each(|job| job.set_attention(attention, core));
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.jobs.values().any(Job::has_news)
     }
 
     /// Whether no rank would miss the core that the agent is on: there is one to spare, or its rank only waits.

@@ -1,33 +1,142 @@
-//! Staying awake for the next message while a core has nothing better to do. Waking the agent costs more than all else
-//! that a small message needs.
+//! How the agent waits. Waking it by an interrupt costs more than all else that a small message needs, so it stays
+//! awake while a core has nothing better to do, and takes turns with the rank on its core when there is no other.
 
-use std::time::Duration;
+use holdfast_shm::Attention;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::{Duration, Instant};
 
-/// The longest that the agent stays awake with nothing to do.
-pub(crate) const WINDOW: Duration = Duration::from_micros(200);
+use crate::host::RealHost;
+use crate::job::Job;
+
+pub(crate) fn knob(name: &'static str, usual: u64) -> u64 {
+    thread_local!(static KNOBS: std::cell::RefCell<Vec<(&'static str, u64)>> = Default::default());
+    KNOBS.with_borrow_mut(|knobs| {
+        if let Some((_, value)) = knobs.iter().find(|(known, _)| *known == name) {
+            return *value;
+        }
+        let value = std::env::var(name).ok().and_then(|text| text.parse().ok()).unwrap_or(usual);
+        knobs.push((name, value));
+        value
+    })
+}
+
+/// The longest that the agent stays awake with nothing to do. Traffic counts as dense for as long.
+const WINDOW: Duration = Duration::from_micros(200);
+/// The longest that it dozes. A timer that is due before the kernel's next tick would be dear to set.
+const DOZE: Duration = Duration::from_millis(5);
 const MOST_SKIPPED: u32 = 64;
+
+/// The event loop's wait.
+pub(crate) struct Vigil {
+    /// Hears only the doorbell, so that packets do not take a core from a rank that is about to give it up.
+    dozing: Poll,
+    backoff: Backoff,
+    /// Whether the last wait ended with something to do, and when that was last done.
+    has_work: bool,
+    worked_at: Instant,
+}
+
+/// How staying awake ended.
+enum Watch {
+    Work,
+    /// The rank on this core needs it.
+    Yielded,
+    Nothing,
+}
+
+impl Vigil {
+    pub fn new(doorbell: &OwnedFd) -> io::Result<Vigil> {
+        let dozing = Poll::new()?;
+        dozing.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), Token(0), Interest::READABLE)?;
+        Ok(Vigil { dozing, backoff: Backoff::default(), has_work: false, worked_at: Instant::now() })
+    }
+
+    /// Returns when there are `events` or notes, or by `due`. The doorbell's token in `poll` is zero.
+    pub fn wait(&mut self, poll: &mut Poll, events: &mut Events, host: &RealHost, due: Instant) -> io::Result<()> {
+        let ranks_have_cores = host.ranks_have_cores();
+        host.jobs.values().for_each(|job| job.set_spinning(ranks_have_cores));
+        events.clear();
+        let watch = if ranks_have_cores { self.stay_awake(poll, events, host, due)? } else { Watch::Nothing };
+        let now = Instant::now();
+        let left = due.saturating_duration_since(now);
+        let may_doze = || now < self.worked_at + WINDOW && !host.jobs.values().any(Job::has_sleeper);
+        let sleep = |attention, poll: &mut Poll, events: &mut Events, timeout| {
+            host.set_attention(attention);
+            let polled = poll.poll(events, Some(if host.has_news() { Duration::ZERO } else { timeout }));
+            host.set_attention(Attention::Awake);
+            polled
+        };
+        match watch {
+            Watch::Work => {}
+            Watch::Yielded if may_doze() && knob("HF_DOZE", 2) == 1 => {
+                sleep(Attention::Dozing, poll, events, left.min(DOZE))?;
+            }
+            Watch::Yielded if may_doze() && knob("HF_DOZE", 2) == 2 => {
+                sleep(Attention::Dozing, &mut self.dozing, events, left.min(DOZE))?;
+                poll.poll(events, Some(Duration::ZERO))?;
+            }
+            Watch::Yielded | Watch::Nothing => sleep(Attention::Asleep, poll, events, left)?,
+        }
+        self.has_work = host.has_news() || events.iter().any(|event| event.token() != Token(0));
+        Ok(())
+    }
+
+    /// Looks for work without sleeping, for as long as the core is not missed.
+    fn stay_awake(&mut self, poll: &mut Poll, events: &mut Events, host: &RealHost, due: Instant) -> io::Result<Watch> {
+        let began = Instant::now();
+        if std::mem::take(&mut self.has_work) {
+            self.worked_at = began;
+        }
+        let lingers_until = self.worked_at + Duration::from_micros(knob("HF_LINGER", 30));
+        let may_stay = |now| host.core_is_idle() || now < lingers_until && host.jobs.values().any(Job::awaits_agent);
+        if !may_stay(began) {
+            return Ok(Watch::Yielded);
+        }
+        if !self.backoff.is_worth_trying() {
+            return Ok(Watch::Nothing);
+        }
+        loop {
+            poll.poll(events, Some(Duration::ZERO))?;
+            if !events.is_empty() || host.has_news() {
+                self.backoff.paid();
+                return Ok(Watch::Work);
+            }
+            let now = Instant::now();
+            if now >= due.min(began + WINDOW) {
+                self.backoff.was_in_vain();
+                return Ok(Watch::Nothing);
+            }
+            if !may_stay(now) {
+                return Ok(Watch::Yielded);
+            }
+        }
+    }
+}
 
 /// Gives up on staying awake while that does not pay: traffic is sparse, or the core is not as free as it seems,
 /// because other agents share it and the awaited sender cannot run.
 #[derive(Default)]
-pub(crate) struct Vigil {
+struct Backoff {
     /// Waits to sleep through before the next try, and how many that was after the last.
     skips: u32,
     penalty: u32,
 }
 
-impl Vigil {
-    pub fn is_worth_trying(&mut self) -> bool {
+impl Backoff {
+    fn is_worth_trying(&mut self) -> bool {
         let skips = self.skips;
         self.skips = skips.saturating_sub(1);
         skips == 0
     }
 
-    pub fn paid(&mut self) {
+    fn paid(&mut self) {
         self.penalty /= 2;
     }
 
-    pub fn was_in_vain(&mut self) {
+    fn was_in_vain(&mut self) {
         self.penalty = (2 * self.penalty + 1).min(MOST_SKIPPED);
         self.skips = self.penalty;
     }
@@ -36,13 +145,19 @@ impl Vigil {
 /// With `prompt`, has this thread take a core as soon as it wakes, rather than when a rank's time slice ends. Kernels
 /// before 6.12 ignore it.
 pub(crate) fn set_prompt(prompt: bool) {
+    if knob("HF_RT", 0) == 1 {
+        let policy = if prompt { libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK } else { libc::SCHED_OTHER };
+        // SAFETY: the call only reads the parameter.
+        unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: prompt.into() }) };
+        return;
+    }
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: libc::SCHED_OTHER as u32,
         sched_flags: 0,
         sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
         sched_priority: 0,
-        sched_runtime: if prompt { 100_000 } else { 0 },
+        sched_runtime: if prompt { 1000 * knob("HF_SLICE", 100) } else { 0 },
         sched_deadline: 0,
         sched_period: 0,
     };
@@ -54,14 +169,14 @@ pub(crate) fn set_prompt(prompt: bool) {
 mod tests {
     use super::*;
 
-    fn tries(vigil: &mut Vigil, outcome: fn(&mut Vigil)) -> usize {
-        (0..1000).filter(|_| vigil.is_worth_trying().then(|| outcome(vigil)).is_some()).count()
+    fn tries(backoff: &mut Backoff, outcome: fn(&mut Backoff)) -> usize {
+        (0..1000).filter(|_| backoff.is_worth_trying().then(|| outcome(backoff)).is_some()).count()
     }
 
     #[test]
     fn staying_awake_is_rare_while_it_fails_and_comes_back_when_it_pays() {
-        let mut vigil = Vigil::default();
-        assert!(tries(&mut vigil, Vigil::was_in_vain) < 25);
-        assert!(tries(&mut vigil, Vigil::paid) > 900);
+        let mut backoff = Backoff::default();
+        assert!(tries(&mut backoff, Backoff::was_in_vain) < 25);
+        assert!(tries(&mut backoff, Backoff::paid) > 900);
     }
 }

@@ -62,8 +62,11 @@ fn resume<F: Future + ?Sized>(future: Pin<&mut F>) -> std::result::Result<F::Out
 pub fn run<T>(future: impl Future<Output = T>) -> T {
     let mut future = pin!(future);
     loop {
-        match resume(future.as_mut()) {
-            Ok(output) => return output,
+        match runtime::unhurried(|| resume(future.as_mut())) {
+            Ok(output) => {
+                runtime::hurry();
+                return output;
+            }
             Err(awaited) => wait(awaited),
         }
     }

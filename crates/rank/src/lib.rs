@@ -13,6 +13,7 @@ mod readings;
 mod runtime;
 mod snapshot;
 mod streams;
+mod waiting;
 
 pub use exec::{luggage, prepare_exec};
 pub use heap::PrivateHeap;
@@ -26,6 +27,7 @@ use holdfast_protocol::Rank;
 use holdfast_shm::Note;
 use runtime::{enter, try_enter, visit};
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 
 const FILES: Port = Port { peer: Rank::LAUNCHER.0, lane: Lane::Files };
 /// The outcome kind of [`wall_time`].
@@ -38,6 +40,25 @@ pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
     let mut runtime = enter();
     runtime.safe_point();
     runtime.send(port, envelope, payload);
+}
+
+/// Runs `sends`, after which more are likely and then a wait. What they send to other machines may stay here until
+/// some rank waits or calls [`hurry`], or for a few milliseconds.
+#[inline]
+pub fn unhurried<T>(sends: impl FnOnce() -> T) -> T {
+    link::UNHURRIED.store(true, Relaxed);
+    let result = sends();
+    link::UNHURRIED.store(false, Relaxed);
+    result
+}
+
+/// Gets [`unhurried`] messages on their way, since the program may now compute for long.
+#[inline]
+pub fn hurry() {
+    if link::LEFT_WORD.load(Relaxed) {
+        link::LEFT_WORD.store(false, Relaxed);
+        enter().link.arena.doorbell().ring_if_wanted();
+    }
 }
 
 /// The rest of a payload, in pieces, until the envelope's length is written.

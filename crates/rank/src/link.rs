@@ -3,7 +3,11 @@
 use holdfast_shm::{Arena, Berth, Note, Ticket, descriptors};
 use rustix::time::{ClockId, clock_gettime};
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
-use std::sync::atomic::{AtomicU64, Ordering::*};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
+
+/// Whether the send in progress is unhurried, and whether one has been since the last [`crate::hurry`].
+pub(crate) static UNHURRIED: AtomicBool = AtomicBool::new(false);
+pub(crate) static LEFT_WORD: AtomicBool = AtomicBool::new(false);
 
 pub(crate) struct Link {
     pub arena: Arena,
@@ -55,7 +59,17 @@ impl Link {
 
     pub fn note(&mut self, note: &Note) {
         self.ticket.notes.post(&self.arena, note);
-        self.arena.ring_agent();
+        self.arena.doorbell().ring();
+    }
+
+    /// As [`Self::note`], but within [`crate::unhurried`] it lets the agent doze on.
+    pub fn note_in_passing(&mut self, note: &Note) {
+        if !UNHURRIED.load(Relaxed) {
+            return self.note(note);
+        }
+        self.ticket.notes.post(&self.arena, note);
+        self.arena.doorbell().leave_word();
+        LEFT_WORD.store(true, Relaxed);
     }
 
     #[inline]

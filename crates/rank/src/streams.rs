@@ -2,10 +2,9 @@
 
 use holdfast_protocol::envelope::Envelope;
 use holdfast_protocol::{Lane, Offset};
-use holdfast_shm::{Cursor, Note, Port, Pressure, TapeId};
+use holdfast_shm::{Cursor, Note, Port, Pressure, Spinning};
 use rustix::time::ClockId;
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::journal::Past;
@@ -74,14 +73,6 @@ pub(crate) struct Ports {
     empty_polls: u64,
 }
 
-/// Asks the kernel, since libc's shortcuts lead to memory that a restore leaves behind.
-fn this_core() -> u32 {
-    let mut core = 0;
-    // SAFETY: the call writes one `u32` through its first argument, and ignores the others when they are null.
-    unsafe { libc::syscall(libc::SYS_getcpu, &raw mut core, 0usize, 0usize) };
-    core
-}
-
 impl Runtime {
     #[inline]
     pub fn send(&mut self, port: Port, envelope: Envelope, payload: &[u8]) {
@@ -116,7 +107,7 @@ impl Runtime {
             let (piece, rest) = payload.split_at(payload.len().min(PIECE));
             cursor.write(&self.link.arena, piece, Pressure::SlowDown);
             if cursor.publish(&self.link.arena) {
-                self.link.note(&Note::Wrote(port));
+                self.link.note_in_passing(&Note::Wrote(port));
             }
             payload = rest;
             if payload.is_empty() {
@@ -241,7 +232,8 @@ impl Runtime {
             if !block {
                 // Even a core of its own may be shared with ranks that the agent does not know of.
                 self.ports.empty_polls += 1;
-                if self.link.arena.spin_micros().load(Relaxed) == 0 || self.ports.empty_polls.is_multiple_of(64) {
+                self.link.arena.doorbell().ring_if_dozing();
+                if self.link.arena.spinning() == Spinning::Never || self.ports.empty_polls.is_multiple_of(64) {
                     rustix::thread::sched_yield();
                 }
                 break;
@@ -274,49 +266,5 @@ impl Runtime {
             cursor.read(&self.link.arena, &mut header);
         }
         Envelope::decode(&header).1.token != 0
-    }
-
-    /// Waits until `ready` may hold, or for at most `timeout`. This is a safe point.
-    pub fn wait(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
-        if self.spin(source, &ready) {
-            self.safe_point();
-        } else {
-            self.sleep(source, timeout, ready);
-        }
-    }
-
-    /// Spins while the rank has a core to itself. True if `ready` holds or there is mail.
-    #[inline]
-    fn spin(&self, source: Option<usize>, ready: impl Fn(&Self) -> bool) -> bool {
-        let (arena, berth) = (&self.link.arena, self.link.berth());
-        let micros = arena.spin_micros().load(Relaxed);
-        if micros == 0 {
-            return false;
-        }
-        let (cursor, mut until) = (source.and_then(|at| self.ports.sources.all[at].cursor), None);
-        berth.set_spinning(cursor);
-        let found = 'spinning: loop {
-            for _ in 0..128 {
-                if ready(self) || self.link.has_mail() {
-                    break 'spinning true;
-                }
-                std::hint::spin_loop();
-            }
-            let now = seconds(ClockId::Monotonic);
-            if now > *until.get_or_insert(now + f64::from(micros) * 1e-6) {
-                break false;
-            }
-            // The agent may need this core to deliver what the rank is waiting for.
-            rustix::thread::sched_yield();
-            berth.core.store(this_core(), Relaxed);
-        };
-        berth.set_spinning(None);
-        found
-    }
-
-    fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
-        let tape: Option<TapeId> = source.and_then(|at| self.ports.sources.all[at].cursor).map(|cursor| cursor.tape);
-        self.link.berth().sleep(tape, timeout, || ready(self) || self.link.has_mail());
-        self.safe_point();
     }
 }

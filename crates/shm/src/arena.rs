@@ -6,9 +6,10 @@ use rustix::thread::futex;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 use std::time::Duration;
 
+use crate::doorbell::{Doorbell, DoorbellState};
 use crate::tape::{Cursor, TapeHeader, TapeId};
 
 /// Tapes grow and shrink by this many bytes.
@@ -18,6 +19,10 @@ const BERTHS: usize = 1 << 14;
 const TAPES: usize = 1 << 21;
 /// Memory and spill together: 1 TiB.
 const BLOCKS: usize = 1 << 26;
+/// A writer is slowed no further once this many budgets have spilled.
+const MOST_EXCESS: u32 = 50;
+/// The most blocks that are touched before they are needed: 256 MiB.
+const WARM_AHEAD: u32 = 1 << 14;
 
 const BERTHS_AT: usize = 4096;
 const TAPES_AT: usize = BERTHS_AT + BERTHS * size_of::<Berth>();
@@ -25,6 +30,14 @@ const TAPE_LINKS_AT: usize = TAPES_AT + TAPES * size_of::<TapeHeader>();
 const BLOCK_LINKS_AT: usize = TAPE_LINKS_AT + TAPES * 4;
 const BLOCKS_AT: usize = (BLOCK_LINKS_AT + BLOCKS * 4).next_multiple_of(2 << 20);
 const SPAN: usize = BLOCKS_AT + BLOCKS * BLOCK;
+
+/// Asks for a cache line.
+#[inline]
+pub(crate) fn prefetch(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: a prefetch is a hint, and cannot fault.
+    unsafe { _mm_prefetch(address.cast(), _MM_HINT_T0) }
+}
 
 /// A lock-free supply of numbers: those given back first, then fresh ones. Zero means none.
 #[repr(C, align(64))]
@@ -48,12 +61,13 @@ impl Supply {
         Some(number)
     }
 
-    fn give_back(&self, links: &[AtomicU32], number: u32) {
+    /// Gives back `count` numbers, which `links` already chains from `first` to `last`.
+    fn give_back(&self, links: &[AtomicU32], (first, last): (u32, u32), count: u32) {
         let _ = self.top.fetch_update(AcqRel, Acquire, |top| {
-            links[number as usize].store(top as u32, Relaxed);
-            Some(Self::changed(top, number))
+            links[last as usize].store(top as u32, Relaxed);
+            Some(Self::changed(top, first))
         });
-        self.used.fetch_sub(1, Relaxed);
+        self.used.fetch_sub(count, Relaxed);
     }
 
     fn changed(top: u64, number: u32) -> u64 {
@@ -69,10 +83,13 @@ struct Header {
     memory: Supply,
     spill: Supply,
     tapes: Supply,
-    agent_asleep: Line,
+    doorbell: DoorbellState,
     round: Line,
+    /// Blocks of memory below this have been touched, or soon will be.
+    warmed: Line,
     memory_blocks: AtomicU32,
-    spin_micros: AtomicU32,
+    spinning: AtomicU32,
+    saving: AtomicBool,
 }
 
 /// Which berth a rank's process has in the arena. Never zero.
@@ -112,6 +129,16 @@ impl Berth {
         tape != 0 && TapeId(tape).end(arena) == self.spins_at.load(Relaxed)
     }
 
+    /// Whether the rank sleeps, and so would not call an agent that dozes.
+    pub fn is_asleep(&self) -> bool {
+        self.asleep_on.0.load(Relaxed) != 0
+    }
+
+    /// Whether the rank spins for bytes that only the agent can bring.
+    pub fn awaits_agent(&self, arena: &Arena) -> bool {
+        self.spins_in_vain(arena) && TapeId(self.spins_on.load(Relaxed)).is_inbox(arena)
+    }
+
     /// Sleeps until `tape` (or any, for `None`) grows, mail comes or `timeout` passes; not at all if `ready`.
     pub fn sleep(&self, tape: Option<TapeId>, timeout: Duration, ready: impl FnOnce() -> bool) {
         let key = tape.map_or(Self::ANY, |tape| tape.0);
@@ -142,6 +169,17 @@ pub enum Pressure {
     Spill,
     /// Slow down first, so that checkpoints can catch up and free memory.
     SlowDown,
+}
+
+/// Whether a waiting rank spins before it sleeps.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Spinning {
+    /// Ranks share cores.
+    Never,
+    /// It has a core to itself, and a transfer could use the idle time.
+    Briefly,
+    /// It has a core to itself.
+    Freely,
 }
 
 /// One job's shared memory on one machine. Blocks beyond the budget lie in a spill file.
@@ -191,6 +229,8 @@ impl Arena {
         let base = unsafe {
             let base = rustix::mm::mmap(at.unwrap_or(0) as _, SPAN, access, shared | placed, &memory, 0)?;
             rustix::mm::mmap(base.add(size), SPAN - size, access, shared | MapFlags::FIXED, &spill, 0)?;
+            // Otherwise the kernel ranks each page by its use when a process ends, which takes 0.4 s a GiB.
+            let _ = rustix::mm::madvise(base, size, Advice::Sequential);
             base
         };
         Ok(Arena { base: base.cast(), memory, spill, doorbell })
@@ -240,20 +280,29 @@ impl Arena {
     }
 
     pub(crate) fn give_back_tape(&self, tape: TapeId) {
-        self.header().tapes.give_back(self.table(TAPE_LINKS_AT, TAPES), tape.0);
+        self.header().tapes.give_back(self.table(TAPE_LINKS_AT, TAPES), (tape.0, tape.0), 1);
     }
 
     pub(crate) fn take_block(&self, pressure: Pressure) -> u32 {
         let header = self.header();
         let memory_blocks = header.memory_blocks.load(Relaxed);
         if let Some(block) = header.memory.take(self.block_links(), memory_blocks) {
+            // A block last used by another process is not mapped in this one. A read maps its neighbours too, where a
+            // write would fault on each page.
+            // SAFETY: the block is mapped, and has just become ours.
+            unsafe { self.block(block).read_volatile() };
+            // So that the next such read does not wait for memory.
+            prefetch(self.block((header.memory.top.load(Relaxed) as u32).max(1)));
             return block;
         }
         // A rank never waits for room outright, since its receiver may be waiting for this very rank. It only slows
         // down, the more the further it is over budget.
         let spilled = header.spill.used.load(Relaxed);
         if pressure == Pressure::SlowDown && spilled.is_multiple_of(16) {
-            std::thread::sleep(Duration::from_millis(2 + 2 * u64::from(spilled / memory_blocks).min(50)));
+            // With relief on its way it all but stops, which also leaves the core to the transfer.
+            let awaits_relief = spilled >= memory_blocks / 2 && header.saving.load(Relaxed);
+            let excess = if awaits_relief { MOST_EXCESS } else { (spilled / memory_blocks).min(MOST_EXCESS) };
+            std::thread::sleep(Duration::from_millis(2 + 2 * u64::from(excess)));
         }
         let block = header.spill.take(self.block_links(), BLOCKS as u32).expect("a log holds at most 1 TiB");
         let at = u64::from(block - memory_blocks) * BLOCK as u64;
@@ -261,17 +310,27 @@ impl Arena {
             assert!(pressure == Pressure::SlowDown, "the log is over its budget and cannot spill to disk: {error}");
             std::thread::sleep(Duration::from_millis(50));
             if let Some(freed) = header.memory.take(self.block_links(), memory_blocks) {
-                self.give_back_block(block);
+                self.give_back_blocks(block, 1);
                 return freed;
             }
         }
         block
     }
 
-    pub(crate) fn give_back_block(&self, block: u32) {
-        let header = self.header();
-        let supply = if block < header.memory_blocks.load(Relaxed) { &header.memory } else { &header.spill };
-        supply.give_back(self.block_links(), block);
+    /// Frees a chain of `count` blocks. They keep their order, and go in one step where writers would contend for each.
+    pub(crate) fn give_back_blocks(&self, mut first: u32, mut count: u32) {
+        let (header, links) = (self.header(), self.block_links());
+        let in_memory = |block: u32| block < header.memory_blocks.load(Relaxed);
+        let after = |block: u32| links[block as usize].load(Relaxed);
+        while count > 0 {
+            let (mut last, mut run) = (first, 1);
+            while run < count && in_memory(after(last)) == in_memory(first) {
+                (last, run) = (after(last), run + 1);
+            }
+            let (supply, next) = (if in_memory(first) { &header.memory } else { &header.spill }, after(last));
+            supply.give_back(links, (first, last), run);
+            (first, count) = (next, count - run);
+        }
     }
 
     /// Has the first `bytes` of memory for tapes backed by pages, without changing them. This takes a while.
@@ -283,16 +342,41 @@ impl Arena {
         }
     }
 
+    /// Touches one block of those that a growing log will take next, if any is left. Fresh pages cost several times
+    /// the copy into them, and a rank that waits has the time.
+    pub fn warm_ahead(&self) -> bool {
+        let header = self.header();
+        let fresh = header.memory.fresh.load(Relaxed);
+        let limit = header.memory_blocks.load(Relaxed).min(fresh + (fresh / 2).min(WARM_AHEAD));
+        let next = |warmed: u32| Some(warmed.max(fresh) + 1).filter(|next| *next <= limit);
+        let Ok(warmed) = header.warmed.0.fetch_update(Relaxed, Relaxed, next) else { return false };
+        // SAFETY: the block is mapped, and the advice changes no byte.
+        let _ = unsafe { rustix::mm::madvise(self.block(warmed.max(fresh)).cast(), BLOCK, Advice::LinuxPopulateWrite) };
+        true
+    }
+
+    /// Says whether every rank here has a checkpoint on its way to being saved.
+    pub fn set_saving(&self, saving: bool) {
+        self.header().saving.store(saving, Relaxed);
+    }
+
     /// Bytes that tapes hold, spilled ones included.
     pub fn used(&self) -> u64 {
         let header = self.header();
         u64::from(header.memory.used.load(Relaxed) + header.spill.used.load(Relaxed)) * BLOCK as u64
     }
 
-    /// How long a waiting rank spins before it sleeps; zero when cores are shared.
+    /// What a waiting rank may do with its core.
     #[inline]
-    pub fn spin_micros(&self) -> &AtomicU32 {
-        &self.header().spin_micros
+    pub fn spinning(&self) -> Spinning {
+        [Spinning::Never, Spinning::Briefly, Spinning::Freely][self.header().spinning.load(Relaxed) as usize]
+    }
+
+    /// Sets [`Self::spinning`].
+    pub fn set_spinning(&self, spinning: Spinning) {
+        if self.spinning() != spinning {
+            self.header().spinning.store(spinning as u32, Relaxed);
+        }
     }
 
     /// The number that ranks stamp their outcomes with; see [`crate::collect_outcomes`].
@@ -301,19 +385,10 @@ impl Arena {
         &self.header().round.0
     }
 
-    /// The agent says whether it needs the doorbell. After `true` it must look once more before it sleeps.
-    pub fn set_agent_asleep(&self, asleep: bool) {
-        self.header().agent_asleep.0.store(asleep.into(), SeqCst);
-        fence(SeqCst);
-    }
-
-    /// Makes sure that the agent looks at its ranks' notes soon.
-    pub fn ring_agent(&self) {
-        fence(SeqCst);
-        let asleep = &self.header().agent_asleep.0;
-        if asleep.load(Relaxed) != 0 && asleep.swap(0, SeqCst) != 0 {
-            let _ = rustix::io::write(&self.doorbell, &1u64.to_ne_bytes());
-        }
+    /// How ranks call the agent.
+    #[inline]
+    pub fn doorbell(&self) -> Doorbell<'_> {
+        Doorbell { state: &self.header().doorbell, eventfd: self.doorbell.as_fd() }
     }
 }
 

@@ -3,11 +3,13 @@
 //! A rank may be killed at any instruction, so nothing here takes a lock: the worst that a death leaves is a lost block.
 
 mod arena;
+mod doorbell;
 mod mail;
 mod outcomes;
 mod tape;
 
-pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure};
+pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure, Spinning};
+pub use doorbell::{Attention, Doorbell};
 pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};
 pub use outcomes::{OutcomeHeader, collect_outcomes};
 pub use tape::{Cursor, TapeId};

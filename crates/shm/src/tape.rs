@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
 
-use crate::arena::{Arena, BLOCK, BerthId, Pressure};
+use crate::arena::{Arena, BLOCK, BerthId, Pressure, prefetch};
 
 /// Which tape of an arena. Never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ struct WriterSide {
     reader: AtomicU32,
     /// Whether the agent has been told of bytes that it has not looked at yet.
     announced: AtomicU32,
+    /// Whether the bytes come from another machine. Only a hint.
+    inbox: AtomicU32,
 }
 
 #[repr(C, align(128))]
@@ -53,6 +55,7 @@ impl Cursor {
         header.writer.end.store(offset, Relaxed);
         header.writer.reader.store(0, Relaxed);
         header.writer.announced.store(0, Relaxed);
+        header.writer.inbox.store(0, Relaxed);
         header.reader.consumed.store(offset, Relaxed);
         header.reader.report_at.store(Offset::MAX, Relaxed);
         Cursor { tape, offset, block: arena.take_block(Pressure::Spill) }
@@ -73,9 +76,7 @@ impl Cursor {
     /// its bytes; a reader that calls this as it spins takes them together instead of in turn.
     #[inline]
     pub fn prefetch(&self, arena: &Arena, ahead: usize) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch is a hint, and cannot fault.
-        unsafe { _mm_prefetch(arena.block(self.block).wrapping_add(self.within_block() + ahead).cast(), _MM_HINT_T0) }
+        prefetch(arena.block(self.block).wrapping_add(self.within_block() + ahead));
     }
 
     /// Writes at the tape's end, which this cursor must be. Readers see nothing until [`Cursor::publish`].
@@ -162,18 +163,14 @@ impl Cursor {
     /// Moves this cursor, the tape's head, to `offset`, and frees the blocks that it leaves.
     pub fn trim(&mut self, arena: &Arena, offset: Offset) {
         let head = self.at(arena, offset);
-        while self.block != head.block {
-            let next = arena.block_links()[self.block as usize].load(Relaxed);
-            arena.give_back_block(self.block);
-            self.block = next;
-        }
+        arena.give_back_blocks(self.block, (offset / BLOCK as u64 - self.offset / BLOCK as u64) as u32);
         *self = head;
     }
 
     /// Frees the tape whose head this is. Its writer and reader must be done with it.
     pub fn free(mut self, arena: &Arena) {
         self.trim(arena, self.tape.end(arena));
-        arena.give_back_block(self.block);
+        arena.give_back_blocks(self.block, 1);
         arena.give_back_tape(self.tape);
     }
 }
@@ -196,6 +193,16 @@ impl TapeId {
     #[inline]
     pub fn end(self, arena: &Arena) -> Offset {
         arena.tape(self).writer.end.load(SeqCst)
+    }
+
+    /// Says that the tape's bytes will come from another machine.
+    pub fn mark_inbox(self, arena: &Arena) {
+        arena.tape(self).writer.inbox.store(1, Relaxed);
+    }
+
+    /// Whether it was marked so.
+    pub fn is_inbox(self, arena: &Arena) -> bool {
+        arena.tape(self).writer.inbox.load(Relaxed) != 0
     }
 
     /// How far the reading rank has come.
@@ -235,11 +242,15 @@ mod tests {
     use super::*;
     use rustix::fs::{MemfdFlags, memfd_create};
 
-    #[test]
-    fn a_tape_beyond_its_budget_spills_without_dropping_and_gives_all_back() {
+    fn small_arena() -> Arena {
         let spill = memfd_create("spill", MemfdFlags::CLOEXEC).unwrap();
         let doorbell = rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC).unwrap();
-        let arena = Arena::create(1 << 20, spill, doorbell).unwrap();
+        Arena::create(1 << 20, spill, doorbell).unwrap()
+    }
+
+    #[test]
+    fn a_tape_beyond_its_budget_spills_without_dropping_and_gives_all_back() {
+        let arena = small_arena();
         let bytes: Vec<u8> = (0..3u32 << 20).map(|index| (index % 251) as u8).collect();
         let head = Cursor::new_tape(&arena, 12_345);
         let (mut writer, mut reader) = (head, head);
@@ -250,6 +261,27 @@ mod tests {
         reader.read(&arena, &mut read);
         assert!(read == bytes);
         head.free(&arena);
+        assert_eq!(arena.used(), 0);
+    }
+
+    #[test]
+    fn tapes_that_reuse_trimmed_blocks_of_memory_and_spill_never_share_one() {
+        let arena = small_arena();
+        let mut tapes = [7, 70_000].map(|offset| [Cursor::new_tape(&arena, offset); 2]);
+        let byte = |tape: usize, offset: Offset| (offset % 251) as u8 ^ tape as u8;
+        for turn in 0..60 {
+            let (tape, length) = (turn % 2, turn as u64 * 7_919);
+            let [head, tail] = &mut tapes[tape];
+            let bytes: Vec<u8> = (tail.offset..tail.offset + length).map(|offset| byte(tape, offset)).collect();
+            tail.write(&arena, &bytes, Pressure::Spill);
+            tail.publish(&arena);
+            let (mut reader, mut read) = (*head, vec![0; head.available(&arena) as usize]);
+            reader.read(&arena, &mut read);
+            assert!((head.offset..).zip(&read).all(|(offset, got)| *got == byte(tape, offset)));
+            head.trim(&arena, head.offset + read.len() as u64 / 4);
+        }
+        assert!(arena.used() > 1 << 20, "nothing spilled");
+        tapes.into_iter().for_each(|[head, _]| head.free(&arena));
         assert_eq!(arena.used(), 0);
     }
 }

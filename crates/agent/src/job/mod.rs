@@ -12,8 +12,9 @@ use holdfast_protocol::host::{Report, TransferError};
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Rank, Stream};
-use holdfast_shm::{Arena, BerthId, Cursor, TapeId};
+use holdfast_shm::{Arena, Attention, BerthId, Cursor, Spinning, TapeId};
 use holdfast_wire::decode;
+use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -27,9 +28,6 @@ use crate::runnable::Runnable;
 use process::Process;
 use storage::Fetch;
 use tapes::{Inbox, Log};
-
-/// How long a rank with a core of its own spins before it sleeps.
-const SPIN_MICROS: u32 = 2_000;
 
 /// What other threads have done for a job. Each carries the serial that it was asked with.
 pub(crate) enum JobNews {
@@ -50,8 +48,8 @@ pub(crate) struct Job {
     /// Made when the first rank comes: most machines of a pool have none of a given job.
     arena: Option<Arc<Arena>>,
     processes: BTreeMap<Rank, Process>,
-    logs: HashMap<Stream, Log>,
-    inboxes: HashMap<Stream, Inbox>,
+    logs: FxHashMap<Stream, Log>,
+    inboxes: FxHashMap<Stream, Inbox>,
     /// Inboxes that a rank has been told to leave.
     abandoned: HashMap<TapeId, (Rank, Cursor)>,
     /// The heads of tapes, and the berths, that a killed process may touch until it is gone.
@@ -81,8 +79,8 @@ impl Job {
             services,
             arena: None,
             processes: BTreeMap::new(),
-            logs: HashMap::new(),
-            inboxes: HashMap::new(),
+            logs: FxHashMap::default(),
+            inboxes: FxHashMap::default(),
             abandoned: HashMap::new(),
             graveyard: Vec::new(),
             vacated: Vec::new(),
@@ -127,10 +125,32 @@ impl Job {
         }
     }
 
-    /// Has ranks ring the doorbell from now on. False if there is work already.
-    pub fn prepare_to_sleep(&self) -> bool {
-        self.arena.iter().for_each(|arena| arena.set_agent_asleep(true));
-        !self.has_news()
+    /// Tells ranks how to call the agent from now on. It must look at [`Self::has_news`] afterwards.
+    pub fn set_attention(&self, attention: Attention, core: u32) {
+        self.arena.iter().for_each(|arena| arena.doorbell().set(attention, core));
+    }
+
+    /// Whether some rank sleeps.
+    pub fn has_sleeper(&self) -> bool {
+        let Some(arena) = &self.arena else { return false };
+        self.processes.values().any(|process| arena.berth(process.berth).is_asleep())
+    }
+
+    /// Whether some rank spins for a message from another machine.
+    pub fn awaits_agent(&self) -> bool {
+        let Some(arena) = &self.arena else { return false };
+        self.processes.values().any(|process| arena.berth(process.berth).awaits_agent(arena))
+    }
+
+    /// Tells ranks whether to spin before they sleep.
+    pub fn set_spinning(&self, ranks_have_cores: bool) {
+        let spinning = match self.published.is_empty() && self.storing.is_empty() {
+            _ if !ranks_have_cores => Spinning::Never,
+            false if crate::vigil::knob("HF_BRIEF", 1) == 1 => Spinning::Briefly,
+            _ if crate::vigil::knob("HF_BRIEF", 1) == 2 => Spinning::Briefly,
+            _ => Spinning::Freely,
+        };
+        self.arena.iter().for_each(|arena| arena.set_spinning(spinning));
     }
 
     pub fn has_news(&self) -> bool {
@@ -146,9 +166,10 @@ impl Job {
     }
 
     /// Frees memory that is no longer used.
-    pub fn tidy(&mut self, ranks_have_cores: bool) {
+    pub fn tidy(&mut self) {
         let Some(arena) = &self.arena else { return };
-        arena.spin_micros().store(if ranks_have_cores { SPIN_MICROS } else { 0 }, Relaxed);
+        let saving: BTreeSet<Rank> = self.published.iter().map(|parcel| parcel.rank).collect();
+        arena.set_saving(self.processes.keys().all(|rank| saving.contains(rank)));
         self.inboxes.values_mut().for_each(|inbox| inbox.trim(arena));
         self.processes.values_mut().for_each(|process| process.trim(arena));
         if self.spawning == 0 && self.services.dying.borrow().is_empty() {

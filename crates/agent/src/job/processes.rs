@@ -214,7 +214,6 @@ impl Job {
     /// Turns what the ranks have noted and printed into reports.
     pub fn listen_to_ranks(&mut self) {
         let Some(arena) = &self.arena else { return };
-        arena.set_agent_asleep(false);
         let talkative = self.processes.iter().filter(|(_, process)| process.has_news(arena));
         for (rank, has_output) in talkative.map(|(rank, process)| (*rank, process.has_output)).collect::<Vec<_>>() {
             self.read_notes(rank);

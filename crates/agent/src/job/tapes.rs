@@ -104,6 +104,7 @@ impl Tapes for Job {
 
     fn open_inbox(&mut self, stream: Stream, at: Offset) {
         let head = Cursor::new_tape(made(&self.arena), at);
+        head.tape.mark_inbox(made(&self.arena));
         self.inboxes.insert(stream, Inbox::Own { head, tail: head });
         self.point_reader(stream, head);
     }

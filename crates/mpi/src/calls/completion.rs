@@ -78,6 +78,7 @@ fn finish_each(requests: &mut [i32], places: impl Iterator<Item = usize>, status
             statuses.put_error(index, result.map_or_else(|error| error.code(), |()| 0));
         }
     }
+    holdfast_rank::hurry();
     failure.map_or(Ok(()), Err)
 }
 

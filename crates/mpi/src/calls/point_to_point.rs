@@ -76,7 +76,8 @@ macro_rules! send_mode {
             fn immediate<C: Count>(
                 buffer: Address, count: C, datatype: i32, to: i32, tag: i32, comm: Comm, request: Out<i32>,
             ) -> Result {
-                request.set(match Outgoing::new(buffer.items(count, datatype)?, to, tag, &comm)?.$mode()? {
+                let outgoing = Outgoing::new(buffer.items(count, datatype)?, to, tag, &comm)?;
+                request.set(match holdfast_rank::unhurried(|| outgoing.$mode())? {
                     Work::Over(_) => request::SENT,
                     work => request::of(comm, work),
                 })
@@ -112,6 +113,7 @@ fn buffer_detach<C: Count>(buffer: Out<usize>, size: Out<C>) -> Result {
 
 #[inline]
 pub fn report(outcome: Outcome, status: Statuses) -> Result {
+    holdfast_rank::hurry();
     status.put(0, outcome.status);
     outcome.result
 }

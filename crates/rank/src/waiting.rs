@@ -1,0 +1,115 @@
+//! What a rank does with its core while it waits.
+
+use holdfast_shm::{Attention, Spinning, TapeId};
+use rustix::time::ClockId;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crate::link::seconds;
+use crate::runtime::Runtime;
+
+/// Looks at what is awaited between two at the doorbell, and between two at the clock.
+const GLANCE: usize = 16;
+const GLANCES: usize = 8;
+/// After so many seconds a rank stops counting on the one that shares the agent's core to call the agent.
+const CALL_AFTER: f64 = 30e-6;
+/// How long a rank spins before it sleeps, [`Spinning::Briefly`] and [`Spinning::Freely`].
+const BRIEF_SPIN: f64 = 400e-6;
+const LONG_SPIN: f64 = 2e-3;
+/// A wait this long is likely to go on, and is put to use.
+const WARM_AFTER: f64 = 100e-6;
+
+/// Asks the kernel, since libc's shortcuts lead to memory that a restore leaves behind.
+fn this_core() -> u32 {
+    let mut core = 0;
+    // SAFETY: the call writes one `u32` through its first argument, and ignores the others when they are null.
+    unsafe { libc::syscall(libc::SYS_getcpu, &raw mut core, 0usize, 0usize) };
+    core
+}
+
+/// The times that a spinning rank keeps, in seconds.
+#[derive(Default)]
+struct Spin {
+    began: Option<f64>,
+    /// Since when it has needed an agent that dozes.
+    unattended_since: Option<f64>,
+}
+
+impl Runtime {
+    /// Waits until `ready` may hold, or for at most `timeout`. This is a safe point.
+    pub fn wait(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
+        if self.spin(source, &ready) {
+            self.safe_point();
+        } else {
+            self.sleep(source, timeout, ready);
+        }
+    }
+
+    /// Spins while the rank has a core to itself. True if `ready` holds or there is mail.
+    #[inline]
+    pub fn spin(&self, source: Option<usize>, ready: impl Fn(&Self) -> bool) -> bool {
+        let (arena, berth, bell) = (&self.link.arena, self.link.berth(), self.link.arena.doorbell());
+        if arena.spinning() == Spinning::Never {
+            return false;
+        }
+        let (cursor, mut spin) = (source.and_then(|at| self.ports.sources.all[at].cursor), Spin::default());
+        let needs_agent = || match bell.attention() {
+            Attention::Dozing => cursor.is_none_or(|cursor| cursor.tape.is_inbox(arena)),
+            attention => attention == Attention::Wanted,
+        };
+        berth.set_spinning(cursor);
+        let found = 'spinning: loop {
+            for glance in 0..GLANCES {
+                for _ in 0..GLANCE {
+                    if ready(self) || self.link.has_mail() {
+                        break 'spinning true;
+                    }
+                    std::hint::spin_loop();
+                }
+                // Handing this core over is far cheaper than the interrupt that would take it later.
+                if self.hosts_agent() && (needs_agent() || glance >= GLANCES / 2) {
+                    bell.ring_if_dozing();
+                }
+            }
+            if !self.pass_time(&mut spin, needs_agent()) {
+                break false;
+            }
+        };
+        berth.set_spinning(None);
+        found
+    }
+
+    #[inline]
+    fn hosts_agent(&self) -> bool {
+        self.link.arena.doorbell().core() == self.link.berth().core.load(Relaxed)
+    }
+
+    /// What a spinning rank does every few microseconds. False once it should sleep.
+    #[cold]
+    fn pass_time(&self, spin: &mut Spin, needs_agent: bool) -> bool {
+        let (arena, bell, now) = (&self.link.arena, self.link.arena.doorbell(), seconds(ClockId::Monotonic));
+        self.link.berth().core.store(this_core(), Relaxed);
+        spin.unattended_since = needs_agent.then(|| spin.unattended_since.unwrap_or(now));
+        if spin.unattended_since.is_some_and(|since| now > since + CALL_AFTER) {
+            bell.ring();
+        }
+        let (waited, freely) = (now - *spin.began.get_or_insert(now), arena.spinning() == Spinning::Freely);
+        let agent_is_here = self.hosts_agent() && bell.attention() == Attention::Awake;
+        if !agent_is_here && waited > WARM_AFTER && arena.warm_ahead() {
+            return true;
+        }
+        // Ranks that the agent does not know of may want the core too. But a transfer that is yielded to keeps it for a
+        // whole tick, while one that runs because the rank sleeps gives it back at once.
+        if agent_is_here || freely {
+            rustix::thread::sched_yield();
+        }
+        waited < if freely { LONG_SPIN } else { BRIEF_SPIN }
+    }
+
+    pub fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
+        let tape: Option<TapeId> = source.and_then(|at| self.ports.sources.all[at].cursor).map(|cursor| cursor.tape);
+        self.link.arena.doorbell().ring_if_dozing();
+        self.link.berth().sleep(tape, timeout, || ready(self) || self.link.has_mail());
+        self.safe_point();
+    }
+}
