@@ -8,6 +8,9 @@ use crate::pool::Job;
 const PRIOR_GAP: Millis = 70_000;
 const SHORTEST: Millis = 2_000;
 const LONGEST: Millis = 600_000;
+/// A byte of checkpoint costs about as much as this many bytes of log.
+const LOG_TO_STATE: u64 = 48;
+const SMALL_LOG: u64 = 512 << 20;
 /// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
 const SPREAD_EFFICIENCY: f64 = 0.6;
 
@@ -29,4 +32,10 @@ pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally) -> Millis 
     let spread = if job.spec.protect == crate::pool::Protect::Global { 1 } else { job.roster.len().saturating_sub(2) };
     let speed_up = (f64::from(tally.ranks_a_core.min(spread as u32)) * SPREAD_EFFICIENCY).max(1.0);
     ((2.0 * tally.cost as f64 * gap * speed_up).sqrt() as Millis).clamp(SHORTEST, LONGEST)
+}
+
+/// Whether a machine's log has `grown` so far beyond its ranks' `state` that a checkpoint is cheap beside it. A saved
+/// one lets the log's memory be used again, where fresh pages cost several times the copy into them.
+pub(crate) fn is_outgrown(job: &Job, grown: u64, state: impl FnOnce() -> u64) -> bool {
+    job.spec.checkpoint_every.is_none() && grown > SMALL_LOG && grown > LOG_TO_STATE * state()
 }

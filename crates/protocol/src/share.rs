@@ -16,6 +16,7 @@ use crate::keep::Keep;
 use crate::manifest::{Manifest, Seed};
 use crate::pool::{JobDecree, Origin, Protect, Testimony};
 use crate::roll_call::RollCall;
+use crate::schedule;
 use crate::soundings::files_of;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
@@ -88,6 +89,14 @@ impl Share {
     /// Whether the job waits for a rank here, whose messages should not queue behind images.
     fn is_replaying(&self) -> bool {
         !self.restores.is_empty() || self.tenants.values().any(|tenant| !tenant.caught_up)
+    }
+
+    fn is_outgrown(&self, context: &Context, host: &mut dyn JobHost) -> bool {
+        let grown = host.gauges().log_bytes.saturating_sub(self.at_save.log_bytes);
+        schedule::is_outgrown(context.job, grown, || match context.job.image_bytes {
+            0 => host.state_bytes(),
+            each => each * self.tenants.len() as u64,
+        })
     }
 
     /// Runs `act` on the ranks, and does what they ask of the machine.
@@ -550,6 +559,10 @@ impl Share {
             self.canvass.iter_mut().for_each(|canvass| canvass.advance(context, &self.gate, &self.grapevine.hearsay));
         }
         if protected {
+            // Such a log may grow by gigabytes between two calls at their usual pace.
+            if self.roll_call.call.all_caught_up && self.is_outgrown(context, host) {
+                self.roll_call.hurry(context);
+            }
             self.answer_call(context, host);
         }
     }
@@ -584,7 +597,8 @@ impl Share {
             outcomes_below: self.streams.depends.max(self.keep.outcomes_below()),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
-            wants_generation: gauges.log_bytes > (gauges.log_budget / 2).max(log_floor + gauges.log_budget / 4),
+            wants_generation: self.is_outgrown(context, host)
+                || gauges.log_bytes > (gauges.log_budget / 2).max(log_floor + gauges.log_budget / 4),
             hurry: self.gate.is_awaited(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
             ranks_a_core: (self.tenants.len() as u32).div_ceil(member.spec.cores.max(1)),
