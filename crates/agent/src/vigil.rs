@@ -11,18 +11,6 @@ use std::time::{Duration, Instant};
 use crate::host::RealHost;
 use crate::job::Job;
 
-pub(crate) fn knob(name: &'static str, usual: u64) -> u64 {
-    thread_local!(static KNOBS: std::cell::RefCell<Vec<(&'static str, u64)>> = Default::default());
-    KNOBS.with_borrow_mut(|knobs| {
-        if let Some((_, value)) = knobs.iter().find(|(known, _)| *known == name) {
-            return *value;
-        }
-        let value = std::env::var(name).ok().and_then(|text| text.parse().ok()).unwrap_or(usual);
-        knobs.push((name, value));
-        value
-    })
-}
-
 /// The longest that the agent stays awake with nothing to do. Traffic counts as dense for as long.
 const WINDOW: Duration = Duration::from_micros(200);
 /// The longest that it dozes. A timer that is due before the kernel's next tick would be dear to set.
@@ -71,10 +59,7 @@ impl Vigil {
         };
         match watch {
             Watch::Work => {}
-            Watch::Yielded if may_doze() && knob("HF_DOZE", 2) == 1 => {
-                sleep(Attention::Dozing, poll, events, left.min(DOZE))?;
-            }
-            Watch::Yielded if may_doze() && knob("HF_DOZE", 2) == 2 => {
+            Watch::Yielded if may_doze() => {
                 sleep(Attention::Dozing, &mut self.dozing, events, left.min(DOZE))?;
                 poll.poll(events, Some(Duration::ZERO))?;
             }
@@ -90,9 +75,7 @@ impl Vigil {
         if std::mem::take(&mut self.has_work) {
             self.worked_at = began;
         }
-        let lingers_until = self.worked_at + Duration::from_micros(knob("HF_LINGER", 30));
-        let may_stay = |now| host.core_is_idle() || now < lingers_until && host.jobs.values().any(Job::awaits_agent);
-        if !may_stay(began) {
+        if !host.core_is_idle() {
             return Ok(Watch::Yielded);
         }
         if !self.backoff.is_worth_trying() {
@@ -104,12 +87,11 @@ impl Vigil {
                 self.backoff.paid();
                 return Ok(Watch::Work);
             }
-            let now = Instant::now();
-            if now >= due.min(began + WINDOW) {
+            if Instant::now() >= due.min(began + WINDOW) {
                 self.backoff.was_in_vain();
                 return Ok(Watch::Nothing);
             }
-            if !may_stay(now) {
+            if !host.core_is_idle() {
                 return Ok(Watch::Yielded);
             }
         }
@@ -145,19 +127,13 @@ impl Backoff {
 /// With `prompt`, has this thread take a core as soon as it wakes, rather than when a rank's time slice ends. Kernels
 /// before 6.12 ignore it.
 pub(crate) fn set_prompt(prompt: bool) {
-    if knob("HF_RT", 0) == 1 {
-        let policy = if prompt { libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK } else { libc::SCHED_OTHER };
-        // SAFETY: the call only reads the parameter.
-        unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: prompt.into() }) };
-        return;
-    }
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: libc::SCHED_OTHER as u32,
         sched_flags: 0,
         sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
         sched_priority: 0,
-        sched_runtime: if prompt { 1000 * knob("HF_SLICE", 100) } else { 0 },
+        sched_runtime: if prompt { 100_000 } else { 0 },
         sched_deadline: 0,
         sched_period: 0,
     };

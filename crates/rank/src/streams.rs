@@ -11,8 +11,9 @@ use crate::journal::Past;
 use crate::link::seconds;
 use crate::runtime::Runtime;
 
-/// A large payload is published in pieces of this size, so that its reader copies alongside.
-const PIECE: usize = 32 << 10;
+/// A large payload is published in pieces, so that its reader copies alongside: eight, within these sizes.
+const PIECES: usize = 8;
+const PIECE_SIZES: (usize, usize) = (32 << 10, 128 << 10);
 /// After a wait this long, other posted receives are served too: a synchronous send may hide behind their messages.
 const PATIENCE: Duration = Duration::from_millis(250);
 
@@ -103,8 +104,9 @@ impl Runtime {
         let end = &mut self.ports.logs.all[index];
         let cursor = end.cursor.as_mut().expect("opened above");
         cursor.write(&self.link.arena, header, Pressure::SlowDown);
+        let size = (payload.len() / PIECES).clamp(PIECE_SIZES.0, PIECE_SIZES.1);
         loop {
-            let (piece, rest) = payload.split_at(payload.len().min(PIECE));
+            let (piece, rest) = payload.split_at(payload.len().min(size));
             cursor.write(&self.link.arena, piece, Pressure::SlowDown);
             if cursor.publish(&self.link.arena) {
                 self.link.note_in_passing(&Note::Wrote(port));

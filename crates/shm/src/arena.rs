@@ -49,16 +49,24 @@ struct Supply {
 }
 
 impl Supply {
-    fn take(&self, links: &[AtomicU32], limit: u32) -> Option<u32> {
+    /// The first of up to `most` numbers, which `links` chains, and how many they are.
+    fn take(&self, links: &[AtomicU32], limit: u32, most: u32) -> Option<(u32, u32)> {
+        let mut count = 0;
         let popped = self.top.fetch_update(AcqRel, Acquire, |top| {
-            (top as u32 != 0).then(|| Self::changed(top, links[top as u32 as usize].load(Relaxed)))
+            let mut rest = top as u32;
+            count = 0;
+            while rest != 0 && count < most {
+                (rest, count) = (links[rest as usize].load(Relaxed), count + 1);
+            }
+            (count > 0).then(|| Self::changed(top, rest))
         });
-        let number = match popped {
-            Ok(top) => top as u32,
-            Err(_) => self.fresh.fetch_update(Relaxed, Relaxed, |fresh| (fresh < limit).then_some(fresh + 1)).ok()?,
+        let fresh = || self.fresh.fetch_update(Relaxed, Relaxed, |fresh| (fresh < limit).then_some(fresh + 1));
+        let (first, count) = match popped {
+            Ok(top) => (top as u32, count),
+            Err(_) => (fresh().ok()?, 1),
         };
-        self.used.fetch_add(1, Relaxed);
-        Some(number)
+        self.used.fetch_add(count, Relaxed);
+        Some((first, count))
     }
 
     /// Gives back `count` numbers, which `links` already chains from `first` to `last`.
@@ -132,11 +140,6 @@ impl Berth {
     /// Whether the rank sleeps, and so would not call an agent that dozes.
     pub fn is_asleep(&self) -> bool {
         self.asleep_on.0.load(Relaxed) != 0
-    }
-
-    /// Whether the rank spins for bytes that only the agent can bring.
-    pub fn awaits_agent(&self, arena: &Arena) -> bool {
-        self.spins_in_vain(arena) && TapeId(self.spins_on.load(Relaxed)).is_inbox(arena)
     }
 
     /// Sleeps until `tape` (or any, for `None`) grows, mail comes or `timeout` passes; not at all if `ready`.
@@ -275,25 +278,20 @@ impl Arena {
     }
 
     pub(crate) fn take_tape(&self) -> TapeId {
-        let taken = self.header().tapes.take(self.table(TAPE_LINKS_AT, TAPES), TAPES as u32);
-        TapeId(taken.expect("a machine has at most two million open streams"))
+        let taken = self.header().tapes.take(self.table(TAPE_LINKS_AT, TAPES), TAPES as u32, 1);
+        TapeId(taken.expect("a machine has at most two million open streams").0)
     }
 
     pub(crate) fn give_back_tape(&self, tape: TapeId) {
         self.header().tapes.give_back(self.table(TAPE_LINKS_AT, TAPES), (tape.0, tape.0), 1);
     }
 
-    pub(crate) fn take_block(&self, pressure: Pressure) -> u32 {
+    /// The first of a chain of up to `most` blocks, and its length.
+    pub(crate) fn take_blocks(&self, most: u32, pressure: Pressure) -> (u32, u32) {
         let header = self.header();
         let memory_blocks = header.memory_blocks.load(Relaxed);
-        if let Some(block) = header.memory.take(self.block_links(), memory_blocks) {
-            // A block last used by another process is not mapped in this one. A read maps its neighbours too, where a
-            // write would fault on each page.
-            // SAFETY: the block is mapped, and has just become ours.
-            unsafe { self.block(block).read_volatile() };
-            // So that the next such read does not wait for memory.
-            prefetch(self.block((header.memory.top.load(Relaxed) as u32).max(1)));
-            return block;
+        if let Some(chain) = header.memory.take(self.block_links(), memory_blocks, most) {
+            return chain;
         }
         // A rank never waits for room outright, since its receiver may be waiting for this very rank. It only slows
         // down, the more the further it is over budget.
@@ -304,17 +302,28 @@ impl Arena {
             let excess = if awaits_relief { MOST_EXCESS } else { (spilled / memory_blocks).min(MOST_EXCESS) };
             std::thread::sleep(Duration::from_millis(2 + 2 * u64::from(excess)));
         }
-        let block = header.spill.take(self.block_links(), BLOCKS as u32).expect("a log holds at most 1 TiB");
+        let (block, _) = header.spill.take(self.block_links(), BLOCKS as u32, 1).expect("a log holds at most 1 TiB");
         let at = u64::from(block - memory_blocks) * BLOCK as u64;
         while let Err(error) = rustix::fs::fallocate(&self.spill, FallocateFlags::empty(), at, BLOCK as u64) {
             assert!(pressure == Pressure::SlowDown, "the log is over its budget and cannot spill to disk: {error}");
             std::thread::sleep(Duration::from_millis(50));
-            if let Some(freed) = header.memory.take(self.block_links(), memory_blocks) {
+            if let Some(freed) = header.memory.take(self.block_links(), memory_blocks, most) {
                 self.give_back_blocks(block, 1);
                 return freed;
             }
         }
-        block
+        (block, 1)
+    }
+
+    /// Readies a block of one's own for writing.
+    #[inline]
+    pub(crate) fn enter_block(&self, block: u32) {
+        // A block last used by another process is not mapped in this one. A read maps its neighbours too, where a write
+        // would fault on each page.
+        // SAFETY: the block is mapped, and nobody else writes to it.
+        unsafe { self.block(block).read_volatile() };
+        // The link names the block that is likely to be next, whose read then need not wait for memory.
+        prefetch(self.block(self.block_links()[block as usize].load(Relaxed).max(1)));
     }
 
     /// Frees a chain of `count` blocks. They keep their order, and go in one step where writers would contend for each.

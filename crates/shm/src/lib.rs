@@ -1,6 +1,6 @@
 //! Shared memory between the ranks of one job on one machine, and their agent.
 //!
-//! A rank may be killed at any instruction, so nothing here takes a lock: the worst that a death leaves is a lost block.
+//! A rank may be killed at any instruction, so nothing here takes a lock: the worst that a death leaves is a few lost blocks.
 
 mod arena;
 mod doorbell;

@@ -58,7 +58,7 @@ impl Cursor {
         header.writer.inbox.store(0, Relaxed);
         header.reader.consumed.store(offset, Relaxed);
         header.reader.report_at.store(Offset::MAX, Relaxed);
-        Cursor { tape, offset, block: arena.take_block(Pressure::Spill) }
+        Cursor { tape, offset, block: arena.take_blocks(1, Pressure::Spill).0 }
     }
 
     #[inline]
@@ -82,15 +82,22 @@ impl Cursor {
     /// Writes at the tape's end, which this cursor must be. Readers see nothing until [`Cursor::publish`].
     #[inline]
     pub fn write(&mut self, arena: &Arena, mut bytes: &[u8], pressure: Pressure) {
+        // Blocks that are already chained beyond this one.
+        let mut taken = 0;
         while !bytes.is_empty() {
             let (piece, rest) = bytes.split_at(bytes.len().min(BLOCK - self.within_block()));
             // SAFETY: the piece fits in the block, and nobody else touches bytes beyond a tape's end.
             unsafe { arena.block(self.block).add(self.within_block()).copy_from(piece.as_ptr(), piece.len()) };
             self.offset += piece.len() as u64;
             if self.within_block() == 0 {
-                let next = arena.take_block(pressure);
-                arena.block_links()[self.block as usize].store(next, Relaxed);
-                self.block = next;
+                let link = &arena.block_links()[self.block as usize];
+                if taken == 0 {
+                    let (first, count) = arena.take_blocks(1 + (rest.len() / BLOCK) as u32, pressure);
+                    link.store(first, Relaxed);
+                    taken = count;
+                }
+                (self.block, taken) = (link.load(Relaxed), taken - 1);
+                arena.enter_block(self.block);
             }
             bytes = rest;
         }

@@ -136,19 +136,12 @@ impl Job {
         self.processes.values().any(|process| arena.berth(process.berth).is_asleep())
     }
 
-    /// Whether some rank spins for a message from another machine.
-    pub fn awaits_agent(&self) -> bool {
-        let Some(arena) = &self.arena else { return false };
-        self.processes.values().any(|process| arena.berth(process.berth).awaits_agent(arena))
-    }
-
     /// Tells ranks whether to spin before they sleep.
     pub fn set_spinning(&self, ranks_have_cores: bool) {
-        let spinning = match self.published.is_empty() && self.storing.is_empty() {
+        let spinning = match () {
             _ if !ranks_have_cores => Spinning::Never,
-            false if crate::vigil::knob("HF_BRIEF", 1) == 1 => Spinning::Briefly,
-            _ if crate::vigil::knob("HF_BRIEF", 1) == 2 => Spinning::Briefly,
-            _ => Spinning::Freely,
+            _ if self.published.is_empty() && self.storing.is_empty() => Spinning::Freely,
+            _ => Spinning::Briefly,
         };
         self.arena.iter().for_each(|arena| arena.set_spinning(spinning));
     }

@@ -42,7 +42,7 @@ impl Outgoing {
 
     /// The send is over before the receive starts, so both may use one buffer.
     fn before(&self, incoming: Incoming) -> Result<Incoming> {
-        self.standard().map(|_| incoming)
+        holdfast_rank::unhurried(|| self.standard()).map(|_| incoming)
     }
 
     fn buffered(&self) -> Result<Work> {
