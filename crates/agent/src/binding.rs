@@ -27,9 +27,10 @@ impl Binding {
         Binding { allowed, cores, bound: Vec::new() }
     }
 
-    /// Binds these processes, which are all of the machine's ranks, if they are as many as its cores; else frees them.
-    pub fn follow(&mut self, pids: Vec<u32>) {
-        if pids.len() != self.cores.len() {
+    /// Binds these processes, which are all of the machine's ranks, if they are as many as its cores and those are
+    /// `theirs` alone; else frees them.
+    pub fn follow(&mut self, pids: Vec<u32>, theirs: bool) {
+        if !theirs || pids.len() != self.cores.len() {
             self.bound.drain(..).filter(|pid| pids.contains(pid)).for_each(|pid| confine(pid, &self.allowed));
         } else if pids != self.bound {
             for (&pid, &core) in pids.iter().zip(&self.cores) {
@@ -54,7 +55,7 @@ mod tests {
         let mut ranks: Vec<Child> = (0..=cores).map(start).collect();
         let mut binding = Binding::new(cores);
         let mut cores_of_first = |count: u32| {
-            binding.follow(ranks.iter().take(count as usize).map(Child::id).collect());
+            binding.follow(ranks.iter().take(count as usize).map(Child::id).collect(), true);
             sched_getaffinity(Some(Pid::from_child(&ranks[0]))).unwrap().count()
         };
         assert_eq!([cores - 1, cores, cores + 1].map(&mut cores_of_first), [cores, 1, cores]);

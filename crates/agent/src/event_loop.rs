@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 use crate::archiving::Archiving;
 use crate::binding::Binding;
 use crate::coordination::Coordination;
+use crate::crowding::Crowding;
 use crate::data_dir::DataDir;
 use crate::host::{RealHost, Services};
 use crate::inbox::{News, Post};
@@ -172,6 +173,8 @@ impl Agent {
             coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &post),
             jobs: BTreeMap::new(),
             binding: Binding::new(spec.cores),
+            crowding: Crowding::new(Instant::now()),
+            worked: Duration::ZERO,
             services: Rc::new(Services {
                 address: spec.address.clone(),
                 scratch: data.path.join("scratch"),

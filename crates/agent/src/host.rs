@@ -7,14 +7,17 @@ use holdfast_protocol::pool::{Decree, JobSpec};
 use holdfast_protocol::{JobId, MachineId};
 use holdfast_shm::Attention;
 use holdfast_wire::{Transport, encode};
+use rustix::time::{ClockId, clock_gettime};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use crate::binding::Binding;
 use crate::coordination::Coordination;
+use crate::crowding::Crowding;
 use crate::data_dir::records_file;
 use crate::inbox::Post;
 use crate::janitor::Janitor;
@@ -55,6 +58,9 @@ pub(crate) struct RealHost {
     pub jobs: BTreeMap<JobId, Job>,
     pub services: Rc<Services>,
     pub binding: Binding,
+    pub crowding: Crowding,
+    /// The event loop's processor time at the last tidying.
+    pub worked: Duration,
 }
 
 impl RealHost {
@@ -82,7 +88,15 @@ impl RealHost {
     pub fn tidy(&mut self) {
         self.services.dying.borrow_mut().retain_mut(|process| !process.is_gone());
         self.jobs.values_mut().for_each(Job::tidy);
-        self.binding.follow(self.jobs.values().flat_map(Job::pids).collect());
+        self.watch_for_strangers();
+        self.binding.follow(self.jobs.values().flat_map(Job::pids).collect(), self.ranks_have_cores());
+    }
+
+    fn watch_for_strangers(&mut self) {
+        let worked = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let own = worked.saturating_sub(std::mem::replace(&mut self.worked, worked));
+        let own = if self.processes() < self.services.cores as usize { Duration::ZERO } else { own };
+        self.crowding.observe(Instant::now(), self.jobs.values().map(Job::take_displacement).sum(), own);
     }
 
     fn processes(&self) -> usize {
@@ -91,7 +105,7 @@ impl RealHost {
 
     /// Whether there are ranks, and each has a core to itself.
     pub fn ranks_have_cores(&self) -> bool {
-        (1..=self.services.cores as usize).contains(&self.processes())
+        (1..=self.services.cores as usize).contains(&self.processes()) && !self.crowding.is_crowded()
     }
 
     /// Tells every rank how to call the agent from now on.

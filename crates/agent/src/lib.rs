@@ -5,6 +5,7 @@ mod archiving;
 mod binding;
 mod child;
 mod coordination;
+mod crowding;
 mod data_dir;
 mod event_loop;
 mod history;

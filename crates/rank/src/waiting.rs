@@ -11,6 +11,8 @@ use crate::runtime::Runtime;
 /// Looks at what is awaited between two at the doorbell, and between two at the clock.
 const GLANCE: usize = 16;
 const GLANCES: usize = 8;
+/// All the glances of a round take fewer seconds than this, unless something else runs on the core.
+const LONGEST_ROUND: f64 = 25e-6;
 /// After so many seconds a rank stops counting on the one that shares the agent's core to call the agent.
 const CALL_AFTER: f64 = 30e-6;
 /// How long a rank spins before it sleeps, [`Spinning::Briefly`] and [`Spinning::Freely`].
@@ -31,6 +33,8 @@ fn this_core() -> u32 {
 #[derive(Default)]
 struct Spin {
     began: Option<f64>,
+    /// When it was last seen to have its core.
+    seen: Option<f64>,
     /// Since when it has needed an agent that dozes.
     unattended_since: Option<f64>,
 }
@@ -96,12 +100,18 @@ impl Runtime {
         let (waited, freely) = (now - *spin.began.get_or_insert(now), arena.spinning() == Spinning::Freely);
         let agent_is_here = self.hosts_agent() && bell.attention() == Attention::Awake;
         if !agent_is_here && waited > WARM_AFTER && arena.warm_ahead() {
+            spin.seen = None;
             return true;
         }
         // Ranks that the agent does not know of may want the core too. But a transfer that is yielded to keeps it for a
         // whole tick, while one that runs because the rank sleeps gives it back at once.
         if agent_is_here || freely {
             rustix::thread::sched_yield();
+        }
+        let after = seconds(ClockId::Monotonic);
+        let round = after - spin.seen.replace(after).unwrap_or(now);
+        if round > LONGEST_ROUND {
+            self.link.berth().displaced.fetch_add((round.min(1.0) * 1e6) as u32, Relaxed);
         }
         waited < if freely { LONG_SPIN } else { BRIEF_SPIN }
     }

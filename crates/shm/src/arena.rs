@@ -115,6 +115,8 @@ pub struct Berth {
     spins_at: AtomicU64,
     /// Where the rank last spun for long.
     pub core: AtomicU32,
+    /// For how many microseconds something else had its core while it spun. The agent takes the count.
+    pub displaced: AtomicU32,
     /// Every choice before this one was made; those without a record came out empty.
     pub polled: AtomicU64,
     /// The process that took the berth.

@@ -21,6 +21,7 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use crate::child::Child;
 use crate::host::Services;
@@ -134,6 +135,13 @@ impl Job {
     pub fn has_sleeper(&self) -> bool {
         let Some(arena) = &self.arena else { return false };
         self.processes.values().any(|process| arena.berth(process.berth).is_asleep())
+    }
+
+    /// For how long others have had the cores of spinning ranks, since this was last asked.
+    pub fn take_displacement(&self) -> Duration {
+        let Some(arena) = &self.arena else { return Duration::ZERO };
+        let micros = self.processes.values().map(|process| arena.berth(process.berth).displaced.swap(0, Relaxed));
+        Duration::from_micros(micros.map(u64::from).sum())
     }
 
     /// Tells ranks whether to spin before they sleep.
