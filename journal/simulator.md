@@ -146,6 +146,9 @@ The next 100,000 seeds, with bursts aimed at copysets and the narrowed checkers,
 - A machine that had just booted vouched for a majority that it had never heard of.
 - A launcher that was still attaching said "resumed" of a paused job.
 
+Later ones found the same resumption without any outage, so a job that was below its minimum now waits those 3.6 s too;
+a revival that believed a journal which was not on disk yet; and one that went on from a stale holder (`rescue.md`).
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no

@@ -15,8 +15,8 @@ use crate::keep::Keep;
 use crate::lineage::{Kinship, Lineage};
 use crate::manifest::{Holding, Parcel};
 use crate::marks::mark;
-use crate::node::Node;
-use crate::pool::{Change, Decree, MachineSpec, Pool};
+use crate::node::{Node, RECOUNT};
+use crate::pool::{Change, Decree, JobDecree, MachineSpec, Pool};
 use crate::share::Share;
 
 /// A job is revived only when no machine has come or gone for this long, so that the best copies are there to choose.
@@ -59,6 +59,8 @@ pub struct Machine {
     membership_changed: (Millis, usize),
     /// Since when each job has had stranded ranks.
     stranded_since: BTreeMap<JobId, Millis>,
+    /// Since when this seat has watched jobs have enough machines again, after the given view.
+    counting_since: BTreeMap<(JobId, View), Millis>,
     disk_full_since: Option<Millis>,
 }
 
@@ -81,6 +83,7 @@ impl Machine {
             next_tick: now,
             membership_changed: (now, 0),
             stranded_since: BTreeMap::new(),
+            counting_since: BTreeMap::new(),
             disk_full_since: None,
         }
     }
@@ -308,7 +311,8 @@ impl Machine {
             self.with_shares(now, host, |share, context, host| {
                 if std::mem::take(&mut share.stirred) {
                     let too_few = context.members.live.len() < context.job.spec.min_machines as usize;
-                    let held = context.job.is_suspended() || !context.job.stranded.is_empty();
+                    let job = context.job;
+                    let held = job.is_suspended() || !job.stranded.is_empty() || job.short_in.is_some();
                     share.advance(context, host, no_majority || too_few || held);
                 }
                 share.carry(context, host);
@@ -416,6 +420,21 @@ impl Machine {
         ];
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));
         self.tend_stranded_jobs(now);
+        self.count_machines(now);
+    }
+
+    /// Lets jobs that were below their minimum resume, once any accusation has had time to come and be judged.
+    fn count_machines(&mut self, now: Millis) {
+        let (before, watching) = (std::mem::take(&mut self.counting_since), self.node.trusts_seat(now));
+        let Node { pool, outbox, undecided_since, .. } = &mut self.node;
+        for (id, job) in pool.running().filter(|(_, job)| pool.members.live.len() >= job.spec.min_machines as usize) {
+            let Some(short_in) = job.short_in.filter(|_| watching) else { continue };
+            let since = before.get(&(id, short_in)).copied().unwrap_or(now);
+            self.counting_since.insert((id, short_in), since);
+            if now >= since + RECOUNT && undecided_since.is_none() {
+                outbox.proposals.push(Decree::Job(id, JobDecree::Counted { short_in }));
+            }
+        }
     }
 
     /// Seats keep the time for jobs that wait for copies, since such a job may have no machine of its own left.

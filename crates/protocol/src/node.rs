@@ -27,7 +27,7 @@ const OVERSLEPT: Millis = 2_000;
 const SEAT_NOTICES: Millis = 3_000;
 /// After an outage, a seat gives accusations this long to reach it before it lets jobs resume. A machine that has just
 /// woken accuses nobody for 3 s.
-const RECOUNT: Millis = 3_600;
+pub(crate) const RECOUNT: Millis = 3_600;
 const DECREES_A_FRAME: usize = 4096;
 const DECREES_UNASKED: usize = 256;
 /// Decrees that the asker has already are sent again, to show that both mean the same ledger.

@@ -208,6 +208,10 @@ pub enum JobDecree {
     GiveUp {
         layout: View,
     },
+    /// The job has had its minimum of machines again for long enough that a death would have been noticed.
+    Counted {
+        short_in: View,
+    },
     End(Ending),
     /// The user suspends a job that runs, or resumes one that is suspended, having seen so many switches.
     Switch {

@@ -160,6 +160,9 @@ pub struct Job {
     pub image_bytes: u64,
     /// What the launcher has last said that its output relies on.
     pub(crate) relied_on: Stamp,
+    /// The last view in which it was below its minimum, until the machines have been counted again: one may have died
+    /// unnoticed as another came.
+    pub(crate) short_in: Option<View>,
     pub losses: u32,
     /// How often the user has suspended or resumed it.
     pub switches: u32,
@@ -204,6 +207,7 @@ impl Job {
             generation: 0,
             image_bytes: 0,
             relied_on: 0,
+            short_in: None,
             losses: 0,
             switches: 0,
             stranded: Vec::new(),
@@ -263,6 +267,8 @@ impl Job {
             Some(format!("only {alive} machines are alive, and the job needs {minimum}"))
         } else if !self.stranded.is_empty() {
             Some(format!("waiting for a machine with a copy of {} to return", name_ranks(&self.stranded)))
+        } else if self.short_in.is_some() {
+            Some("enough machines have come, and the pool is making sure that all are alive".into())
         } else if self.posts.unplaced().any(|(_, post)| post.place == Place::Waiting) {
             Some("no machine has the memory for the ranks that wait, or all are draining".into())
         } else {
@@ -358,6 +364,10 @@ impl Job {
                 self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));
                 self.rescue.iter_mut().for_each(|current| current.hear(revival, witness, claims, account));
                 self.hear_rumours(&account.rumours);
+                false
+            }
+            JobDecree::Counted { short_in } => {
+                self.short_in = self.short_in.filter(|view| *view != short_in);
                 false
             }
             JobDecree::Relied(stamp) => {

@@ -201,6 +201,9 @@ impl Pool {
 
         let enough = members.live.len() >= job.spec.min_machines as usize;
         let started = !job.roster.is_empty() || job.losses > 0;
+        if started && !enough {
+            job.short_in = Some(self.view);
+        }
         // Ranks of an unprotected job cannot move, having no snapshots.
         let can_move = job.spec.protect != Protect::None || job.posts.iter().any(|post| post.place == Place::Waiting);
         if rehome && (enough || started) && can_move {

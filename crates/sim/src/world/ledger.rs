@@ -277,6 +277,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Commit { .. } => "decree Commit",
             JobDecree::Rescue { .. } => "decree Rescue",
             JobDecree::Relied(_) => "decree Relied",
+            JobDecree::Counted { .. } => "decree Counted",
             JobDecree::Revive { .. } => "decree Revive",
             JobDecree::Inventory { .. } => "decree Inventory",
             JobDecree::GiveUp { .. } => "decree GiveUp",

@@ -230,3 +230,17 @@ fn the_power_fails_just_after_a_revival_from_journals_that_new_holders_have_only
     };
     assert_completes(scenario, &["decree Revive"]);
 }
+
+#[test]
+fn a_newcomer_does_not_resume_a_job_while_a_verdict_is_overdue() {
+    let scenario = |seed: u64| {
+        // The majority is away too briefly for that to pause the job.
+        let mut scenario = Scenario::plain(seed, 7, 4)
+            .with(At(3_000), Destroy(Any(6)))
+            .with(At(19_000), Burst(vec![PauseSeats(4_000), Destroy(Any(5))]))
+            .with(At(20_000 + seed), Join);
+        (scenario.jobs[0].min_machines, scenario.calm_at) = (7, 40_000);
+        scenario
+    };
+    assert_completes(scenario, &["a job pauses"]);
+}
