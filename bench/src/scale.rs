@@ -161,7 +161,12 @@ fn measure_size(options: &Options, machines: usize) -> Result<(), String> {
 
     let launched = unix_time();
     let mut job = crowd.holdfast("run", &format!("-n {ranks} {} {ocean} {arguments}", options.run_options));
-    let started = until(&mut job, 0, ranks, |kind| matches!(kind, Kind::Started(_)))?;
+    // After a false alarm, a rank's first process to be heard of may be a restored one.
+    let mut running = BTreeSet::new();
+    let started = until(&mut job, 0, ranks, |kind| match kind {
+        Kind::Started(incarnation) | Kind::Restored { incarnation, .. } => running.insert(incarnation.rank),
+        _ => false,
+    })?;
     figures.note("seconds to start the ranks", started - launched);
     let decrees = |crowd: &Crowd| crowd.status().map(|status| (status.decrees, unix_time())).ok_or("no status");
     let before = decrees(&crowd)?;

@@ -84,7 +84,10 @@ impl Grapevine {
     pub fn forget_departed(&mut self, context: &Context) {
         self.hearsay.retain(|rumour| matters(context, rumour.origin));
         self.told.retain(|peer, told| {
-            told.retain(|origin, _| matters(context, *origin));
+            // A loss would otherwise cost a look at every pair of a peer and a machine. Stale entries do no harm.
+            if told.len() > 2 * context.members.live.len() {
+                told.retain(|origin, _| matters(context, *origin));
+            }
             context.members.is_live(*peer)
         });
     }

@@ -15,7 +15,7 @@ const REBUILD_AFTER: Millis = 45_000;
 /// In a smaller pool each node folds for itself, as real ones do.
 const SHARE_FOLDS_FROM: usize = 100;
 /// A node that is further behind than this does so in any pool.
-const FOLDS_KEPT: usize = 700;
+const FOLDS_KEPT: usize = 3_000;
 
 #[derive(Default)]
 pub(super) struct Ledger {
