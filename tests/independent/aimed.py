@@ -22,7 +22,7 @@ class Aimed(Faults):
             self.kill_an_owner_cut_from_its_holders, self.kill_during_a_replay, self.kill_a_peer_during_a_replay,
             self.kill_during_a_move, self.kill_during_a_save, self.kill_the_launcher_and_an_owner, self.kill_a_zone,
             self.kill_beside_a_full_disk, self.kill_among_strangers, self.stutter, self.squall, self.storm,
-        ]  # fmt: skip
+        ] + [self.fill_every_disk] * self.pool.one_disk  # fmt: skip
 
     def named(self, name):
         return next(machine for machine in self.pool.machines if name.startswith(f"m{machine.number}-"))
@@ -243,6 +243,13 @@ class Aimed(Faults):
         holder.power_off()
         shell(f"umount --lazy {holder.disk}")
         self.bring_back(holder, ["own"])
+
+    def fill_every_disk(self):
+        filler = self.pool.disks / "filler"
+        for _ in range(20):
+            shell(f"cat /dev/zero >> {filler} 2> /dev/null || true")
+            time.sleep(0.1)
+        filler.unlink()
 
     def kill_among_strangers(self):
         """They send noise to every port, or connect and say nothing."""

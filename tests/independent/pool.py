@@ -23,7 +23,7 @@ class Machine:
     def __init__(self, pool, number):
         self.pool, self.number, self.lives = pool, number, 0
         self.address = f"198.18.0.{number}"
-        self.disk = pool.folder / f"disk{number}"
+        self.disk = pool.disks / f"disk{number}"
         self.old_disk = pool.folder / f"disk{number}.old"
         self.anchor = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
         while self.network(self.anchor) == self.network("self"):
@@ -97,8 +97,12 @@ class Machine:
 
 
 class Pool:
-    def __init__(self, folder, size, slots=2, zones=0):
+    def __init__(self, folder, size, slots=2, zones=0, one_disk=False):
         self.folder, self.slots, self.zones = folder, slots, zones
+        self.one_disk, self.disks = one_disk, folder / "disks"
+        self.disks.mkdir()
+        if one_disk:
+            shell(f"mount -t tmpfs -o size=2500m small {self.disks}")
         token = folder / "token"
         token.write_text(os.urandom(16).hex())
         token.chmod(0o600)

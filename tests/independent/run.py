@@ -111,7 +111,7 @@ def short_jobs(folder, addresses, options):
 
 def witness(folder, options):
     if options.aimed:
-        pool = None if options.pool else Pool(folder, AIMED_MACHINES, options.slots, options.zones)
+        pool = None if options.pool else Pool(folder, AIMED_MACHINES, options.slots, options.zones, options.one_disk)
         jobs = [Job(folder / "c", options.ranks, options.programs / "relay", ["racing"])]
     else:
         pool = None if options.pool else Pool(folder, MACHINES)
@@ -139,6 +139,8 @@ def witness(folder, options):
         tap.kill()
     for machine in pool.machines if pool else []:
         machine.power_off()
+    if pool and pool.one_disk:
+        subprocess.run(["umount", "--lazy", pool.disks], check=True)
     held = all([Check(job.folder, job.undisturbed()).report() for job in jobs])
     calm = short.result()[0].undisturbed()
     checks = [Check(job.folder, calm) for job in short.result()]
@@ -169,6 +171,7 @@ def main():
     parser.add_argument("--only", nargs="+", metavar="FAULT", help="names from faults.py")
     parser.add_argument("--aimed", action="store_true", help="the relay, wrapper scripts and the faults of aimed.py")
     parser.add_argument("--slots", type=int, default=2, help="with --aimed: ranks a machine")
+    parser.add_argument("--one-disk", action="store_true", help="with --aimed: all share one in memory, which fills")
     parser.add_argument("--zones", type=int, default=0, help="with --aimed: how many")
     parser.add_argument("--ranks", type=int, default=6)
     parser.add_argument("--pause", type=int, default=2, help="milliseconds of sleep in each round")
