@@ -36,6 +36,9 @@ does every rank go back, with a warning.
   snapshots after the burst. They now report only what came through machines that have departed, and it was 0 of 60.
 - *That settles it.* It was luck: a change of timing elsewhere made it 8 of 60, from snapshots just *before* the burst. Only
   the checkpoint rests on that note, so it now travels with the snapshot and counts as no dependency.
+- *What came through live machines, they account for.* Not if the rank has since moved away or crashed: its neighbours had
+  read its log in place, and its outcomes passed for their machine's own. That gave **wrong messages** in 1 seed of 200,000,
+  and in 18 of 60 timings of its script. A machine now counts all that it depends on when a rank leaves it.
 - *Reinstating holders when all are back is safe.* By reading: a holder that was given up in an earlier epoch passed for
   whole if the rank's new machine was lost before its first batch. A post now knows the view in which its epoch began.
 

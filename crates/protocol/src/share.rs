@@ -237,6 +237,8 @@ impl Share {
         self.with_tenants(context, host, |tenants, context, around| {
             for (rank, tenant) in tenants.extract_if(.., |rank, tenant| closes(*rank, tenant.epoch, context)) {
                 let replays = tenant.has_crashed();
+                // Its outcomes are no longer this machine's own, but its neighbours here may have acted on them.
+                around.streams.inherit(around.streams.depends);
                 tenant.close(around);
                 around.streams.close_rank(around.host, rank, replays);
                 around.gate.drop_rank(rank);

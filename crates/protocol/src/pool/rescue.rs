@@ -89,6 +89,10 @@ impl Job {
         Some(self.ranks().filter(|(_, post)| post.is_in_doubt(members)).map(|(rank, _)| rank).collect())
     }
 
+    pub(crate) fn rescue_hears(&self, machine: MachineId) -> bool {
+        self.rescue.as_ref().is_some_and(|rescue| rescue.roster.contains(&machine))
+    }
+
     /// The machines that a rescue of `ranks` must hear.
     pub(crate) fn rescue_witnesses(&self, ranks: &[Rank], members: &Members) -> BTreeSet<MachineId> {
         let mut witnesses: BTreeSet<_> = self.rescue.iter().flat_map(|rescue| &rescue.roster).copied().collect();

@@ -108,9 +108,9 @@ impl Streams {
         (self.depends, self.inherited) = (self.depends.max(depends), self.inherited.max(depends));
     }
 
-    /// Like `depends`, leaving out what has come only from live machines, this one included.
+    /// Like `depends`, leaving out what has come only from machines that give their own account, this one included.
     pub fn depends_on_departed(&self, context: &Context) -> Stamp {
-        let departed = self.depends_through.iter().filter(|(machine, _)| context.members.has_departed(**machine));
+        let departed = self.depends_through.iter().filter(|(machine, _)| !context.job.rescue_hears(**machine));
         departed.map(|(_, depends)| *depends).fold(self.inherited, Stamp::max)
     }
 

@@ -108,3 +108,17 @@ fn the_last_of_a_copyset_stops_just_as_it_is_given_anothers_rank() {
     };
     assert_nobody_else_goes_back(scenario, "a rank that was lost before it started lacks nothing");
 }
+
+#[test]
+fn a_rank_that_has_just_moved_is_lost_with_outcomes_that_its_old_neighbour_has_acted_on() {
+    let burst = Burst([HostOf(0), HolderOf(0, 0), HolderOf(0, 1)].map(reboot).to_vec());
+    let moved = When::After { mark: "decree Moved", count: 1, delay: 0 };
+    complete(|seed| {
+        let mut scenario = Scenario { slots: 2, ..Scenario::plain(seed, 8, 2) }
+            .with(At(5_000 + 7 * seed), Drain(HostOf(0)))
+            .with(moved, burst.clone());
+        let job = &mut scenario.jobs[0];
+        (job.checkpoint_every, job.program.print_rate, job.program.clock_rate) = (Some(60_000), 0, 100);
+        scenario
+    });
+}
