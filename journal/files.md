@@ -60,6 +60,12 @@ makes no new ones. And only a rank that really waits makes the roll calls hurry.
 | Writing 512 MiB, with `fsync` | 330 to 660 MB/s |
 | Reading it | 290 to 530 MB/s |
 
+That rule is for a whole machine, so it failed whenever a neighbour read a clock: with one rank polling `MPI_Wtime`, another
+took 25 to 28 ms to create a file, every time. A rank now tells its agent which requests followed the last with no
+outcome or message of its own in between, and those pass the gate once that one has (`Streams::clear_sequel`): 0.76 to
+0.95 ms a file (three interleaved runs of 300 files, load average 400). The simulator's program goes from file to file
+too; when it was made to claim this falsely, 7 of 10,000 seeds failed.
+
 ## Which process attaches
 
 The library is preloaded into wrapper scripts too, and only one process a rank may attach. A process that names an MPI

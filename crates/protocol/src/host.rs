@@ -178,8 +178,9 @@ pub enum Report {
     /// A log has grown, or been opened.
     Wrote(Stream),
     Consumed(Stream),
-    /// The rank waits for the file service to reply.
-    AwaitsReply(Rank),
+    /// The rank waits for the file service to reply. The range is the last of its requests that followed the ones before
+    /// them with no outcome or message in between; it may be empty.
+    AwaitsReply(Rank, std::ops::Range<Offset>),
     Running {
         rank: Rank,
         pid: u32,

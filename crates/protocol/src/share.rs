@@ -405,7 +405,7 @@ impl Share {
     }
 
     pub fn handle_report(&mut self, context: &mut Context, host: &mut dyn JobHost, report: Report) {
-        self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(_));
+        self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(..));
         if matches!(report, Report::Snapshotted(..) | Report::Crashed(..)) {
             self.collect_outcomes(host);
         }
@@ -418,7 +418,11 @@ impl Share {
                     self.streams.release_consumed(context, host, stream);
                 }
             }
-            Report::AwaitsReply(rank) => _ = self.urge_files(host, rank),
+            Report::AwaitsReply(rank, sequel) => {
+                if !self.streams.clear_sequel(context, host, files_of(rank), sequel) {
+                    self.urge_files(host, rank);
+                }
+            }
             Report::Running { rank, pid } => {
                 self.with_tenant(context, host, rank, |tenant, context, _| tenant.handle_running(context, pid))
             }

@@ -149,7 +149,7 @@ pub fn wall_time() -> f64 {
 /// Appends to the stream that the launcher's file service reads. It sees each byte once, when every outcome before
 /// it is durable. Any thread may call this and [`from_launcher`].
 pub fn to_launcher(bytes: &[u8]) {
-    visit().write(FILES, &[], bytes);
+    visit().request(FILES, bytes);
 }
 
 /// Waits for the file service's replies, which replay. This is a safe point for the thread that uses MPI.

@@ -94,6 +94,7 @@ impl Runtime {
         // The old link's mapping and descriptors belonged to the captured process; the new one has their numbers.
         std::mem::forget(std::mem::replace(&mut self.link, link));
         (self.journal.offset, self.journal.paced) = (self.link.ticket.replay_at, Default::default());
+        (self.ports.known_at_request, self.ports.sequel) = (None, 0..0);
         for end in self.ports.logs.all.iter_mut().chain(&mut self.ports.sources.all) {
             end.cursor = None;
         }

@@ -72,6 +72,10 @@ pub(crate) struct Ports {
     /// Whether this rank has ever sent or answered a synchronous send.
     synchronous: bool,
     empty_polls: u64,
+    /// The count of choices and outcomes, and of messages received, at this process's last file request.
+    pub known_at_request: Option<(u64, u64)>,
+    /// The file requests that were made since the first one that knew as much.
+    pub sequel: std::ops::Range<Offset>,
 }
 
 impl Runtime {
@@ -119,6 +123,14 @@ impl Runtime {
         end.offset = cursor.offset;
     }
 
+    pub fn request(&mut self, port: Port, bytes: &[u8]) {
+        self.write(port, &[], bytes);
+        let index = self.ports.logs.index(port);
+        let (known, end) = ((self.journal.index, crate::heard()), self.ports.logs.all[index].offset);
+        let is_sequel = self.ports.known_at_request.replace(known) == Some(known);
+        self.ports.sequel = if is_sequel { self.ports.sequel.start } else { end }..end;
+    }
+
     #[cold]
     fn open_log(&mut self, index: usize) {
         let end = &mut self.ports.logs.all[index];
@@ -160,7 +172,7 @@ impl Runtime {
             if available == 0 {
                 if port.lane == Lane::Files {
                     // Again after each wait, since a restored process has another agent.
-                    self.link.note(&Note::AwaitsReply);
+                    self.link.note(&Note::AwaitsReply(self.ports.sequel.clone()));
                 }
                 self.wait(Some(source), PATIENCE, |runtime| runtime.available(source) > 0);
                 continue;

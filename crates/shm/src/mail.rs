@@ -114,8 +114,8 @@ pub enum Note {
     Wrote(Port),
     /// The reader has come as far as the agent asked.
     Consumed(Port),
-    /// The rank waits for the file service to reply.
-    AwaitsReply,
+    /// The rank waits for the file service to reply. These requests depend on nothing but those before them.
+    AwaitsReply(std::ops::Range<Offset>),
     /// The rank will not touch this source again.
     Left(TapeId),
     /// The rank stands still until [`Mail::CarryOn`], so that the agent can see where its stdout ends.

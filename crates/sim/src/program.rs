@@ -19,6 +19,8 @@ pub struct Program {
     pub wildcard_rate: u64,
     pub print_rate: u64,
     pub file_rate: u64,
+    /// Half of the file requests are followed at once by another.
+    pub file_runs: bool,
     /// Messages go only up the ring, so that ranks drift many rounds apart.
     pub pipeline: bool,
     /// The most bytes in a message beyond its value.
@@ -220,7 +222,12 @@ impl Toy {
                     return (Stage::AwaitFile(reply), Some(Yield::Blocked));
                 }
                 self.state = mix(self.state, word(&reply));
-                (Stage::Compute, None)
+                let requests = self.sent[&Stream { from: self.rank, to: Rank::LAUNCHER, lane: Lane::Files }].offset;
+                if !self.program.file_runs || self.dice(requests + 100).is_multiple_of(2) {
+                    return (Stage::Compute, None);
+                }
+                self.write(runtime, Rank::LAUNCHER, Lane::Files, &self.state.to_le_bytes());
+                (Stage::AwaitFile(Vec::new()), None)
             }
         }
     }

@@ -141,6 +141,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         wildcard_rate: pick(rng, &[0, 20, 80]),
         print_rate: pick(rng, &[0, 10, 50]),
         file_rate: pick(rng, &[0, 0, 5]),
+        file_runs: false,
         pipeline: rng.u32(..6) == 0,
         padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
     };

@@ -143,6 +143,7 @@ impl Scenario {
             wildcard_rate: 40,
             print_rate: 20,
             file_rate: 0,
+            file_runs: false,
             pipeline: false,
             padding: 24,
         };

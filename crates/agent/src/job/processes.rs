@@ -230,7 +230,7 @@ impl Job {
             match note {
                 Note::Wrote(port) => self.reports.push_back(Report::Wrote(sent(rank, port))),
                 Note::Consumed(port) => self.reports.push_back(Report::Consumed(received(rank, port))),
-                Note::AwaitsReply => self.reports.push_back(Report::AwaitsReply(rank)),
+                Note::AwaitsReply(sequel) => self.reports.push_back(Report::AwaitsReply(rank, sequel)),
                 Note::Opened(port, head) => {
                     self.logs.insert(sent(rank, port), Log::new(head));
                     self.reports.push_back(Report::Wrote(sent(rank, port)));
@@ -277,7 +277,8 @@ impl Processes for Job {
         self.vacated.push(process.berth);
         self.graveyard.extend(process.kill(&self.services));
         self.graveyard.extend(self.abandoned.extract_if(|_, (reader, _)| *reader == rank).map(|(_, (_, head))| head));
-        self.reports.retain(|report| !matches!(report, Report::Snapshotted(of, _) if *of == rank));
+        self.reports
+            .retain(|report| !matches!(report, Report::Snapshotted(of, _) | Report::AwaitsReply(of, _) if *of == rank));
     }
 
     fn snapshot(&mut self, rank: Rank) {

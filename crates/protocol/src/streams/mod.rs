@@ -353,6 +353,24 @@ impl Streams {
         out.pump(context, tapes, stream, stamp);
     }
 
+    /// Lets `sequel` pass the gate if what came before it has, since it depends on nothing else. Otherwise a rank that
+    /// goes from file to file would wait for the disks at each, whenever a neighbour on its machine reads a clock.
+    pub fn clear_sequel(
+        &mut self,
+        context: &mut Context,
+        tapes: &mut dyn Tapes,
+        stream: Stream,
+        sequel: std::ops::Range<Offset>,
+    ) -> bool {
+        let is_sending = |out: &Outbound| out.open && out.flow.as_ref().is_some_and(|flow| flow.check.is_done());
+        let may_pass = self.outbound.get(&stream).is_some_and(|out| is_sending(out) && sequel.contains(&out.cleared));
+        if may_pass {
+            mark("a file request follows another past the gate");
+            self.clear(context, tapes, stream, sequel.end);
+        }
+        may_pass
+    }
+
     /// A launcher has no outcomes to stamp. It is told what the output has relied on.
     fn stamp_for(&self, stream: Stream) -> (Stamp, Stamp) {
         if stream.to == Rank::LAUNCHER { (self.relied_on, 0) } else { (self.stamp, self.depends) }

@@ -41,6 +41,8 @@ pub(crate) struct Recorder {
     /// None in an unprotected job.
     pub uncollected: Option<Vec<u8>>,
     pub polled: u64,
+    /// Where the first file request ends of those that no outcome or message has come between.
+    sequel_from: Option<Offset>,
 }
 
 impl Recorder {
@@ -49,7 +51,7 @@ impl Recorder {
         assert!(rest.is_empty(), "a journal is cut inside a record");
         let word = |bytes: &[u8]| u64::from_le_bytes(bytes.try_into().expect("eight bytes"));
         let replay = records.iter().map(|record| (word(&record[..8]), record[8], word(&record[9..]))).collect();
-        Recorder { replay, usual_below: polled, uncollected: protected.then(Vec::new), polled: 0 }
+        Recorder { replay, usual_below: polled, uncollected: protected.then(Vec::new), polled: 0, sequel_from: None }
     }
 }
 
@@ -89,6 +91,7 @@ struct Live<'a> {
 
 impl Live<'_> {
     fn past(&mut self, kind: u8) -> Past {
+        self.recorder.sequel_from = None;
         match self.recorder.replay.front() {
             Some(&(index, ..)) if index > *self.index && kind == CHOICE => Past::Usual,
             Some(&(index, recorded, value)) => {
@@ -163,13 +166,16 @@ impl Runtime for Live<'_> {
     }
 
     fn read(&mut self, stream: Stream, at: Offset) -> &[u8] {
+        self.recorder.sequel_from.take_if(|_| stream.lane != Lane::Files);
         self.memory.unread(stream, at)
     }
 
     fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]) {
         self.memory.write(stream, at, bytes);
         if stream.lane == Lane::Files {
-            self.memory.reports.push(Report::AwaitsReply(stream.from));
+            let end = at + bytes.len() as u64;
+            let sequel = *self.recorder.sequel_from.get_or_insert(end)..end;
+            self.memory.reports.push(Report::AwaitsReply(stream.from, sequel));
         }
     }
 }

@@ -67,6 +67,17 @@ fn logs_journals_and_parcels_level_off_while_machines_come_and_go() {
 }
 
 #[test]
+fn every_promise_holds_when_ranks_go_from_file_to_file() {
+    let campaign = run_seeds(0..2_000, THREADS, |seed| {
+        let mut scenario = Scenario::random(seed);
+        scenario.jobs.iter_mut().for_each(|job| (job.program.file_rate, job.program.file_runs) = (30, true));
+        scenario
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks.contains_key("a file request follows another past the gate"));
+}
+
+#[test]
 fn every_promise_holds_when_agents_remember_only_a_few_decrees() {
     let campaign = run_seeds(0..1_500, THREADS, |seed| Scenario { decrees_kept: Some(12), ..Scenario::random(seed) });
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
