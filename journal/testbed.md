@@ -70,6 +70,21 @@ Zones, memory, stale copies, clock jumps, a slow machine, strangers and a large 
   have taken more than their slots. Shares are now worked out again without the machines that memory limits.
 - The clocks of agents are moved by a preloaded library. etcd is written in Go and does not use libc, so its clocks are not.
 
+## Drains
+
+`bench/run drain`, with 16 ranks and 270 MB a machine. I had no quiet host: the load was 100 to 500 on 32 cores, and a step
+took 0.6 to 1.7 s where it takes 0.5 s.
+
+| | Measured | Aim |
+| --- | --- | --- |
+| One machine, seven drains in three runs | 9.2, 11.0, 11.1, 11.4, 11.4, 11.5 and 12.2 s | under 10 s |
+| Their stalls | -0.2 to 2.7 s, median 0.9 s; undisturbed steps varied by up to 0.6 s | 0.5 s |
+| Three machines of six at once | 21.5 s | |
+| A step before, on half the machines, and regrown | 1.72, 3.12 and 1.13 s; the load fell meanwhile | as before |
+
+Ranks left about four a step, so the time follows the step and the number of ranks more than the bytes. A system test
+drains the same state in two ranks, and insists on 10 s.
+
 ## Fuzzing
 
 `make fuzz`, ten minutes each on one core of a busy host. None crashed.

@@ -42,6 +42,7 @@ def until_faults_repeat(job):
         if len(set(faults)) < len(faults):
             return
         if len(faults) > count:
+            print("injected:", *faults[count:], flush=True)
             count, since = len(faults), time.time()
         assert time.time() < since + PATIENCE, f"the job hangs after {faults}"
         time.sleep(0.3)
