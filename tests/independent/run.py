@@ -112,7 +112,9 @@ def short_jobs(folder, addresses, options):
 def witness(folder, options):
     if options.aimed:
         pool = None if options.pool else Pool(folder, AIMED_MACHINES, options.slots, options.zones, options.one_disk)
-        jobs = [Job(folder / "c", options.ranks, options.programs / "relay", ["racing"])]
+        jobs = [Job(folder / "c", options.ranks, options.programs / "relay", ["fixed" if options.fixed else "racing"])]
+        if options.fixed:
+            (jobs[0].folder / "spared").write_text("0 inf\n")
     else:
         pool = None if options.pool else Pool(folder, MACHINES)
         jobs = [
@@ -172,6 +174,7 @@ def main():
     parser.add_argument("--aimed", action="store_true", help="the relay, wrapper scripts and the faults of aimed.py")
     parser.add_argument("--slots", type=int, default=2, help="with --aimed: ranks a machine")
     parser.add_argument("--one-disk", action="store_true", help="with --aimed: all share one in memory, which fills")
+    parser.add_argument("--fixed", action="store_true", help="with --aimed: no outcomes, so no excuse for going back")
     parser.add_argument("--zones", type=int, default=0, help="with --aimed: how many")
     parser.add_argument("--ranks", type=int, default=6)
     parser.add_argument("--pause", type=int, default=2, help="milliseconds of sleep in each round")
