@@ -131,7 +131,11 @@ impl Job {
     /// The lost machines that `witness` has yet to testify about.
     pub fn summonses(&self, witness: MachineId, members: &Members) -> Vec<MachineId> {
         let awaits = |inquest: &Inquest| inquest.awaited(self, members).any(|awaited| awaited == witness);
-        self.inquests.iter().filter(|(_, inquest)| awaits(inquest)).map(|(lost, _)| *lost).collect()
+        // Every machine asks at every turn. Only one that has been given up before can be heir to another's memory.
+        let is_heir = members.spec(witness).is_some_and(|spec| spec.process != witness);
+        let held = self.posts.held_by(witness);
+        let concerns = |inquest: &Inquest| is_heir || inquest.ranks.iter().any(|it| held.binary_search(it).is_ok());
+        self.inquests.iter().filter(|(_, it)| concerns(it) && awaits(it)).map(|(lost, _)| *lost).collect()
     }
 
     /// Whether some inquest has heard enough, or the job waits for copies, so that a testimony may have consequences.
