@@ -63,6 +63,8 @@ pub struct Post {
     pub saved: Generation,
     /// The view in which it got its epoch. A holder that was given up before then may lack outcomes.
     pub(crate) current_since: View,
+    /// Its holders may have borrowed journals in this epoch, so what they have testified to is no longer what they have.
+    pub(super) borrowed: bool,
     /// It was given its home beyond the machine's slots, so it is the first to leave.
     pub(super) crowding: bool,
     crashes: u8,
@@ -109,10 +111,15 @@ impl Post {
         self.holders.iter().any(|holder| members.heir_to_disk(holder.machine) == Some(machine))
     }
 
-    /// What a ready holder would be again, if it was given up in this epoch and has come back alive.
-    pub(super) fn returner(&self, holder: &Holder, members: &Members) -> Option<Holder> {
+    /// A ready holder's new id, if it was given up in this epoch and has come back alive.
+    pub(super) fn returned_as(&self, holder: &Holder, members: &Members) -> Option<MachineId> {
         let current = holder.ready && members.departed_in(holder.machine)? > self.current_since;
-        let machine = members.heir_to_memory(holder.machine).filter(|_| current)?;
+        members.heir_to_memory(holder.machine).filter(|_| current)
+    }
+
+    /// What such a holder would be again.
+    pub(super) fn returner(&self, holder: &Holder, members: &Members) -> Option<Holder> {
+        let machine = self.returned_as(holder, members).filter(|_| !self.borrowed)?;
         Some(Holder { machine, ready: true, wanted: true })
     }
 
@@ -127,7 +134,7 @@ impl Post {
 
     /// Fences the present process for good.
     pub(super) fn renew(&mut self, place: Place, origin: Origin, view: View) {
-        self.current_since = view;
+        (self.current_since, self.borrowed) = (view, false);
         self.epoch.0 += 1;
         self.tenure += 1;
         (self.place, self.origin) = (place, origin);
@@ -193,6 +200,7 @@ impl Job {
             tenure: 0,
             saved: 0,
             current_since: 0,
+            borrowed: false,
             crowding: false,
             crashes: 0,
             crashed_at: 0,

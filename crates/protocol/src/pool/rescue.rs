@@ -137,8 +137,7 @@ impl Job {
         match plan {
             None => rescue.falls_short = true,
             Some((Prospect::MustBorrow, _, ranks)) => {
-                // With a borrowed journal, what a holder has testified to is no longer what it has.
-                ranks.iter().for_each(|rank| self.posts[rank.0 as usize].current_since = View::MAX);
+                ranks.iter().for_each(|rank| self.posts[rank.0 as usize].borrowed = true);
                 rescue.borrowing = ranks;
             }
             Some((Prospect::Ready(offers, below), verdicts, _)) => {
@@ -172,7 +171,9 @@ impl Job {
             let post = &self.posts[rank.0 as usize];
             if rescue.never_started(*rank, post.place, members) {
                 mark("a rank that was lost before it started lacks nothing");
-                let current = claims.iter_mut().filter(|(witness, _)| post.sources(members).any(|it| it == *witness));
+                let returners = post.holders.iter().filter_map(|holder| post.returned_as(holder, members));
+                let current: Vec<_> = post.sources(members).chain(returners).collect();
+                let current = claims.iter_mut().filter(|(witness, _)| current.contains(witness));
                 current.for_each(|(_, claim)| claim.settled = whole);
             }
             let own = rescue.accounts.values().flat_map(|account| &account.journals).filter(|(of, _)| of == rank);
