@@ -77,6 +77,10 @@ impl Chronicle {
                  lost together, and their disks may lack clock readings or other outcomes that the rest have acted on",
                 name_ranks(&lost)
             )),
+            protocol::Event::DiskFull(machine) => self.warn(format!(
+                "the disk of machine {} is full. Until it has room, a rank is saved only if two other machines do",
+                members.name(machine)
+            )),
             protocol::Event::Paused(reason) => self.note(Event::Paused { reason }),
             protocol::Event::Resumed => self.note(Event::Resumed),
         }

@@ -42,6 +42,7 @@ pub enum Event {
         what: RankEvent,
     },
     Lost(MachineId),
+    DiskFull(MachineId),
     PassedOver(MachineId, String),
     /// Survivors go back too, since outcomes of these ranks that they may depend on are gone.
     RolledBack(Vec<Rank>),

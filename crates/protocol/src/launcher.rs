@@ -54,6 +54,8 @@ pub struct Launcher {
     disowned: bool,
     pause: Option<String>,
     passed_over: BTreeSet<MachineId>,
+    /// The machines whose disks have been said to be full.
+    full: BTreeSet<MachineId>,
     pinged: BTreeMap<MachineId, Millis>,
     next_tick: Millis,
 }
@@ -78,6 +80,7 @@ impl Launcher {
             disowned: false,
             pause: None,
             passed_over: BTreeSet::new(),
+            full: BTreeSet::new(),
             pinged: BTreeMap::new(),
             next_tick: now,
         }
@@ -263,6 +266,11 @@ impl Launcher {
         if pause != self.pause && job.is_none_or(|job| job.ending.is_none()) {
             self.news.ready.push_back(pause.clone().map_or(Event::Resumed, Event::Paused));
             self.pause = pause;
+        }
+        for &machine in job.into_iter().flat_map(|job| &job.roster) {
+            if pool.members.has_full_disk(machine) && self.full.insert(machine) {
+                self.news.ready.push_back(Event::DiskFull(machine));
+            }
         }
         // A machine that was given up and came back is in no roster, but has news of the processes that it ended.
         let others = pool

@@ -23,8 +23,8 @@ use crate::share::Share;
 const REVIVE_AFTER: Millis = 3_000;
 /// A rescue that has neither succeeded nor failed this long after the wait for copies is given up.
 const RESCUE_WITHIN: Millis = 10_000;
-/// A disk that was full is tried again after this long.
-const DISK_RETRY: Millis = 120_000;
+/// A disk that was full is tried again after the first of these, and twice as late each time that it is soon full again.
+const DISK_RETRY: (Millis, Millis) = (2_000, 60_000);
 
 /// Where a machine stands with its pool.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,6 +62,8 @@ pub struct Machine {
     /// Since when this seat has watched jobs have enough machines again, after the given view.
     counting_since: BTreeMap<(JobId, View), Millis>,
     disk_full_since: Option<Millis>,
+    /// When the disk was last taken to be full, and how long it is then left alone.
+    disk_retry: Option<(Millis, Millis)>,
 }
 
 impl Machine {
@@ -85,6 +87,7 @@ impl Machine {
             stranded_since: BTreeMap::new(),
             counting_since: BTreeMap::new(),
             disk_full_since: None,
+            disk_retry: None,
         }
     }
 
@@ -411,12 +414,20 @@ impl Machine {
         let has_seat = pool.members.seats.contains(&me);
 
         self.draining |= member.draining;
+        if member.disk_full {
+            let last = self.disk_retry.filter(|(at, _)| now < at + DISK_RETRY.1);
+            let factor = if self.disk_full_since.is_none() { 2 } else { 1 };
+            self.disk_retry = Some((now, last.map_or(DISK_RETRY.0, |(_, wait)| DISK_RETRY.1.min(factor * wait))));
+        }
         self.disk_full_since = member.disk_full.then(|| self.disk_full_since.unwrap_or(now));
+        // Its records must be current again, since it may have been excused from roll calls.
+        let has_room = self.disk_full_since.zip(self.disk_retry).is_some_and(|(since, (_, wait))| now >= since + wait)
+            && self.shares.values().all(|share| share.keep.can_write());
         let wishes = [
             (*serving && has_seat && !member.seated, Decree::Seated(me)),
             (self.draining && !member.draining, Decree::Drain(me)),
             (member.draining && !self.voting && pool.is_idle(me), Decree::Left(me)),
-            (self.disk_full_since.is_some_and(|since| now >= since + DISK_RETRY), Decree::DiskFull(me, false)),
+            (has_room, Decree::DiskFull(me, false)),
         ];
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));
         self.tend_stranded_jobs(now);

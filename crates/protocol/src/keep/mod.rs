@@ -306,6 +306,10 @@ impl Keep {
         self.estates.keys().all(|rank| context.post(*rank).live_holders(context.members).any(has_room))
     }
 
+    pub fn can_write(&self) -> bool {
+        self.failed_at.is_none()
+    }
+
     pub fn is_durable(&self, ticket: u64) -> bool {
         self.answered >= ticket && self.failed_at.is_none()
     }

@@ -244,3 +244,12 @@ fn a_newcomer_does_not_resume_a_job_while_a_verdict_is_overdue() {
     };
     assert_completes(scenario, &["a job pauses"]);
 }
+
+#[test]
+fn saving_goes_on_soon_after_every_disk_was_full_for_a_moment() {
+    let fill = Burst((0..3).map(|turn| FillDisk(Any(turn), 1_000)).collect());
+    let trace = run(&Scenario::plain(1, 3, 3).with(At(3_000), fill), true).trace;
+    let after_warning = trace.iter().skip_while(|line| !line.contains("TELLS DiskFull"));
+    let after_retry = after_warning.skip_while(|line| !(line.contains("DiskFull(") && line.contains("false)")));
+    assert!(after_retry.filter(|line| line.contains("TELLS") && line.contains("Saved")).count() >= 3);
+}
