@@ -2,10 +2,11 @@
 
 use crate::ids::Millis;
 
-/// The share of a checkpoint's processor time that is taken to fit into the ranks' idle time.
-const HIDDEN: f64 = 0.5;
-/// Until a generation has been measured, a core is taken to save this much a millisecond.
-const GUESSED_RATE: u64 = 500_000;
+/// A generation takes from the job about this many times our own processor time, even where that is idle time: it
+/// shares cores, caches and memory with the ranks, and disks and networks need the kernel (journal/goodput.md).
+const LOST_A_WORKED: u64 = 2;
+/// Until a generation has been measured, a core is taken to save this much in each millisecond that is lost.
+const GUESSED_RATE: u64 = 125_000;
 /// A job's pace wavers by this much anyway.
 const NOISE: f64 = 0.2;
 /// A pace is not worked out from less.
@@ -39,6 +40,8 @@ pub(crate) struct CostMeter {
     /// Whether the generation under way has been undisturbed from its start.
     generation: Option<bool>,
     cost: Option<Millis>,
+    /// How much the ranks would send, at their usual pace, while a generation is saved.
+    pub sent_while_saving: Option<u64>,
 }
 
 impl CostMeter {
@@ -70,7 +73,8 @@ impl CostMeter {
         let slowed = |(pace, usual): (f64, f64)| (now.at - began.at) as f64 * (1.0 - NOISE - pace / usual);
         let lost = now.pace_since(&began).zip(self.usual.filter(|usual| *usual > 0.0)).map_or(0.0, slowed) as Millis;
         if whole {
-            let sample = lost.max((now.work.saturating_sub(began.work) as f64 * (1.0 - HIDDEN)) as Millis);
+            self.sent_while_saving = self.usual.map(|usual| (usual * (now.at - began.at) as f64) as u64);
+            let sample = lost.max(now.work.saturating_sub(began.work) * LOST_A_WORKED);
             self.cost = Some(self.cost.map_or(sample, |cost| (cost + sample).div_ceil(2)));
         } else if lost > 0 {
             // The whole would have cost no less than this part.
@@ -87,7 +91,7 @@ mod tests {
         let mut meter = CostMeter::default();
         meter.quiet(|| Reading { at: 0, sent: 0, work: 0 });
         meter.ordered(Reading { at: 10_000, sent: 1_000, work: 0 });
-        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, work: 2_000 });
+        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, work: 500 });
         meter.cost(|| 0)
     }
 

@@ -11,8 +11,9 @@ const LONGEST: Millis = 600_000;
 /// A byte of checkpoint costs about as much as this many bytes of log.
 const LOG_TO_STATE: u64 = 48;
 const SMALL_LOG: u64 = 512 << 20;
-/// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
-const SPREAD_EFFICIENCY: f64 = 0.6;
+/// The share of the ideal speed-up that ranks reach when they replay spread over idle cores: 0.9 on one host, and 0.6
+/// across a slow network.
+const SPREAD_EFFICIENCY: f64 = 0.8;
 
 /// Whether to order a generation, `age` after the last.
 ///
@@ -38,4 +39,11 @@ pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally) -> Millis 
 /// one lets the log's memory be used again, where fresh pages cost several times the copy into them.
 pub(crate) fn is_outgrown(job: &Job, grown: u64, state: impl FnOnce() -> u64) -> bool {
     job.spec.checkpoint_every.is_none() && grown > SMALL_LOG && grown > LOG_TO_STATE * state()
+}
+
+/// The size of a machine's log that calls for a generation, so that it is trimmed before it outgrows its `budget`.
+/// `floor` is what the last one left.
+pub(crate) fn log_limit(budget: u64, floor: u64, sent_while_saving: Option<u64>) -> u64 {
+    let margin = sent_while_saving.map_or(u64::MAX, |sent| 2 * sent).clamp(budget / 8, budget / 2);
+    (budget - margin).max(floor + budget / 4)
 }

@@ -25,7 +25,7 @@ use crate::tenant::{Restore, Surroundings, Tenant};
 const SECURE_EVERY: Millis = 80;
 
 /// A spare keeps memory ready for logs of this many times the size of the images.
-const LOG_TO_IMAGE: u64 = 3;
+const LOG_TO_IMAGE: u64 = 5;
 
 #[derive(Default)]
 pub(crate) struct Share {
@@ -604,7 +604,7 @@ impl Share {
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
             wants_generation: self.is_outgrown(context, host)
-                || gauges.log_bytes > (gauges.log_budget / 2).max(log_floor + gauges.log_budget / 4),
+                || gauges.log_bytes > schedule::log_limit(gauges.log_budget, log_floor, self.meter.sent_while_saving),
             hurry: self.gate.is_awaited(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
             ranks_a_core: (self.tenants.len() as u32).div_ceil(member.spec.cores.max(1)),

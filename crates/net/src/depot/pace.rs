@@ -10,7 +10,7 @@ use crate::tcp_info::TcpInfo;
 
 /// A transfer lives on idle time for this long after it was asked for, plus its length at `POLITE_RATE`. After that it
 /// competes with the ranks, so that checkpoints are saved on a core that is never idle.
-const POLITE_FOR: Duration = Duration::from_secs(8);
+const POLITE_FOR: Duration = Duration::from_secs(14);
 const POLITE_RATE: f64 = 32e6;
 /// A parcel below this size is over in about a millisecond, which is not worth a thread of its own at each end.
 const TRIFLE: u64 = 1 << 20;
