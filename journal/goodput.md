@@ -135,14 +135,47 @@ not stay cached. So parcels bypass the cache, a fetched image becomes the rank's
 log memory in advance. With the first two, a checkpoint cost about 8.5 s (one run each, with other changes between them).
 Most of the rest is the network itself.
 
-### Idle time helps less than guessed
+### Idle time is not free
 
-Transfers run in the idle class for 8 s. Letting them be polite for a minute gained nothing on real machines: the slowest
-machine has little idle time, it sets the pace, and a later save lengthens every replay. The idle class also caused false
-alarms, since a starved thread can hold a lock that the agent's loop needs; such a thread is now lifted after 0.1 s.
+Transfers run in the idle class at first. That class also caused false alarms, since a starved thread can hold a lock that
+the agent's loop needs; such a thread is now lifted after 0.1 s.
+
+We took a generation to cost the job less than our own processor time, about 1.3 s a machine, since cores are idle a fifth
+of the time. **It costs two to three times as much.** One run each, in this order, of 0740dea with the two settings
+switched: 24 machines on an otherwise idle EPYC virtual machine, 180 steps, a generation every 25 s, one loss. The cost is
+the run's time less 0.85 s a step, the stall and the moves, over the number of generations.
+
+| On idle time for | TLS | Run, s | A generation costs, s | Saved after, s |
+| --- | --- | --- | --- | --- |
+| 8 s | yes | 203.9 | 7 (the host was busy) | 15 to 20 |
+| 8 s | no | 189.8 | 5 (likewise) | 13 to 22 |
+| 2 s | yes | 188.4 | 4.2 | 11 to 22 |
+| 2 s | no | 176.6 | 3.0 | 9 to 23 |
+| 20 s | yes | 178.2 | 3.2 | 17 to 25 |
+| 20 s | no | 169.7 | 2.0 | 13 to 17 |
+
+Encryption takes about 1 s of processor a machine, and adds 1.2 s to the cost however long the transfers are polite. So
+work on an idle core slows the busy ones, presumably through shared caches, memory and hardware threads. Patience gains
+about 1 s, and gives part of it back as a later save. The same runs replayed 14 to 16 times faster than real time, where
+the interval had assumed 9.6. Both errors made the interval too short: about 35 s, where 75 s is best. A generation is now
+taken to cost twice our processor time, or the pace that the job is seen to lose if that is more (`protocol/src/cost.rs`),
+and transfers are polite for 14 s.
+
+Two smaller things were found on the way. A sixth of a generation's processor time went on TLS handshakes, since the
+library's first choice of group was P-384; it is X25519 now. And a window of 1 or 4 MiB in place of 256 KiB saved nothing
+(1.6 to 1.9, 1.6 to 1.9 and 2.1 to 2.3 ms a MiB for 256 KiB, 1 MiB and 4 MiB).
+
+### A loss brings the next generation forward
+
+While lost ranks replay, most cores and the disks are idle. So a generation that is half due is ordered then, and the
+guests go home after it, without their logs. I had hoped that this would make checkpoints free. It cannot: the guests'
+hosts must keep out of it, or the replay slows to a third on a slow network, and so they pay afterwards, with everybody
+waiting. It hides the snapshots and a part of the transfers. By arithmetic it about breaks even at half the interval in a
+pool of 21 and gains in a larger one; no run here separates its effect from the noise.
 
 ## What to try next
 
-- The interval (40 to 60 s) is long because a generation is dear: 16 GB through one disk takes 12 s on one host.
-- Give the slowest machines nothing to hold, and have the first holder pass the copy on to the second.
-- Choose guests' hosts by their load, so that moving home is less urgent.
+- A generation is the largest cost, and it goes with the processor time of all transfers together. TLS in the kernel, or
+  records that are sealed in place, would save about a third.
+- Choose guests' hosts by their load, so that a generation during a stall is paid for out of their idle time.
+- On a slow network, [replay without the latency](real-machines.md#why-they-fall-short-the-network).
