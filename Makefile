@@ -38,6 +38,8 @@ build/site/debian:
 
 # Faults from fresh seeds. tests/independent/README.md has the options for CHECK, such as a named pool.
 independent-check: random-check aimed-check archive-check
+	$(MAKE) aimed-check CHECK='--slots 1 --ranks 8 --zones 3 --one-disk'
+	$(MAKE) aimed-check CHECK='--fixed --ranks 12 --only storm restart_a_copyset --times 4'
 
 random-check: dist build/witness build/witness-fortran
 	PATH="$(CURDIR)/dist/bin:$$PATH" tests/independent/run.py --doubt $(CHECK)
