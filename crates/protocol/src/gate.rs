@@ -4,7 +4,7 @@
 //! flight at a time. Until then they travel as rumours (`grapevine.rs`), and nothing waits, if two things are so:
 //!
 //! - They fit in the machine's allowance. The allowances of a job add up to a constant, which so bounds what any frame
-//!   carries and any machine remembers. In a very large job nothing fits, and bytes wait for each batch.
+//!   carries and any machine remembers. In a large job there is none, and bytes wait for each batch.
 //! - The holders have been warned. If they have not, an inquest need ask nobody else.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,6 +18,8 @@ use crate::marks::mark;
 
 /// The allowances of all of a job's machines, in bytes.
 const ALLOWANCES: u64 = 64 << 10;
+/// In a larger job no outcome travels. A rumour reaches every machine, and costs each something however short it is.
+const MOST_MACHINES: usize = 128;
 /// Rumours take at most this share of the memory for logs.
 const LOG_TO_RUMOURS: u64 = 8;
 /// The warning is withdrawn when no bytes have left right after new outcomes for this long.
@@ -99,7 +101,8 @@ impl Gate {
     }
 
     pub fn share_out(&mut self, machines: usize, log_budget: u64) {
-        self.allowance = ALLOWANCES.min(log_budget / LOG_TO_RUMOURS) as usize / machines.max(1);
+        let all = if machines > MOST_MACHINES { 0 } else { ALLOWANCES.min(log_budget / LOG_TO_RUMOURS) };
+        self.allowance = all as usize / machines.max(1);
     }
 
     /// Takes in what a rank with these `holders` has recorded. [`Gate::end_cut`] follows the last rank.
@@ -136,7 +139,7 @@ impl Gate {
 
     /// Bytes are leaving right after new outcomes, so it is worth warning the holders.
     pub fn expect_more(&mut self, now: Millis) {
-        self.recorded_at = Some(now);
+        self.recorded_at = (self.allowance > 0).then_some(now);
     }
 
     fn must_warn(&self, now: Millis) -> bool {

@@ -1,6 +1,6 @@
 //! Scenarios drawn at random.
 
-use holdfast_sim::{Scenario, Usage, run, run_seeds};
+use holdfast_sim::{Fault, Outcome, Scenario, Target, Usage, When, run, run_seeds};
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -83,4 +83,14 @@ fn every_promise_holds_when_agents_remember_only_a_few_decrees() {
     let campaign = run_seeds(0..1_500, THREADS, |seed| Scenario { decrees_kept: Some(12), ..Scenario::random(seed) });
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert!(campaign.marks.contains_key("a machine is too far behind for decrees"));
+}
+
+#[test]
+fn a_large_job_spreads_no_rumours_and_waits_for_no_canvass() {
+    let mut scenario = Scenario::plain(1, 140, 140).with(When::At(7_000), Fault::Destroy(Target::HostOf(70)));
+    let job = &mut scenario.jobs[0];
+    (job.at, job.min_machines, job.program.rounds) = (5_000, 139, 20);
+    let Outcome { violation, marks, .. } = run(&scenario, false);
+    assert!(violation.is_none() && marks.contains_key("a job completes") && marks.contains_key("decree Testify"));
+    assert!(!marks.contains_key("a rumour is sent") && !marks.contains_key("decree Canvassed"));
 }
