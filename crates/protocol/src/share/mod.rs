@@ -1,12 +1,15 @@
 //! One machine's share of one job: the ranks that it runs, and those that it holds.
 
+mod carry;
+mod frames;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::canvass::Canvass;
 use crate::context::Context;
 use crate::cost::{CostMeter, Reading};
 use crate::door::Door;
-use crate::frame::{Handover, HostFrame, JobFrame, Reply, Tally};
+use crate::frame::{Handover, Tally};
 use crate::gate::Gate;
 use crate::grapevine::Grapevine;
 use crate::host::{Gauges, JobHost, Report, Start, TransferError};
@@ -14,7 +17,7 @@ use crate::ids::*;
 use crate::journal::Journal;
 use crate::keep::Keep;
 use crate::manifest::{Manifest, Seed};
-use crate::pool::{JobDecree, Origin, Protect, Testimony};
+use crate::pool::{JobDecree, Origin, Protect};
 use crate::roll_call::RollCall;
 use crate::schedule;
 use crate::soundings::files_of;
@@ -311,85 +314,11 @@ impl Share {
         });
     }
 
-    pub fn handle_frame(&mut self, context: &mut Context, host: &mut dyn JobHost, from: MachineId, frame: JobFrame) {
-        let is_traffic = matches!(
-            frame,
-            JobFrame::Stream { .. } | JobFrame::Outcomes { .. } | JobFrame::OutcomesHeld(_) | JobFrame::Rumours(_)
-        );
-        self.stirred |= !is_traffic || self.roll_call.open.is_some() || self.canvass.is_some();
-        match frame {
-            JobFrame::Stream { stream, epochs, frame } => {
-                self.streams.handle(context, host, from, (stream, epochs), frame)
-            }
-            JobFrame::FromHost { rank, epoch, frame } if context.is_current(rank, epoch, from) => {
-                self.handle_host_frame(context, host, (rank, epoch, from), frame);
-            }
-            JobFrame::ToHost { rank, epoch, frame } if context.is_current(rank, epoch, context.me) => {
-                match (self.restores.get_mut(&rank), frame) {
-                    (Some(restore), Reply::Estate(estate)) => restore.handle_estate(context, host, from, estate),
-                    (_, reply) => self.with_tenant(context, host, rank, |tenant, context, around| {
-                        tenant.handle_reply(around, from, reply, context.now);
-                    }),
-                }
-            }
-            JobFrame::Outcomes { batch, stamp, recipients, warning, pieces } => {
-                self.keep.handle_outcomes(
-                    context,
-                    from,
-                    Testimony { batch, recipients, warning, received_as: context.me },
-                    stamp,
-                    pieces,
-                );
-            }
-            JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
-            JobFrame::Rumours(rumours) => self.grapevine.handle_rumours(context, from, &rumours),
-            JobFrame::Canvassed { muster, rumours } => {
-                self.canvass.iter_mut().for_each(|canvass| canvass.handle_answer(from, muster, &rumours))
-            }
-            JobFrame::Lend { revival, rank, settled, journal } => {
-                self.keep.handle_loan(context, revival, rank, settled, journal)
-            }
-            JobFrame::Call(call) => self.roll_call.handle_call(context, call),
-            JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),
-            JobFrame::Hurry => self.roll_call.hurry(context),
-            JobFrame::Sound { rank, epoch, serial } => {
-                let tenant = self.tenants.get(&rank).filter(|tenant| tenant.epoch == epoch);
-                if tenant.is_some_and(|tenant| tenant.is_abreast(&self.streams, host)) {
-                    let end = self.urge_files(host, rank);
-                    context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
-                }
-            }
-            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::Event(_) | JobFrame::Sounded { .. } => {}
-        }
-    }
-
     /// Hurries out all that `rank` has written to the file service, and says how much that is.
     fn urge_files(&mut self, host: &mut dyn JobHost, rank: Rank) -> Offset {
         let end = self.streams.written(host, files_of(rank));
         self.gate.urge(files_of(rank), end);
         end
-    }
-
-    fn handle_host_frame(
-        &mut self,
-        context: &mut Context,
-        host: &mut dyn JobHost,
-        (rank, epoch, from): (Rank, Epoch, MachineId),
-        frame: HostFrame,
-    ) {
-        match frame {
-            HostFrame::Offer(parcel) => self.keep.handle_offer(context, host, rank, from, parcel),
-            HostFrame::Seal { number, manifest, source, generation } => {
-                self.keep.handle_seal(context, host, rank, (number, source), *manifest, generation);
-            }
-            HostFrame::Query => {
-                context.send(from, JobFrame::ToHost { rank, epoch, frame: self.keep.answer_query(rank) })
-            }
-            HostFrame::Knock { number, log } => {
-                self.door.handle_knock(context, host, rank, (epoch, from), number, *log)
-            }
-            HostFrame::Handover(handover) => self.door.handle_handover(context, host, rank, handover),
-        }
     }
 
     fn with_tenant(
@@ -477,54 +406,6 @@ impl Share {
         if let Some(tenant) = self.tenants.get_mut(&rank).filter(|_| untold) {
             tenant.retell_journal(context, &mut self.gate);
         }
-    }
-
-    /// True if there were any.
-    fn collect_outcomes(&mut self, host: &mut dyn JobHost) -> bool {
-        host.collect_outcomes(&mut |rank, bytes, polled| {
-            let tenant = self.tenants.get_mut(&rank).expect("only started ranks have outcomes");
-            if tenant.record(&mut self.gate, self.streams.stamp, bytes, polled) {
-                self.streams.exposed = self.streams.stamp;
-                self.streams.depends = self.streams.depends.max(tenant.journal.outcomes_below());
-            }
-        });
-        self.gate.end_cut(self.streams.stamp)
-    }
-
-    /// Carries what ranks have written. This is the hot path.
-    pub fn carry(&mut self, context: &mut Context, host: &mut dyn JobHost) {
-        let leaving = self.streams.take_written(context, host);
-        if context.job.spec.protect == Protect::None {
-            return leaving.into_iter().for_each(|(stream, end)| self.streams.clear(context, host, stream, end));
-        }
-        if !leaving.is_empty() && self.collect_outcomes(host) {
-            self.gate.expect_more(context.now);
-        }
-        for (stream, end) in leaving {
-            // In a global rollback the receiver goes back too, to before any outcome that is lost.
-            if context.job.spec.protect == Protect::Global && stream.to != Rank::LAUNCHER {
-                self.streams.clear(context, host, stream, end);
-                continue;
-            }
-            self.gate.hold(stream, end);
-            if stream.lane == Lane::Exit {
-                self.gate.urge(stream, end);
-            }
-        }
-        if self.gate.can_send() {
-            let (batch, mut pieces) = (self.gate.latest(), BTreeMap::new());
-            self.tenants.values_mut().for_each(|tenant| tenant.fill_batch(batch, &mut pieces));
-            self.gate.send(context, self.streams.stamp, pieces);
-        }
-        while let Some((stream, end)) =
-            self.gate.release((context.me, &mut self.grapevine.hearsay), self.streams.exposed, self.roll_call.durable)
-        {
-            self.streams.clear(context, host, stream, end);
-        }
-        if self.gate.is_awaited() {
-            self.roll_call.hurry(context);
-        }
-        self.grapevine.escort(context);
     }
 
     /// Takes every step that is possible now, apart from carrying messages.

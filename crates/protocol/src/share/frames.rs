@@ -1,0 +1,84 @@
+//! Handing each of a job's frames to the part of the machine that it is for.
+
+use super::Share;
+use crate::context::Context;
+use crate::frame::{HostFrame, JobFrame, Reply};
+use crate::host::JobHost;
+use crate::ids::*;
+use crate::pool::Testimony;
+
+impl Share {
+    pub fn handle_frame(&mut self, context: &mut Context, host: &mut dyn JobHost, from: MachineId, frame: JobFrame) {
+        let is_traffic = matches!(
+            frame,
+            JobFrame::Stream { .. } | JobFrame::Outcomes { .. } | JobFrame::OutcomesHeld(_) | JobFrame::Rumours(_)
+        );
+        self.stirred |= !is_traffic || self.roll_call.open.is_some() || self.canvass.is_some();
+        match frame {
+            JobFrame::Stream { stream, epochs, frame } => {
+                self.streams.handle(context, host, from, (stream, epochs), frame)
+            }
+            JobFrame::FromHost { rank, epoch, frame } if context.is_current(rank, epoch, from) => {
+                self.handle_host_frame(context, host, (rank, epoch, from), frame);
+            }
+            JobFrame::ToHost { rank, epoch, frame } if context.is_current(rank, epoch, context.me) => {
+                match (self.restores.get_mut(&rank), frame) {
+                    (Some(restore), Reply::Estate(estate)) => restore.handle_estate(context, host, from, estate),
+                    (_, reply) => self.with_tenant(context, host, rank, |tenant, context, around| {
+                        tenant.handle_reply(around, from, reply, context.now);
+                    }),
+                }
+            }
+            JobFrame::Outcomes { batch, stamp, recipients, warning, pieces } => {
+                self.keep.handle_outcomes(
+                    context,
+                    from,
+                    Testimony { batch, recipients, warning, received_as: context.me },
+                    stamp,
+                    pieces,
+                );
+            }
+            JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
+            JobFrame::Rumours(rumours) => self.grapevine.handle_rumours(context, from, &rumours),
+            JobFrame::Canvassed { muster, rumours } => {
+                self.canvass.iter_mut().for_each(|canvass| canvass.handle_answer(from, muster, &rumours))
+            }
+            JobFrame::Lend { revival, rank, settled, journal } => {
+                self.keep.handle_loan(context, revival, rank, settled, journal)
+            }
+            JobFrame::Call(call) => self.roll_call.handle_call(context, call),
+            JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),
+            JobFrame::Hurry => self.roll_call.hurry(context),
+            JobFrame::Sound { rank, epoch, serial } => {
+                let tenant = self.tenants.get(&rank).filter(|tenant| tenant.epoch == epoch);
+                if tenant.is_some_and(|tenant| tenant.is_abreast(&self.streams, host)) {
+                    let end = self.urge_files(host, rank);
+                    context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
+                }
+            }
+            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::Event(_) | JobFrame::Sounded { .. } => {}
+        }
+    }
+
+    fn handle_host_frame(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        (rank, epoch, from): (Rank, Epoch, MachineId),
+        frame: HostFrame,
+    ) {
+        match frame {
+            HostFrame::Offer(parcel) => self.keep.handle_offer(context, host, rank, from, parcel),
+            HostFrame::Seal { number, manifest, source, generation } => {
+                self.keep.handle_seal(context, host, rank, (number, source), *manifest, generation);
+            }
+            HostFrame::Query => {
+                context.send(from, JobFrame::ToHost { rank, epoch, frame: self.keep.answer_query(rank) })
+            }
+            HostFrame::Knock { number, log } => {
+                self.door.handle_knock(context, host, rank, (epoch, from), number, *log)
+            }
+            HostFrame::Handover(handover) => self.door.handle_handover(context, host, rank, handover),
+        }
+    }
+}
