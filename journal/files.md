@@ -111,7 +111,26 @@ start, and rank 0's among them) and a seventh was frozen for 30 s and thawed; 21
 In both, 11,799 of the 11,811 files in the directory were bitwise equal: all state files, pickups and diagnostics. The
 other twelve are `STDOUT.*`, which differ only in timings and the processor's name; all 15,360 monitor lines are equal.
 
-It is much slower than stock MPICH here, and not mainly because of files. Stock took 3.5 s. Undisturbed, Holdfast took
-37 and 48 s on one agent and 92 and 146 s on four, and 66 s on four with `--protect none`; the faulty runs took about 120 and
-75 s. In the 48 s run, the four ranks looked at waited 8 to 14 s for the file service. The host was several times
-oversubscribed throughout, which costs ranks that sleep more than ranks that spin; this needs measuring on a quiet one.
+### Why it seemed 20 to 40 times slower
+
+Stock MPICH took 3.5 s and Holdfast 37 to 146 s, but not at the same load. The solver waits for a neighbour at every
+turn, so it goes at the scheduler's pace: at a load average of 257, stock MPICH itself took 17 s for 25 steps. On the
+idle host, for 50 steps, by the model's own timers (seconds, one run each):
+
+| | All | Pressure solver | Output |
+| --- | --- | --- | --- |
+| Stock MPICH, shared memory | 0.79 | 0.34 | 0.06 |
+| One agent, before requests could follow one another past the gate | 3.45 | 0.34 | 1.42 |
+| One agent | 2.68 | 0.41 | 1.06 |
+| Four agents, before | 5.39 | 1.79 | 1.48 |
+| Four agents | 5.56 | 2.36 | 1.19 |
+| Four agents, `--protect none` | 3.55 | 1.97 | 0.35 |
+
+The builds before and after differ in more than that change; the later one also records outcomes causally.
+
+So it is 3.4 times slower on one agent and 7 times on four. On one, nearly all of that is files: a rank makes about 960
+requests in these 50 steps, and the first after each message waits some 10 ms for the disks. On four, the solver's
+messages also cross TCP, which stock MPICH's here do not; protection is not the cause of that. The experiment writes 60
+files a step for a step of 16 ms, which no real run does. Two ideas were rejected by counting: keeping a closed file open
+for its next `open` saves a quarter of the requests, but only cheap ones; and creating files without waiting still needs
+one wait for each burst, to learn that they do not exist.

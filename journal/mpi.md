@@ -85,3 +85,32 @@ zero-dimensional `MPI_Cart_sub`, freeing a key twice, and what a C++ error handl
 
 With the recording of blocking choices switched off on purpose, the master and worker example and
 `tests/programs/modes.c` both fail. The runtime's comparison of replayed sends stops the job before their own audits do.
+
+## The outside programs again
+
+The build was commit 1fe056d with the change that became f214773, on a host whose load average was 400 to 750.
+
+| Program | Result |
+| --- | --- |
+| MPICH 4.0.2's suite, three agents | 476 of the 502 that pass on stock MPICH: `pt2pt` 143 of 143, `coll` 176 of 200, `datatype` 67 of 67, `comm` 44 of 45, `group` 5 of 5, `topo` 18 of 18, `attr` 23 of 24. That is all 476 that use only supported features |
+| ScaLAPACK's 88 testers | 85 give stock MPICH's exit code and counts. `xsllt` passes here and times out there. `xCbtest` and `xFbtest` end in their own abort on both, with 28 lines of passes here and 27 there |
+| ScaLAPACK's `xdlu`, 8 ranks, two machines destroyed | 80 of 80 pass |
+| NetPIPE's integrity mode to 8 MiB, on one agent and on two | 42 of 42 sizes each: plain, with early receives, and with synchronous sends. With `-z` it hangs at its second size, as on stock MPICH |
+| MITgcm, 12 ranks, 200 steps, six machines destroyed and one frozen for 30 s | Twice, with and without a shared directory: 11,799 of 11,811 files equal stock MPICH's. The twelve `STDOUT` files differ only in timings and the processor's name |
+
+The suite's failures:
+
+- MPI-4's persistent collectives: `p_allgather`, `p_allgatherv`, `p_allred`, `p_alltoall`, `p_alltoallv`, `p_alltoallw`,
+  `p_barrier`, `p_bcast`, `p_bcast2`, `p_exscan`, `p_gather`, `p_gatherv`, `p_neighb_allgather`, `p_neighb_allgatherv`,
+  `p_neighb_alltoall`, `p_neighb_alltoallv`, `p_neighb_alltoallw`, `p_order`, `p_red`, `p_red_scat_block`, `p_redscat`,
+  `p_scan`, `p_scatter` and `p_scatterv`.
+- `cmsplit_type` uses an extension of MPICH's, and `keyval_double_free_win` uses windows.
+- `scancel`, `pscancel`, `scancel_unmatch` and `cancelrecv` fail on stock MPICH too, and are not among the 502.
+
+Programs written to be awkward were also run under `holdfast check`, which loses every rank once: Fortran with namelists,
+direct, stream, scratch and asynchronous units, netCDF-4 and 240 MB of static data; C++ with `std::filesystem`,
+`std::async` and mapped input; Python with pickles, SQLite and two BLAS threads; and C with children, timers, a rank that
+finishes early and one that makes no MPI call for seconds. Their output was the same as undisturbed. A message of 4.5 GB
+arrived whole, without faults. That and reading the code found four faults, all mended: `nftw` missed what lay in
+subfolders; clocks in OpenMP's `single` did not replay; nor did `sysinfo`, `mktemp` and their kin; and ranks of a named
+pool did not get the launcher's stack limit.
