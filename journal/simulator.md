@@ -7,6 +7,7 @@ ledger, disks and ranks, at about 7 ms of a core for a run of 17 simulated secon
     make simulate SEEDS=100000
     cargo run --profile simulate -p holdfast-sim -- trace SEED
     cargo run --profile simulate -p holdfast-sim -- attrition MACHINES LOSSES
+    cargo run --profile simulate -p holdfast-sim -- waves MACHINES LOSSES
 
 A seed reproduces its run on one commit. Any change to what the protocol sends changes every run, so a bug that a seed
 has found is kept as a script in `tests/simulator/races.rs`, or left to the 10,000 seeds, and never as a seed.
@@ -119,8 +120,7 @@ only if an agent has died and the job has recorded something, and only with a wa
 | 2,000 machines, 16,000 ranks, 4 losses | about c01a467 | **Not finished** after 26 minutes of a core and 9 GB. No checker had objected; how far it had come is not known. |
 | 12 machines, 96 ranks, 3,600 losses | about c01a467 | **Not finished** after 26 minutes of a core. Likewise. |
 
-2,000 machines through 3,600 losses is out of this simulator's reach: every simulated machine folds every decree for
-itself, at a cost that grows with the number of ranks. Sharing one fold among them is the first thing to try.
+The nodes of a large pool have since come to share one fold. [scale.md](scale.md) has the runs with that.
 
 ## A million seeds
 
