@@ -41,7 +41,7 @@ The other runs, which were worse:
 
 ## Why a step took minutes
 
-No run isolates these, so their shares are not known. A step of the largest run now takes about 4 s.
+No run isolates these, so their shares are not known. A step of the largest run took 3 to 8 s once the losses were over.
 
 - **Every decree of a loss cost every agent a walk over all posts, and restarted the roll call.** Output waits for three
   calls in a row, so none was published while guests moved home. The fold now indexes posts by machine and lists what
@@ -72,7 +72,7 @@ A connection that has been idle for 20 s is closed, which is why a seat's socket
 ## The simulator
 
 `make simulate-scale` runs 2,000 machines and 16,000 ranks through 3,600 losses. The nodes share one fold for each view.
-A simulated second still costs 3 to 25 s, losses or not, so 72 hours are out of reach. The losses come in waves instead,
+A simulated second still costs about 3 s without losses and up to a minute in a wave, so 72 hours are out of reach. The losses come in waves instead,
 every 6 s, and since so many at once would destroy some rank by chance, none takes a rank's last ready holder.
 
 | Machines | Losses | Commit | Result |
@@ -96,9 +96,9 @@ every 6 s, and since so many at once would destroy some rank by chance, none tak
 ## What still grows
 
 - A departure, an arrival and the end of an inquest still make each agent run placement, in a few passes over all posts.
-  Those passes were about a quarter of the agents' time in the burst at 1,000 machines.
+  In one sample from the burst at 1,000 machines, those passes were a quarter to a third of the agents' time.
 - A loss still makes dozens of decrees, 29 in the simulated run above. Ranks that move together have one each.
-- With an allreduce, every machine's rumours reach every other. Passing them on was about a quarter of the agents' time
-  between the losses at 1,000 machines.
+- With an allreduce, every machine's rumours reached every other, and took about a quarter of the agents' time between
+  the losses at 1,000 machines. Since e1e97b3 so large a job has no rumours; the runs above came before that.
 - The launcher has a link to every machine, and takes every rank's events.
 - The fold keeps a few hundred bytes for every machine that has departed and every job that has ended.
