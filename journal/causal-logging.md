@@ -92,6 +92,9 @@ The chatty seeds found no fault in the rumours, but two in rescues, which took s
 that crashed with no live holder lost its journal, and a rank that was lost before it had started was taken to lack outcomes. Each
 has a script in `rescues.rs`. With those fixed, 70,000 chatty and 100,000 usual seeds were clean.
 
+With real processes, `a_restored_rank_repeats_the_wildcards_probes_and_clocks_that_survivors_saw` passes, and fails with "not
+deterministic" when inquests are made to skip the canvass.
+
 ## Limits
 
 - Each rumour reaches every machine of a job that exchanges steadily, so the bytes on a link grow with the job up to the 64 KiB.
