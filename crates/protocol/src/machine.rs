@@ -334,7 +334,9 @@ impl Machine {
                 Change::Departed { machine, lost } if machine == self.spec.id => self.depart(lost, now, host),
                 Change::Departed { machine, .. } => host.forget(machine),
                 Change::InquestConcluded { job, lost, last } => {
-                    self.shares.entry(job).and_modify(|share| share.keep.conclude_inquest(lost, last));
+                    self.shares.entry(job).and_modify(|share| {
+                        share.keep.conclude_inquest(&self.node.pool.jobs[&job], self.node.pool.view, lost, last)
+                    });
                 }
                 // A machine that replays the ledger from its start sees revivals that its disk is already past.
                 Change::Revived { job, below } if self.standing == Standing::Member => {

@@ -18,7 +18,7 @@ use crate::pool::{Holder, Job, Origin, Post, Testimony};
 const APPENDS: u32 = 4096;
 
 /// Where journals stood before a batch; nowhere if the batch had all of one.
-type Tips = Vec<(Rank, Option<Mark>)>;
+type Tips = Vec<(Rank, Epoch, Option<Mark>)>;
 
 struct Seal {
     number: u32,
@@ -163,7 +163,7 @@ impl Keep {
                 continue;
             };
             let whole = matches!(piece, Piece::Whole(_));
-            before.push((rank, (!whole).then(|| estate.journal.tip())));
+            before.push((rank, epoch, (!whole).then(|| estate.journal.tip())));
             if whole {
                 // A new holder has missed the roll calls so far, but none of the outcomes.
                 (estate.following, estate.written, estate.settled) = (true, None, stamp);
@@ -174,9 +174,13 @@ impl Keep {
         self.last_batches.insert(from, (testimony, before));
     }
 
-    pub fn conclude_inquest(&mut self, lost: MachineId, last: Batch) {
+    pub fn conclude_inquest(&mut self, job: &Job, view: View, lost: MachineId, last: Batch) {
         let Some((_, before)) = self.last_batches.remove(&lost).filter(|(said, _)| said.batch > last) else { return };
-        for (rank, tip) in before {
+        // A rank that had left the machine took all of its outcomes along, and its holders were not asked.
+        let was_lost = |post: &Post, epoch: Epoch| post.epoch.0 == epoch.0 + 1 && post.current_since == view;
+        for (rank, _, tip) in
+            before.into_iter().filter(|(rank, epoch, _)| job.post(*rank).is_some_and(|post| was_lost(post, *epoch)))
+        {
             mark("an inquest voids outcomes that a holder has");
             self.estates.entry(rank).and_modify(|estate| match tip {
                 Some(tip) => estate.journal.cut_to(tip),
@@ -202,7 +206,7 @@ impl Keep {
         let is_revived = |post: &Post| post.origin == Origin::Revival && post.current_since == view;
         let is_revived = |rank: Rank| job.post(rank).is_some_and(is_revived);
         // A batch may have been in flight from a machine that is still there.
-        self.last_batches.values_mut().for_each(|(_, before)| before.retain(|(rank, _)| !is_revived(*rank)));
+        self.last_batches.values_mut().for_each(|(_, before)| before.retain(|(rank, ..)| !is_revived(*rank)));
         for (_, estate) in self.estates.iter_mut().filter(|(rank, _)| is_revived(**rank)) {
             estate.journal.cut_below(below);
             estate.checkpoints.provisional = None;
