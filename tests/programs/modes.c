@@ -28,6 +28,26 @@ static void synchronous_sends_and_waits_for_any(void) {
   for (int turn = 0; turn < 3; turn++) MPI_Waitany(3, requests, &index, IGNORE), saw(index);
 }
 
+// Rank 0 waits for a message that comes only once it has answered a synchronous send, which is second in its queue.
+static void a_synchronous_send_behind_an_ordinary_one(void) {
+  int rank, values[3] = {0};
+  MPI_Request requests[2];
+  MPI_Comm_rank(WORLD, &rank);
+  if (rank == 0) {
+    MPI_Irecv(&values[0], 1, MPI_INT, 1, 8, WORLD, &requests[0]);
+    MPI_Irecv(&values[1], 1, MPI_INT, 1, 9, WORLD, &requests[1]);
+    MPI_Recv(&values[2], 1, MPI_INT, 2, 8, WORLD, IGNORE);
+    for (int turn = 0; turn < 2; turn++) MPI_Wait(&requests[turn], IGNORE);
+  } else if (rank == 1) {
+    MPI_Send(values, 1, MPI_INT, 0, 8, WORLD);
+    MPI_Ssend(values, 1, MPI_INT, 0, 9, WORLD);
+    MPI_Send(values, 1, MPI_INT, 2, 8, WORLD);
+  } else if (rank == 2) {
+    MPI_Recv(values, 1, MPI_INT, 1, 8, WORLD, IGNORE);
+    MPI_Send(values, 1, MPI_INT, 0, 8, WORLD);
+  }
+}
+
 static void probes_beside_a_collective(void) {
   int value = 1, sum, flag = 0;
   MPI_Request request;
@@ -64,6 +84,8 @@ int main(int argc, char **argv) {
   MPI_Comm_rank(WORLD, &rank);
   MPI_Comm_size(WORLD, &size);
   left = (rank + size - 1) % size, right = (rank + 1) % size;
+  a_synchronous_send_behind_an_ordinary_one();
+  MPI_Barrier(WORLD);
   uint64_t told = 0, heard = 0;
   for (int round = 1, enough = 0; !enough; round++) {
     path = 0;

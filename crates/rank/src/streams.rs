@@ -14,8 +14,10 @@ use crate::runtime::Runtime;
 /// A large payload is published in pieces, so that its reader copies alongside: eight, within these sizes.
 const PIECES: usize = 8;
 const PIECE_SIZES: (usize, usize) = (32 << 10, 128 << 10);
-/// After a wait this long, other posted receives are served too: a synchronous send may hide behind their messages.
+/// After a wait this long, other posted receives are served too, if a synchronous send may hide behind their messages.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// With this much unread, a sender may have run out of credit, so that its later messages cannot be seen.
+const BACKLOG: u64 = 2 << 20;
 
 /// This rank's end of one stream.
 pub(crate) struct End {
@@ -218,7 +220,9 @@ impl Runtime {
             let now = seconds(ClockId::Monotonic);
             let waited = Duration::from_secs_f64((now - *began.get_or_insert(now)).max(0.0));
             let impatient = waited >= PATIENCE;
-            let overdue = |runtime: &Self, other| urgent(runtime, other) || (impatient && other != source);
+            let overdue = |runtime: &Self, other| {
+                urgent(runtime, other) || (impatient && other != source && runtime.may_hide_synchronous(other))
+            };
             if let Some(other) = self.ready_source(posted, overdue) {
                 self.record_choice(other);
                 return other;
@@ -280,5 +284,27 @@ impl Runtime {
             cursor.read(&self.link.arena, &mut header);
         }
         Envelope::decode(&header).1.token != 0
+    }
+
+    /// The same of any later message. Serving a port out of turn is an outcome, which ties the ranks' recoveries together,
+    /// so a mere stall should not cause one.
+    fn may_hide_synchronous(&self, source: usize) -> bool {
+        let (arena, mut header) = (&self.link.arena, [0; Envelope::SIZE]);
+        let Some(mut cursor) = self.ports.sources.all[source].cursor else { return false };
+        if cursor.available(arena) >= BACKLOG || self.ports.sources.all[source].port.lane != Lane::Data {
+            return true;
+        }
+        while cursor.available(arena) >= header.len() as u64 {
+            cursor.read(arena, &mut header);
+            let envelope = Envelope::decode(&header).1;
+            if envelope.token != 0 {
+                return true;
+            }
+            if envelope.length > cursor.available(arena) {
+                break;
+            }
+            cursor = cursor.at(arena, cursor.offset + envelope.length);
+        }
+        false
     }
 }
