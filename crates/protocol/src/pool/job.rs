@@ -61,7 +61,7 @@ pub struct Post {
     pub tenure: u32,
     /// The generation in the manifest of the last checkpoint that it saved alone.
     pub saved: Generation,
-    /// The view in which it got its epoch. A holder that was given up before then may lack outcomes.
+    /// The view in which its last process ended. A holder that was given up before then may lack outcomes.
     pub(crate) current_since: View,
     /// Its holders may have borrowed journals in this epoch, so what they have testified to is no longer what they have.
     pub(super) borrowed: bool,
@@ -351,7 +351,8 @@ impl Job {
                 let new = self.unfit.insert(machine, reason.clone()).is_none();
                 let post = rank.and_then(|(rank, epoch)| self.running(rank, epoch));
                 let origin = |post: &Post| if post.origin == Origin::Launch { Origin::Launch } else { Origin::Failure };
-                post.map(|post| post.renew(Place::Waiting, origin(post), view)).is_some() || new
+                // It has not run there, so its holders are as current as they were.
+                post.map(|post| post.renew(Place::Waiting, origin(post), post.current_since)).is_some() || new
             }
             JobDecree::Commit { generation, layout, image_bytes } => {
                 if layout == self.layout && generation > self.generation {
