@@ -32,7 +32,7 @@ take a path which was never published, which shows that fencing had work to do.
 
 The checker has been seen to fail: on 23 forged runs, at least one for each rule, and on the three defects below.
 
-**Not checked:** security, zones, full disks, `rebuild`, a site's etcd, the log budget, Python, netCDF, the detection of
+**Not checked** (zones, full disks, strangers and archives came [later](#aimed-faults))**:** security, `rebuild`, a site's etcd, the log budget, Python, netCDF, the detection of
 programs that are not deterministic, and a restore on another make of processor (the real machines were all AMD). The
 stale seats of promise 6 are not watched as they vote.
 
@@ -87,6 +87,50 @@ noticed all. Defect 3 below did not recur, but it had shown in only one short jo
 [archives](../docs/archive.md), which came later.
 The simulator's [million seeds](simulator.md#a-million-seeds) found four failures that this check did not.
 
+## Aimed faults
+
+A third person, who wrote none of the system, extended the check after outcomes began to travel with messages. The new program,
+`relay.c`, draws every payload from clock readings and wildcard matches that are microseconds old. The new faults are aimed by the
+events: at a rank's machine with a peer and a holder, at a whole copyset, at a replay, a move or a save. Some overlap.
+
+| Further promise | Stated in | The rule |
+| --- | --- | --- |
+| Survivors go back only with a warning, and only after restarts | `docs/promises.md` | The warning is now the one excuse. It excuses nothing after pauses and cuts, or for a program without outcomes. |
+| Copies are in different zones | `docs/operating.md` | A zone of three machines is destroyed, and the job goes on without it. |
+| A full disk only stops holding copies | same | Saving goes on beside one, and resumes after all were full. |
+| Strangers do no harm | same | Noise and silent connections on every port, during a loss. |
+| A script's lines happen once | `docs/files.md` | Its files equal an undisturbed run's. |
+| A restart doubles and loses nothing, or is refused | `docs/archive.md` | Old and new jobs' output passes as one job's. A refusal names a rank. |
+
+All runs were on one host, which others kept at a load of 100 to 1,500 on 32 cores. These are all that were made.
+
+| Commit | Seed | Run | Ranks restored, moved | Histories discarded | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 2e9928a | 42699 | random | 42, 19 | 11 | held |
+| 2e9928a | 942838 | aimed, 10 ranks | 50, 4 | 19 | held |
+| e0cc655 | 167636 | aimed, a rank a machine, zones | 37, 21 | 9 | held |
+| e0cc655 | 753795 | archives | | | held |
+| e0cc655 | 109596 | random | | | no verdict: the host's disk filled, and the job ended naming its file, as documented |
+| e0cc655 | 580487, 242642 | overlapping; copysets | | | defect 4, at that same moment |
+| 1fe056d | 533342 | every disk fills | | | defect 4 |
+| 1fe056d | 579046 | overlapping | 60, 18 | 3 | held |
+| 1fe056d | 653583 | random | 60, 28 | 2 | held |
+| 1fe056d | 956947 | restarts, no outcomes | 107, 16 | 0 | defect 5 |
+| 919ef7f | 396929 | aimed, 24 ranks, no sleep | 179, 5 | 69 | held |
+| 03a2a6b | 728972 | aimed, a rank a machine, zones | 60, 41 | 12 | held |
+| 03a2a6b | 629601 | archives | | | held |
+| 757082c | 533342 | every disk fills | 0, 0 | 0 | held |
+| 757082c | 511963 | random | 37, 16 | | held |
+| 757082c | 111292 | overlapping, replays, moves | 65, 9 | | held |
+| 757082c | 530340 | full disks and overlapping, four times | | | see below |
+| 0851107 | 956947 | restarts, no outcomes | 100, 21 | 0 | held |
+
+No run that was checked to its end had a wrong byte or message. In three runs of seed 530340 two stopped agents died of SIGHUP, and so
+never rejoined. Holdfast sends no such signal, and each time the shell that had started the run had just ended. The fourth run, whose shell did not end during a freeze, held. Why running agents were spared is not known.
+Keep that shell alive.
+
+Not aimed at: a newcomer's snapshot of a compacted ledger, which needs thousands of decrees, and the closing of idle links.
+
 ## Defects
 
 1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
@@ -96,6 +140,10 @@ The simulator's [million seeds](simulator.md#a-million-seeds) found four failure
    174 of a later epoch, and the launcher said that a rank had failed. Nothing had gone back. Fixed in 6c458ea, and not
    seen in the second run, which cut the launcher off six times.
 3. **`caught_up` can still follow a later epoch's `moved`** after such a cut, in 2 of 203 short jobs at 6b06f28.
+4. **Nothing was saved for over 90 s after the disks had been full for a moment,** and the launcher did not say so. A full disk was
+   tried again only after two minutes. Fixed in d985492, and seen fixed with the same seed.
+5. **Survivors went back under a program without clocks or wildcards,** when a machine and both holders restarted. A wait that lasted
+   250 ms recorded an outcome. Since 0851107 it does so only if a synchronous send or 2 MiB is queued from another peer, a case that this check does not cover. The same seed then held, but the defect had shown in only one of its twelve faults.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` is announced just before a job stops for want of copies.
@@ -116,5 +164,12 @@ which. And it was once given, by hand, an outage for a job that had no minimum o
 | Bursts of captures in `sleep.c`; an uptime for each host | Stricter. |
 | The ledger's tests wait until a stopped etcd has stopped (3da0137) | Yes. It completes the fault before the test goes on, and changes no assertion or limit. Timers start that wait later. |
 | The log budget's test | Unchanged since its first commit. |
+| The simulator's checkers of saving, pauses, liveness and rollbacks (ad0c64e, c8dea77, 92bd1c5, 2cfc652) | Stricter. |
+| The budget test sees spill, and healed faults meet a running job (8b3b438) | Stricter. |
+| A rescue test lost its checkpoints (9f25d1b) | **No**, and the old test was right: survivors went back. 603e756 fixed the system and restored the test. |
+| A script's redirection is named only beside its rank (b73716d) | Yes. Elsewhere it is now protected. |
+| The file tests wait for five seats before a freeze (d8ae7a2) | Yes. The old test demanded progress without a majority. |
+| One more mark is too rare for random seeds (557bb10) | Yes. Another test demands it. |
+| The chaos check prints each fault (160ee84) | For hangs, yes. The 90 s of silence no longer bound the whole run, as they had by accident. |
 
-The other changes to tests up to 5448ca6 add cases or move code.
+The other changes to tests up to 0851107 add cases or move code.

@@ -122,6 +122,12 @@ class Pool:
         assert machine.agent.poll() is None, f"{machine.name} did not start"
         return subprocess.check_output(f"{machine.inside} ss -Htln sport = 7400", shell=True)
 
+    def describe(self):
+        """Writes down what every thread waits for, since all of them end with the run."""
+        path = self.folder / "threads"
+        shell(f"ps -eL -o pid,ppid,tid,stat,wchan:30,time,comm,args > {path}")
+        return path
+
     def status(self):
         """What the pool says of each live machine, by name."""
         answer = subprocess.run(["holdfast", "status", "--json", "--pool", self.addresses], capture_output=True)

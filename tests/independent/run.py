@@ -70,7 +70,7 @@ class Job:
 def recover(jobs, pool):
     moment = time.time()
     while not all(job.saved_twice_since(moment) for job in jobs) or len(pool.status()) < len(pool.machines):
-        assert time.time() < moment + PATIENCE, "a job hangs, or a machine has not rejoined"
+        assert time.time() < moment + PATIENCE, f"a job hangs, or a machine has not rejoined; see {pool.describe()}"
         time.sleep(0.3)
     for machine in pool.machines:
         assert machine.agent.poll() is None, f"the agent of {machine.name} has ended by itself"
