@@ -149,6 +149,20 @@ The next 100,000 seeds, with bursts aimed at copysets and the narrowed checkers,
 Later ones found the same resumption without any outage, so a job that was below its minimum now waits those 3.6 s too;
 a revival that believed a journal which was not on disk yet; and one that went on from a stale holder (`rescue.md`).
 
+| Fresh seeds | Commit | Failed |
+| --- | --- | --- |
+| 100,000 | dec15e6 | 4 |
+| 100,000 | e1695a1 | 0 |
+| 200,000 | 603e756 | 2, one with wrong messages (`rescue.md`) |
+| 150,000 | 557bb10 | 1: an inquest took back a batch of a rank that had moved on, and so spoilt its copies |
+| 150,000 | d985492 | 1, **open** |
+| 250,000 | 0851107 | 1: a machine that was unfit made a rank's returning holders look stale |
+| 150,000 | 1b7b9f4 | 0 |
+
+The open one is seed 2008613. A holder that comes back alive is reinstated for what is in its memory. If it restarts before the
+next roll call, its disk looks old; the other holder's was damaged, and the job was given up. The fixes for 557bb10 and
+0851107, and that for a rank which was lost before it started, were seen to cure their seeds but have no script.
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
