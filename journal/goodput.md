@@ -173,6 +173,12 @@ hosts must keep out of it, or the replay slows to a third on a slow network, and
 waiting. It hides the snapshots and a part of the transfers. By arithmetic it about breaks even at half the interval in a
 pool of 21 and gains in a larger one; no run here separates its effect from the noise.
 
+### Restores go first, but not before repairs
+
+On one host a restore took up to 1.2 s when a generation had the disk, so transfers that can wait now stand still for 0.4 s
+after a loss. At first that included repairs. The test that destroys a machine every 1.2 s then lost a rank for good, since
+its two holders and its machine went 0.3 s after one another's verdicts. Repairs and small parcels no longer wait.
+
 ## What to try next
 
 - A generation is the largest cost, and it goes with the processor time of all transfers together. TLS in the kernel, or

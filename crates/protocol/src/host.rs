@@ -121,6 +121,8 @@ pub trait Storage {
     fn withdraw(&mut self, parcel: Parcel);
     /// Copies a parcel to disk, durably, and from then on serves it. Answered by [`Report::Stored`].
     fn store(&mut self, parcel: Parcel, from: &MachineSpec);
+    /// A hint that a copy is lacking until this parcel is stored, so that it should not `give_way`.
+    fn press(&mut self, _parcel: Parcel) {}
     /// Deletes a parcel, or stops storing it without a report.
     fn remove(&mut self, parcel: Parcel);
     /// Gets a manifest's parcels into memory for `start`. If an earlier fetch for this rank has succeeded and not been

@@ -43,6 +43,8 @@ struct Chair {
     none_replaying: bool,
     /// A rank has moved since the call that is out was made.
     may_have_missed: bool,
+    /// A generation has been committed since then, so a log that was called full may be short now.
+    has_committed: bool,
 }
 
 #[derive(Default)]
@@ -94,6 +96,7 @@ impl RollCall {
             commit: None,
             none_replaying: false,
             may_have_missed: false,
+            has_committed: false,
         };
         self.chair = (position == Some(0) && context.job.spec.protect != Protect::None).then(chair);
         if self.began_at.is_none() && !roster.is_empty() {
@@ -109,6 +112,7 @@ impl RollCall {
 
     pub fn committed(&mut self) {
         self.uncommitted = false;
+        self.chair.iter_mut().for_each(|chair| chair.has_committed = true);
         self.drop_order();
     }
 
@@ -175,6 +179,7 @@ impl RollCall {
         let homeless = job.posts.unplaced().next().is_some();
         tally.replaying |= homeless || chair.may_have_missed;
         tally.unsettled |= homeless || chair.may_have_missed || self.call.layout != job.layout;
+        tally.wants_generation &= !std::mem::take(&mut chair.has_committed);
         let interval = schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally);
         let number = self.call.number;
         let order = match chair.next.order {

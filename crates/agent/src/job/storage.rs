@@ -215,6 +215,10 @@ impl Storage for Job {
         self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Disk, false);
     }
 
+    fn press(&mut self, parcel: Parcel) {
+        self.services.depot.press(&name(self.id, parcel));
+    }
+
     fn remove(&mut self, parcel: Parcel) {
         self.storing.remove(&parcel);
         self.services.depot.remove(&name(self.id, parcel));

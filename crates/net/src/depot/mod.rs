@@ -75,6 +75,7 @@ struct Pull {
     into: Place,
     urgent: bool,
     asked: Instant,
+    pressed: AtomicBool,
     /// Set under the state's lock.
     cancelled: AtomicBool,
     /// Whether its file has taken the parcel's name. Set under the naming lock.
@@ -129,8 +130,8 @@ impl Depot {
     /// way to ranks; when one finds its origin unreachable, those queued for the same origin fail with it.
     pub fn pull(&self, name: &str, from: Origin, into: Place, urgent: bool) {
         assert_valid(name);
-        let (cancelled, named) = Default::default();
-        let pull = Pull { name: name.to_owned(), from, into, urgent, asked: Instant::now(), cancelled, named };
+        let (pressed, cancelled, named) = Default::default();
+        let pull = Pull { name: name.to_owned(), from, into, urgent, asked: Instant::now(), pressed, cancelled, named };
         lock(&self.0.state).waiting.push(Arc::new(pull));
         self.0.start_pulls();
     }
@@ -138,6 +139,13 @@ impl Depot {
     /// Has the transfers that are not urgent stand still for a moment, and leave disks and the network to those that are.
     pub fn give_way(&self) {
         self.0.right_of_way.grant();
+    }
+
+    /// Puts the pulls of `name` first, and exempts them from [`Self::give_way`], since a copy is lacking until they end.
+    pub fn press(&self, name: &str) {
+        let state = lock(&self.0.state);
+        let pulls = state.waiting.iter().chain(&state.running).filter(|pull| pull.name == name);
+        pulls.for_each(|pull| pull.pressed.store(true, Ordering::Relaxed));
     }
 
     /// Ends every pull of `name` without a report. One that had just finished is still reported.
@@ -200,7 +208,9 @@ impl State {
         let polite = || self.running.iter().filter(|pull| !pull.urgent);
         let has_room = |from: &Origin| polite().filter(|pull| pull.from == *from).count() < PULLING_PER_ORIGIN_MAX;
         let full = polite().count() >= PULLING_MAX;
-        let index = self.waiting.iter().position(|pull| pull.urgent || (!full && has_room(&pull.from)))?;
+        let startable =
+            self.waiting.iter().enumerate().filter(|(_, pull)| pull.urgent || (!full && has_room(&pull.from)));
+        let (index, _) = startable.min_by_key(|(_, pull)| !pull.pressed.load(Ordering::Relaxed))?;
         self.running.push(self.waiting.remove(index));
         self.running.last().cloned()
     }
@@ -266,10 +276,12 @@ impl Shared {
 
     fn drain(&self, pull: &Pull, supply: &mut Supply, sink: &File) -> Result<u64, PullError> {
         let polite_until = pace::polite_until(pull.urgent, pull.asked.elapsed(), supply.length());
+        let can_wait = pace::can_wait(pull.urgent, supply.length());
         supply.drain(&pull.name, (sink, pull.into), polite_until, || {
             // The server gives up on a puller that takes nothing for long.
             let until = Instant::now() + server::PATIENCE / 4;
-            while !pull.urgent && self.right_of_way.wait() && Instant::now() < until {}
+            let gives_way = || can_wait && !pull.pressed.load(Ordering::Relaxed) && Instant::now() < until;
+            while gives_way() && self.right_of_way.wait() {}
             puller::check(&pull.cancelled)
         })
     }

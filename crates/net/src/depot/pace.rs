@@ -46,10 +46,14 @@ impl RightOfWay {
     }
 }
 
+pub(super) fn can_wait(urgent: bool, length: u64) -> bool {
+    !urgent && length >= TRIFLE
+}
+
 /// Until when a transfer runs at low priority.
 pub(super) fn polite_until(urgent: bool, age: Duration, length: u64) -> Instant {
     let allowance = POLITE_FOR + Duration::from_secs_f64(length as f64 / POLITE_RATE);
-    Instant::now() + if urgent || length < TRIFLE { Duration::ZERO } else { allowance.saturating_sub(age) }
+    Instant::now() + if can_wait(urgent, length) { allowance.saturating_sub(age) } else { Duration::ZERO }
 }
 
 /// Caps the bytes in flight, since TCP would otherwise fill the narrowest queue on the path. Both are only hints.

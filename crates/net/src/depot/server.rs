@@ -89,7 +89,7 @@ pub(super) fn serve(
             return Ok(false);
         }
         // Whoever wants a stored parcel is short of a copy.
-        if !order.urgent && !parcel.is_stored() && right_of_way.wait() {
+        if pace::can_wait(order.urgent, parcel.length) && !parcel.is_stored() && right_of_way.wait() {
             return Answer::Queued.write(stream).map(|()| true);
         }
         let length = (parcel.length - offset).min(STEP as u64) as usize;

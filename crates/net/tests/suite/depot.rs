@@ -199,6 +199,23 @@ fn a_server_that_gives_way_holds_a_pull_past_its_patience_but_not_an_urgent_one_
 }
 
 #[test]
+fn a_holder_that_gives_way_still_repairs_at_once() {
+    let (owner, holder) = (Machine::new(), Machine::new());
+    let _files = ["next", "lacking"].map(|name| owner.publish(name, &noise(1, 8 * MB)));
+    holder.depot.give_way();
+    holder.depot.pull("next", owner.origin(), Place::Memory, false);
+    holder.depot.pull("lacking", owner.origin(), Place::Memory, false);
+    holder.depot.press("lacking");
+    let first = loop {
+        holder.depot.give_way();
+        if let Ok(pulled) = holder.pulled.recv_timeout(Duration::from_millis(10)) {
+            break pulled;
+        }
+    };
+    assert!(first.name == "lacking" && first.result.is_ok(), "{first:?}");
+}
+
+#[test]
 fn a_busy_server_queues_pulls_past_their_patience_but_serves_urgent_ones_at_once() {
     let owner = Machine::new();
     owner.publish("slow", &noise(1, 600_000));

@@ -255,7 +255,12 @@ impl Keep {
             let parcels = manifest.parcels();
             self.tidy = false;
             estate.seal = Some(Seal { number, manifest, source, generation, ticket: None });
-            parcels.for_each(|parcel| self.store(context, storage, parcel, source));
+            for parcel in parcels {
+                self.store(context, storage, parcel, source);
+                if generation.is_none() {
+                    storage.press(parcel);
+                }
+            }
         }
     }
 
