@@ -155,13 +155,31 @@ a revival that believed a journal which was not on disk yet; and one that went o
 | 100,000 | e1695a1 | 0 |
 | 200,000 | 603e756 | 2, one with wrong messages (`rescue.md`) |
 | 150,000 | 557bb10 | 1: an inquest took back a batch of a rank that had moved on, and so spoilt its copies |
-| 150,000 | d985492 | 1, **open** |
+| 150,000 | d985492 | 1: a reinstated holder's disk looked old (below) |
 | 250,000 | 0851107 | 1: a machine that was unfit made a rank's returning holders look stale |
 | 150,000 | 1b7b9f4 | 0 |
 
-The open one is seed 2008613. A holder that comes back alive is reinstated for what is in its memory. If it restarts before the
-next roll call, its disk looks old; the other holder's was damaged, and the job was given up. The fixes for 557bb10 and
-0851107, and that for a rank which was lost before it started, were seen to cure their seeds but have no script.
+The fixes for 557bb10 and 0851107, and that for a rank which was lost before it started, were seen to cure their seeds but
+have no script.
+
+### A reinstated holder's disk
+
+Seed 2008613 at d985492. A holder that comes back alive is reinstated for what is in its memory, but its disk learnt that the
+journal was whole only from a roll call, and none is held while any rank is stranded. It restarted first, so its disk looked
+old; the other holder's was damaged, and the job was given up. A holder now writes that down as soon as it is reinstated, as a
+new holder does when it is sent a whole journal. That claims no more than restoring the rank from it does. Applied to d985492,
+this cures the seed. The script in `rescues.rs` failed under 37 of 60 timings without it.
+
+**The gap is narrower, and not closed.** A holder that loses power between the decree and that write still loses the job, and
+the checker still objects. Jobs lost in 120 timings of the script, whose links take up to 30 ms:
+
+| The holder restarts after | 0 ms | 60 ms | 100 ms (the script) | 150 ms | 300 ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 120 | 119 | 72 | 2 | 0 |
+| Now | 120 | 2 | 0 | 0 | 0 |
+
+None of them published wrong bytes. The ledger cannot vouch for the disk instead, since the last outcomes may have been only in
+memory. Having every holder write the same at each inquest would cover more, at a write for each loss; it has not been tried.
 
 ## What it does not show
 

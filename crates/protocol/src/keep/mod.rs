@@ -38,6 +38,8 @@ struct Estate {
     relied_on: Stamp,
     /// The journal is being kept whole. It is not in a copy that is left from this machine's earlier life.
     following: bool,
+    /// It was being kept whole until this machine was given up, and has been in memory since.
+    lapsed: bool,
     /// The process whose offer and seal are being served.
     host: Option<(Epoch, MachineId)>,
     offered: Option<Parcel>,
@@ -120,9 +122,17 @@ impl Keep {
     /// Makes room for the ranks that this machine is to hold, and drops those that its disk is no longer counted on for.
     pub fn follow_layout(&mut self, context: &Context) {
         for &rank in context.job.posts.held_by(context.me) {
-            let entry = context.post(rank).holders.iter().find(|holder| holder.machine == context.me);
+            let post = context.post(rank);
+            let entry = post.holders.iter().find(|holder| holder.machine == context.me);
             if entry.is_some_and(|holder| holder.ready) {
-                self.estates.entry(rank).or_default().following = true;
+                let estate = self.estates.entry(rank).or_default();
+                let is_back = std::mem::take(&mut estate.lapsed) && !estate.following;
+                if is_back && post.origin == Origin::Failure && post.current_since == context.job.muster {
+                    // It is reinstated, so it has missed roll calls but no outcomes. Its disk must say so now, or it would
+                    // pass for an old one until a roll call, which other stranded ranks can put off for long.
+                    (estate.settled, self.reshaped) = (estate.settled.max(first_stamp(post.current_since)), true);
+                }
+                estate.following = true;
             } else if entry.is_some() {
                 self.estates.entry(rank).or_default();
             }
@@ -145,6 +155,7 @@ impl Keep {
     /// This machine has been given up, and hears no more of the ranks that it held.
     pub fn stop_following(&mut self) {
         for estate in self.estates.values_mut() {
+            estate.lapsed |= estate.following;
             (estate.following, estate.host, estate.offered, estate.seal) = (false, None, None, None);
         }
     }

@@ -122,3 +122,24 @@ fn a_rank_that_has_just_moved_is_lost_with_outcomes_that_its_old_neighbour_has_a
         scenario
     });
 }
+
+#[test]
+fn the_only_holder_left_is_reinstated_and_restarts_before_a_roll_call() {
+    const BACK: &str = "a rank that was being restored gets its holders back";
+    // Time for the holder to read the decree and write once.
+    let reinstated = When::After { mark: BACK, count: 1, delay: 100 };
+    let concluded = When::After { mark: "decree Canvassed", count: 1, delay: 0 };
+    let scenario = |seed| {
+        // Below the minimum nothing is restored, so the holder that stands still misses only roll calls.
+        let mut scenario = Scenario::plain(seed, 12, 12)
+            .with(At(5_000 + 7 * seed), Restart(COPYSET[0], DiskFate::Same, 12_000))
+            .with(concluded, Pause(COPYSET[1], 8_000))
+            .with(At(11_000), Restart(COPYSET[2], DiskFate::Empty, 3_000))
+            .with(reinstated, reboot(COPYSET[1]));
+        scenario.delays.link = 30;
+        let job = &mut scenario.jobs[0];
+        (job.min_machines, job.program.clock_rate, job.program.print_rate) = (12, 100, 100);
+        scenario
+    };
+    assert_eq!(complete(scenario).marks.get(BACK), Some(&TIMINGS));
+}
