@@ -8,6 +8,8 @@ use crate::pool::Job;
 const PRIOR_GAP: Millis = 70_000;
 const SHORTEST: Millis = 2_000;
 const LONGEST: Millis = 600_000;
+/// Only the first checkpoint shows what one costs, and whether the program can be saved at all.
+const LONGEST_AT_FIRST: Millis = 30_000;
 /// A byte of checkpoint costs about as much as this many bytes of log.
 const LOG_TO_STATE: u64 = 48;
 const SMALL_LOG: u64 = 512 << 20;
@@ -32,7 +34,8 @@ pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally) -> Millis 
     let gap = (running_for + PRIOR_GAP) as f64 / f64::from(job.losses + 1);
     let spread = if job.spec.protect == crate::pool::Protect::Global { 1 } else { job.roster.len().saturating_sub(2) };
     let speed_up = (f64::from(tally.ranks_a_core.min(spread as u32)) * SPREAD_EFFICIENCY).max(1.0);
-    ((2.0 * tally.cost as f64 * gap * speed_up).sqrt() as Millis).clamp(SHORTEST, LONGEST)
+    let longest = if job.generation == 0 { LONGEST_AT_FIRST } else { LONGEST };
+    ((2.0 * tally.cost as f64 * gap * speed_up).sqrt() as Millis).clamp(SHORTEST, longest)
 }
 
 /// Whether a machine's log has `grown` so far beyond its ranks' `state` that a checkpoint is cheap beside it. A saved
