@@ -26,6 +26,20 @@ ranks), compared afterwards with `bench/run analyse`; stock MPICH confirmed only
 An earlier run, of 3da0137, was stopped at step 1,035 after 7 losses, at about 0.74 against a stock run of 39.9 s. A
 profile showed the benchmark's own memory sampling taking most of one machine's core. It now keeps to the free cores.
 
+## A loss every 15 s
+
+Commit 812fca2, on an otherwise idle EPYC virtual machine, with replacements after 40 s. The runs are short (150 steps),
+and the unprotected time is scaled from 6 steps. Every output was right, and there was no false alarm.
+
+| Seed | Losses | One in | Stall, median and worst, s | Goodput | Charged |
+| --- | --- | --- | --- | --- | --- |
+| 7101 | 8 | 22 s | 8.0, 11.9 | 0.724 | 0.612 |
+| 7102 | 12 | 14 s | 2.9, 4.9 | 0.734 | 0.644 |
+| 7103 | 6 | 25 s | 3.2, 3.6 | 0.827 | 0.694 |
+
+The target is 0.70. Only one of these had its full share of losses, and none was long enough for a headline. In the first,
+no checkpoint was due before the losses came, so ranks replayed from their start; the first is now taken within 30 s.
+
 ## The baseline
 
 **The baseline is commit f22e52a, with a goodput of 0.82**: the first version to pass the system tests, before any tuning.
@@ -126,6 +140,18 @@ a long run's steady state or of real machines, and the code has changed since.
 snapshot to its commit; messages wait for no outcomes and carry no checksums; and survivors start again from the image in
 their own buffer, unless a newer snapshot has overwritten it. Outcomes still go to the holders in the background, since the
 snapshots do not line up and published output must be repeated.
+
+Three runs of 150 steps at 812fca2, on an otherwise idle EPYC virtual machine, with the unprotected time scaled from 6 steps:
+
+| Seed | Losses | Stalls, median and worst, s | Generations | Goodput |
+| --- | --- | --- | --- | --- |
+| 7201 | 1 | 12.8 | 5 | 0.737 |
+| 7202 | 0 | | 3 | 0.878 |
+| 7203 | 3 | 29.8, 30.2 | 4 | 0.584 |
+
+That is 0.71 over all three, with a loss in 126 s. They are not the same losses as any run of `log`, but `log` did as well
+with seven times as many (above). Global rollback ties only where replay cannot be spread, that is with a rank a core, and
+that is [a projection](projection.md), not a measurement.
 
 ### Fresh pages are the enemy
 

@@ -1,31 +1,32 @@
 # The path of a message when nothing fails
 
-The launch and 8 B inside a machine meet their targets, and the clock now costs nothing that shows. `fine`, `heavy`, large
-messages and messages between machines miss theirs. This says what was measured, what helped, and where the rest goes.
+The launch and 8 B inside a machine meet their targets, and the clock costs nothing that shows through the noise. `fine`,
+`heavy`, large messages and messages between machines miss theirs. This says what was measured, what helped, and where the
+rest goes.
 
 Figures are from a 32-core Xeon virtual machine unless they say EPYC, with each pool machine a set of namespaces on its own
-cores, and TLS between them. The host was shared, and nearly idle only for a few minutes, so **most figures are single
-runs** of a few seconds, and stock MPICH itself varied by a fifth between them. Runs taken under load are left out: there
-`fine` took 7.5 to 11 s for stock's 2.5, old and new alike, and twice did not end within 20 s.
+cores, and TLS between them. Its host is shared, and stock MPICH itself varies by a fifth from one minute to the next.
 
 ## Where it stands
 
-| What | Target | Ours | Rival | Ratio |
+Commit 6813b13, three runs each, in turn. A simulation under `nice` shared some of the cores during the `fine` runs.
+
+| What | Target | Ours | Rival | Ratio of medians |
 | --- | --- | --- | --- | --- |
-| `fine`, 3 x 8 ranks, 250 steps, 2 checkpoints saved | 1.10 | 5.26 s | 4.23 s | **1.24** |
-| The same without launch and exit | | 5.00 s | 3.67 s | 1.36 |
-| The same before these changes and causal recording, 3 saved | | 10.07 s | 4.23 s | 2.4 |
-| `fine` without its clock, 1 saved; before, 1 saved | | 4.69; 5.18 s | 3.53 s | 1.33; 1.47 |
-| The clock around every exchange | 1.03 | 5.26 s | untimed 5.48 s | 0.96 |
-| `heavy`, 3 x 8, 15 steps, none saved | 1.05 | 14.01 s | 12.77 s | **1.10** |
-| The same without launch and exit | | 13.28 s | 11.59 s | 1.15 |
-| Inside a machine, 8 B, after 4 and 8 GiB | 1.0 | 0.41, 0.40 us | 0.41, 0.41 us | 1.00, 0.97 |
-| Inside, 64 KiB | | 18.2, 17.9 us | 13.1, 12.8 us | 1.4 |
-| Inside, 1 MiB; 6 and 11 saved | 1.3 | 304, 267 us | 119, 120 us | **2.6, 2.2** |
-| Between machines, 8 B | 1.5 | 10.5 us | 5.4 (4.6) us | **1.95** (2.3) |
-| Between, 64 KiB | | 81 us | 33 (30) us | 2.5 (2.7) |
-| Between, 1 MiB, after 1 GiB; 7 saved | 1.3 | 856 us | 478 (161) us | **1.8** (5.3) |
-| `run -n 8` of an empty program, EPYC | 0.5 s | 0.15, 0.13, 0.12 s | | met |
+| `fine`, 3 x 8 ranks, 800 steps, 4 or 5 checkpoints saved | 1.10 | 16.6, 18.6, 21.1 s | 10.8, 10.3, 10.4 s | **1.79** |
+| The clock around every exchange | 1.03 | the same | untimed 24.4, 19.2, 13.0 s | 0.97, in noise of 2x |
+| `heavy`, 3 x 8, 40 steps; 0, 1 and 0 saved | 1.05 | 30.2, 37.8, 27.9 s | 28.6, 26.9, 25.0 s | **1.12** |
+| Inside a machine, 8 B, after 16 GiB; 13 saved | 1.0 | 0.39, 0.37, 0.38 us | 0.45, 0.41, 0.49 us | 0.84 |
+| Inside, 64 KiB | | 14.9, 15.4, 16.0 us | 12.5, 13.0, 13.6 us | 1.18 |
+| Inside, 1 MiB | 1.3 | 184, 205, 245 us | 111, 113, 117 us | **1.81** |
+| Between machines, 8 B; 7 saved | 1.5 | 9.4, 11.6, 13.8 us | 10.0, 10.2, 5.3 (4.6) us | 1.16 (**2.5**) |
+| Between, 64 KiB | | 79, 99, 83 us | 64, 62, 33 (30) us | 1.34 (2.8) |
+| Between, 1 MiB | 1.3 | 916, 990, 893 us | 686, 670, 465 (163) us | **1.37** (5.6) |
+| `run -n 8` of an empty program | 0.5 s | 0.08, 0.08, 0.08 s | | met |
+
+Single runs of a few seconds, a little earlier, gave `fine` 1.24 (2.4 before the changes below and causal recording),
+`heavy` 1.10, and 1.95 and 1.8 between machines, where Open MPI then took 5.4 and 478 us. So the 8 B row between machines is
+met only when the rival has a slow turn. The `heavy` run that saved a checkpoint took 1.40 times its rival.
 
     bench/run undisturbed --profile fine --steps 600 --compare stock,log,log-untimed
     bench/run undisturbed --profile heavy --steps 50

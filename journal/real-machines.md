@@ -3,6 +3,25 @@
 The machines were virtual, of one AMD core and 4 GB each. `bench/real-pool` runs the main job on any such pool, and
 [the commands for a large one](../docs/thousand-machines.md) take addresses as arguments.
 
+## 64 machines and 6 spares
+
+`ocean --profile main --report-every 1` on 1,024 ranks, with default settings, a loss every 70 s on average, and
+replacements after 180 s. The launcher had a machine of its own. A loss was a blackhole rule, a kill and an erased folder.
+
+Commit aac6efe, seed 24752, 480 steps: **goodput 0.81** (charged 0.76), which is 827.2 s of a full `--protect none` run
+afterwards over 1,020.7 s. The outputs were equal, the events kept the promises, and there was no false alarm. The draw was
+mild, with **9 losses, one in 113 s**. Against 25 unprotected steps beforehand, scaled up, it is 0.74; but the first steps
+need fewer cycles than the rest.
+
+| Seconds | Detect | Fence | Restore | Replay | Stall |
+| --- | --- | --- | --- | --- | --- |
+| Median | 0.33 | 0.06 | 1.14 | 4.55 | 6.07 |
+| Worst (two losses 2 s apart) | 0.37 | 0.12 | 1.48 | 13.01 | 14.46 |
+
+Of the 193 s lost, twelve generations took 119, stalls 44 and moves 14. Most generations seem to have been called for by a
+log at half of its budget, before the interval was up, and one straight after another by a tally that was out of date.
+Both have been mended since.
+
 ## Why they fall short: the network
 
 A bare TCP stream between two of them carries 50 to 120 MB/s, and costs a core 4 to 5 ms a MB to receive and 2 to 5 to send,
