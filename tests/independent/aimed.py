@@ -220,7 +220,7 @@ class Aimed(Faults):
         self.job.take_over()
         self.wait_for(["saved"], time.time())
         with open(self.job.folder / "unwatched", "a") as file:
-            print(begin, time.time(), file=file)
+            print(begin, time.time(), owner.name, file=file)
         self.bring_back(owner)
 
     def kill_a_zone(self):

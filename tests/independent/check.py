@@ -108,8 +108,9 @@ class Check:
         self.broken.append((promise, what))
 
     def during(self, name, event):
-        spans = (map(float, line.split()) for line in lines(self.folder / name))
-        return any(begin <= event["time"] <= end for begin, end in spans)
+        """The spans of that file which hold the event, each as the words that follow its times."""
+        spans = (line.split() for line in lines(self.folder / name))
+        return [words for begin, end, *words in spans if float(begin) <= event["time"] <= float(end)]
 
     def same_bytes(self, undisturbed):
         def output(folder):
@@ -165,9 +166,10 @@ class Check:
                 # The one documented case in which survivors go back. It takes restarts of a machine and its holders.
                 if not self.during("spared", event):
                     excused |= home.keys()
-            elif kind == "accepted" and self.during("unwatched", event):
-                # Events from the time without a launcher are lost, those of losses and new homes too.
-                home.clear()
+            elif kind == "accepted":
+                # Events from the time without a launcher are lost, so the ranks of a machine destroyed then may be anywhere.
+                destroyed = sum(self.during("unwatched", event), [])
+                home = {rank: machine for rank, machine in home.items() if machine not in destroyed}
             elif kind == "saved":
                 if len(set(event["holders"]) - {home.get(rank)}) < 2:
                     self.complain("3 holders", f"{event} while the rank is on {home.get(rank)}")

@@ -46,6 +46,13 @@ def with_process(event):
     return forge
 
 
+def with_unwatched_survivor(folder):
+    """Another machine is destroyed while there is no launcher, and then rank 1 is restored."""
+    (folder / "unwatched").write_text("2e9 2e9 elsewhere\n")
+    with_event(event="accepted")(folder)
+    with_event(event="restored")(folder)
+
+
 def with_outage(folder):
     begin = float(next(lines(folder / "tap")).split()[0])
     (folder / "outages").write_text(f"{begin - 16} {begin + 1}\n")
@@ -67,6 +74,7 @@ FORGERIES = [
     ("3 numbers", with_event(event="saved", checkpoint=1)),
     ("3 too far back", with_event(event="restored", checkpoint=1)),
     ("3 survivor", with_event(event="restored")),
+    ("3 survivor", with_unwatched_survivor),
     ("3 rollback", in_file("tap", lambda taps: taps + taps[:1])),
     ("3 unannounced", in_file("tap", lambda taps: taps + [f"1 a 1 {-pid} 0 0" for pid in range(999)])),
     ("3 move", with_process("moved")),
