@@ -26,6 +26,20 @@ to repeat the check are in [`tests/independent`](../tests/independent/README.md)
 | It outlives its founders, and a power cut | `docs/coordinators.md` | The job ends with code 0. On one host, 90 s without a checkpoint is a failure. |
 | With every copy gone it names the ranks and stops | `docs/promises.md` | Tried by hand, once with old disks and once with empty ones. It did. |
 
+The documents also promise these, which **no rule here checks**. They were listed at 831c16c.
+
+| Promise | Stated in |
+| --- | --- |
+| What a rank writes before a message, another can read after it; `system()` runs once; stdin replays | `docs/files.md` |
+| A use of files that cannot be replayed is refused or named, and no checkpoint is taken of a rank with outside state | same, `docs/promises.md` |
+| A replay that differs stops the job and names the rank | `docs/promises.md` |
+| A job resumes about 4 s after its machines return; the rule allows 90 s | same |
+| Cancelling gives code 130 or 143 and deletes the checkpoints; a detached or suspended job goes on; `attach` refuses after an operation in doubt | `docs/operating.md` |
+| A machine with another build, library or processor gets no ranks; `--stage` reaches latecomers | same |
+| Any number of seats may drain at once; two pools never mix; a rebuilding fences the old one and keeps survivors | `docs/coordinators.md` |
+| Only a whole archive counts, and a restart is refused if ranks shared a file | `docs/archive.md` |
+| The figures for goodput, stalls and latency | `README.md` |
+
 A published record cannot show a rollback, since the runtime hides replays from it. So each round also sends a datagram
 by raw system calls, which says what the real process did. "Histories discarded" below counts processes that were seen to
 take a path which was never published, which shows that fencing had work to do.
@@ -131,6 +145,47 @@ Keep that shell alive.
 
 Not aimed at: a newcomer's snapshot of a compacted ledger, which needs thousands of decrees, and the closing of idle links.
 
+## Repeated at 831c16c
+
+A fourth person, who wrote none of the system, repeated the check after that round's last fixes. One rule was made stricter first. After
+`kill_the_launcher_and_an_owner` the checker had forgotten every rank's home, so the aimed runs above are weaker evidence for promise 3
+than these. It now forgets only the destroyed machine's ranks. No run gave a wrong byte or message, or hung. Defect 6 is open.
+
+**One host.** Every part of `make independent-check`, side by side and twice, at a load of about 20 to 140 on 32 cores. These are all the
+runs. Both random ones noticed all 24 forgeries.
+
+| Run | Seeds | Ranks restored | Moved | Histories discarded | Short jobs | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| random | 382066, 761900 | 40, 36 | 12, 13 | 7, 9 | 145, 139 | held |
+| aimed | 514900, 108069 | 79, 76 | 4, 7 | 16, 22 | 238, 218 | held |
+| zones, one disk | 275830, 474859 | 59, 62 | 36, 34 | 10, 15 | 229, 192 | held |
+| restarts, no outcomes | 126134, 876217 | 69, 66 | 15, 23 | 0, 0 | 85, 92 | held |
+| archives | 630947, 159512 | | | | | held; the job with outcomes was refused, as documented |
+
+**Real machines.** One run, on 17 AMD virtual machines of one core, each with a busy loop, and the launchers on another. Four jobs ran
+through all of it, with `--min-machines 12`, and were compared with undisturbed runs on the same pool afterwards.
+
+| Job | Ranks | Length | Restored, moved | Histories discarded | Longest without a save | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| C witness | 32 | 1,224 s | 181, 277 | 13 | **104 s** | held |
+| Relay | 17 | 1,228 s | 117, 69 | 54 | 70 s | held, with survivors taken back once |
+| Relay without outcomes | 8 | 1,240 s | 61, 63 | 0 | 53 s | held |
+| Fortran witness | 8 | 1,226 s | 51, 14 | | 38 s | held |
+
+The witnesses' 635,648 messages were compared. Beside them 169 short jobs held, and eight of ocean on 16 ranks gave MPICH's bytes.
+
+There were 104 `lost` events. Machines were killed silently 30 times, and came back once with their disk, five times with an old one, and
+24 times empty; every founder was replaced under a new name. The whole pool lost power twice, and the second time a seat came back with an
+old disk. There were also pauses of 30 s, cuts of each kind, two outages, a drain, and a launcher that was cut off and one that was killed.
+Aimed by the latest events, a rank's machine and both holders were paused for 30 s, cut off, and lost power, and a rank's machine and one
+holder were destroyed. Two power cuts in quick succession were planned, but not made.
+
+- **Survivors went back once,** when the relay's rank 8 lost power with both holders. The launcher warned, and the output was right. That
+  is the exception in `docs/promises.md`; the design's promise 3 has none.
+- **Three ranks went 104 s without a save.** Some 20 s of that were the second power cut. Their first checkpoints after it were still not
+  announced 38 s after their restore, when their machine was destroyed; other ranks' took up to 32 s, against the usual few. They were saved
+  80 s after power returned, so within the 90 s that follow a fault, but narrowly. Why saving was so slow is not known.
+
 ## Defects
 
 1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
@@ -144,6 +199,9 @@ Not aimed at: a newcomer's snapshot of a compacted ledger, which needs thousands
    tried again only after two minutes. Fixed in d985492, and seen fixed with the same seed.
 5. **Survivors went back under a program without clocks or wildcards,** when a machine and both holders restarted. A wait that lasted
    250 ms recorded an outcome. Since 0851107 it does so only if a synchronous send or 2 MiB is queued from another peer, a case that this check does not cover. The same seed then held, but the defect had shown in only one of its twelve faults.
+6. **Open: a job is given up although only one disk was harmed,** if a rank's last holder loses power just as it is
+   [reinstated](simulator.md#a-reinstated-holders-disk). The simulator found this, and no run here did. At 831c16c the script for it
+   fails with seed 43 once its delay is 60 ms, as it was at first. Nothing wrong is published, but a saved checkpoint is not recovered.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` is announced just before a job stops for want of copies.
@@ -171,5 +229,6 @@ which. And it was once given, by hand, an outage for a job that had no minimum o
 | The file tests wait for five seats before a freeze (d8ae7a2) | Yes. The old test demanded progress without a majority. |
 | One more mark is too rare for random seeds (557bb10) | Yes. Another test demands it. |
 | The chaos check prints each fault (160ee84) | For hangs, yes. The 90 s of silence no longer bound the whole run, as they had by accident. |
+| The reinstated holder's script restarts it after 100 ms, not 60 (294dadf) | **No.** The delay was raised after the test had failed, and the test was right: see defect 6. It guards the partial fix, and does not show the defect gone. |
 
-The other changes to tests up to 0851107 add cases or move code.
+The other changes to tests up to 831c16c add cases or move code.
