@@ -25,6 +25,7 @@ A rescue (`pool/rescue.rs`) restores the lost ranks alone if one of these holds 
   that view, no machine could go on without it.
 - **The rank's own machine is back alive.** It has the whole journal, and lends it to a holder that has the checkpoint. In
   a triple, this and the last mean that any one machine's memory is enough for all three.
+  The machine on which it crashed counts as its own.
 
 If none holds, the job waits for whoever has not returned, up to `--wait-for-copies`, since they may bring more. Only then
 does every rank go back, with a warning.

@@ -89,6 +89,8 @@ pub(crate) struct Keep {
     issued: u64,
     answered: u64,
     replacing: u64,
+    /// The last write that was issued on being given up.
+    parting: u64,
     failed_at: Option<Millis>,
 }
 
@@ -152,12 +154,28 @@ impl Keep {
         self.tidy = false;
     }
 
-    /// This machine has been given up, and hears no more of the ranks that it held.
-    pub fn stop_following(&mut self) {
-        for estate in self.estates.values_mut() {
+    /// This machine has been given up, and hears no more of the ranks that it held. It may be reinstated for one that has
+    /// not run since it failed, so its disk is told first that the journal is whole up to that failure.
+    pub fn stop_following(&mut self, context: &Context, storage: &mut dyn Storage) {
+        let mut may_be_reinstated = false;
+        for (&rank, estate) in &mut self.estates {
+            let is_me = |post: &Post, it: &Holder| it.machine == context.me && post.left_current(it, context.members);
+            let post = context.job.post(rank).filter(|post| estate.following && post.origin == Origin::Failure);
+            if let Some(post) = post.filter(|post| post.holders.iter().any(|holder| is_me(post, holder))) {
+                (estate.settled, may_be_reinstated) = (estate.settled.max(first_stamp(post.current_since)), true);
+            }
             estate.lapsed |= estate.following;
             (estate.following, estate.host, estate.offered, estate.seal) = (false, None, None, None);
         }
+        if may_be_reinstated && self.failed_at.is_none() {
+            self.persist(storage);
+            self.parting = self.issued;
+        }
+    }
+
+    /// Whether the write of [`Keep::stop_following`] is still under way.
+    pub fn is_parting(&self) -> bool {
+        self.answered < self.parting
     }
 
     pub fn handle_outcomes(

@@ -63,6 +63,13 @@ pub struct Post {
     pub saved: Generation,
     /// The view in which its last process ended. A holder that was given up before then may lack outcomes.
     pub(crate) current_since: View,
+    /// It has no outcomes from this view on, but those of its present process. Epochs in which it did not start leave
+    /// this as it is.
+    pub(super) ran_until: View,
+    /// It is stranded, and has not started in this epoch.
+    pub(super) unstarted: bool,
+    /// Where its last process crashed, if that began this epoch. That machine remembers the journal.
+    crashed_on: Option<MachineId>,
     /// Its holders may have borrowed journals in this epoch, so what they have testified to is no longer what they have.
     pub(super) borrowed: bool,
     /// It was given its home beyond the machine's slots, so it is the first to leave.
@@ -111,10 +118,14 @@ impl Post {
         self.holders.iter().any(|holder| members.heir_to_disk(holder.machine) == Some(machine))
     }
 
-    /// A ready holder's new id, if it was given up in this epoch and has come back alive.
+    /// Whether a holder was given up in this epoch, and so has all outcomes of the earlier ones.
+    pub(crate) fn left_current(&self, holder: &Holder, members: &Members) -> bool {
+        holder.ready && members.departed_in(holder.machine) > Some(self.current_since)
+    }
+
+    /// The new id of such a holder, if it has come back alive.
     pub(super) fn returned_as(&self, holder: &Holder, members: &Members) -> Option<MachineId> {
-        let current = holder.ready && members.departed_in(holder.machine)? > self.current_since;
-        members.heir_to_memory(holder.machine).filter(|_| current)
+        members.heir_to_memory(holder.machine).filter(|_| self.left_current(holder, members))
     }
 
     /// What such a holder would be again.
@@ -132,9 +143,20 @@ impl Post {
         }
     }
 
+    /// The machine whose memory may have the whole journal of a rank that runs nowhere.
+    pub(super) fn last_host(&self) -> Option<MachineId> {
+        if let Place::Lost(host) = self.place { Some(host) } else { self.crashed_on }
+    }
+
+    /// Whether it is known not to have started in this epoch.
+    pub(super) fn is_idle(&self) -> bool {
+        self.unstarted || self.place == Place::Waiting
+    }
+
     /// Fences the present process for good.
     pub(super) fn renew(&mut self, place: Place, origin: Origin, view: View) {
         (self.current_since, self.borrowed) = (view, false);
+        (self.ran_until, self.unstarted, self.crashed_on) = (view, false, None);
         self.epoch.0 += 1;
         self.tenure += 1;
         (self.place, self.origin) = (place, origin);
@@ -200,6 +222,9 @@ impl Job {
             tenure: 0,
             saved: 0,
             current_since: 0,
+            ran_until: 0,
+            unstarted: false,
+            crashed_on: None,
             borrowed: false,
             crowding: false,
             crashes: 0,
@@ -345,7 +370,7 @@ impl Job {
                 ranks.iter().filter(|(rank, tenure, saved)| self.secure(*rank, *tenure, *saved)).count() > 0
             }
             JobDecree::Unrestorable { rank, epoch } => {
-                self.running(rank, epoch).map(|post| post.place = Place::Stranded).is_some()
+                self.running(rank, epoch).map(|post| (post.place, post.unstarted) = (Place::Stranded, true)).is_some()
             }
             JobDecree::Unfit { machine, rank, ref reason } => {
                 let new = self.unfit.insert(machine, reason.clone()).is_none();
@@ -413,6 +438,7 @@ impl Job {
             self.begin_revival(view);
         } else {
             post.renew(post.place, Origin::Failure, view);
+            post.crashed_on = if let Place::On(host) = post.place { Some(host) } else { None };
         }
         true
     }

@@ -68,8 +68,7 @@ impl Job {
         let layout = self.layout;
         let is_back = |machine| members.heir_to_disk(machine).is_some();
         let all_are_back = self.stranded.iter().map(|rank| &self.posts[rank.0 as usize]).all(|post| {
-            post.holders.iter().all(|holder| is_back(holder.machine))
-                && !matches!(post.place, Place::Lost(host) if !is_back(host))
+            post.holders.iter().all(|holder| is_back(holder.machine)) && post.last_host().is_none_or(is_back)
         });
         match &self.rescue {
             _ if !self.can_revive(members) => overdue.then_some(JobDecree::GiveUp { layout }),
@@ -98,9 +97,7 @@ impl Job {
         let mut witnesses: BTreeSet<_> = self.rescue.iter().flat_map(|rescue| &rescue.roster).copied().collect();
         for post in ranks.iter().map(|rank| &self.posts[rank.0 as usize]) {
             witnesses.extend(post.heirs(members));
-            if let Place::Lost(host) = post.place {
-                witnesses.extend(members.heir_to_memory(host));
-            }
+            witnesses.extend(post.last_host().and_then(|host| members.heir_to_memory(host)));
         }
         witnesses
     }
@@ -198,8 +195,9 @@ impl Job {
             let returners: Vec<_> = post.holders.iter().filter_map(|holder| post.returner(holder, members)).collect();
             if !returners.is_empty() && post.sources(members).next().is_none() {
                 mark("a rank that was being restored gets its holders back");
-                post.holders = returners;
+                let ran_until = post.ran_until;
                 post.renew(Place::Waiting, Origin::Failure, view);
+                (post.holders, post.ran_until) = (returners, ran_until);
                 // What their journals depend on, they may be the only ones to have heard.
                 (self.canvass_from, changed) = (Some(view), true);
             }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{Change, Claim, Holder, Job, Members, Origin, Place, Post, Protect};
+use super::{Change, Claim, Holder, Job, Members, Origin, Place, Post, Protect, whole};
 use crate::ids::*;
 use crate::marks::mark;
 
@@ -53,7 +53,7 @@ impl Job {
     pub(super) fn begin_revival(&mut self, view: View) {
         let is_news = self.has_survivors() && self.spec.protect == Protect::Log;
         (self.inquests, self.rescue) = Default::default();
-        self.posts.iter_mut().for_each(|post| post.place = Place::Stranded);
+        self.posts.iter_mut().for_each(|post| (post.unstarted, post.place) = (post.is_idle(), Place::Stranded));
         self.revival = Some(Revival::new(view, if is_news { self.stranded.clone() } else { Vec::new() }));
     }
 
@@ -92,6 +92,16 @@ impl Job {
         self.rescue.as_ref().map_or(&self.stranded, |rescue| &rescue.borrowing)
     }
 
+    /// A journal that was whole when its rank last ran lacks nothing, however many roll calls its disk has missed since.
+    /// Not so if it may depend on outcomes that have been discarded meanwhile.
+    fn credit(&self, post: &Post, mut claim: Claim, began: View) -> Claim {
+        let end = first_stamp(post.ran_until);
+        if post.is_idle() && post.ran_until > 0 && claim.settled >= end && self.past_voids(end) == end {
+            claim.settled = claim.settled.max(whole(began));
+        }
+        claim
+    }
+
     /// None until all that have a disk for one of `ranks` have been heard.
     pub(super) fn offers(&self, revival: &Revival, ranks: &[Rank], members: &Members) -> Option<Offers> {
         let mut offers = Offers::new();
@@ -102,7 +112,7 @@ impl Job {
                 // A holder that was not ready yet may have all that it takes, once it has been sent the journal.
                 let counts =
                     |claim: &&Claim| claim.settled > 0 || witnesses(post, members).any(|ready| ready == witness);
-                claims.extend(claim.filter(counts).map(|claim| (witness, *claim)));
+                claims.extend(claim.filter(counts).map(|claim| (witness, self.credit(post, *claim, revival.began))));
             }
             offers.push((rank, claims));
         }
@@ -126,7 +136,10 @@ impl Job {
             let post = &mut self.posts[rank.0 as usize];
             let whole = claims.iter().filter(|(_, claim)| claim.settled >= void.start);
             post.holders = whole.map(|&(machine, _)| Holder { machine, ready: true, wanted: true }).collect();
+            let is_uncut = post.is_idle() && post.ran_until > 0 && first_stamp(post.ran_until) <= void.start;
+            let ran_until = if is_uncut { post.ran_until } else { view };
             post.renew(Place::Waiting, Origin::Revival, view);
+            post.ran_until = ran_until;
         }
         self.void.push(void);
     }

@@ -254,7 +254,7 @@ impl Share {
         self.tenants.iter().for_each(|(rank, tenant)| self.keep.remember(*rank, tenant.epoch, tenant.journal.clone()));
         self.close_departed(context, host);
         self.door.turn_away(context, host, true);
-        self.keep.stop_following();
+        self.keep.stop_following(context, host);
         let grapevine = std::mem::take(&mut self.grapevine).into_memory();
         self.keep.last_rumours = grapevine.hearsay.rumours().cloned().collect();
         *self = Share { keep: std::mem::take(&mut self.keep), grapevine, frozen: self.frozen, ..Share::default() };

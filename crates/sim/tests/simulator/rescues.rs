@@ -123,11 +123,10 @@ fn a_rank_that_has_just_moved_is_lost_with_outcomes_that_its_old_neighbour_has_a
     });
 }
 
-#[test]
-fn the_only_holder_left_is_reinstated_and_restarts_before_a_roll_call() {
+/// The holder loses power `delay` after the decree that reinstates it.
+fn restart_the_reinstated_holder(delay: u64) {
     const BACK: &str = "a rank that was being restored gets its holders back";
-    // Time for the holder to read the decree and write once.
-    let reinstated = When::After { mark: BACK, count: 1, delay: 100 };
+    let reinstated = When::After { mark: BACK, count: 1, delay };
     let concluded = When::After { mark: "decree Canvassed", count: 1, delay: 0 };
     let scenario = |seed| {
         // Below the minimum nothing is restored, so the holder that stands still misses only roll calls.
@@ -142,4 +141,29 @@ fn the_only_holder_left_is_reinstated_and_restarts_before_a_roll_call() {
         scenario
     };
     assert_eq!(complete(scenario).marks.get(BACK), Some(&TIMINGS));
+}
+
+#[test]
+fn the_only_holder_left_is_reinstated_and_restarts_before_a_roll_call() {
+    [60, 100].into_iter().for_each(restart_the_reinstated_holder);
+}
+
+#[test]
+fn the_only_holder_left_restarts_before_it_hears_that_it_is_reinstated() {
+    restart_the_reinstated_holder(0);
+}
+
+#[test]
+fn a_rank_crashes_without_holders_and_its_machine_is_given_up_and_comes_back_alive() {
+    let after = |mark, count, delay| When::After { mark, count, delay };
+    let scenario = |seed| {
+        // With machines to spare, it gets no new part in the job that would have it asked anyway.
+        let mut scenario = Scenario::plain(seed, 12, 8)
+            .with(At(5_000 + 7 * seed), Burst(vec![Pause(HolderOf(7, 0), 9_000), Pause(HolderOf(7, 1), 9_000)]))
+            .with(after("decree Lost", 2, 350), KillRank(7))
+            .with(after("decree Unrestorable", 1, 0), Pause(Any(7), 10_000));
+        (scenario.zones, scenario.delays.transfer, scenario.jobs[0].program.clock_rate) = (3, 600, 100);
+        scenario
+    };
+    assert_nobody_else_goes_back(scenario, "a holder borrows a journal");
 }
