@@ -22,6 +22,11 @@ const PING_SELDOM: Millis = 1_000;
 const ACCUSE_AGAIN: Millis = 200;
 /// A case is dropped when nobody has complained for this long.
 const CASE_EXPIRES: Millis = 1_000;
+/// Its accuser may have died, and the majority with it. So for as long as a seat may take to notice that, an unanswered
+/// case still counts as undecided.
+const CASE_LINGERS: Millis = 3_000;
+/// A seat's own accusation counts as undecided for this much silence. Beyond it, the other seats must be reaching the accused.
+const ACCUSATION_STANDS: Millis = 15_000;
 /// Two machines that need each other, and that only each other cannot reach, are given this many times the patience.
 const QUARREL_FACTOR: Millis = 5;
 
@@ -74,6 +79,8 @@ pub(crate) struct Detector {
     pub patience: Millis,
     watches: BTreeMap<MachineId, Watch>,
     cases: BTreeMap<MachineId, Case>,
+    /// The cases that were dropped with no answer: when the probe went out, and until when they linger.
+    dropped: BTreeMap<MachineId, (Millis, Millis)>,
     blackouts: Blackouts,
     /// Seats that were pinged because they gave no verdict, and since when they have not answered.
     mute_judges: BTreeMap<MachineId, Millis>,
@@ -92,6 +99,7 @@ impl Detector {
             patience,
             watches: BTreeMap::new(),
             cases: BTreeMap::new(),
+            dropped: BTreeMap::new(),
             blackouts: Blackouts::default(),
             mute_judges: BTreeMap::new(),
             ticked_at: now,
@@ -103,7 +111,7 @@ impl Detector {
     }
 
     pub fn forget_all(&mut self) {
-        (self.watches, self.cases, self.blackouts, self.mute_judges) = Default::default();
+        (self.watches, self.cases, self.dropped, self.blackouts, self.mute_judges) = Default::default();
     }
 
     /// Watches the overlay, the machines that jobs need, and a seat's fellows from now on.
@@ -120,6 +128,7 @@ impl Detector {
 
     pub fn heard(&mut self, peer: MachineId) {
         self.mute_judges.remove(&peer);
+        self.dropped.remove(&peer);
         self.blackouts.heard(peer);
         if let Some(watch) = self.watches.get_mut(&peer) {
             // A longer silence was a cut or a pause, and says nothing of how busy the machines are.
@@ -230,13 +239,23 @@ impl Detector {
 
     fn judge(&mut self, node: &mut Node, network: &dyn Network, now: Millis) {
         let members = &node.pool.members;
-        self.cases.retain(|accused, case| members.is_live(*accused) && now < case.complained_at + CASE_EXPIRES);
+        let is_over = |accused: &MachineId, case: &mut Case| {
+            !members.is_live(*accused) || now >= case.complained_at + CASE_EXPIRES
+        };
+        for (accused, case) in self.cases.extract_if(.., is_over) {
+            self.dropped.extend(case.probed_at.map(|at| (accused, (at, now + CASE_LINGERS))));
+        }
+        self.dropped.retain(|accused, (_, until)| members.is_live(*accused) && now < *until);
         self.blackouts.expire(members, now.saturating_sub(self.patience / 2));
         for case in self.cases.values_mut() {
             case.quarrels.retain(|by, (_, latest)| members.is_live(*by) && now < *latest + CASE_EXPIRES);
         }
-        let due = self.cases.values().filter_map(|case| Some(case.probed_at? + self.patience / 2));
-        node.undecided_since = due.min().map(|due| due.min(now));
+        let probes = self.cases.values().filter_map(|case| case.probed_at).chain(self.dropped.values().map(|it| it.0));
+        let due = probes.map(|at| at + self.patience / 2);
+        // Its own accusations are for other seats to judge, and they may be unable to.
+        let accused = self.watches.values().filter(|watch| (self.patience..ACCUSATION_STANDS).contains(&watch.silence));
+        let due_elsewhere = accused.filter_map(|watch| Some(watch.unanswered_since? + self.patience));
+        node.undecided_since = due.chain(due_elsewhere).min().map(|due| due.min(now));
         if self.may_be_cut_off(node, now) {
             self.recess_until = now + RECESS;
         }

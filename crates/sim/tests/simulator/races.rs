@@ -253,3 +253,18 @@ fn saving_goes_on_soon_after_every_disk_was_full_for_a_moment() {
     let after_retry = after_warning.skip_while(|line| !(line.contains("DiskFull(") && line.contains("false)")));
     assert!(after_retry.filter(|line| line.contains("TELLS") && line.contains("Saved")).count() >= 3);
 }
+
+#[test]
+fn a_seat_whose_only_accuser_dies_before_the_verdict_does_not_put_off_the_pause() {
+    let scenario = |seed: u64| {
+        // The recess after the pause holds the verdict up, and flakiness has the last seat notice its loss late.
+        let mut scenario = Scenario::plain(seed, 3, 5)
+            .with(At(7_000), Burst(vec![Destroy(Any(2)), Pause(Any(1), 3_500)]))
+            .with(At(13_000 + 30 * seed), Destroy(Any(1)));
+        (scenario.jobs[0].min_machines, scenario.jobs[0].program.rounds) = (3, 200);
+        (scenario.flakiness, scenario.calm_at) = (50, 40_000);
+        scenario
+    };
+    let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+}
