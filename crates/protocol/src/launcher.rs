@@ -214,7 +214,7 @@ impl Launcher {
         let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) else { return };
         if let Some(cause) = context.job.cause_of_rollback(view) {
             mark("survivors go back");
-            self.news.ready.push_back(Event::RolledBack(cause.to_vec()));
+            self.news.rolled_back(cause, now);
         }
         // If every disk that is left is an old one, only the launcher can know.
         if context.job.has_voided(self.streams.relied_on) {

@@ -41,23 +41,25 @@ impl News {
     }
 
     pub fn lost(&mut self, lost: MachineId, now: Millis) {
-        let never_told: Vec<_> = self
-            .unstarted
-            .iter()
-            .filter(|(_, (machine, _))| *machine == lost)
-            .map(|(key, (_, origin))| (*key, *origin))
-            .collect();
-        for ((rank, epoch), origin) in never_told {
-            if origin == Origin::Move {
-                // The rank had moved there, and is lost with it, though its process was never heard of.
-                self.report(rank, epoch, lost, RankEvent::Moved { pid: 0 }, now);
-                self.presumed.insert((rank, epoch));
-            } else {
-                self.unstarted.remove(&(rank, epoch));
-            }
-        }
+        self.presume_moves(|machine| machine == lost, now);
+        self.unstarted.retain(|_, (machine, _)| *machine != lost);
         self.release(now);
         self.ready.push_back(Event::Lost(lost));
+    }
+
+    /// Survivors go back, for the sake of these ranks.
+    pub fn rolled_back(&mut self, cause: &[Rank], now: Millis) {
+        self.presume_moves(|_| true, now);
+        self.ready.push_back(Event::RolledBack(cause.to_vec()));
+    }
+
+    /// Tells of the ranks that have moved to where their processes are about to end, though these were never heard of.
+    fn presume_moves(&mut self, ends: impl Fn(MachineId) -> bool, now: Millis) {
+        let untold = self.unstarted.iter().filter(|(_, (machine, origin))| ends(*machine) && *origin == Origin::Move);
+        for ((rank, epoch), machine) in untold.map(|(key, (machine, _))| (*key, *machine)).collect::<Vec<_>>() {
+            self.report(rank, epoch, machine, RankEvent::Moved { pid: 0 }, now);
+            self.presumed.insert((rank, epoch));
+        }
     }
 
     /// This comes before the ranks' new places are followed.
@@ -139,5 +141,14 @@ mod tests {
             "Lost(MachineId(3))",
         ];
         assert_eq!(told(&mut news), expected);
+    }
+
+    #[test]
+    fn a_move_is_told_before_the_rollback_that_ends_its_process() {
+        let mut news = News::default();
+        news.unstarted.insert((Rank(0), Epoch(1)), (MachineId(1), Origin::Move));
+        news.rolled_back(&[Rank(5)], 0);
+        news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::Moved { pid: 9 }, 1);
+        assert_eq!(told(&mut news), ["1 Moved { pid: 0 }", "RolledBack([Rank(5)])"]);
     }
 }
