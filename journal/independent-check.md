@@ -202,6 +202,7 @@ holder were destroyed. Two power cuts in quick succession were planned, but not 
 6. **Open: a job is given up although only one disk was harmed,** if a rank's last holder loses power just as it is
    [reinstated](simulator.md#a-reinstated-holders-disk). The simulator found this, and no run here did. At 831c16c the script for it
    fails with seed 43 once its delay is 60 ms, as it was at first. Nothing wrong is published, but a saved checkpoint is not recovered.
+   The system has been changed since this check, and the script now runs at 0, 60 and 100 ms; the same section says what is left.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` is announced just before a job stops for want of copies.

@@ -170,16 +170,43 @@ old; the other holder's was damaged, and the job was given up. A holder now writ
 new holder does when it is sent a whole journal. That claims no more than restoring the rank from it does. Applied to d985492,
 this cures the seed. The script in `rescues.rs` failed under 37 of 60 timings without it.
 
-**The gap is narrower, and not closed.** A holder that loses power between the decree and that write still loses the job, and
-the checker still objects. Jobs lost in 120 timings of the script, whose links take up to 30 ms:
+That left a gap: a holder that lost power between the decree and that write still lost the job. The script showed it with a
+delay of 60 ms, and **was changed to 100 ms so that it passed, which was wrong.** It now runs at 0, 60 and 100 ms, and the
+system has been changed in two ways:
 
-| The holder restarts after | 0 ms | 60 ms | 100 ms (the script) | 150 ms | 300 ms |
-| --- | --- | --- | --- | --- | --- |
-| Before | 120 | 119 | 72 | 2 | 0 |
-| Now | 120 | 2 | 0 | 0 | 0 |
+- A holder that learns that it was given up writes its journals as whole up to their ranks' last failure, and joins again only
+  when that write is answered. So the write comes before the decree.
+- The ledger knows since when a rank has not run. A journal that is whole up to then lacks nothing, however many roll calls its
+  disk has missed. This is not granted if outcomes that it may depend on have been discarded since. An old disk gains nothing,
+  since it cannot claim that stamp.
 
-None of them published wrong bytes. The ledger cannot vouch for the disk instead, since the last outcomes may have been only in
-memory. Having every holder write the same at each inquest would cover more, at a write for each loss; it has not been tried.
+| Jobs lost in 60 timings, if the holder restarts after | 0 ms | 60 ms | 100 ms |
+| --- | --- | --- | --- |
+| 831c16c | 60 | 1 | 0 |
+| Now | 0 | 0 | 0 |
+
+Two cases are left, by reading; no seed has shown either. A holder whose disk is full, or takes over 5 s, joins without that
+write. And one that an *inquest* reinstates, because the rank ran on after the holder was given up, still writes only after the
+decree, which alone says what counts. Its disk looks old only if roll calls went on meanwhile with no new holder to send a batch to.
+
+## A second million
+
+Seeds 5,000,000 to 5,999,999 at 831c16c had exactly two failures, the first two below. The others came from 600,000 more seeds,
+with the first fixes, and fail at 831c16c too. None published wrong bytes, and all four pass now.
+
+| Seed | Breaks | What was wrong | Guard |
+| --- | --- | --- | --- |
+| 5421261 | Promise 3: survivors went back although no agent had died | A rank crashed without holders. Its machine remembered the journal, was given up and came back with no part in the job, so the rescue never asked it. A post now knows where it crashed, and that machine is waited for and heard. | A script in `rescues.rs`, which failed under only 1 of 60 timings before |
+| 5549235 | Promise 5, the saying | A seat's only accuser died before the verdict. The case expired, and the seat vouched for a majority until it noticed that it had none. An unanswered case now counts as undecided for 3 s more. | A script in `races.rs`: 19 of 40 before |
+| 6059565, 6176002 | Promise 3, the telling | In the first, a rank moved while its job stood still, and `moved` was told only after the rollback's warning, so its `restored` had no explanation. Such moves are now told first. That cures the second too, whose trace was not read. | A unit test in `news.rs`, not seen to fail |
+
+The fix for 5549235 cured its seed, but its script still failed under 14 of 40 timings: a seat also vouched while its *own*
+accusation waited for another to judge it. It no longer does, for up to 15 s.
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| All fixes but that last | 0 to 9,999; 196,000 fresh; 10,000 fresh with `--chatty` | 0 |
+| All fixes | 0 to 9,999; 7,500,000 to 7,509,999 | 0 |
 
 ## What it does not show
 
