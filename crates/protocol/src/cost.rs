@@ -18,14 +18,16 @@ pub(crate) struct Reading {
     pub at: Millis,
     /// All that its ranks have sent, which stands for the program's progress.
     pub sent: u64,
+    pub ranks: usize,
     /// Each core's time on snapshots and their transfer.
     pub work: Millis,
 }
 
 impl Reading {
-    fn pace_since(&self, earlier: &Reading) -> Option<f64> {
+    fn pace_since(&self, earlier: &Reading) -> Option<(f64, usize)> {
         let elapsed = self.at - earlier.at;
-        (elapsed >= SHORTEST_SAMPLE).then(|| self.sent.saturating_sub(earlier.sent) as f64 / elapsed as f64)
+        (elapsed >= SHORTEST_SAMPLE)
+            .then(|| (self.sent.saturating_sub(earlier.sent) as f64 / elapsed as f64, earlier.ranks))
     }
 }
 
@@ -35,8 +37,8 @@ impl Reading {
 pub(crate) struct CostMeter {
     /// Since when nothing has changed: neither the layout, nor whether a generation is under way.
     since: Option<Reading>,
-    /// The last pace to be seen outside a generation.
-    usual: Option<f64>,
+    /// The last pace to be seen outside a generation, and of how many ranks.
+    usual: Option<(f64, usize)>,
     /// Whether the generation under way has been undisturbed from its start.
     generation: Option<bool>,
     cost: Option<Millis>,
@@ -70,10 +72,12 @@ impl CostMeter {
 
     pub fn committed(&mut self, now: Reading) {
         let (Some(began), Some(whole)) = (self.since.replace(now), self.generation.take()) else { return };
-        let slowed = |(pace, usual): (f64, f64)| (now.at - began.at) as f64 * (1.0 - NOISE - pace / usual);
-        let lost = now.pace_since(&began).zip(self.usual.filter(|usual| *usual > 0.0)).map_or(0.0, slowed) as Millis;
+        // A machine whose guest has gone home sends less, though the job is no slower.
+        let usual = self.usual.filter(|(pace, ranks)| *pace > 0.0 && *ranks == now.ranks).map(|(pace, _)| pace);
+        let slowed = |((pace, _), usual): ((f64, _), f64)| (now.at - began.at) as f64 * (1.0 - NOISE - pace / usual);
+        let lost = now.pace_since(&began).zip(usual).map_or(0.0, slowed) as Millis;
         if whole {
-            self.sent_while_saving = self.usual.map(|usual| (usual * (now.at - began.at) as f64) as u64);
+            self.sent_while_saving = usual.map(|usual| (usual * (now.at - began.at) as f64) as u64);
             let sample = lost.max(now.work.saturating_sub(began.work) * LOST_A_WORKED);
             self.cost = Some(self.cost.map_or(sample, |cost| (cost + sample).div_ceil(2)));
         } else if lost > 0 {
@@ -89,14 +93,26 @@ mod tests {
 
     fn cost_with(sent_meanwhile: u64) -> Millis {
         let mut meter = CostMeter::default();
-        meter.quiet(|| Reading { at: 0, sent: 0, work: 0 });
-        meter.ordered(Reading { at: 10_000, sent: 1_000, work: 0 });
-        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, work: 500 });
+        meter.quiet(|| Reading { at: 0, sent: 0, ranks: 16, work: 0 });
+        meter.ordered(Reading { at: 10_000, sent: 1_000, ranks: 16, work: 0 });
+        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, ranks: 16, work: 500 });
         meter.cost(|| 0)
     }
 
     #[test]
     fn a_slower_pace_counts_only_beyond_the_noise() {
         assert_eq!([1_200, 900, 300].map(|sent| (cost_with(sent) + 50) / 100), [10, 10, 50]);
+    }
+
+    #[test]
+    fn a_spare_that_once_had_a_guest_sees_no_slowdown_in_sending_nothing() {
+        let mut meter = CostMeter::default();
+        let idle = |at| Reading { at, sent: 0, ranks: 0, work: 0 };
+        meter.quiet(|| Reading { ranks: 1, ..idle(0) });
+        meter.disturbed(|| Reading { sent: 1_000, ranks: 1, ..idle(10_000) });
+        meter.ordered(idle(60_000));
+        meter.quiet(|| idle(65_000));
+        meter.committed(idle(80_000));
+        assert_eq!(meter.cost(|| 0), 0);
     }
 }

@@ -59,7 +59,12 @@ pub(crate) struct Share {
 
 fn reading(streams: &Streams, context: &Context, host: &mut dyn JobHost) -> Reading {
     let cores = context.members.live[&context.me].spec.cores.max(1);
-    Reading { at: context.now, sent: streams.all_written(host), work: host.gauges().checkpoint_work / u64::from(cores) }
+    Reading {
+        at: context.now,
+        sent: streams.all_written(host),
+        ranks: streams.ranks(),
+        work: host.gauges().checkpoint_work / u64::from(cores),
+    }
 }
 
 impl Share {

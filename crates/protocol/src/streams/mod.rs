@@ -429,6 +429,10 @@ impl Streams {
         open.map(|(stream, _)| (*stream, tapes.log_end(*stream))).collect()
     }
 
+    pub fn ranks(&self) -> usize {
+        self.started.len()
+    }
+
     /// How much the ranks here have written, from their start.
     pub fn all_written(&self, tapes: &mut dyn Tapes) -> u64 {
         self.outbound.keys().map(|stream| self.written(tapes, *stream)).sum()
