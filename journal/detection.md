@@ -24,6 +24,9 @@ seats. A seat gives its verdict 0.2 s later, provided that
 
 A machine whose processes are only frozen still gets the full 0.8 s (`protocol/src/detector`).
 
+Of 23 losses in a long run on one host, detection took 0.40 s at the median and 1.53 s at worst. There was no false alarm in
+that run, or in 30 undisturbed minutes of the main job on 30 real machines and 2 spares (831c16c, 12 generations).
+
 ## What it risks
 
 A virtual machine that its host does not run for 0.3 s is now given up, where 0.8 s were needed before. The simulator has

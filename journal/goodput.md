@@ -4,6 +4,31 @@ Every rank waits at the next reduction, so the stall per loss decides. A goodput
 
 ## The long run
 
+Commit 831c16c, default settings, on a shared 32-core Xeon virtual machine: 24 machines of 16 ranks and 6 spares, 2,000
+steps, seed 2621400563. `bench/run goodput --spares 6 --steps 2000 --timing-steps 60`, with `--expected` from an earlier full
+run of `--protect none`.
+
+**Goodput 0.872** (charged 0.763), against a target of 0.90: 1,505 s over 1,726 s, with 27 losses (one in 64 s), no false
+alarm, 13 saved checkpoints a rank, and flat memory (3 GB a machine) and disk. The unprotected time is scaled from the
+fastest of four runs of 60 steps: `--protect none` took 46.6 and 46.0 s, and stock MPICH 56.3 and 51.8 s. Other work ran
+under `nice` on the two cores that no machine had.
+
+| Seconds, of the 23 losses that hit ranks | Detect | Fence | Restore | Replay | Stall |
+| --- | --- | --- | --- | --- | --- |
+| Median | 0.40 | 0.06 | 0.24 | 5.67 | 6.68 |
+| 95th percentile | 0.78 | 0.18 | 0.44 | 18.94 | 19.97 |
+| Worst | 1.53 | 0.21 | 0.54 | 19.44 | 21.33 |
+
+Of the 220 s lost, stalls took 149, checkpoints 27 and moves 11; the other 34 are logging, the start and the host's drift.
+**The stalls are twice as long as in the earlier run,** and far from their targets of 2.5 and 5 s. Those targets and the
+goodput pull apart, since short replays need frequent checkpoints. The four worst were two pairs of losses a few seconds apart.
+
+At the best interval, replays and checkpoints would cost about the same. That they did not showed a bug: a spare that had
+once had a guest took its own silence for a slow job, and reported generations to cost some 12 s, so intervals were 170 s or
+more where 80 s were meant. 9f80402 mends that. **Its effect has not been measured**; by arithmetic it gains about 0.015.
+
+## An earlier long run
+
 Commit 4a0a623, default settings, on a shared 32-core Xeon virtual machine: 24 machines of 16 ranks and 6 spares, 2,200
 steps, seed 1081528451. `bench/run goodput --spares 6 --steps 2200 --timing-steps 60`.
 
@@ -55,6 +80,19 @@ MPICH's. They are too short for disk use to level off.
 So the changes below shortened that stall by a sixth, and **made no difference to goodput that these runs can show.**
 
     HOLDFAST_DIST=/the/baselines/dist bench/run goodput --spares 6 --steps 130 --timing-steps 8 --seed 3
+
+Later, against 831c16c, in turn on an EPYC virtual machine: 270 steps, with seeds chosen beforehand for having four losses.
+Two full `--protect none` runs took 212.8 and 229.4 s, and goodput is against the faster. Every output was right.
+
+| Seed | f22e52a: seconds, goodput | Stall, median and worst | 831c16c: seconds, goodput | Stall, median and worst |
+| --- | --- | --- | --- | --- |
+| 8000 | 293.1, 0.726 | 7.1, 9.5 s | 261.7, 0.813 | 5.2, 7.8 s |
+| 8001 | 267.4, 0.796 | 5.1, 5.7 s | 274.7, 0.775 | 12.2, 20.0 s |
+| 8025 | 277.9, 0.766 | 5.2, 13.3 s | 247.7, 0.859 | 3.6, 3.7 s |
+
+The median is 6% faster, and just outside the baseline's range; one pair of the three went the other way. Some losses took
+over 2 s to detect. They seem to be those of a job's first half minute, when slow answers during the start have made the
+detector patient.
 
 ## Decisions
 
