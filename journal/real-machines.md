@@ -22,6 +22,24 @@ Of the 193 s lost, twelve generations took 119, stalls 44 and moves 14. Most gen
 log at half of its budget, before the interval was up, and one straight after another by a tally that was out of date.
 Both have been mended since.
 
+Commit 831c16c, seed 29885, 420 steps: **goodput 0.68** (charged 0.65), which is 749.5 s over 1,109.3 s. This draw was
+harsh, with **23 losses, one in 48 s**, and there was one false alarm. The unprotected time is scaled from the faster of 25
+steps before and 25 after; against the full run of an hour earlier it is 0.66. The output equalled that run's, and the events
+kept the promises.
+
+| Seconds | Detect | Fence | Restore | Replay | Stall |
+| --- | --- | --- | --- | --- | --- |
+| Median | 0.35 | 0.05 | 1.07 | 7.63 | 9.12 |
+| 95th percentile | 0.42 | 0.12 | 1.40 | 14.56 | 15.96 |
+| Worst | 0.53 | 0.13 | 1.96 | 14.67 | 16.34 |
+
+Of the 360 s lost, stalls took 155, twelve generations 95, and moves 44.
+
+`holdfast plan` had [predicted](projection.md) 0.73 at a loss every 70 s. Given the rates that the two runs actually had, and
+not calibrated again, it says 0.79 and 0.68: errors of 0.02 and under 0.01.
+
+**256 machines were not run.** So many could not be had.
+
 ## Why they fall short: the network
 
 A bare TCP stream between two of them carries 50 to 120 MB/s, and costs a core 4 to 5 ms a MB to receive and 2 to 5 to send,
