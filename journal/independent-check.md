@@ -149,7 +149,7 @@ Not aimed at: a newcomer's snapshot of a compacted ledger, which needs thousands
 
 A fourth person, who wrote none of the system, repeated the check after that round's last fixes. One rule was made stricter first. After
 `kill_the_launcher_and_an_owner` the checker had forgotten every rank's home, so the aimed runs above are weaker evidence for promise 3
-than these. It now forgets only the destroyed machine's ranks. No run gave a wrong byte or message, or hung. Defect 6 is open.
+than these. It now forgets only the destroyed machine's ranks. No run gave a wrong byte or message, or hung. Defect 6 was open.
 
 **One host.** Every part of `make independent-check`, side by side and twice, at a load of about 20 to 140 on 32 cores. These are all the
 runs. Both random ones noticed all 24 forgeries.
@@ -186,6 +186,26 @@ holder were destroyed. Two power cuts in quick succession were planned, but not 
   announced 38 s after their restore, when their machine was destroyed; other ranks' took up to 32 s, against the usual few. They were saved
   80 s after power returned, so within the 90 s that follow a fault, but narrowly. Why saving was so slow is not known.
 
+## Repeated at 189a6e0 and 9f80402
+
+Three fixes to the protocol followed (d641ee7, 5b441bc, 3cd2a64), and then one to the estimate of a checkpoint's cost (9f80402). A fifth
+person, who wrote none of the system, ran every part of `make independent-check` side by side on one host, once on each commit. The load
+on 32 cores fell from 95 to 11 in the first round, and was 8 to 16 in the second. **The run on real machines was not repeated** on either
+commit, so what is synced before a power cut was last tested at 831c16c.
+
+These are all the runs; each cell gives 189a6e0 first. None gave a wrong byte or message, or hung. Both random ones noticed all 24 forgeries.
+
+| Run | Seeds | Ranks restored | Moved | Histories discarded | Short jobs | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| random | 560683, 198004 | 39, 34 | 19, 5 | 1, 8 | 173, 114 | held |
+| aimed | 25667, 475838 | 65, 71 | 12, 6 | 17, 20 | 219, 237 | held |
+| zones, one disk | 320877, 927761 | 65, 45 | 35, 28 | 17, 13 | 238, 206 | held |
+| restarts, no outcomes | 660444, 17291 | 79, 72 | 21, 23 | 0, 0 | 96, 102 | held |
+| archives | 705190, 678775 | | | | | held; the job with outcomes was refused, as documented |
+
+No fault here is aimed at the moments that the three fixes concern. These runs found no harm from them; that they cure anything is shown
+only in the simulator, where their four scripted tests pass at 189a6e0.
+
 ## Defects
 
 1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
@@ -199,10 +219,11 @@ holder were destroyed. Two power cuts in quick succession were planned, but not 
    tried again only after two minutes. Fixed in d985492, and seen fixed with the same seed.
 5. **Survivors went back under a program without clocks or wildcards,** when a machine and both holders restarted. A wait that lasted
    250 ms recorded an outcome. Since 0851107 it does so only if a synchronous send or 2 MiB is queued from another peer, a case that this check does not cover. The same seed then held, but the defect had shown in only one of its twelve faults.
-6. **Open: a job is given up although only one disk was harmed,** if a rank's last holder loses power just as it is
+6. **Partly fixed: a job is given up although only one disk was harmed,** if a rank's last holder loses power just as it is
    [reinstated](simulator.md#a-reinstated-holders-disk). The simulator found this, and no run here did. At 831c16c the script for it
    fails with seed 43 once its delay is 60 ms, as it was at first. Nothing wrong is published, but a saved checkpoint is not recovered.
-   The system has been changed since this check, and the script now runs at 0, 60 and 100 ms; the same section says what is left.
+   d641ee7 changed the system, and at 189a6e0 the script passes at 0, 60 and 100 ms. **Two cases remain open,** known by reading and not
+   tested: the holder's disk cannot be written within 5 s, or the rank had run on with no other holder. `docs/promises.md` names both.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` is announced just before a job stops for want of copies.
@@ -231,5 +252,7 @@ which. And it was once given, by hand, an outage for a job that had no minimum o
 | One more mark is too rare for random seeds (557bb10) | Yes. Another test demands it. |
 | The chaos check prints each fault (160ee84) | For hangs, yes. The 90 s of silence no longer bound the whole run, as they had by accident. |
 | The reinstated holder's script restarts it after 100 ms, not 60 (294dadf) | **No.** The delay was raised after the test had failed, and the test was right: see defect 6. It guards the partial fix, and does not show the defect gone. |
+| That script runs at 0, 60 and 100 ms (d641ee7) | Stricter. Its scenario, seeds and assertions are unchanged. |
+| The checker forgets only a destroyed machine's ranks (55a91db) | Stricter. |
 
-The other changes to tests up to 831c16c add cases or move code.
+The other changes to tests up to 9f80402 add cases, move code or fill in a new field.
