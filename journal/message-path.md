@@ -1,6 +1,6 @@
 # The path of a message when nothing fails
 
-The launch and 8 B inside a machine meet their targets, and the clock costs nothing that shows through the noise. `fine`,
+The launch and 8 B inside a machine meet their targets. `fine`, the clock,
 `heavy`, large messages and messages between machines miss theirs. This says what was measured, what helped, and where the
 rest goes.
 
@@ -23,6 +23,9 @@ Commit 6813b13, three runs each, in turn. A simulation under `nice` shared some 
 | Between, 64 KiB | | 79, 99, 83 us | 64, 62, 33 (30) us | 1.34 (2.8) |
 | Between, 1 MiB | 1.3 | 916, 990, 893 us | 686, 670, 465 (163) us | **1.37** (5.6) |
 | `run -n 8` of an empty program | 0.5 s | 0.08, 0.08, 0.08 s | | met |
+
+On an idle EPYC, at 9f80402, the same `fine` took 19.4, 21.0 and 18.9 s against stock's 10.9, 11.0 and 10.9 (**1.78**), and
+17.5, 17.8 and 17.6 s without its clock, which therefore costs **10%**. Each saved 4 or 5 checkpoints.
 
 Single runs of a few seconds, a little earlier, gave `fine` 1.24 (2.4 before the changes below and causal recording),
 `heavy` 1.10, and 1.95 and 1.8 between machines, where Open MPI then took 5.4 and 478 us. So the 8 B row between machines is
