@@ -79,7 +79,8 @@ every 6 s, and since so many at once would destroy some rank by chance, none tak
 | --- | --- | --- | --- |
 | 500 | 3,600, 50 at a time | about ef882dd | Completed with no promise broken: 940 simulated seconds, 105,000 decrees, 30 minutes. Only 3,987 moves, since few guests got home between waves. |
 | 2,000 | 200, 100 at a time | c44bf7c | Completed with no promise broken, in 202 s. |
-| 2,000 | 3,600, 200 at a time | c44bf7c | **Not finished** when this was written: 1,000 losses in 7 minutes, with no checker objecting. |
+| 2,000 | 3,600, 200 at a time | c44bf7c | The process went away after 1,200 losses, with no verdict; why is not known. |
+| 2,000 | 3,600, 200 at a time | 831c16c | **Completed with no promise broken:** 249 simulated seconds and 179 million events, in 57 minutes. |
 
 ## What grew with the job, at first
 
