@@ -29,6 +29,13 @@ a core of its own, and an image under 4 MB all move at once, as before.
 
 If a generation is under way, guests wait for it and then have next to no log to bring.
 
+## Drains
+
+`bench/run drain --machines 5 --drains 2` at 9f80402, beside other work: a machine of 16 ranks (270 MB) was empty after 7.8 and
+8.7 s, and the longest step meanwhile was 0.24 and 0.91 s longer than usual, against a target of 0.5 s. On a heavily loaded
+host, earlier, it took 9.2 to 12.2 s. After each drain the benchmark waits for every rank's next checkpoint, so it takes
+minutes; three runs on 12 machines were cut off at 140 s, and that one after its second drain.
+
 ## What is left
 
 Three or four ranks often meet the same lull, and together overrun it on a slow network. Fewer at a time would cost less,
