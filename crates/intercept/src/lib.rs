@@ -7,6 +7,7 @@
 
 mod children;
 mod clocks;
+mod early_writes;
 mod files;
 mod hardware;
 mod identity;

@@ -1,13 +1,12 @@
 //! What is special about a Python interpreter: it loads MPI late, and it reads the clock when its threads contend.
 
-use std::ffi::{CStr, OsStr, c_char, c_int};
+use std::ffi::{OsStr, c_int};
 use std::io::Read;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
-use crate::kernel::interpose;
-use crate::{files, loaded};
+use crate::loaded;
 
 struct Interpreter {
     code: Range<usize>,
@@ -15,8 +14,6 @@ struct Interpreter {
 }
 
 static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
-/// The name of the first file that Python opened for writing before it attached.
-static WRITTEN_EARLY: OnceLock<String> = OnceLock::new();
 
 /// Looks for an interpreter in this process, and says whether there is one.
 pub(crate) fn find() -> bool {
@@ -54,29 +51,4 @@ pub(crate) fn names_mpi4py(argument: &[u8]) -> bool {
     }
     let imports = |words: &[u8]| text.windows(words.len()).any(|window| window == words);
     argument == b"mpi4py" || imports(b"from mpi4py") || imports(b"import mpi4py")
-}
-
-/// Tells the user, now that the process has attached, if it has written a file already.
-pub(crate) fn report_early_writes() {
-    if let Some(name) = WRITTEN_EARLY.get() {
-        files::report(|| {
-            format!(
-                "wrote {name} before it joined the job, so on its own machine and unprotected. Import mpi4py in the \
-                 script that Python is started with, or start it with `python -m mpi4py`"
-            )
-        });
-    }
-}
-
-interpose! {
-    fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int = |real| {
-        let is_early = is_found() && !holdfast_rank::under_agent();
-        if is_early && flags & libc::O_ACCMODE != libc::O_RDONLY && !path.is_null() {
-            let name = CStr::from_ptr(path).to_string_lossy();
-            if !name.starts_with("/dev/") && !name.contains("__pycache__") {
-                WRITTEN_EARLY.get_or_init(|| name.rsplit('/').next().unwrap_or_default().to_owned());
-            }
-        }
-        real(path, flags, mode)
-    };
 }

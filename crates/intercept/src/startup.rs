@@ -8,7 +8,7 @@ use holdfast_files::wire::script::Setting;
 use holdfast_rank::{Hooks, World};
 use std::sync::OnceLock;
 
-use crate::{children, clocks, files, loaded, openmp, python, random, redirect, stand_in, wrappers};
+use crate::{children, clocks, early_writes, files, loaded, openmp, python, random, redirect, stand_in, wrappers};
 
 /// What a script at the launcher arranged for this program.
 static SETTING: OnceLock<Setting> = OnceLock::new();
@@ -56,7 +56,7 @@ fn after_attach(world: World) {
     if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
-    python::report_early_writes();
+    early_writes::report();
     // SAFETY: the handler does no more than a write to a file does.
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };
 }

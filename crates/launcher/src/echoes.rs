@@ -4,17 +4,13 @@
 //! a run as any, if it writes all that is published already, byte for byte. Otherwise the job must stop.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, Bytes};
-use holdfast_archive::Index;
 use holdfast_files::Touch;
 use holdfast_protocol::{Lane, Offset, Rank, Stream};
 
 use crate::crossings::Crossings;
-use crate::diary::{Legacy, TakeoverError};
-use crate::lines::Chunk;
 use crate::transcript;
 
 /// The file that exists beside a job's diary while published output has yet to be written again. Only the launcher that
@@ -46,6 +42,16 @@ fn differs(stream: Stream) -> String {
 impl Echoes {
     pub fn is_empty(&self) -> bool {
         self.awaited.is_empty()
+    }
+
+    /// Notes that `bytes` are published from offset `at` on, and so must come again.
+    pub fn expect(&mut self, stream: Stream, at: Offset, bytes: Bytes) {
+        self.awaited.insert(stream, (at, bytes));
+    }
+
+    /// See [`Crossings::recall`].
+    pub fn recall(&mut self, touch: &Touch, end: Option<Offset>) -> Result<(), String> {
+        self.crossings.recall(touch, end)
     }
 
     /// From where the sender must write a stream again.
@@ -96,57 +102,6 @@ impl Echoes {
             }
         }
         Ok(())
-    }
-}
-
-impl Legacy {
-    /// Prepares for ranks that go back to an archived generation. `printed` is all of the job's stdout so far.
-    /// With `same_order`, the user vouches that ranks will use the files that they share in the order in which they did.
-    pub fn rewind(
-        &mut self,
-        index: &Index,
-        diary: &Path,
-        printed: impl Iterator<Item = Chunk>,
-        same_order: bool,
-    ) -> Result<(), TakeoverError> {
-        let since_archive = |(stream, end)| (stream, index.resumes.get(&stream).copied().unwrap_or(0)..end);
-        let published = self.tapes.all_published().filter(|(stream, _)| stream.lane != Lane::Stderr);
-        let trimmed = self.tapes.log_ranges().into_iter().map(|(stream, kept)| (stream, kept.start));
-        let wanted: BTreeMap<Stream, Range<Offset>> =
-            published.chain(trimmed).map(since_archive).filter(|(_, range)| !range.is_empty()).collect();
-
-        let folder = transcript::beside(diary);
-        let mut order = Ok(());
-        let found = transcript::read(&folder, &wanted, |touch, end| {
-            if !same_order && order.is_ok() {
-                let resumes = index.resumes.get(&transcript::requests(touch.rank)).copied().unwrap_or(0);
-                order = self.echoes.crossings.recall(&touch, Some(end).filter(|end| *end > resumes));
-            }
-        });
-        let mut found = found.map_err(|error| TakeoverError::Unreadable(folder, error))?;
-        order.map_err(TakeoverError::Files)?;
-        let mut lengths = BTreeMap::new();
-        for Chunk { rank, bytes } in printed {
-            let stream = Stream { from: Rank(rank), to: Rank::LAUNCHER, lane: Lane::Stdout };
-            let length = lengths.entry(rank).or_insert(0);
-            if let Some(range) = wanted.get(&stream) {
-                transcript::overlay(found.entry(stream).or_default(), range, *length, &bytes);
-            }
-            *length += bytes.len() as u64;
-        }
-        for (stream, range) in wanted {
-            let bytes = found.remove(&stream).filter(|bytes| bytes.len() as u64 == range.end - range.start);
-            let bytes = bytes.ok_or(TakeoverError::Incomplete)?;
-            match stream.from {
-                Rank::LAUNCHER => self.tapes.prepend(stream, &bytes),
-                _ => _ = self.echoes.awaited.insert(stream, (range.start, bytes.into())),
-            }
-        }
-        // A launcher's records are not synced, so a power cut may have left them behind the archive.
-        let logs: BTreeMap<_, _> = self.tapes.log_ranges().into_iter().collect();
-        let end = |stream: &Stream| logs.get(stream).map_or_else(|| self.tapes.published(*stream), |log| log.end);
-        let is_abreast = index.resumes.iter().all(|(stream, resumes)| end(stream) >= *resumes);
-        is_abreast.then_some(()).ok_or(TakeoverError::Incomplete)
     }
 }
 

@@ -12,6 +12,7 @@ mod diary;
 mod echoes;
 pub mod event;
 mod exits;
+mod legacy;
 mod lines;
 mod mailbox;
 mod printer;
@@ -19,8 +20,8 @@ mod session;
 mod tapes;
 mod transcript;
 
-pub use diary::{Legacy, TakeoverError};
 pub use echoes::unconfirmed;
+pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;
 pub use mailbox::Remote;
 pub use printer::Sink;

@@ -18,10 +18,11 @@ use mio::{Events, Poll, Token, Waker};
 
 use crate::archivist::Archivist;
 use crate::chronicle::Chronicle;
-use crate::diary::{Diary, Legacy};
+use crate::diary::Diary;
 use crate::echoes::{Echoes, unconfirmed};
 use crate::event::{Event, Record};
 use crate::exits::Exits;
+use crate::legacy::Legacy;
 use crate::mailbox::{Mail, Remote};
 use crate::printer::{Printer, Sink};
 use crate::tapes::MemoryTapes;

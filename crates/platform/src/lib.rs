@@ -11,8 +11,10 @@ mod environment;
 mod fingerprint;
 mod needs;
 mod processor;
+mod unfit;
 
 pub use environment::Environment;
 pub use fingerprint::{Fingerprint, libraries};
-pub use needs::{Needs, Unfit};
+pub use needs::Needs;
 pub use processor::{Level, Processor, Vendor};
+pub use unfit::Unfit;

@@ -1,29 +1,10 @@
 //! What a job asks of a machine.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Environment, Fingerprint, Level, Processor, Vendor, environment};
-
-/// Why a machine is passed over. Each reads on from "machine m7 is passed over: ".
-#[derive(Debug, thiserror::Error)]
-#[expect(missing_docs)]
-pub enum Unfit {
-    #[error("its processor has {has}, and the job was started with {needs}")]
-    Features { has: Level, needs: Level },
-    #[error("its processor is {} with {}, and the job's results hold only on {} with {}, because of {cause}", has.0, has.1, needs.0, needs.1)]
-    OtherProcessor { has: (Vendor, Level), needs: (Vendor, Level), cause: String },
-    #[error("it has {has} cores, and the job's BLAS was started with {needs} threads")]
-    Cores { has: u32, needs: u32 },
-    #[error("cannot read {}: {cause}", path.display())]
-    Unreadable { path: PathBuf, cause: io::Error },
-    #[error("cannot find the library {0}")]
-    MissingLibrary(String),
-    #[error("its {0} is not the one that the job was started with")]
-    Differs(String),
-}
+use crate::{Environment, Fingerprint, Level, Processor, Unfit, Vendor, environment};
 
 /// What a job asks of a machine. Fixed at launch, for the job's whole life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

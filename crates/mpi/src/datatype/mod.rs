@@ -3,16 +3,17 @@
 pub mod arrays;
 pub mod external;
 mod layout;
+mod operand;
 pub mod predefined;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 pub use layout::{Block, Element, Layout};
+pub use operand::{Family, Operand, Scalar};
 
 use crate::attributes::Attributes;
 use crate::handles::{Handle, object};
-use crate::reduction::Operand;
 
 pub type Type = Rc<Datatype>;
 

@@ -2,10 +2,9 @@
 
 use std::rc::Rc;
 
-use super::{Block, Combiner, Datatype, Element, Layout, Recipe};
+use super::Scalar::{self, *};
+use super::{Block, Combiner, Datatype, Element, Family, Layout, Operand, Recipe};
 use crate::handles::{self, Handle};
-use crate::reduction::Scalar::{self, *};
-use crate::reduction::{Family, Operand};
 
 pub const LOWER_BOUND: i32 = 0x4c00_0010;
 pub const UPPER_BOUND: i32 = 0x4c00_0011;

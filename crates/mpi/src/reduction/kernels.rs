@@ -7,7 +7,7 @@ use rustc_apfloat::Float;
 use rustc_apfloat::ieee::{Half, Quad, X87DoubleExtended};
 
 use super::Predefined::{self, *};
-use super::{Family, Operand, Scalar};
+use crate::datatype::{Family, Operand, Scalar};
 
 /// Combines so many operands at the first address into those at the second.
 pub type Kernel = unsafe fn(*const u8, *mut u8, usize);
