@@ -3,7 +3,7 @@
 //! The standard library forks whenever the child has anything to prepare. A fork holds the lock on the agent's address
 //! space, so the event loop stops at its next page fault for as long as the fork is kept waiting: seconds, on a busy host.
 
-use rustix::process::{Pid, WaitOptions, waitpid};
+use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use std::ffi::{CString, OsString, c_char, c_int, c_void};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
@@ -85,4 +85,23 @@ impl Child {
 
 fn pointers(strings: &[CString]) -> Vec<*const c_char> {
     strings.iter().map(|string| string.as_ptr()).chain([std::ptr::null()]).collect()
+}
+
+/// Signals a child and all that it has started.
+pub(crate) fn signal_group(child: &Child, signal: Signal) {
+    let _ = rustix::process::kill_process_group(child.pid, signal);
+}
+
+/// A process that has been killed, with all that it started.
+pub(crate) struct Dying(Child);
+
+impl Dying {
+    pub fn kill(child: Child) -> Dying {
+        signal_group(&child, Signal::KILL);
+        Dying(child)
+    }
+
+    pub fn is_gone(&mut self) -> bool {
+        !matches!(self.0.try_wait(), Ok(None))
+    }
 }

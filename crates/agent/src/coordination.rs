@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use crate::data_dir::DataDir;
 use crate::history::History;
-use crate::inbox::{News, Post};
 use crate::installation::Installation;
+use crate::mailbox::{News, Post};
 use crate::{Config, Store};
 
 /// A machine restarts the seat on its disk after finding no living pool for this long. By then a living pool that it

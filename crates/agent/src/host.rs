@@ -1,6 +1,6 @@
 //! The real world, as the protocol is handed it.
 
-use holdfast_net::{Depot, Pulled, Scribe, Synced};
+use holdfast_net::{Pulled, Synced};
 use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::{Host, JobHost, Network, Report};
 use holdfast_protocol::pool::{Decree, JobSpec};
@@ -8,49 +8,18 @@ use holdfast_protocol::{JobId, MachineId};
 use holdfast_shm::Attention;
 use holdfast_wire::{Transport, encode};
 use rustix::time::{ClockId, clock_gettime};
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
-use std::os::fd::OwnedFd;
-use std::path::PathBuf;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use crate::binding::Binding;
+use crate::child::Dying;
 use crate::coordination::Coordination;
 use crate::crowding::Crowding;
 use crate::data_dir::records_file;
-use crate::inbox::Post;
-use crate::janitor::Janitor;
-use crate::job::{Dying, Job, JobNews, parse_parcel};
-use crate::spawner::Spawner;
-
-/// What all jobs on the machine use.
-pub(crate) struct Services {
-    pub address: String,
-    pub scratch: PathBuf,
-    pub log_budget: u64,
-    pub cores: u32,
-    pub registry: mio::Registry,
-    /// Ranks wake the event loop through this eventfd.
-    pub doorbell: OwnedFd,
-    pub depot: Depot,
-    pub scribe: Scribe,
-    /// Whose writes the scribe has yet to report, in order.
-    pub syncing: RefCell<VecDeque<JobId>>,
-    pub spawner: Spawner,
-    pub janitor: Janitor,
-    pub post: Post,
-    /// Killed processes that have not gone yet.
-    pub dying: RefCell<Vec<Dying>>,
-    pub serials: Cell<u64>,
-}
-
-impl Services {
-    /// A number that tells late news of one process or transfer from that of its successor.
-    pub fn serial(&self) -> u64 {
-        self.serials.replace(self.serials.get() + 1)
-    }
-}
+use crate::job::{Job, parse_parcel};
+use crate::mailbox::JobNews;
+use crate::services::Services;
 
 pub(crate) struct RealHost {
     pub transport: Transport,

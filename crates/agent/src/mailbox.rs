@@ -1,12 +1,22 @@
 //! How other threads report to the event loop.
 
 use holdfast_net::{Pulled, RequestId, Synced};
-use holdfast_protocol::{Era, JobId};
+use holdfast_protocol::host::TransferError;
+use holdfast_protocol::{Era, JobId, Stream};
 use holdfast_wire::{Response, Survey};
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
-use crate::job::JobNews;
+use crate::child::Child;
+use crate::log::Log;
+
+/// What other threads have done for a job. Each carries the serial that it was asked with.
+pub(crate) enum JobNews {
+    Spawned(u64, Result<Child, String>),
+    Unarchived(u64, io::Result<holdfast_archive::Unpacked>),
+    Unpacked(u64, Vec<(Stream, Log)>, Result<(), TransferError>),
+}
 
 pub(crate) enum News {
     Ledger(Era, holdfast_coordinators::Event),

@@ -14,9 +14,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 
 use crate::child::{Child, Invocation};
-use crate::inbox::{News, Post};
 use crate::installation::Installation;
-use crate::job::JobNews;
+use crate::mailbox::{JobNews, News, Post};
 use crate::runnable::Runnable;
 use crate::staging::Stock;
 

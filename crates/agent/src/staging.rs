@@ -14,7 +14,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use crate::inbox::{News, Post};
+use crate::mailbox::{News, Post};
 
 const ASKING_TIME: Duration = Duration::from_secs(5);
 /// How long to look for a machine that has a file.

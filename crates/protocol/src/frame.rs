@@ -7,7 +7,7 @@ use crate::event::Event;
 use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::journal::{Journal, Piece};
-use crate::lineage::{Era, Lineage};
+use crate::lineage::Lineage;
 use crate::manifest::{Manifest, Parcel};
 use crate::pool::Decree;
 

@@ -94,3 +94,29 @@ pub type Generation = Stamp;
 
 /// Counts the batches of outcomes that one machine sends to its holders, from 1.
 pub type Batch = u64;
+
+/// One set of coordinators, and so one continuation of the ledger. Of two in one pool, the greater stands.
+/// A pool on the embedded store has only the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era {
+    /// Drawn when the pool is founded.
+    pub pool: u32,
+    /// 1 at the founding, and one more at each rebuilding.
+    pub number: u32,
+    /// Decides between two rebuildings that did not know of each other.
+    pub lot: u32,
+}
+
+impl Era {
+    /// The era that follows this one, or the first of a new pool.
+    pub fn next(self, random: u64) -> Era {
+        let pool = if self.number == 0 { (random >> 32) as u32 } else { self.pool };
+        Era { pool, number: self.number + 1, lot: random as u32 }
+    }
+}
+
+impl fmt::Display for Era {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:08x}-{}-{:08x}", self.pool, self.number, self.lot)
+    }
+}

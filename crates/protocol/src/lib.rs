@@ -39,5 +39,5 @@ mod tenant;
 pub use annals::{Annals, DECREES_KEPT};
 pub use ids::*;
 pub use launcher::{Errand, Launcher};
-pub use lineage::{Era, Kinship, Lineage};
+pub use lineage::{Kinship, Lineage};
 pub use machine::{Machine, Standing};

@@ -7,7 +7,7 @@ use crate::annals::{Annals, DECREES_KEPT, remember};
 use crate::frame::{Frame, JobFrame, Packet};
 use crate::host::Network;
 use crate::ids::*;
-use crate::lineage::{Era, Kinship, Lineage};
+use crate::lineage::{Kinship, Lineage};
 use crate::marks::mark;
 use crate::pool::{Change, Decree, Pool};
 

@@ -5,10 +5,10 @@ mod processes;
 mod storage;
 mod tapes;
 
-pub(crate) use process::{Dying, ProcessToken};
+pub(crate) use process::ProcessToken;
 pub(crate) use storage::{name as parcel_name, parse_parcel};
 
-use holdfast_protocol::host::{Report, TransferError};
+use holdfast_protocol::host::Report;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Rank, Stream};
@@ -23,19 +23,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::child::Child;
-use crate::host::Services;
+use crate::log::Log;
+use crate::mailbox::JobNews;
 use crate::runnable::Runnable;
+use crate::services::Services;
 use process::Process;
 use storage::Fetch;
-use tapes::{Inbox, Log};
-
-/// What other threads have done for a job. Each carries the serial that it was asked with.
-pub(crate) enum JobNews {
-    Spawned(u64, Result<Child, String>),
-    Unarchived(u64, io::Result<holdfast_archive::Unpacked>),
-    Unpacked(u64, Vec<(Stream, Log)>, Result<(), TransferError>),
-}
+use tapes::Inbox;
 
 pub(crate) struct Job {
     id: JobId,

@@ -12,8 +12,8 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 
-use crate::child::Child;
-use crate::host::Services;
+use crate::child::{Child, Dying, signal_group};
+use crate::services::Services;
 
 /// How much of the end of stderr is kept, to show with a crash.
 const LAST_WORDS: usize = 2048;
@@ -36,24 +36,6 @@ impl ProcessToken {
 
     pub fn token(self) -> Token {
         Token((self.job.0 as usize) << 32 | self.rank.0 as usize)
-    }
-}
-
-fn signal_group(child: &Child, signal: Signal) {
-    let _ = rustix::process::kill_process_group(child.pid, signal);
-}
-
-/// A process that has been killed, with all that it started.
-pub(crate) struct Dying(Child);
-
-impl Dying {
-    pub fn kill(child: Child) -> Dying {
-        signal_group(&child, Signal::KILL);
-        Dying(child)
-    }
-
-    pub fn is_gone(&mut self) -> bool {
-        !matches!(self.0.try_wait(), Ok(None))
     }
 }
 

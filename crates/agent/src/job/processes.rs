@@ -15,9 +15,10 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::Job;
-use super::process::{Channel, Dying, Process, ProcessToken, State};
-use super::tapes::{Log, made};
-use crate::child::Child;
+use super::process::{Channel, Process, ProcessToken, State};
+use super::tapes::made;
+use crate::child::{Child, Dying};
+use crate::log::Log;
 use crate::spawner::Spawn;
 
 /// The lanes that the agent writes for a rank.

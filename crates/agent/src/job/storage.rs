@@ -15,10 +15,11 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 
-use super::tapes::{Log, made};
-use super::{Job, JobNews};
+use super::Job;
+use super::tapes::made;
 use crate::data_dir::{pack_records, records_file};
-use crate::inbox::News;
+use crate::log::Log;
+use crate::mailbox::{JobNews, News};
 
 /// A checkpoint on its way into memory.
 pub(super) struct Fetch {

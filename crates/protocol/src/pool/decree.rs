@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use crate::hearsay::Rumour;
 use crate::ids::*;
-use crate::lineage::Era;
 
 /// What an agent says of its machine.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

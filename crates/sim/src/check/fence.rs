@@ -7,8 +7,7 @@ use holdfast_protocol::frame::{JobFrame, Reply};
 use holdfast_protocol::{Epoch, JobId, Rank, Stream, View};
 use rustc_hash::FxHashMap;
 
-use super::{Sight, Verdict};
-use crate::world::SiteId;
+use super::{Sight, SiteId, Verdict};
 
 #[derive(Default)]
 pub(super) struct Fence {

@@ -20,7 +20,9 @@ use rustc_hash::FxHashMap;
 
 use crate::program::Toy;
 use crate::scenario::JobPlan;
-use crate::world::SiteId;
+
+/// The place of an agent or launcher in the simulated world, which stays the same through its restarts.
+pub(crate) type SiteId = usize;
 
 /// What a run must keep to. The first six are the design's promises, in its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -4,8 +4,7 @@ use holdfast_protocol::frame::{JobFrame, Reply};
 use rustc_hash::FxHashSet;
 
 use super::saved::Saved;
-use super::{Sight, Verdict};
-use crate::world::SiteId;
+use super::{Sight, SiteId, Verdict};
 
 #[derive(Default)]
 pub(super) struct Returned {

@@ -8,8 +8,7 @@ use holdfast_protocol::pool::{Decree, JobDecree, Protect};
 use holdfast_protocol::{CheckpointId, Epoch, JobId, MachineId, Rank, View};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Sight, Verdict};
-use crate::world::SiteId;
+use super::{Sight, SiteId, Verdict};
 
 /// A rank's newest process.
 struct Newest {

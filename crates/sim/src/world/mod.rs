@@ -17,16 +17,13 @@ use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use crate::check::{Checkers, Promise, Sight, Violation};
+use crate::check::{Checkers, Promise, Sight, SiteId, Violation};
 use crate::disk::Disk;
 use crate::host::{Blob, Body};
 use crate::scenario::{Fault, Scenario, When};
 use launcher::Console;
 use ledger::Ledger;
 use links::{Cut, Links};
-
-/// An index into [`World::sites`].
-pub(crate) type SiteId = usize;
 
 /// How a run went.
 #[derive(Debug, Default)]
