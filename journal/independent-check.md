@@ -226,7 +226,7 @@ only in the simulator, where their four scripted tests pass at 189a6e0.
    tested: the holder's disk cannot be written within 5 s, or the rank had run on with no other holder. `docs/promises.md` names both.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
-and 15); and `resumed` is announced just before a job stops for want of copies.
+and 15); and `resumed` was announced just before a job stopped for want of copies. Both were mended in e1e5885.
 
 The checker itself was wrong twice. It objected to the restoring of ranks that it had killed on purpose, and is now told
 which. And it was once given, by hand, an outage for a job that had no minimum of machines.
