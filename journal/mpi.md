@@ -36,12 +36,17 @@ An unmatched send to another rank, cancelled and then tested for a second while 
 | --- | --- | --- | --- |
 | MPICH 4.0.2, `Isend` of 1 byte | yes | no | yes |
 | MPICH 4.0.2, `Isend` of 1 MB, `Issend` of either | no | | yes |
-| Holdfast, all four | yes | no | yes |
+| Holdfast, `Isend` of either | yes | no | yes |
+| Holdfast, `Issend` | yes | yes | no |
 
-Calling a message back needs its receiver to say that it has not matched it, so the wait would no longer be local, and
-with lazy pulling the receiver may never read that port. MPICH marks its own tests of this as expected failures, and
-MPI-4 deprecates it. We keep the two guarantees of MPI-3.1 and give up the third: that a synchronous send which was
-not cancelled has been matched.
+MPI-3.1 asks that either the cancellation or the send succeeds, that a synchronous send succeeds only once it is matched,
+and that the wait which follows is local. Only the receiver knows whether it has matched, so one of these must give.
+
+At first the second gave: a cancelled `Issend` counted as sent, at once. That can be a wrong answer, where the third is only
+a late one. My reason had been that with lazy pulling the receiver may never read the message's port. It need not: the
+recall goes on the `Ack` lane, which carries nothing unasked otherwise and so can always be served, and tokens count up, so
+the receiver can tell a message that is still on its way and drop it later (`mpi/src/synchronous.rs`). A program that
+cancels no send records no more outcomes than before. The wait needs the receiver to be in some MPI call that waits or tests.
 
 ## Communicators without agreement
 

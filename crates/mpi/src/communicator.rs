@@ -9,8 +9,8 @@ use crate::errhandler::{ERRORS_ARE_FATAL, Errhandler};
 use crate::error::{Result, ensure, error};
 use crate::group::Members;
 use crate::handles::{self, Global, Handle, object};
+use crate::header::{Context, Header, Pattern};
 use crate::info::Hints;
-use crate::matching::{Context, Header, Pattern};
 use crate::topology::Topology;
 
 /// Names a communicator on all of its ranks: the world rank that minted the name, and that rank's serial number.

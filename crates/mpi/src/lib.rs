@@ -12,6 +12,7 @@
 //! | `request`, `collective`, `creation` | Requests; collective algorithms; agreeing on new communicators |
 //! | `communicator`, `topology`, `group`, `errhandler`, `info` | MPI's objects |
 //! | `progress`, `matching` | Which port to read next; which receive takes which message |
+//! | `synchronous`, `header` | How a synchronous send ends; what messages and receives say of themselves |
 //! | `reduction`, `buffer`, `datatype`, `attributes` | The program's memory and how to walk and combine it |
 //! | `handles`, `error`, `abi` | Integer handles, error classes, MPICH's constants |
 
@@ -27,9 +28,11 @@ mod errhandler;
 mod error;
 mod group;
 mod handles;
+mod header;
 mod info;
 mod matching;
 mod progress;
 mod reduction;
 mod request;
+mod synchronous;
 mod topology;

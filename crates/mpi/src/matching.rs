@@ -6,63 +6,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_rank::{self as runtime, Envelope, Lane, Port};
+use holdfast_rank::{self as runtime, Lane, Port};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
 
 use crate::buffer::Buffer;
 use crate::error::{Error, error};
-
-/// Keeps the traffic of one communicator apart from all other. It fills the envelope's `context` and `source`; the
-/// sender is known from the port.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Context(pub u64);
-
-/// What a receive or probe accepts. Peers are world ranks, and `None` is a wildcard.
-#[derive(Clone, Copy)]
-pub struct Pattern {
-    pub context: Context,
-    pub peer: Option<u32>,
-    pub tag: Option<i32>,
-}
-
-impl Pattern {
-    /// Queues are kept by peer, so the peer is not compared.
-    fn accepts(&self, header: &Header) -> bool {
-        self.context == header.context && self.tag.is_none_or(|tag| tag == header.tag)
-    }
-
-    fn overlaps(&self, other: &Pattern) -> bool {
-        self.context == other.context && self.tag.zip(other.tag).is_none_or(|(this, that)| this == that)
-    }
-}
-
-#[derive(Clone, Copy)]
-pub struct Header {
-    pub context: Context,
-    /// The other end: the receiver of a message going out, and the sender of one coming in.
-    pub peer: u32,
-    pub tag: i32,
-    pub bytes: usize,
-    /// Not zero if the sender waits to hear that the message was matched.
-    token: u32,
-}
-
-impl Header {
-    pub fn new(context: Context, peer: u32, tag: i32, bytes: usize) -> Header {
-        Header { context, peer, tag, bytes, token: 0 }
-    }
-
-    fn envelope(&self) -> Envelope {
-        let (context, source) = (self.context.0 as u32, (self.context.0 >> 32) as i32);
-        Envelope { context, source, tag: self.tag, token: self.token, length: self.bytes as u64 }
-    }
-
-    fn of(peer: u32, envelope: Envelope) -> Header {
-        let context = Context(u64::from(envelope.source as u32) << 32 | u64::from(envelope.context));
-        Header { context, peer, tag: envelope.tag, bytes: envelope.length as usize, token: envelope.token }
-    }
-}
+use crate::header::{Header, Pattern};
+use crate::synchronous::{Signal, Tokens};
 
 /// A message that was taken from its port before a receive wanted it.
 pub struct Message {
@@ -126,9 +77,10 @@ pub struct Matcher {
     named: FxHashMap<u32, VecDeque<Posted>>,
     wildcards: VecDeque<Posted>,
     unexpected: BTreeMap<u32, VecDeque<Message>>,
-    /// Synchronous sends by peer and token. The ticket is gone if the send was let go.
-    unacknowledged: BTreeMap<(u32, u32), Option<Ticket>>,
-    /// Orders postings and arrivals, and makes tokens.
+    /// Synchronous sends by peer and token.
+    unacknowledged: BTreeMap<(u32, u32), Ticket>,
+    tokens: Tokens,
+    /// Orders postings and arrivals.
     clock: u64,
     staging: Vec<u8>,
 }
@@ -142,6 +94,7 @@ impl Matcher {
             wildcards: VecDeque::new(),
             unexpected: BTreeMap::new(),
             unacknowledged: BTreeMap::new(),
+            tokens: Tokens::new(),
             clock: 0,
             staging: Vec::new(),
         }
@@ -220,9 +173,9 @@ impl Matcher {
 
     /// The ticket is done when a receive has matched the message.
     pub fn send_synchronously(&mut self, header: Header, data: &Buffer) -> Ticket {
-        let token = (self.tick() % u64::from(u32::MAX)) as u32 + 1;
+        let token = self.tokens.issue(header.peer);
         let ticket = self.open(State::Unacknowledged(header.peer, token));
-        self.unacknowledged.insert((header.peer, token), Some(ticket));
+        self.unacknowledged.insert((header.peer, token), ticket);
         self.send(Header { token, ..header }, data);
         ticket
     }
@@ -243,24 +196,14 @@ impl Matcher {
         self.open(State::Done(receipt))
     }
 
-    /// Withdraws a receive that has not matched. A message to another rank cannot be called back, so such a
-    /// synchronous send only stops waiting, and counts as sent.
+    /// Withdraws a receive that has not matched. A synchronous send goes on until its receiver has answered the recall.
     pub fn cancel(&mut self, ticket: Ticket) {
         match self.operations[ticket.0].state {
             State::Receiving(posted, _) => {
                 self.queue_of(posted.pattern).retain(|other| other.ticket != ticket);
                 self.complete(ticket, Receipt { cancelled: true, ..Receipt::default() });
             }
-            State::Unacknowledged(peer, token) if peer == self.me => {
-                self.unacknowledged.remove(&(peer, token));
-                self.unexpected.entry(peer).or_default().retain(|message| message.header.token != token);
-                self.unexpected.retain(|_, queue| !queue.is_empty());
-                self.complete(ticket, Receipt { cancelled: true, ..Receipt::default() });
-            }
-            State::Unacknowledged(peer, token) => {
-                self.unacknowledged.insert((peer, token), None);
-                self.complete(ticket, Receipt::default());
-            }
+            State::Unacknowledged(peer, token) => self.signal(peer, Signal::Recall, token),
             State::Running | State::Done(_) => {}
         }
     }
@@ -291,6 +234,16 @@ impl Matcher {
 
     pub fn take_unexpected(&mut self, pattern: Pattern) -> Option<Message> {
         let (peer, place) = self.find_unexpected(pattern)?;
+        self.remove_unexpected(peer, place)
+    }
+
+    /// True if there was such a message.
+    fn drop_unexpected(&mut self, peer: u32, token: u32) -> bool {
+        let place = self.unexpected.get(&peer).and_then(|queue| queue.iter().position(|it| it.header.token == token));
+        place.and_then(|place| self.remove_unexpected(peer, place)).is_some()
+    }
+
+    fn remove_unexpected(&mut self, peer: u32, place: usize) -> Option<Message> {
         let queue = self.unexpected.get_mut(&peer)?;
         let message = queue.remove(place);
         if queue.is_empty() {
@@ -317,10 +270,11 @@ impl Matcher {
 
     /// Takes the next message from a port that has one.
     pub fn deliver(&mut self, port: Port) {
-        let header = Header::of(port.peer, runtime::next(port));
         if port.lane == Lane::Ack {
-            return self.acknowledged(port.peer, header.tag as u32);
+            let (signal, token) = Signal::of(runtime::next(port));
+            return self.handle_signal(port.peer, signal, token);
         }
+        let Some(header) = self.next_header(port) else { return };
         match self.take_posted(&header) {
             Some((ticket, Some(buffer))) => {
                 self.read_into(port, &header, &buffer);
@@ -340,13 +294,24 @@ impl Matcher {
     /// As [`Matcher::deliver`], for a receive that is [`Matcher::uncontested`]. Gives a receipt if it matched.
     #[inline]
     pub fn deliver_to(&mut self, port: Port, pattern: Pattern, buffer: &Buffer) -> Option<Receipt> {
-        let header = Header::of(port.peer, runtime::next(port));
+        let header = self.next_header(port)?;
         if !pattern.accepts(&header) {
             self.place(header, read_payload(port, header.bytes), None);
             return None;
         }
         self.read_into(port, &header, buffer);
         Some(receipt_for(header, buffer))
+    }
+
+    /// None for a message that has been withdrawn, which is passed over.
+    #[inline]
+    fn next_header(&mut self, port: Port) -> Option<Header> {
+        let header = Header::of(port.peer, runtime::next(port));
+        if self.tokens.admit(port.peer, header.token) {
+            return Some(header);
+        }
+        read_payload(port, header.bytes);
+        None
     }
 
     #[inline]
@@ -360,6 +325,7 @@ impl Matcher {
     }
 
     fn arrive_from_self(&mut self, header: Header, payload: Vec<u8>) {
+        assert!(self.tokens.admit(self.me, header.token), "a rank cannot recall what it has yet to send");
         let posted = self.take_posted(&header);
         self.place(header, payload, posted);
     }
@@ -384,30 +350,37 @@ impl Matcher {
 
     #[inline]
     fn acknowledge(&mut self, header: &Header) {
-        match header.token {
-            0 => {}
-            token if header.peer == self.me => self.acknowledged(self.me, token),
-            // The token goes back in the tag, since an envelope with a token asks for an answer.
-            token => {
-                let envelope = Envelope { tag: token as i32, ..Envelope::default() };
-                runtime::send(Port { peer: header.peer, lane: Lane::Ack }, envelope, &[]);
+        if header.token != 0 {
+            self.signal(header.peer, Signal::Matched, header.token);
+        }
+    }
+
+    fn signal(&mut self, peer: u32, signal: Signal, token: u32) {
+        if peer == self.me {
+            return self.handle_signal(peer, signal, token);
+        }
+        runtime::send(Port { peer, lane: Lane::Ack }, signal.envelope(token), &[]);
+    }
+
+    fn handle_signal(&mut self, peer: u32, signal: Signal, token: u32) {
+        if let Signal::Recall = signal {
+            // Any other message has been matched, and its sender hears that instead.
+            if self.drop_unexpected(peer, token) || self.tokens.withdraw(peer, token) {
+                self.signal(peer, Signal::Withdrawn, token);
             }
+            return;
         }
+        let ticket = self.unacknowledged.remove(&(peer, token)).expect("a synchronous send is answered once");
+        self.complete(ticket, Receipt { cancelled: matches!(signal, Signal::Withdrawn), ..Receipt::default() });
     }
 
-    fn acknowledged(&mut self, peer: u32, token: u32) {
-        if let Some(ticket) = self.unacknowledged.remove(&(peer, token)).expect("an ack answers a synchronous send") {
-            self.complete(ticket, Receipt::default());
-        }
-    }
-
-    /// Whether an unfinished operation could use a message from this port.
+    /// Whether an unfinished operation, this rank's or the peer's, could use a message from this port.
     pub fn expects(&self, port: Port) -> bool {
         match port.lane {
             Lane::Data => {
                 !self.wildcards.is_empty() || self.named.get(&port.peer).is_some_and(|queue| !queue.is_empty())
             }
-            Lane::Ack => self.unacknowledged.range((port.peer, 0)..=(port.peer, u32::MAX)).next().is_some(),
+            Lane::Ack => true,
             _ => false,
         }
     }

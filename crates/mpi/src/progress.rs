@@ -16,7 +16,8 @@ use holdfast_rank::{self as runtime, Lane, Port};
 use crate::buffer::Buffer;
 use crate::error::Result;
 use crate::handles::Global;
-use crate::matching::{Matcher, Need, Pattern, Receipt, Ticket};
+use crate::header::Pattern;
+use crate::matching::{Matcher, Need, Receipt, Ticket};
 
 static MATCHER: Global<RefCell<Matcher>> = Global::new(RefCell::new(Matcher::new()));
 static TASKS: Global<RefCell<Vec<Task>>> = Global::new(RefCell::new(Vec::new()));

@@ -10,7 +10,8 @@ use crate::buffer::Buffer;
 use crate::communicator::Comm;
 use crate::error::{Error, Result, ensure, error};
 use crate::handles::{Global, Object};
-use crate::matching::{Pattern, Receipt, Ticket};
+use crate::header::Pattern;
+use crate::matching::{Receipt, Ticket};
 use crate::progress::{self, matcher};
 
 /// The one request that all eager sends share, since they are complete when they start.

@@ -62,6 +62,18 @@ fn synchronous_sends_probes_tests_and_cancels_replay_as_they_first_happened() {
     assert!(report.lines().zip(1..).all(|(line, number)| line == format!("{number}: 0 disputes")), "{report}");
 }
 
+#[test]
+fn a_cancelled_synchronous_send_is_either_matched_or_withdrawn() {
+    let mut stage = Stage::new();
+    let program = build(&stage.pool.site, "mpicc.mpich", "tests/programs/recalls.c", "");
+    let mut job = stage.lose_machines(8, &program);
+    job.until_printed(3);
+    fs::write(stage.pool.site.path("work/enough"), "").expect("the folder is ours");
+    let report = stage.finish(job).stdout;
+    assert!(report.lines().zip(1..).all(|(line, number)| line == format!("{number}: 0 errors")), "{report}");
+    assert_eq!(stage.undisturbed(1, &program), "1: 0 errors\n");
+}
+
 fn symbols(library: &Path, which: &str) -> BTreeSet<String> {
     let names = output(Command::new("nm").args(["--dynamic", "--format=just-symbols", which]).arg(library));
     names.lines().map(String::from).collect()

@@ -13,7 +13,8 @@ use crate::buffer::Buffer;
 use crate::communicator::Comm;
 use crate::error::{Result, ensure, error};
 use crate::handles::Global;
-use crate::matching::{Header, Message, Pattern};
+use crate::header::{Header, Pattern};
+use crate::matching::Message;
 use crate::progress::{self, matcher};
 use crate::request::{self, Outcome, Work};
 

@@ -15,7 +15,8 @@ use crate::buffer::Buffer;
 use crate::communicator::{Comm, Traffic};
 use crate::error::{Error, Result};
 use crate::group::Members;
-use crate::matching::{Context, Header, Pattern, Receipt, truncation};
+use crate::header::{Context, Header, Pattern};
+use crate::matching::{Receipt, truncation};
 use crate::progress::{finished, matcher};
 
 /// One collective call on this rank.

@@ -1,0 +1,55 @@
+//! What a message says of itself, and what a receive asks of it.
+
+use holdfast_rank::Envelope;
+
+/// Keeps the traffic of one communicator apart from all other. It fills the envelope's `context` and `source`; the
+/// sender is known from the port.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Context(pub u64);
+
+/// What a receive or probe accepts. Peers are world ranks, and `None` is a wildcard.
+#[derive(Clone, Copy)]
+pub struct Pattern {
+    pub context: Context,
+    pub peer: Option<u32>,
+    pub tag: Option<i32>,
+}
+
+impl Pattern {
+    /// Queues are kept by peer, so the peer is not compared.
+    pub fn accepts(&self, header: &Header) -> bool {
+        self.context == header.context && self.tag.is_none_or(|tag| tag == header.tag)
+    }
+
+    pub fn overlaps(&self, other: &Pattern) -> bool {
+        self.context == other.context && self.tag.zip(other.tag).is_none_or(|(this, that)| this == that)
+    }
+}
+
+/// What is known of a message apart from its bytes.
+#[derive(Clone, Copy)]
+pub struct Header {
+    pub context: Context,
+    /// The other end: the receiver of a message going out, and the sender of one coming in.
+    pub peer: u32,
+    pub tag: i32,
+    pub bytes: usize,
+    /// Not zero if the sender waits to hear that the message was matched.
+    pub token: u32,
+}
+
+impl Header {
+    pub fn new(context: Context, peer: u32, tag: i32, bytes: usize) -> Header {
+        Header { context, peer, tag, bytes, token: 0 }
+    }
+
+    pub fn envelope(&self) -> Envelope {
+        let (context, source) = (self.context.0 as u32, (self.context.0 >> 32) as i32);
+        Envelope { context, source, tag: self.tag, token: self.token, length: self.bytes as u64 }
+    }
+
+    pub fn of(peer: u32, envelope: Envelope) -> Header {
+        let context = Context(u64::from(envelope.source as u32) << 32 | u64::from(envelope.context));
+        Header { context, peer, tag: envelope.tag, bytes: envelope.length as usize, token: envelope.token }
+    }
+}
