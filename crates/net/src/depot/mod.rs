@@ -27,13 +27,14 @@ use self::parcel::Parcel;
 pub use self::parcel::Source;
 use self::protocol::Order;
 use self::puller::{Remote, Supply};
-use self::server::Turnstile;
+use self::server::Turnstiles;
 use self::shelf::{Draft, NAME_MAX, Shelf};
 use crate::channel::BulkStream;
 use crate::handshake::{Key, Kind};
 use crate::worker::{self, lock};
 
 /// Pulls that are not urgent and run at once: in all, and from one origin, so that a dead one cannot hold up the rest.
+/// Pressed pulls are counted apart, since the others may be standing still.
 const PULLING_MAX: usize = 4;
 const PULLING_PER_ORIGIN_MAX: usize = 2;
 
@@ -48,7 +49,7 @@ struct Shared {
     key: Key,
     encrypted: AtomicBool,
     shelf: Shelf,
-    turnstile: Turnstile,
+    turnstiles: Turnstiles,
     right_of_way: RightOfWay,
     /// Never held across I/O, since the event loop takes it.
     state: Mutex<State>,
@@ -96,7 +97,7 @@ impl Depot {
             key: Key::new(secret),
             encrypted: AtomicBool::new(true),
             shelf,
-            turnstile: Turnstile::default(),
+            turnstiles: Turnstiles::default(),
             right_of_way: RightOfWay::new(),
             state: Mutex::new(State { stored, ..State::default() }),
             naming: Mutex::default(),
@@ -137,6 +138,7 @@ impl Depot {
     }
 
     /// Has the transfers that are not urgent stand still for a moment, and leave disks and the network to those that are.
+    /// One that was asked for 20 s ago no longer does.
     pub fn give_way(&self) {
         self.0.right_of_way.grant();
     }
@@ -146,6 +148,8 @@ impl Depot {
         let state = lock(&self.0.state);
         let pulls = state.waiting.iter().chain(&state.running).filter(|pull| pull.name == name);
         pulls.for_each(|pull| pull.pressed.store(true, Ordering::Relaxed));
+        drop(state);
+        self.0.start_pulls();
     }
 
     /// Ends every pull of `name` without a report. One that had just finished is still reported.
@@ -180,7 +184,7 @@ impl Depot {
         let shared = self.0.clone();
         // Any failure closes the connection, which tells the puller.
         let _ = worker::spawn("depot-serve", move || {
-            let _ = server::serve(&mut stream.0, &shared.turnstile, &shared.right_of_way, |name| shared.find(name));
+            let _ = server::serve(&mut stream.0, &shared.turnstiles, &shared.right_of_way, |name| shared.find(name));
         });
     }
 }
@@ -205,12 +209,13 @@ impl State {
 
     /// Moves the first pull that may start to `running`.
     fn next_pull(&mut self) -> Option<Arc<Pull>> {
-        let polite = || self.running.iter().filter(|pull| !pull.urgent);
-        let has_room = |from: &Origin| polite().filter(|pull| pull.from == *from).count() < PULLING_PER_ORIGIN_MAX;
-        let full = polite().count() >= PULLING_MAX;
-        let startable =
-            self.waiting.iter().enumerate().filter(|(_, pull)| pull.urgent || (!full && has_room(&pull.from)));
-        let (index, _) = startable.min_by_key(|(_, pull)| !pull.pressed.load(Ordering::Relaxed))?;
+        let has_room = |pull: &Pull| {
+            let rivals = || self.running.iter().filter(|it| !it.urgent && (it.is_pressed() || !pull.is_pressed()));
+            rivals().count() < PULLING_MAX
+                && rivals().filter(|it| it.from == pull.from).count() < PULLING_PER_ORIGIN_MAX
+        };
+        let startable = self.waiting.iter().enumerate().filter(|(_, pull)| pull.urgent || has_room(pull));
+        let (index, _) = startable.min_by_key(|(_, pull)| !pull.is_pressed())?;
         self.running.push(self.waiting.remove(index));
         self.running.last().cloned()
     }
@@ -276,11 +281,12 @@ impl Shared {
 
     fn drain(&self, pull: &Pull, supply: &mut Supply, sink: &File) -> Result<u64, PullError> {
         let polite_until = pace::polite_until(pull.urgent, pull.asked.elapsed(), supply.length());
-        let can_wait = pace::can_wait(pull.urgent, supply.length());
+        let length = supply.length();
         supply.drain(&pull.name, (sink, pull.into), polite_until, || {
             // The server gives up on a puller that takes nothing for long.
             let until = Instant::now() + server::PATIENCE / 4;
-            let gives_way = || can_wait && !pull.pressed.load(Ordering::Relaxed) && Instant::now() < until;
+            let can_wait = || pace::can_wait(pull.urgent, pull.asked.elapsed(), length);
+            let gives_way = || can_wait() && !pull.is_pressed() && Instant::now() < until;
             while gives_way() && self.right_of_way.wait() {}
             puller::check(&pull.cancelled)
         })
@@ -348,6 +354,10 @@ impl Shared {
 }
 
 impl Pull {
+    fn is_pressed(&self) -> bool {
+        self.pressed.load(Ordering::Relaxed)
+    }
+
     fn outcome(&self, result: Result<Delivery, PullError>) -> Pulled {
         Pulled { name: self.name.clone(), into: self.into, result }
     }

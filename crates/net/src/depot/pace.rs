@@ -23,6 +23,9 @@ const BULK_SERVICE: u8 = 0x08;
 /// About how long it takes to fetch a lost machine's checkpoints, if nothing else is using a disk that holders share.
 const GIVE_WAY_FOR: Duration = Duration::from_millis(400);
 
+/// A transfer of this age gives way no more, so that no replay, however slow, keeps other ranks from being saved.
+const WAIT_MAX: Duration = Duration::from_secs(20);
+
 /// A moment in which only urgent transfers run. It takes no lock, which a thread on idle time could hold for long.
 pub(super) struct RightOfWay {
     origin: Instant,
@@ -46,14 +49,14 @@ impl RightOfWay {
     }
 }
 
-pub(super) fn can_wait(urgent: bool, length: u64) -> bool {
-    !urgent && length >= TRIFLE
+pub(super) fn can_wait(urgent: bool, age: Duration, length: u64) -> bool {
+    !urgent && length >= TRIFLE && age < WAIT_MAX
 }
 
 /// Until when a transfer runs at low priority.
 pub(super) fn polite_until(urgent: bool, age: Duration, length: u64) -> Instant {
     let allowance = POLITE_FOR + Duration::from_secs_f64(length as f64 / POLITE_RATE);
-    Instant::now() + if can_wait(urgent, length) { allowance.saturating_sub(age) } else { Duration::ZERO }
+    Instant::now() + if can_wait(urgent, age, length) { allowance.saturating_sub(age) } else { Duration::ZERO }
 }
 
 /// Caps the bytes in flight, since TCP would otherwise fill the narrowest queue on the path. Both are only hints.

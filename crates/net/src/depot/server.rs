@@ -20,9 +20,16 @@ const SERVING_MAX: usize = 4;
 /// How long a puller may take nothing. It is longer than the puller's own patience, as it covers the puller's disk.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
+/// Whoever wants a stored parcel is short of a copy, and must not queue behind transfers that give way.
+#[derive(Default)]
+pub(super) struct Turnstiles {
+    published: Turnstile,
+    stored: Turnstile,
+}
+
 /// Lets a few transfers run at a time, in order of arrival.
 #[derive(Default)]
-pub(super) struct Turnstile {
+struct Turnstile {
     /// The last ticket given out, and those present. The first `SERVING_MAX` run.
     line: Mutex<(u64, VecDeque<u64>)>,
     moved: Condvar,
@@ -61,7 +68,7 @@ impl Drop for Ticket<'_> {
 /// Serves one order. A failure needs no report: the puller sees it too.
 pub(super) fn serve(
     stream: &mut Channel<TcpStream>,
-    turnstile: &Turnstile,
+    turnstiles: &Turnstiles,
     right_of_way: &RightOfWay,
     find: impl FnOnce(&str) -> Result<Arc<Parcel>, PullError>,
 ) -> io::Result<()> {
@@ -76,6 +83,8 @@ pub(super) fn serve(
         Err(PullError::Corrupt) => return Answer::Corrupt.write(stream),
         Err(other) => return Err(io::Error::other(other)),
     };
+    let age = || order.age + arrived.elapsed();
+    let turnstile = if parcel.is_stored() { &turnstiles.stored } else { &turnstiles.published };
     let _turn = if order.urgent { None } else { Some(turnstile.enter(stream)?) };
     if !order.urgent {
         pace::limit_queueing(&stream.stream);
@@ -84,12 +93,11 @@ pub(super) fn serve(
 
     let mut checksum = Checksum::new(&order.name);
     let (mut offset, mut buffer) = (0, Aligned::new(parcel.length.min(STEP as u64) as usize));
-    worker::repeat(pace::polite_until(order.urgent, order.age + arrived.elapsed(), parcel.length), || {
+    worker::repeat(pace::polite_until(order.urgent, age(), parcel.length), || {
         if offset == parcel.length || parcel.is_withdrawn() {
             return Ok(false);
         }
-        // Whoever wants a stored parcel is short of a copy.
-        if pace::can_wait(order.urgent, parcel.length) && !parcel.is_stored() && right_of_way.wait() {
+        if pace::can_wait(order.urgent, age(), parcel.length) && !parcel.is_stored() && right_of_way.wait() {
             return Answer::Queued.write(stream).map(|()| true);
         }
         let length = (parcel.length - offset).min(STEP as u64) as usize;

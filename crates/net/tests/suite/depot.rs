@@ -216,6 +216,29 @@ fn a_holder_that_gives_way_still_repairs_at_once() {
 }
 
 #[test]
+fn a_repair_passes_the_pulls_that_its_server_holds_back() {
+    let (owner, holder, other) = (Machine::new(), Machine::new(), Machine::new());
+    owner.publish("image", &noise(1, 8 * MB));
+    owner.store("copy", &noise(2, 2 * MB));
+    let until = Instant::now() + Duration::from_secs(10);
+    let giving_way_until = |condition: &mut dyn FnMut() -> bool| {
+        wait_until(|| {
+            owner.depot.give_way();
+            assert!(Instant::now() < until, "the repair waits for them");
+            condition()
+        })
+    };
+    giving_way_until(&mut || true);
+    for puller in [&holder, &holder, &other, &other] {
+        puller.depot.pull("image", owner.origin(), Place::Disk, false);
+    }
+    giving_way_until(&mut || holder.files() + other.files() == 4);
+    holder.depot.pull("copy", owner.origin(), Place::Disk, false);
+    holder.depot.press("copy");
+    giving_way_until(&mut || holder.depot.stored().contains(&"copy".to_owned()));
+}
+
+#[test]
 fn a_busy_server_queues_pulls_past_their_patience_but_serves_urgent_ones_at_once() {
     let owner = Machine::new();
     owner.publish("slow", &noise(1, 600_000));
