@@ -190,7 +190,7 @@ impl Coordination {
         let why = match machine.handle_survey(&survey.lineage, survey.from, survey.decrees) {
             Kinship::Supersedes => {
                 format!(
-                    "{name} is in generation {} of the pool, which replaced the coordinators that this machine followed",
+                    "{name} is in era {} of the pool, which replaced the coordinators that this machine followed",
                     era.number
                 )
             }
@@ -281,7 +281,7 @@ impl Coordination {
         if std::mem::replace(&mut self.era, era) == era {
             return;
         }
-        tracing::info!(generation = era.number, "following new coordinators");
+        tracing::info!(era = era.number, "following new coordinators");
         self.ledger = self.opener.open(era);
         self.opener.remove_seats_but(era);
         self.history.restart();

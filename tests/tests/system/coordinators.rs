@@ -197,7 +197,7 @@ fn with_most_seats_gone_for_good_one_command_lets_the_job_go_on() {
     trial.pool.destroy(&names(&doomed));
     until_paused(&mut trial);
     let outcome = trial.pool.holdfast("rebuild", "").finish().succeeded();
-    assert!(outcome.stderr.contains("generation 2"), "{}", outcome.stderr);
+    assert!(outcome.stderr.contains("era 2"), "{}", outcome.stderr);
     trial.job.until_recovered_from(&names(&doomed));
     trial.assert_survivors_kept_their_processes();
     trial.finish();

@@ -12,7 +12,7 @@ const REBUILDING_TIME: Duration = Duration::from_secs(120);
 
 /// Start new coordinators when most of the old ones are gone for good
 ///
-/// The ledger goes on from the most that any agent knows, under a new generation of the pool. Old coordinators that
+/// The ledger goes on from the most that any agent knows, in a new era of the pool. Old coordinators that
 /// turn up later are fenced off and join as newcomers. Paused jobs resume.
 #[derive(clap::Args)]
 pub struct Rebuild {
@@ -47,7 +47,7 @@ impl Rebuild {
         let seated = sight.wait(REBUILDING_TIME, is_seated)?;
         ensure!(seated, "not all new coordinators have started; look at the log of the agent at {founder}");
         let (number, seats) = (sight.lineage.era().number, count(sight.pool.members.seats.len(), "coordinator"));
-        say(format!("the pool is in generation {number}, with {seats}"));
+        say(format!("the pool is in era {number}, with {seats}"));
         Ok(())
     }
 }

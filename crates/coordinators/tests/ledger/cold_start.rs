@@ -71,7 +71,7 @@ fn seats_that_are_behind_what_any_agent_knows_never_serve_and_can_be_rebuilt() {
     assert!(!knowing.events().contains(&Event::Serving(true)) && !ignorant.is_serving());
 
     last.erase();
-    let mut rebuilt = vec![last.boot_with(b"second generation"), Host::new().boot_with(b"second generation")];
+    let mut rebuilt = vec![last.boot_with(b"second era"), Host::new().boot_with(b"second era")];
     rebuilt[0].ledger.found_from(rebuilt[0].seat.clone(), 0, history.clone());
     announce(&rebuilt, &rebuilt);
     assert_one_log(&rebuilt);
