@@ -20,6 +20,7 @@ pub struct Installation {
 }
 
 impl Installation {
+    /// Looks beside the running program. Fails if the library or the restorer is not there.
     pub fn find() -> Result<Installation, Error> {
         let program = std::env::current_exe()?;
         let bin = program.parent().unwrap_or(&program);

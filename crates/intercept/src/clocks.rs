@@ -231,6 +231,8 @@ fn to_timeval(nanoseconds: i64) -> timeval {
     timeval { tv_sec: nanoseconds / SECOND, tv_usec: nanoseconds % SECOND / 1000 }
 }
 
+/// # Safety
+/// As for libc's.
 #[unsafe(naked)]
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_gettime(clock: clockid_t, into: *mut timespec) -> c_int {
@@ -238,6 +240,8 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, into: *mut timespec) -> c_i
     std::arch::naked_asm!("mov rdx, [rsp]", "jmp {}", sym clock_gettime_for)
 }
 
+/// # Safety
+/// `into` must be valid for writing. `caller` is only compared.
 unsafe extern "C" fn clock_gettime_for(clock: clockid_t, into: *mut timespec, caller: usize) -> c_int {
     let now = match () {
         _ if !from_program() => real_time(clock),

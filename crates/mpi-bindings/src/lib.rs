@@ -2,6 +2,10 @@
 //!
 //! An entry point takes the `Raw` form of each parameter, decodes it through `calls::arguments::Argument`, runs the
 //! function, and gives any error to the handler of the call's first communicator. Each is exported as `MPI_` and `PMPI_`.
+//!
+//! # Safety
+//! The `unsafe` blocks that are generated here only pass on the C caller's arguments. They are sound if it keeps the MPI
+//! standard's contract: each pointer is null or valid for what that call does with it, for as long as the call says.
 
 use proc_macro::TokenStream;
 use proc_macro2::TokenStream as Tokens;

@@ -41,6 +41,7 @@ pub struct Rumour {
 }
 
 impl Rumour {
+    /// The offset after its last byte.
     pub fn end(&self) -> Offset {
         self.start + self.text.len() as u64
     }

@@ -29,14 +29,19 @@ pub trait Network {
 
 /// The memory that holds one job's streams on one node: logs at their sending ends, inboxes at their receiving ends.
 pub trait Tapes {
+    /// How much has been written to the stream, from its start.
     fn log_end(&mut self, stream: Stream) -> Offset;
     /// Asks for [`Report::Wrote`] at the next write.
     fn watch_log(&mut self, stream: Stream);
+    /// These bytes have been written, and not trimmed.
     fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes;
+    /// No receiver will need the earlier bytes again.
     fn trim_log(&mut self, stream: Stream, before: Offset);
     /// The writer is gone. If the log is shared, it becomes the receiver's inbox.
     fn close_log(&mut self, stream: Stream);
+    /// Makes an empty inbox, whose first byte will have this offset.
     fn open_inbox(&mut self, stream: Stream, at: Offset);
+    /// Appends to the inbox, and wakes its reader.
     fn deliver(&mut self, stream: Stream, bytes: &[u8]);
     /// Has the receiver read the sender's log in place of its inbox. The log reaches at least as far.
     fn share(&mut self, stream: Stream);
@@ -70,6 +75,7 @@ pub trait Processes {
     fn snapshot(&mut self, rank: Rank);
     /// A hint that the rank will stand still for a while after its next snapshot, so it should choose the moment.
     fn seek_lull(&mut self, _rank: Rank) {}
+    /// Lets a rank go on after its snapshot.
     fn carry_on(&mut self, rank: Rank);
     /// Stops or lets run all processes, present and future.
     fn freeze(&mut self, frozen: bool);
@@ -78,6 +84,7 @@ pub trait Processes {
     fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64));
     /// A hint that ranks may come whose logs take this much. Fresh pages cost them more than the writing does.
     fn warm(&mut self, _bytes: u64) {}
+    /// What the job uses now.
     fn gauges(&mut self) -> Gauges;
     /// About how large the ranks' images would be, all together.
     fn state_bytes(&self) -> u64;
@@ -118,6 +125,7 @@ pub trait Storage {
     fn publish_image(&mut self, parcel: Parcel);
     /// Likewise these stretches of logs, which are not trimmed until the parcel is withdrawn.
     fn publish_owed(&mut self, parcel: Parcel, ranges: &[(Stream, Range<Offset>)]);
+    /// Stops serving a published parcel.
     fn withdraw(&mut self, parcel: Parcel);
     /// Copies a parcel to disk, durably, and from then on serves it. Answered by [`Report::Stored`].
     fn store(&mut self, parcel: Parcel, from: &MachineSpec);
@@ -147,6 +155,7 @@ impl<T: Tapes + Processes + Storage> JobHost for T {}
 
 /// All that a machine's protocol needs.
 pub trait Host: Network {
+    /// The job's part of the machine, which is made at the first call.
     fn job(&mut self, id: JobId, spec: &JobSpec) -> &mut dyn JobHost;
     /// Ends the job's processes and deletes all of it, from disk too.
     fn end_job(&mut self, id: JobId);
@@ -159,6 +168,7 @@ pub enum TransferError {
     Unreachable,
     /// The source lacks it, or has it damaged.
     Unsound,
+    /// This machine has no room for it.
     DiskFull,
     /// This machine could not run the rank anyway.
     Unfit(String),
@@ -179,28 +189,27 @@ pub struct Exit {
 pub enum Report {
     /// A log has grown, or been opened.
     Wrote(Stream),
+    /// A receiver has read as much as [`Tapes::consumed`] asked to hear of.
     Consumed(Stream),
     /// The rank waits for the file service to reply. The range is the last of its requests that followed the ones before
     /// them with no outcome or message in between; it may be empty.
     AwaitsReply(Rank, std::ops::Range<Offset>),
-    Running {
-        rank: Rank,
-        pid: u32,
-    },
+    /// The process runs, for the first time or restored.
+    Running { rank: Rank, pid: u32 },
+    /// The rank stands still until [`Processes::carry_on`].
     Snapshotted(Rank, Snapshot),
+    /// The rank has state that no image can hold. The text says which.
     CannotSnapshot(Rank, String),
     /// The process has ended by itself, and its [`Exit`] is on its exit lane.
-    Exited {
-        rank: Rank,
-        aborted: bool,
-    },
+    Exited { rank: Rank, aborted: bool },
+    /// The process has died without an exit.
     Crashed(Rank, Crash),
     /// The process could not be started after all, because this machine is unfit.
     CannotRun(Rank, String),
+    /// Answers [`Storage::store`].
     Stored(Parcel, Result<(), TransferError>),
+    /// Answers [`Storage::fetch`] and [`Storage::fetch_seed`].
     Fetched(Rank, Result<(), TransferError>),
-    Persisted {
-        ticket: u64,
-        done: bool,
-    },
+    /// Answers [`Storage::persist`]. Unless `done`, the write failed.
+    Persisted { ticket: u64, done: bool },
 }

@@ -29,19 +29,24 @@ pub struct Journal {
 /// What one copy of a journal lacks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
+    /// Replaces the copy.
     Whole(Journal),
+    /// Continues it.
     More(Journal),
 }
 
 impl Journal {
+    /// The offset of the first byte that is kept.
     pub fn start(&self) -> Offset {
         self.start
     }
 
+    /// The offset after the last byte.
     pub fn end(&self) -> Offset {
         self.start + self.bytes.len() as u64
     }
 
+    /// How far it has come.
     pub fn tip(&self) -> Mark {
         self.marks.last().copied().unwrap_or(Mark { end: self.start, ..Mark::default() })
     }
@@ -56,6 +61,7 @@ impl Journal {
         (self.start..=self.end()).contains(&offset)
     }
 
+    /// The outcomes from an offset that it [`covers`](Journal::covers).
     pub fn bytes_from(&self, offset: Offset) -> &[u8] {
         &self.bytes[(offset - self.start) as usize..]
     }
@@ -103,6 +109,7 @@ impl Journal {
         Some(Piece::More(Journal { start: tip.end, bytes: self.bytes_from(tip.end).to_vec(), marks }))
     }
 
+    /// Takes in what [`Journal::piece_after`] gave for this copy.
     pub fn extend(&mut self, piece: Piece) {
         match piece {
             Piece::More(more) if self.covers(more.start) => {

@@ -24,13 +24,10 @@ const PING: Millis = 1_000;
 
 /// What a launcher is there for.
 pub enum Errand {
+    /// Submit a new job.
     Submit(JobSpec),
     /// Submit a job that goes on from an archive. The driver's logs hold `sent`, and it wants what follows `received`.
-    Restart {
-        spec: JobSpec,
-        sent: Vec<(Stream, Range<Offset>)>,
-        received: Vec<(Stream, Offset)>,
-    },
+    Restart { spec: JobSpec, sent: Vec<(Stream, Range<Offset>)>, received: Vec<(Stream, Offset)> },
     /// Take over a running job. The driver's logs hold `sent`, and it has published up to `received`.
     Attach {
         job: JobId,
@@ -86,6 +83,7 @@ impl Launcher {
         }
     }
 
+    /// The pool, as far as this launcher has applied the ledger.
     pub fn pool(&self) -> &Pool {
         &self.node.pool
     }
@@ -105,6 +103,7 @@ impl Launcher {
         self.streams.relied_on
     }
 
+    /// The next thing to tell the user.
     pub fn next_event(&mut self) -> Option<Event> {
         self.news.ready.pop_front()
     }
@@ -120,10 +119,12 @@ impl Launcher {
         self.node.learn_from(lineage, from, decrees)
     }
 
+    /// Decrees from the ledger, the first of which has index `from`.
     pub fn handle_decrees(&mut self, from: View, decrees: Vec<Decree>) {
         self.node.learn(from, decrees);
     }
 
+    /// A packet from an agent.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
         self.node.handle_packet(from, packet, now);
     }

@@ -41,6 +41,7 @@ impl Lineage {
         self.length += 1;
     }
 
+    /// How many decrees it has counted.
     pub fn length(&self) -> View {
         self.length
     }
@@ -68,6 +69,7 @@ impl Lineage {
         }
     }
 
+    /// Whether `other` can be followed from here.
     pub fn kinship(&self, other: &Lineage) -> Kinship {
         let (ours, theirs) = (self.era(), other.era());
         match () {

@@ -51,10 +51,12 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// What it owes of a stream.
     pub fn range_of(&self, stream: Stream) -> Option<&Range<Offset>> {
         self.sent.iter().find(|(of, _)| *of == stream).map(|(_, range)| range)
     }
 
+    /// Its image and its owed log, as far as it has them.
     pub fn parcels(&self) -> impl Iterator<Item = Parcel> + use<> {
         self.image.into_iter().chain(self.owed)
     }

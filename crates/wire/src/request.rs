@@ -13,9 +13,7 @@ use crate::{Staging, decode, encode};
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// What the agent knows of the ledger, from a little before this index on.
-    Survey {
-        from: View,
-    },
+    Survey { from: View },
     /// Begin a new pool here, unless this agent knows of one.
     Found,
     /// Begin new coordinators here with all that this agent knows, unless it is in touch with a majority of the old.
@@ -24,16 +22,20 @@ pub enum Request {
     Propose(Decree),
     /// How the machine is doing.
     Vitals,
+    /// Store or serve a piece of a staged program.
     Staging(Staging),
 }
 
 /// One agent's knowledge.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Survey {
+    /// The machine's.
     pub name: String,
+    /// Which ledger it follows, and how far.
     pub lineage: Lineage,
     /// The index of the first of `decrees`.
     pub from: View,
+    /// Its latest, in order.
     pub decrees: Vec<Decree>,
     /// The fold up to the end of `decrees`, for an asker that knew nothing or less than `from`.
     pub pool: Option<Arc<Pool>>,
@@ -79,10 +81,15 @@ pub struct Vitals {
 /// The answer to a [`Request`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Response {
+    /// To [`Request::Survey`].
     Survey(Survey),
+    /// To a request that only has an effect.
     Done,
+    /// The agent will not, for this reason.
     Refused(String),
+    /// To [`Request::Vitals`].
     Vitals(Vitals),
+    /// To [`Staging::Get`].
     Piece(bytes::Bytes),
 }
 

@@ -16,21 +16,28 @@ const MORE: u8 = 1;
 
 /// What has come in.
 pub enum Incoming {
+    /// A whole packet from that node.
     Packet(MachineId, Packet),
+    /// Some bytes from it, which show that it lives.
     Heard(MachineId),
+    /// It is certainly not at its address.
     Refused(MachineId),
+    /// A connection that wants a parcel from the depot.
     Bulk(BulkStream),
+    /// A one-shot request, to be answered under this id.
     Request(RequestId, Request),
 }
 
 /// One node's links.
 pub struct Transport {
+    /// For flushing, timers and replies.
     pub links: Links,
     addressed: HashSet<MachineId>,
     partial: HashMap<MachineId, Vec<u8>>,
 }
 
 impl Transport {
+    /// Packets over these links.
     pub fn new(links: Links) -> Transport {
         Transport { links, addressed: HashSet::new(), partial: HashMap::new() }
     }
@@ -54,6 +61,7 @@ impl Transport {
         self.links.send_joined(to.0, &[LAST], bytes);
     }
 
+    /// Drops the link to a node, with all that is queued on it.
     pub fn forget(&mut self, node: MachineId) {
         self.links.forget(node.0);
         self.addressed.remove(&node);

@@ -102,6 +102,9 @@ pub unsafe fn return_on_this_processor(interrupted: *mut libc::ucontext_t, from:
 }
 
 /// What a signal handler returns to.
+///
+/// # Safety
+/// The stack pointer must be at a signal frame that the kernel will accept.
 #[unsafe(naked)]
 pub unsafe extern "C" fn return_from_signal() -> ! {
     std::arch::naked_asm!("mov rax, {}", "syscall", const libc::SYS_rt_sigreturn)

@@ -124,6 +124,9 @@ pub unsafe fn carry_on(interrupted: *mut libc::ucontext_t, in_handler: InHandler
 }
 
 /// Loads all registers but `rcx` and `r11`, which the system call that it jumps to overwrites anyway.
+///
+/// # Safety
+/// The registers and vectors must be those that this thread had when it was stopped at that call.
 #[unsafe(naked)]
 unsafe extern "C" fn load_and_jump(registers: &Registers, vectors: *const u8, components: u64) -> ! {
     std::arch::naked_asm!(

@@ -143,6 +143,8 @@ fn wait_until_stopped(seat: &Seat) -> Result<(), Failure> {
     wait_until_stopped(seat)
 }
 
+/// # Safety
+/// Only the kernel may call this, as a handler with `SA_SIGINFO`.
 unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interrupted: *mut libc::ucontext_t) {
     // SAFETY: the kernel passes a whole `siginfo_t`.
     let Request { code, seat, round, .. } = unsafe { request.read() };

@@ -9,7 +9,7 @@ use rustc_apfloat::ieee::{Half, Quad, X87DoubleExtended};
 use super::Predefined::{self, *};
 use crate::datatype::{Family, Operand, Scalar};
 
-/// Combines so many operands at the first address into those at the second.
+/// Combines so many operands at the first address into those at the second. The caller vouches that both have that many.
 pub type Kernel = unsafe fn(*const u8, *mut u8, usize);
 
 macro_rules! kernel {
@@ -143,6 +143,9 @@ struct Located<V, I> {
 }
 
 /// Goes field by field, since the padding of a pair is not ours to write.
+///
+/// # Safety
+/// As for any [`Kernel`].
 unsafe fn locate<V: Number, I: Number, const GREATEST: bool>(left: *const u8, right: *mut u8, count: usize) {
     let (left, right) = (left.cast::<Located<V, I>>(), right.cast::<Located<V, I>>());
     for item in 0..count {

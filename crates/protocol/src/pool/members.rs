@@ -39,14 +39,17 @@ pub struct Members {
 }
 
 impl Members {
+    /// Whether it has joined, and has neither left nor been given up.
     pub fn is_live(&self, machine: MachineId) -> bool {
         self.live.contains_key(&machine)
     }
 
+    /// Whether it is live and has said that its disk is full.
     pub fn has_full_disk(&self, machine: MachineId) -> bool {
         self.live.get(&machine).is_some_and(|member| member.disk_full)
     }
 
+    /// Whether it has left or been given up. That id never comes back.
     pub fn has_departed(&self, machine: MachineId) -> bool {
         self.departed.contains_key(&machine)
     }
@@ -66,6 +69,7 @@ impl Members {
         self.live.get(&machine).map(|member| &*member.spec).or_else(|| self.departed.get(&machine).map(|spec| &**spec))
     }
 
+    /// What the user calls it.
     pub fn name(&self, machine: MachineId) -> String {
         self.spec(machine).map_or_else(|| machine.to_string(), |spec| spec.name.clone())
     }
