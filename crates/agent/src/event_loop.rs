@@ -134,6 +134,18 @@ fn reserve_descriptors(any: impl AsFd) {
     let _ = rustix::io::fcntl_dupfd_cloexec(any, files.maximum.map_or(RESERVED, |most| most.min(RESERVED)) as i32 - 1);
 }
 
+/// Tells the protocol what an earlier agent has left on the disk of each job.
+fn load_copies(machine: &mut Machine, data: &DataDir, depot: &Depot) {
+    let mut left: BTreeMap<JobId, (Vec<_>, Vec<_>)> = BTreeMap::new();
+    data.records().into_iter().for_each(|(job, records)| left.entry(job).or_default().0 = records);
+    depot
+        .stored()
+        .iter()
+        .filter_map(|name| parse_parcel(name))
+        .for_each(|(job, parcel)| left.entry(job).or_default().1.push(parcel));
+    left.into_iter().for_each(|(job, (records, parcels))| machine.load(job, records, parcels));
+}
+
 impl Agent {
     pub fn start(config: Config) -> Result<Agent, Error> {
         let installation = Installation::find()?;
@@ -159,14 +171,7 @@ impl Agent {
         depot.set_encryption(!config.plain_bulk);
 
         let mut machine = Machine::new(spec.clone(), config.patience.unwrap_or(PATIENCE).as_millis() as Millis, 0);
-        let mut left: BTreeMap<JobId, (Vec<_>, Vec<_>)> = BTreeMap::new();
-        data.records().into_iter().for_each(|(job, records)| left.entry(job).or_default().0 = records);
-        depot
-            .stored()
-            .iter()
-            .filter_map(|name| parse_parcel(name))
-            .for_each(|(job, parcel)| left.entry(job).or_default().1.push(parcel));
-        left.into_iter().for_each(|(job, (records, parcels))| machine.load(job, records, parcels));
+        load_copies(&mut machine, &data, &depot);
 
         let stockkeeper = Stockkeeper::start(data.path.join("staged"), &config.secret, post.clone());
         let host = RealHost {

@@ -11,7 +11,7 @@ use crate::console::table;
 use crate::contact::Sight;
 use crate::launch::CANCELLED;
 
-const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
+pub const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
 
 #[derive(Serialize)]
 pub struct Overview {

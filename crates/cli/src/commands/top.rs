@@ -10,7 +10,7 @@ use ratatui::{DefaultTerminal, Frame};
 
 use crate::console::table;
 use crate::contact::{PoolOptions, Sight};
-use crate::overview::{MachineRow, Overview, jobs_table};
+use crate::overview::{MachineRow, NO_MAJORITY, Overview, jobs_table};
 use crate::units::{count, parse_duration};
 use crate::vitals;
 
@@ -89,7 +89,7 @@ impl Picture {
                 count(jobs.len(), "job"),
                 count(ranks, "rank")
             ),
-            trouble: (!majority).then(|| "no majority of the coordinators can be reached".into()),
+            trouble: (!majority).then(|| NO_MAJORITY.into()),
             jobs: jobs_table(&jobs).unwrap_or_default(),
             machines: table([heading].into_iter().chain(rows)),
         }
