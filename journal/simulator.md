@@ -185,9 +185,26 @@ system has been changed in two ways:
 | 831c16c | 60 | 1 | 0 |
 | Now | 0 | 0 | 0 |
 
-Two cases are left, by reading; no seed has shown either. A holder whose disk is full, or takes over 5 s, joins without that
-write. And one that an *inquest* reinstates, because the rank ran on after the holder was given up, still writes only after the
-decree, which alone says what counts. Its disk looks old only if roll calls went on meanwhile with no new holder to send a batch to.
+Two cases were left, by reading. A holder whose disk was full, or took over 5 s, joined without that write. And one that an
+*inquest* reinstates wrote only after the decree, which alone says what counts. Scripts show both. In most of them the disk does
+not merely look old: it lacks the last outcomes, which the other holder had written and output has relied on.
+
+| Option | Verdict |
+| --- | --- |
+| Reinstate only once the write is done | A job that the holder's memory could save is lost if the disk stays full. |
+| The ledger notes where the journal ended, and credits a disk that has come so far | Helps only if the disk merely looks old. |
+| **The ledger keeps the outcomes that are not known to be on the disk** | One more decree before a reinstatement. Chosen. |
+
+Such a *deposit* (`pool/deposits.rs`) says what all of a rank's outcomes are between two stamps. That is true whoever reads it,
+so it completes any disk that is whole up to the first, and does nothing for an older one. The wait before joining has gone.
+
+| Jobs lost in 60 timings | Full disk | Stalled disk | After an inquest |
+| --- | --- | --- | --- |
+| 1e3dc82 | 6 | at least 6 | at least 54 |
+| Now | 0 | 0 | 0 |
+
+The third script took five tries to reach its case, since any batch that the holder has missed rules it out, even an empty one,
+and so does striking it off. A deposit has at most 4 MiB. A holder that loses power *before* it is taken back still has only its disk.
 
 ## A second million
 

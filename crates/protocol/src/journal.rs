@@ -101,6 +101,19 @@ impl Journal {
         self.marks.push(mark);
     }
 
+    /// About how many bytes it takes to send.
+    pub fn size(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.marks[..])
+    }
+
+    /// The outcomes that are stamped `stamp` or later, and the mark before them.
+    pub fn since(&self, stamp: Stamp) -> Journal {
+        let earlier = self.marks.partition_point(|mark| mark.stamp < stamp);
+        let start = self.marks[..earlier].last().map_or(self.start, |mark| mark.end.max(self.start));
+        let marks = self.marks[earlier.saturating_sub(1)..].to_vec();
+        Journal { start, bytes: self.bytes_from(start).to_vec(), marks }
+    }
+
     /// What a copy lacks that has come as far as `tip`, or has nothing.
     pub fn piece_after(&self, tip: Option<Mark>) -> Option<Piece> {
         let Some(tip) = tip.filter(|tip| self.covers(tip.end)) else { return Some(Piece::Whole(self.clone())) };

@@ -23,8 +23,6 @@ use crate::share::Share;
 const REVIVE_AFTER: Millis = 3_000;
 /// A rescue that has neither succeeded nor failed this long after the wait for copies is given up.
 const RESCUE_WITHIN: Millis = 10_000;
-/// A machine that was given up waits so long for its disk before it joins again.
-const WRITE_WITHIN: Millis = 5_000;
 /// A disk that was full is tried again after the first of these, and twice as late each time that it is soon full again.
 const DISK_RETRY: (Millis, Millis) = (2_000, 60_000);
 
@@ -50,7 +48,6 @@ pub struct Machine {
     voting: bool,
     /// Processes that were ended when this machine learnt that it had been given up.
     fenced: Vec<(JobId, Event)>,
-    given_up_at: Millis,
     herald: Herald,
     overlay: Vec<MachineId>,
     /// A decree that was not minor has come since the membership was tended.
@@ -81,7 +78,6 @@ impl Machine {
             draining: false,
             voting: false,
             fenced: Vec::new(),
-            given_up_at: 0,
             herald: Herald::default(),
             overlay: Vec::new(),
             shaken: false,
@@ -384,7 +380,6 @@ impl Machine {
 
     fn depart(&mut self, lost: bool, now: Millis, host: &mut dyn Host) {
         self.standing = if lost && !self.draining { Standing::Evicted } else { Standing::Left };
-        self.given_up_at = now;
         let machine = self.spec.id;
         for (id, share) in &self.shares {
             let fenced = |(rank, epoch)| (*id, Event::Rank { rank, epoch, machine, what: RankEvent::Fenced });
@@ -397,10 +392,7 @@ impl Machine {
         let me = self.spec.id;
         let shaken = std::mem::take(&mut self.shaken);
         let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
-            // Joining may reinstate it as a holder, and its disk must be fit for that by then.
-            let is_writing =
-                now < self.given_up_at + WRITE_WITHIN && self.shares.values().any(|it| it.keep.is_parting());
-            if self.standing == Standing::Joining && !is_writing {
+            if self.standing == Standing::Joining {
                 self.node.outbox.proposals.push(Decree::Join(self.spec.clone()));
             }
             return;

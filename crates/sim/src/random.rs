@@ -80,6 +80,15 @@ impl Scenario {
             let at = during(rng);
             scenario.faults.extend(copyset_faults(rng, at));
         }
+        if rng.u32(..16) == 0 {
+            scenario.faults.push((When::At(during(rng)), Fault::StallDisk(target(rng), rng.u64(200..9_000))));
+        }
+        // A holder that is back alive loses power, or worse, as it is taken back.
+        if rng.bool() {
+            let fate = pick(rng, &[DiskFate::Same, DiskFate::Same, DiskFate::Old]);
+            let when = When::After { mark: "a deposit is proposed", count: 1, delay: pick(rng, &[3, 20, 100]) };
+            scenario.faults.push((when, Fault::Restart(Target::Marked, fate, rng.u64(50..4_000))));
+        }
         scenario
     }
 }

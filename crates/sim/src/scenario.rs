@@ -119,6 +119,8 @@ pub enum Fault {
     Slow(Target, Millis, Millis),
     ClockJump(Target, Millis),
     FillDisk(Target, Millis),
+    /// No write of records reaches the disk, or is answered, for a while.
+    StallDisk(Target, Millis),
     /// Damages some of the parcels on a disk, and the end of its records.
     Corrupt(Target),
     Join,

@@ -1,5 +1,6 @@
 //! A holder's side: other machines' checkpoints and journals, for one job.
 
+mod deposit;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,8 @@ struct Estate {
     seal: Option<Seal>,
     /// How much of the journal is on disk, and the `settled` that is.
     written: Option<(Mark, Stamp)>,
+    /// The `settled` that the disk has at least, whatever comes of the writes under way.
+    durable: Stamp,
 }
 
 impl Estate {
@@ -89,8 +92,6 @@ pub(crate) struct Keep {
     issued: u64,
     answered: u64,
     replacing: u64,
-    /// The last write that was issued on being given up.
-    parting: u64,
     failed_at: Option<Millis>,
 }
 
@@ -102,7 +103,7 @@ impl Keep {
             let estate = keep.estates.entry(record.rank).or_default();
             record.journal.into_iter().for_each(|piece| estate.journal.extend(piece));
             record.checkpoints.into_iter().for_each(|checkpoints| estate.checkpoints = *checkpoints);
-            (estate.settled, estate.relied_on) = (record.settled, record.relied_on);
+            (estate.settled, estate.durable, estate.relied_on) = (record.settled, record.settled, record.relied_on);
         }
         keep
     }
@@ -169,13 +170,7 @@ impl Keep {
         }
         if may_be_reinstated && self.failed_at.is_none() {
             self.persist(storage);
-            self.parting = self.issued;
         }
-    }
-
-    /// Whether the write of [`Keep::stop_following`] is still under way.
-    pub fn is_parting(&self) -> bool {
-        self.answered < self.parting
     }
 
     pub fn handle_outcomes(
@@ -324,6 +319,9 @@ impl Keep {
         } else if ticket == self.replacing {
             self.failed_at = None;
         }
+        if self.is_durable(self.issued) {
+            self.estates.values_mut().for_each(|it| it.durable = it.written.map_or(0, |(_, settled)| settled));
+        }
     }
 
     /// Writes what has changed, noting that every outcome stamped below `settled` is here. Returns a ticket for
@@ -357,6 +355,7 @@ impl Keep {
         self.tidy &= !replace;
         let (mut records, first) = (Vec::new(), if replace { 0 } else { self.lines });
         for (&rank, estate) in &mut self.estates {
+            estate.durable = estate.durable.min(estate.settled);
             let written = estate.written.replace((estate.journal.tip(), estate.settled)).filter(|_| !replace);
             let journal = estate.journal.piece_after(written.map(|(tip, _)| tip));
             if journal.is_some() || written.is_none_or(|(_, settled)| settled != estate.settled) {
@@ -381,6 +380,7 @@ impl Keep {
 
     pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
         self.testify(context);
+        self.make_deposits(context);
         self.apply_seals();
         // One rewrite at a time, so that seals which come together share it.
         let may_write = self.answered >= self.replacing && self.failed_at.is_none_or(|at| context.now >= at + 1_000);

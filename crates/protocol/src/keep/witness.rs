@@ -38,7 +38,9 @@ impl Keep {
         let is_summoned = rescued.as_ref().is_some_and(|ranks| job.rescue_witnesses(ranks, members).contains(&witness));
         let ranks = rescued.unwrap_or_else(|| job.ranks().map(|(rank, _)| rank).collect());
         let held = ranks.into_iter().filter(|rank| context.post(*rank).is_on_disk_of(witness, members));
-        let claims: Vec<_> = held.map(|rank| self.claim(rank)).collect();
+        let held: Vec<_> = held.collect();
+        held.iter().for_each(|rank| self.draw_deposits(context, *rank));
+        let claims: Vec<_> = held.into_iter().map(|rank| self.claim(rank)).collect();
         // A journal is claimed only once it is on disk, since holders that have less of it may be struck off.
         let is_unwritten = |estate: &Estate| estate.written.map_or(0, |(_, settled)| settled) != estate.settled;
         self.reshaped |= claims.iter().filter_map(|claim| self.estates.get(&claim.rank)).any(is_unwritten);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crate::hearsay::Rumour;
 use crate::ids::*;
+use crate::journal::{Journal, Mark};
 
 /// What an agent says of its machine.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,6 +63,19 @@ pub struct Testimony {
     pub warning: bool,
     /// The id that the holder had then.
     pub received_as: MachineId,
+}
+
+/// What a holder that is back alive has of a rank's journal, and does not know to be on its disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deposit {
+    pub rank: Rank,
+    pub epoch: Epoch,
+    /// Its disk has every outcome that is stamped below this.
+    pub from: Stamp,
+    /// The others, unless they are too many.
+    pub outcomes: Option<Journal>,
+    /// Where the journal stood before the lost machine's last batch; nowhere if that had all of it.
+    pub before_last_batch: Option<Mark>,
 }
 
 /// What a machine has of one rank, when it is to be had from the disks.
@@ -149,6 +163,11 @@ pub enum JobDecree {
         testimony: Testimony,
         /// From a holder that has come back, and so is in no canvass: what its journals may depend on.
         rumours: Vec<Rumour>,
+    },
+    /// Comes before the holder is reinstated.
+    Deposit {
+        holder: MachineId,
+        deposits: Vec<Deposit>,
     },
     /// All that the machines of this muster have heard from those that were lost before it.
     Canvassed {

@@ -80,7 +80,7 @@ impl Inquest {
     }
 
     fn find(&self, lost: MachineId, job: &Job, members: &Members, heard_in: Option<View>) -> Finding {
-        if self.awaited(job, members).next().is_some() {
+        if self.awaited(job, members).next().is_some() || job.awaits_deposit(self.ranks.iter().copied(), members) {
             return Finding::Pending;
         }
         let cut = self.cut();
@@ -158,7 +158,7 @@ impl Job {
 
     pub(super) fn enforce(&mut self, verdict: Verdict, id: JobId, view: View, changes: &mut Vec<Change>) {
         let Verdict { lost, last, ranks, holders } = verdict;
-        self.inquests.remove(&lost);
+        let heard = self.inquests.remove(&lost).expect("a verdict is of an open inquest").heard;
         let mut rumour = Rumour { origin: lost, ..Rumour::default() };
         for entry in self.hearsay.take(lost).iter().flat_map(Rumour::entries) {
             if ranks.contains(&entry.rank) && self.posts[entry.rank.0 as usize].epoch == entry.epoch {
@@ -167,6 +167,10 @@ impl Job {
         }
         for (rank, holders) in ranks.into_iter().zip(holders) {
             let post = &mut self.posts[rank.0 as usize];
+            for holder in holders.iter().filter(|holder| !post.holders.contains(holder)) {
+                let void = heard[&holder.machine].batch > last;
+                self.deposits.accept((rank, post.epoch), holder, void, &rumour, view);
+            }
             post.holders = holders;
             post.renew(Place::Waiting, Origin::Failure, view);
         }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::deposits::Deposits;
 use super::inquest::Inquest;
 use super::rescue::Rescue;
 use super::revival::Revival;
@@ -144,7 +145,7 @@ impl Post {
     }
 
     /// The machine whose memory may have the whole journal of a rank that runs nowhere.
-    pub(super) fn last_host(&self) -> Option<MachineId> {
+    pub(crate) fn last_host(&self) -> Option<MachineId> {
         if let Place::Lost(host) = self.place { Some(host) } else { self.crashed_on }
     }
 
@@ -205,6 +206,7 @@ pub struct Job {
     pub(super) canvass_from: Option<View>,
     /// What they have learnt from those who are not holders.
     pub(super) hearsay: Hearsay,
+    pub(super) deposits: Deposits,
     pub(super) rescue: Option<Rescue>,
     pub(super) revival: Option<Revival>,
     /// The stamps whose outcomes revivals have discarded.
@@ -249,6 +251,7 @@ impl Job {
             inquests: BTreeMap::new(),
             canvass_from: None,
             hearsay: Hearsay::default(),
+            deposits: Deposits::default(),
             rescue: None,
             revival: None,
             void: Vec::new(),
@@ -312,7 +315,7 @@ impl Job {
     pub(super) fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         (self.posts, self.roster, self.stranded) = Default::default();
-        (self.inquests, self.rescue, self.revival) = Default::default();
+        (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
     }
 
     /// The post of a rank that still runs under `epoch`.
@@ -356,6 +359,10 @@ impl Job {
                 }
                 false
             }
+            JobDecree::Deposit { holder, ref deposits } => {
+                self.deposits.offer(holder, deposits);
+                false
+            }
             JobDecree::Canvassed { muster, ref rumours } => {
                 if self.canvass_from.take_if(|from| *from <= muster).is_some() {
                     self.hear_rumours(rumours);
@@ -381,8 +388,7 @@ impl Job {
             }
             JobDecree::Commit { generation, layout, image_bytes } => {
                 if layout == self.layout && generation > self.generation {
-                    self.generation = generation;
-                    self.image_bytes = image_bytes;
+                    (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
                 }
                 false
             }

@@ -5,6 +5,7 @@
 
 mod copysets;
 mod decree;
+mod deposits;
 mod inquest;
 mod job;
 mod members;

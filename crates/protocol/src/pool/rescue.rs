@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::revival::{Offers, Revival};
 use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place};
+use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::marks::mark;
 
@@ -112,7 +113,7 @@ impl Job {
     ) -> bool {
         let Some(ranks) = self.in_rescue(members) else { return false };
         let witnesses = self.rescue_witnesses(&ranks, members);
-        let is_pending = self.has_pending_inquest(members);
+        let is_pending = self.has_pending_inquest(members) || self.awaits_deposit(ranks.iter().copied(), members);
         let Some(mut rescue) = self.rescue.take().filter(|_| !ranks.is_empty()) else { return false };
         rescue.falls_short = false;
         if is_pending || !witnesses.iter().all(|witness| rescue.accounts.contains_key(witness)) {
@@ -191,10 +192,19 @@ impl Job {
     /// Gives holders that are back alive to the ranks that lost them while being restored, and so had not run since.
     pub(super) fn reinstate_holders(&mut self, members: &Members, view: View) -> bool {
         let mut changed = false;
-        for post in self.posts.iter_mut().filter(|post| post.place == Place::Stranded) {
+        let stranded = self.ranks().filter(|(_, post)| post.place == Place::Stranded).map(|(rank, _)| rank);
+        let stranded: Vec<_> = stranded.collect();
+        if self.awaits_deposit(stranded.iter().copied(), members) {
+            return false;
+        }
+        for rank in stranded {
+            let post = &mut self.posts[rank.0 as usize];
             let returners: Vec<_> = post.holders.iter().filter_map(|holder| post.returner(holder, members)).collect();
             if !returners.is_empty() && post.sources(members).next().is_none() {
                 mark("a rank that was being restored gets its holders back");
+                for holder in &returners {
+                    self.deposits.accept((rank, post.epoch), holder, false, &Rumour::default(), view);
+                }
                 let ran_until = post.ran_until;
                 post.renew(Place::Waiting, Origin::Failure, view);
                 (post.holders, post.ran_until) = (returners, ran_until);

@@ -124,10 +124,16 @@ impl Job {
         claim.checkpoint.is_some_and(|(of, _)| of >= floor)
     }
 
-    /// A disk may have lost power again before it had recorded an earlier cut.
+    /// How far a disk that says `settled` is whole. It may have lost power again before it had recorded an earlier cut.
+    pub(crate) fn before_voids(&self, settled: Stamp) -> Stamp {
+        self.void.iter().find(|void| void.contains(&settled)).map_or(settled, |void| void.start)
+    }
+
     pub(super) fn sound_cut(&self, settled: Stamp) -> Stamp {
-        let void = self.void.iter().find(|void| void.contains(&settled));
-        void.inspect(|_| mark("a revival follows another at once")).map_or(settled, |void| void.start)
+        if self.void.iter().any(|void| void.contains(&settled)) {
+            mark("a revival follows another at once");
+        }
+        self.before_voids(settled)
     }
 
     /// Frees ranks to be restored from the holders that have all outcomes up to the `void`.

@@ -464,6 +464,12 @@ impl Share {
         self.restores.keys().any(|rank| context.post(*rank).sources(context.members).next().is_none())
     }
 
+    /// Whether one has no holder that can write down a roll call, though it has others that would excuse these from it.
+    fn has_unwritable(&self, context: &Context) -> bool {
+        let is_full = |holder| context.members.has_full_disk(holder);
+        self.restores.keys().any(|rank| context.post(*rank).sources(context.members).all(is_full))
+    }
+
     /// Answers once this machine's outcomes from before the call are held, and those that it holds are on disk.
     fn answer_call(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         let Some(awaits) = self.roll_call.open.as_ref().map(|open| open.awaits) else { return };
@@ -476,7 +482,7 @@ impl Share {
         // A full disk is being replaced as a holder, which may itself need roll calls.
         let written = self.keep.is_durable(ticket) || member.disk_full && self.keep.is_dispensable(context);
         if !written
-            || self.has_orphans(context)
+            || self.has_unwritable(context)
             || !self.gate.has_passed(barrier)
             || !self.roll_call.has_heard_children()
         {

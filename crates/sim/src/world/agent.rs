@@ -61,7 +61,8 @@ impl World<'_> {
     pub(super) fn halt(&mut self, site: SiteId) {
         let Some(node) = self.sites[site].node.take() else { return };
         for (job, wing) in node.body.wings {
-            let reached = self.rng.usize(..=wing.writes.len());
+            let is_stalled = self.sites[site].stalled_until > self.now;
+            let reached = if is_stalled { 0 } else { self.rng.usize(..=wing.writes.len()) };
             wing.writes
                 .into_iter()
                 .take(reached)

@@ -116,6 +116,7 @@ impl World<'_> {
             Fault::Slow(_, extra, lasting) => self.sites[site].slow = (extra, self.now + lasting),
             Fault::ClockJump(_, by) => self.sites[site].clock_offset = self.sites[site].clock_offset.wrapping_add(by),
             Fault::FillDisk(_, lasting) => self.sites[site].full_until = self.now + lasting,
+            Fault::StallDisk(_, lasting) => self.sites[site].stalled_until = self.now + lasting,
             Fault::Corrupt(_) => {
                 self.sites[site].disk.corrupt(&mut self.rng);
                 self.sites[site].harmed = true;
@@ -223,7 +224,7 @@ impl World<'_> {
 fn targets(fault: &Fault) -> Vec<Target> {
     match fault {
         Fault::Destroy(target) | Fault::Corrupt(target) | Fault::Drain(target) => vec![*target],
-        Fault::Fade(target, _) => vec![*target],
+        Fault::Fade(target, _) | Fault::StallDisk(target, _) => vec![*target],
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
         Fault::Isolate { targets, .. } => targets.clone(),

@@ -268,6 +268,7 @@ fn name_decree(decree: &Decree) -> &'static str {
         Decree::Job(_, decree) => match decree {
             JobDecree::Attach { .. } => "decree Attach",
             JobDecree::Testify { .. } => "decree Testify",
+            JobDecree::Deposit { .. } => "decree Deposit",
             JobDecree::Canvassed { .. } => "decree Canvassed",
             JobDecree::Crashed { .. } => "decree Crashed",
             JobDecree::Moved { .. } => "decree Moved",

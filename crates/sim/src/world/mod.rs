@@ -76,6 +76,7 @@ struct Site {
     /// The disk has lost or garbled something that was durable.
     harmed: bool,
     full_until: Millis,
+    stalled_until: Millis,
     paused_until: Millis,
     /// The extra delay on its links, and until when.
     slow: (Millis, Millis),

@@ -92,6 +92,9 @@ impl World<'_> {
     }
 
     pub(super) fn synced(&mut self, site: SiteId, job: JobId) {
+        if self.sites[site].stalled_until > self.now {
+            return self.schedule_at(site, self.sites[site].stalled_until - self.now, Local::Synced(job));
+        }
         let Some((records, replace, ticket)) = self.wing(site, job).and_then(|wing| wing.writes.pop_front()) else {
             return;
         };

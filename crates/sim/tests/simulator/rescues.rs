@@ -153,6 +153,60 @@ fn the_only_holder_left_restarts_before_it_hears_that_it_is_reinstated() {
     restart_the_reinstated_holder(0);
 }
 
+/// As above, but what the holder has in memory never reaches its disk.
+fn restart_the_reinstated_holder_of(bad_disk: fn(Target, u64) -> Fault) {
+    const BACK: &str = "a rank that was being restored gets its holders back";
+    // A holder with a full disk is not wanted, so it is named by its number.
+    let holder = Any(9);
+    let scenario = |seed| {
+        let away = Burst(vec![Pause(COPYSET[1], 8_000), bad_disk(COPYSET[1], 16_000 + 20_000 * (seed % 2))]);
+        let mut scenario = Scenario::plain(seed, 12, 12)
+            .with(At(5_000 + 7 * seed), Restart(COPYSET[0], DiskFate::Same, 12_000))
+            .with(When::After { mark: "decree Canvassed", count: 1, delay: 0 }, away)
+            .with(At(11_000), Restart(COPYSET[2], DiskFate::Empty, 3_000))
+            .with(When::After { mark: BACK, count: 1, delay: 0 }, reboot(holder));
+        (scenario.delays.link, scenario.calm_at) = (30, 30_000);
+        let job = &mut scenario.jobs[0];
+        (job.min_machines, job.program.clock_rate, job.program.print_rate) = (12, 100, 100);
+        scenario
+    };
+    assert_eq!(complete(scenario).marks.get(BACK), Some(&TIMINGS));
+}
+
+#[test]
+fn the_only_holder_left_is_reinstated_with_a_full_disk_and_loses_power() {
+    restart_the_reinstated_holder_of(FillDisk);
+}
+
+#[test]
+fn the_only_holder_left_is_reinstated_with_a_stalled_disk_and_loses_power() {
+    restart_the_reinstated_holder_of(StallDisk);
+}
+
+/// All other disks are full, so the rank has one holder beside its own machine, and none to turn to. That machine goes on
+/// with roll calls and publishes, but cannot have the holder struck off, since it reaches no seat.
+#[test]
+fn an_inquest_reinstates_a_holder_that_has_missed_roll_calls_and_then_loses_power() {
+    const BACK: &str = "a holder that was given up is reinstated";
+    let (host, holder) = (Any(0), Any(1));
+    let scenario = |seed| {
+        let cut = |other| CutLink { ends: (host, Any(other)), both_ways: false, lasting: 6_000 };
+        let mut scenario = Scenario::plain(seed, 5, 1)
+            .with(At(200), Burst((2..5).map(|other| FillDisk(Any(other), 30_000)).collect()))
+            .with(At(5_000 + 7 * seed), StallDisk(holder, 6_000))
+            .with(At(6_000), Suspend(20_000))
+            .with(At(10_000), Pause(holder, 6_500))
+            .with(At(10_500), Burst((1..5).map(cut).collect()))
+            .with(When::After { mark: BACK, count: 1, delay: 0 }, Burst(vec![Destroy(host), reboot(holder)]));
+        // There is no allowance for rumours, and so no later batch that withdraws a warning.
+        (scenario.delays.link, scenario.log_budget) = (30, 8);
+        let job = &mut scenario.jobs[0];
+        (job.checkpoint_every, job.program.clock_rate, job.program.print_rate) = (Some(60_000), 100, 100);
+        scenario
+    };
+    assert!(complete(scenario).marks["a disk is completed from the ledger"] > TIMINGS / 2);
+}
+
 #[test]
 fn a_rank_crashes_without_holders_and_its_machine_is_given_up_and_comes_back_alive() {
     let after = |mark, count, delay| When::After { mark, count, delay };

@@ -7,7 +7,8 @@ use std::path::Path;
 use crate::THREADS;
 
 /// These are reached in fewer than one seed in a thousand. `make simulate` shows how often.
-const TOO_RARE: [&str; 4] = [
+const TOO_RARE: [&str; 5] = [
+    "a disk is completed from the ledger",
     "a machine is too far behind for decrees",
     "a rank that was lost before it started lacks nothing",
     "a holder borrows a journal",
