@@ -12,8 +12,7 @@ use std::time::Duration;
 use holdfast_testbed::job::Job;
 use holdfast_testbed::pool::{PORT, Status};
 use holdfast_testbed::process::{Process, Signal};
-use holdfast_testbed::{programs, wait};
-use rustix::thread::CpuSet;
+use holdfast_testbed::{cores, programs, wait};
 
 const FOUNDERS: usize = 5;
 
@@ -89,10 +88,9 @@ pub fn sockets(process: u32) -> usize {
 ///
 /// On real machines those do not queue behind a thousand agents, and etcd cannot keep a leader if it does.
 fn divide_cores() -> [String; 2] {
-    let allowed = rustix::thread::sched_getaffinity(None).expect("a process may ask about itself");
-    let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).map(|it| it.to_string()).collect();
-    let (few, rest) = cores.split_at(cores.len().div_ceil(8));
-    [few.join(","), if rest.is_empty() { few } else { rest }.join(",")]
+    let all = cores::available();
+    let (few, rest) = all.split_at(all.len().div_ceil(8));
+    [few, if rest.is_empty() { few } else { rest }].map(cores::list)
 }
 
 fn address(number: usize) -> String {

@@ -7,7 +7,7 @@ use holdfast_testbed::pool::Hardware;
 use holdfast_testbed::process::Signal;
 use holdfast_testbed::{promises, wait};
 
-use crate::statistics::{median, percentile};
+use crate::statistics::{mean, median, percentile};
 use crate::workload::{self, Workload};
 
 /// A move may hold up the steps after it too, since their ranks need new holders.
@@ -127,10 +127,6 @@ impl Watch {
         println!("a step took {before:.3} s before, {halved:.3} s on the rest, and {after:.3} s once regrown");
         println!("regrown, it has {:.2} of its old speed", before / after);
     }
-}
-
-fn mean(values: &[f64]) -> f64 {
-    values.iter().sum::<f64>() / values.len() as f64
 }
 
 pub fn measure(options: &Options) -> Result<(), String> {

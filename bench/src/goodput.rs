@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::churn::{Churn, Sample};
 use crate::report::{self, Run, Supply};
-use crate::timeline;
 use crate::workload::{self, Timing, Workload};
+use crate::{statistics, timeline};
 
 /// Use is flat if the last quarter's mean is within this factor of the third's.
 const FLAT: f64 = 1.1;
@@ -127,7 +127,7 @@ fn print_use(samples: &[Sample], seconds: f64) {
         let quarters = [0, 1, 2, 3].map(|quarter| {
             let within = samples.iter().filter(|sample| (sample.time / seconds * 4.0) as usize == quarter);
             let used: Vec<_> = within.map(|sample| bytes(sample) as f64 / 1e6).collect();
-            (used.iter().sum::<f64>() / used.len() as f64, used.iter().copied().fold(0.0, f64::max))
+            (statistics::mean(&used), used.iter().copied().fold(0.0, f64::max))
         });
         let cells = quarters.map(|(mean, most)| format!("{mean:7.0} ({most:5.0})")).concat();
         let verdict = if quarters[3].0 <= FLAT * quarters[2].0 { "flat" } else { "NOT FLAT" };

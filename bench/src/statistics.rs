@@ -13,6 +13,11 @@ pub fn median(values: &[f64]) -> f64 {
     (percentile(values, 0.5) - percentile(&negated, 0.5)) / 2.0
 }
 
+/// NaN if there are none.
+pub fn mean(values: &[f64]) -> f64 {
+    values.iter().sum::<f64>() / values.len() as f64
+}
+
 /// The median, then every value in the order measured.
 pub fn with_all(values: &[f64]) -> String {
     let all: Vec<_> = values.iter().map(|value| format!("{value:.2}")).collect();

@@ -52,7 +52,7 @@ impl Fingerprint {
         } else if !name.starts_with("libgfortran") && memchr::memmem::find(&contents, MATMUL).is_some() {
             self.self_choosing.get_or_insert_with(|| "gfortran's MATMUL".into());
         }
-        self.files.insert(name, xxhash_rust::xxh3::xxh3_64(&contents));
+        self.files.insert(name, twox_hash::XxHash3_64::oneshot(&contents));
         Ok(contents)
     }
 
