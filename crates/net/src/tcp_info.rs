@@ -26,9 +26,22 @@ impl TcpInfo {
         Duration::from_micros(if microseconds == u32::MAX { 0 } else { microseconds.into() })
     }
 
-    /// Whether segments are out, and the other kernel has acknowledged nothing for `long`.
-    pub fn is_unacknowledged_for(&self, long: Duration) -> bool {
-        let (state, segments_out, since_acknowledgement) = (self.0[0].to_ne_bytes()[0], self.0[6], self.0[14]);
-        state == SYN_SENT || segments_out > 0 && Duration::from_millis(since_acknowledgement.into()) >= long
+    /// Whether the other kernel has yet to answer the first segment.
+    pub fn is_connecting(&self) -> bool {
+        self.0[0].to_ne_bytes()[0] == SYN_SENT
+    }
+
+    /// Whether the oldest segment that is out has had to be sent again.
+    pub fn has_timed_out(&self) -> bool {
+        self.0[0].to_ne_bytes()[2] > 0
+    }
+
+    pub fn since_last_send(&self) -> Duration {
+        Duration::from_millis(self.0[11].into())
+    }
+
+    /// If segments are out, how long ago the other kernel last acknowledged anything.
+    pub fn unacknowledged_silence(&self) -> Option<Duration> {
+        (self.0[6] > 0).then(|| Duration::from_millis(self.0[14].into()))
     }
 }

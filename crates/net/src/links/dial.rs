@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 
+use super::deafness::{DEAF_AFTER, Writes};
 use super::sockets::{Owner, Socket, Sockets};
 use crate::handshake::{self, Author, GREETING_LEN, Greetings, Key, Kind, NOTE_LEN, Note, Position};
+use crate::tcp_info::TcpInfo;
 
 /// How long a dial may wait for the peer's greeting.
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
@@ -52,6 +54,11 @@ impl Dial {
             welcome: [0; NOTE_LEN],
             filled: 0,
         })
+    }
+
+    pub fn is_deaf(&self) -> bool {
+        let info = TcpInfo::of(&self.socket.channel.stream);
+        if info.is_connecting() { self.started.elapsed() >= DEAF_AFTER } else { Writes::default().go_unheard(&info) }
     }
 
     pub fn has_said_hello(&self) -> bool {

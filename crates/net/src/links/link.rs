@@ -13,6 +13,7 @@ use mio::event::Event;
 
 use super::LinkEvent;
 use super::address::Address;
+use super::deafness::Writes;
 use super::dial::{Dial, Step};
 use super::inbox::Inbox;
 use super::sockets::{Owner, Socket, Sockets};
@@ -20,8 +21,6 @@ use super::wire::{Flow, Reader, Streams, Writer};
 use crate::handshake::{Author, Greetings, Key, Kind, Note, Position};
 use crate::tcp_info::TcpInfo;
 
-/// Twice as long as a kernel delays an acknowledgement.
-const DEAF_AFTER: Duration = Duration::from_millis(80);
 const STALL_AFTER: Duration = Duration::from_secs(1);
 /// If the peer's kernel has our bytes, the peer is probably only busy, and a handshake would make it busier.
 const BUSY_STALL_AFTER: Duration = Duration::from_secs(8);
@@ -62,6 +61,7 @@ struct Connection {
     /// Whether the poll will tell us when to write on.
     awaits_poll: bool,
     heard: Instant,
+    writes: Writes,
     /// Since when we have expected an answer and heard nothing.
     waiting_since: Option<Instant>,
     /// Since when there have been bytes to acknowledge.
@@ -69,6 +69,10 @@ struct Connection {
 }
 
 impl Connection {
+    fn is_deaf(&self) -> bool {
+        self.writes.go_unheard(&TcpInfo::of(&self.socket.channel.stream))
+    }
+
     fn has_work(&self, streams: &Streams) -> bool {
         self.socket.channel.needs_flush() || self.writer.has_work(&streams.outbox)
     }
@@ -146,9 +150,7 @@ impl Link {
     }
 
     pub fn is_deaf(&self) -> bool {
-        let socket = self.connection.as_ref().map(|connection| &connection.socket);
-        let socket = socket.or(self.dials.first().map(|dial| &dial.socket));
-        socket.is_some_and(|socket| TcpInfo::of(&socket.channel.stream).is_unacknowledged_for(DEAF_AFTER))
+        self.connection.as_ref().map_or_else(|| self.dials.first().is_some_and(Dial::is_deaf), Connection::is_deaf)
     }
 
     fn wants_connection(&self, node: &Node) -> bool {
@@ -186,6 +188,7 @@ impl Link {
             return Ok(());
         }
         let flow = connection.writer.write(&mut connection.socket.channel, &mut self.streams)?;
+        connection.writes.note(now);
         connection.awaits_poll = flow != Flow::Done;
         if connection.writer.acknowledged == self.streams.inbox.received() {
             connection.owing_since = None;
@@ -204,9 +207,8 @@ impl Link {
             connection.writer.header_wanted |= passed(connection.owing_since, ACKNOWLEDGE_AFTER);
             connection.writer.probe_wanted |=
                 !node.listens && connection.waiting_since.is_none() && now >= connection.heard + PROBE_AFTER;
-            let is_deaf = || TcpInfo::of(&connection.socket.channel.stream).is_unacknowledged_for(DEAF_AFTER);
             let since = connection.waiting_since;
-            if passed(since, STALL_AFTER) && (passed(since, BUSY_STALL_AFTER) || is_deaf()) {
+            if passed(since, STALL_AFTER) && (passed(since, BUSY_STALL_AFTER) || connection.is_deaf()) {
                 match &mut address {
                     Some(address) => self.dial(node, address, now),
                     // Closing is the only way to make the peer dial.
@@ -378,6 +380,7 @@ impl Link {
             writer,
             awaits_poll: false,
             heard: now,
+            writes: Writes::default(),
             waiting_since: None,
             owing_since: None,
         });

@@ -1,6 +1,7 @@
 //! Reliable frames between nodes, and the listening port, on the caller's event loop.
 
 mod address;
+mod deafness;
 mod dial;
 mod guest;
 mod inbox;

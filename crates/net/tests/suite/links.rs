@@ -238,3 +238,24 @@ fn an_idle_connection_is_closed_and_the_frames_go_on_over_the_next() {
     drive(&mut a, &mut b, |a, _| a.frames.len() > 20);
     assert!(a.frames.len() == 21 && a.frames[20].1 == frame(2, 20));
 }
+
+#[test]
+fn a_peer_that_stands_still_is_not_deaf_while_its_kernel_delays_an_acknowledgement() {
+    let (mut a, mut b) = (Node::listening(1), Node::listening(2));
+    a.links.set_address(2, &b.address);
+    for _ in 0..3 {
+        // A kernel delays its acknowledgements when answers have lately been prompt.
+        for _ in 0..30 {
+            a.links.send(2, "ping");
+            drive(&mut a, &mut b, |_, b| b.frames.pop().is_some());
+            b.links.send(1, "pong");
+            drive(&mut a, &mut b, |a, _| a.frames.pop().is_some());
+        }
+        std::thread::sleep(Duration::from_millis(150));
+        a.links.send(2, "anybody there?");
+        let sent = Instant::now();
+        a.links.flush();
+        assert!(!a.links.is_deaf(2) || sent.elapsed() > Duration::from_millis(80));
+        drive(&mut a, &mut b, |_, b| b.frames.pop().is_some());
+    }
+}
