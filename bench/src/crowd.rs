@@ -153,7 +153,12 @@ impl Crowd {
         Job::start(command.args(["--pool", &self.contacts]).args(arguments.split_whitespace()), &stem)
     }
 
-    pub fn status(&self) -> Option<Status> {
+    /// On so crowded a host, the command may give up on an answer.
+    pub fn patient_status(&self) -> Status {
+        wait::within(wait::PATIENCE, "the pool's status", || self.status())
+    }
+
+    fn status(&self) -> Option<Status> {
         let output = self.command("status", false).args(["--json", "--pool", &self.contacts]).output().ok()?;
         serde_json::from_slice(&output.stdout).ok()
     }

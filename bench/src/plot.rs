@@ -27,10 +27,10 @@ fn read(folder: &Path) -> Result<Series, Box<dyn Error>> {
     Ok(series)
 }
 
-/// Draws `scale.svg` from the `figures.tsv` of every size in `folder`.
-pub fn draw(folder: &Path) -> Result<(), Box<dyn Error>> {
-    let (series, path) = (read(folder)?, folder.join("scale.svg"));
-    let page = SVGBackend::new(&path, (1320, 640)).into_drawing_area();
+/// Draws an SVG file from the `figures.tsv` of every size in `folder`.
+pub fn draw(folder: &Path, path: &Path) -> Result<(), Box<dyn Error>> {
+    let series = read(folder)?;
+    let page = SVGBackend::new(path, (1320, 640)).into_drawing_area();
     page.fill(&WHITE)?;
     for (area, panel) in page.split_evenly((2, 3)).iter().zip(PANELS) {
         let lines: Vec<_> = series.iter().filter(|(name, _)| name.starts_with(panel)).collect();

@@ -17,23 +17,28 @@ use crate::statistics::median;
 use crate::workload::describe_host;
 
 const SLOTS: usize = 16;
+/// No phase of a run may take longer, so that one which hangs needs nobody to stop it.
+const PHASE_LIMIT: Duration = Duration::from_secs(900);
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The sizes of the pools, without their spares; with none, only the plots are drawn
     #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "16,64,256,1000")]
     machines: Vec<usize>,
-    /// The agents' patience, which must cover the wait for a core on so crowded a host
+    /// The agents' patience, which must cover the wait for a core on so crowded a host [default: 3s to 15s, by size]
+    #[arg(long)]
+    patience: Option<String>,
+    /// The job's checkpoint interval
     #[arg(long, default_value = "15s")]
-    patience: String,
+    checkpoint_every: String,
     /// Machines to lose one at a time
     #[arg(long, default_value_t = 2)]
     singles: usize,
     /// Machines to lose at once after that, but at most an eighth of the pool
     #[arg(long, default_value_t = 20)]
     burst: usize,
-    /// The solver's steps times the number of machines; the job must outlast the losses
-    #[arg(long, default_value_t = 20_000)]
+    /// The solver's steps times the number of machines; doubled for another run if the job ends before the losses
+    #[arg(long, default_value_t = 40_000)]
     work: usize,
     /// Picks the machines that are lost
     #[arg(long, default_value_t = 1)]
@@ -44,6 +49,22 @@ pub struct Options {
     /// Where the logs, the figures and the plots go. Figures that are there for other sizes are plotted too
     #[arg(long, default_value = "build/scale")]
     folder: PathBuf,
+    /// Where the plot goes, such as journal/scale.svg [default: scale.svg in the folder]
+    #[arg(long)]
+    plot: Option<PathBuf>,
+}
+
+/// Why a size has not been measured to the end.
+enum Mishap {
+    /// The job succeeded before all the losses had been dealt.
+    TooShort,
+    Failed(String),
+}
+
+impl<Text: Into<String>> From<Text> for Mishap {
+    fn from(text: Text) -> Mishap {
+        Mishap::Failed(text.into())
+    }
 }
 
 /// One size's figures, which are printed and written down as they come.
@@ -68,27 +89,40 @@ impl Figures {
 pub fn measure(options: &Options) -> Result<(), String> {
     crowd::enter_namespaces()?;
     crowd::guard_host();
-    println!("{}; --patience {} {}", describe_host(), options.patience, options.run_options);
-    let verdict = options.machines.iter().try_for_each(|&machines| measure_size(options, machines));
-    plot::draw(&options.folder).map_err(|error| format!("cannot plot: {error}")).and(verdict)
+    println!("{}; --checkpoint-every {} {}", describe_host(), options.checkpoint_every, options.run_options);
+    let verdict = options.machines.iter().try_for_each(|&machines| {
+        for work in [1, 2, 4, 8].map(|factor| factor * options.work) {
+            match measure_size(options, machines, work) {
+                Ok(()) => return Ok(()),
+                Err(Mishap::TooShort) => println!("    the job has ended before the losses"),
+                Err(Mishap::Failed(problem)) => return Err(problem),
+            }
+        }
+        Err("the job keeps ending before the losses; raise --work".into())
+    });
+    let plot = options.plot.clone().unwrap_or_else(|| options.folder.join("scale.svg"));
+    plot::draw(&options.folder, &plot).map_err(|error| format!("cannot plot: {error}")).and(verdict)
 }
 
-/// Waits until `count` events have passed `counts`, and returns the time of the last. Each is looked at once.
-fn until(job: &mut Job, from: usize, count: usize, mut counts: impl FnMut(&Kind) -> bool) -> Result<f64, String> {
-    let (mut seen, mut left) = (from, count);
-    loop {
+/// Waits for the event that `is_last`, and returns its time. Each is looked at once.
+fn until(job: &mut Job, from: usize, what: &str, mut is_last: impl FnMut(&Kind) -> bool) -> Result<f64, Mishap> {
+    let (mut seen, began) = (from, Instant::now());
+    while began.elapsed() < PHASE_LIMIT {
         let ended = job.ended();
         for event in &job.history().0[seen..] {
-            (seen, left) = (seen + 1, left - usize::from(counts(&event.kind)));
-            if left == 0 {
+            seen += 1;
+            if is_last(&event.kind) {
                 return Ok(event.time);
+            } else if event.kind == (Kind::Finished { exit_code: 0 }) {
+                return Err(Mishap::TooShort);
             }
         }
         if ended {
-            return Err(format!("the job ended early; if it succeeded, raise --work:\n{}", job.stderr()));
+            return Err(format!("the job failed before {what}:\n{}", job.stderr()).into());
         }
         std::thread::sleep(Duration::from_millis(100));
     }
+    Err(format!("{PHASE_LIMIT:?} have passed before {what}:\n{}", job.stderr()).into())
 }
 
 /// Machines with ranks, chosen at random among those whose loss together leaves every rank a copy.
@@ -110,12 +144,24 @@ fn choose_victims(history: &History, count: usize, random: &mut fastrand::Rng) -
 }
 
 /// Silences machines, and waits until their ranks have caught up. Returns the longest stall, and its detection.
-fn lose(crowd: &mut Crowd, job: &mut Job, victims: &[String]) -> Result<(f64, f64), String> {
+fn lose(crowd: &mut Crowd, job: &mut Job, victims: &[String]) -> Result<(f64, f64), Mishap> {
     let (from, time) = (job.history().0.len(), unix_time());
-    let placement = job.history().placement().into_values();
-    let mut ranks: BTreeSet<_> = placement.filter(|rank| victims.contains(&rank.machine)).map(|at| at.rank).collect();
     crowd.silence(victims);
-    until(job, from, ranks.len(), |kind| matches!(kind, Kind::CaughtUp { rank, .. } if ranks.remove(rank)))?;
+    // Ranks may have moved since the last event, so later events put right which were there.
+    let (mut unnoticed, mut replaying) = (BTreeSet::from_iter(victims), BTreeSet::new());
+    let placement = job.history().placement().into_values();
+    replaying.extend(placement.filter(|at| victims.contains(&at.machine)).map(|at| at.rank));
+    until(job, from, "the lost ranks had caught up", |kind| {
+        match kind {
+            Kind::Lost { machine } => _ = unnoticed.remove(machine),
+            Kind::Replaced { rank, .. } => _ = replaying.insert(*rank),
+            Kind::Moved(at) if victims.contains(&at.machine) => _ = replaying.insert(at.rank),
+            Kind::Moved(at) => _ = replaying.remove(&at.rank),
+            Kind::CaughtUp { rank, .. } => _ = replaying.remove(rank),
+            _ => {}
+        }
+        unnoticed.is_empty() && replaying.is_empty()
+    })?;
     crowd.bury();
     let stalls = victims.iter().filter_map(|machine| stall(job.history(), &Loss { time, machine: machine.clone() }));
     let longest = stalls.max_by(|a, b| a.total().total_cmp(&b.total())).ok_or("no rank was restored")?;
@@ -142,10 +188,15 @@ fn note_sizes(crowd: &Crowd, figures: &mut Figures) {
     figures.note_spread("sockets an agent", &sockets);
 }
 
-fn measure_size(options: &Options, machines: usize) -> Result<(), String> {
+fn measure_size(options: &Options, machines: usize, work: usize) -> Result<(), Mishap> {
     let (ranks, burst) = (machines * SLOTS, options.burst.min(machines / 8));
-    let (spares, steps) = (options.singles + burst, options.work.div_ceil(machines));
-    println!("{machines} machines and {spares} spares, {ranks} ranks, {steps} steps");
+    let (spares, steps) = (options.singles + burst, work.div_ceil(machines));
+    let patience = options.patience.as_deref().unwrap_or(match machines {
+        ..=64 => "3s",
+        65..=256 => "8s",
+        _ => "15s",
+    });
+    println!("{machines} machines and {spares} spares, {ranks} ranks, {steps} steps, --patience {patience}");
     let folder = std::path::absolute(options.folder.join(machines.to_string())).map_err(|error| error.to_string())?;
     let mut figures = Figures { path: folder.join("figures.tsv"), lines: String::new() };
     // A quarter of the small profile's cells a rank.
@@ -153,36 +204,47 @@ fn measure_size(options: &Options, machines: usize) -> Result<(), String> {
     let arguments = format!("--profile small --grid-for {} --steps {steps} --report-every 1", ranks / 4);
 
     let began = unix_time();
-    let agent_options = format!("--slots {SLOTS} --cores 1 --memory 4G --patience {}", options.patience);
+    let agent_options = format!("--slots {SLOTS} --cores 1 --memory 4G --patience {patience}");
     let mut crowd = Crowd::found(machines + spares, &agent_options, &folder)?;
     figures.note("seconds to form the pool", unix_time() - began);
     std::thread::sleep(Duration::from_secs(2));
     figures.note_spread("% of a core an idle agent", &processor_use(&crowd));
 
     let launched = unix_time();
-    let mut job = crowd.holdfast("run", &format!("-n {ranks} {} {ocean} {arguments}", options.run_options));
+    let run_options = format!("-n {ranks} --checkpoint-every {} {}", options.checkpoint_every, options.run_options);
+    let mut job = crowd.holdfast("run", &format!("{run_options} {ocean} {arguments}"));
     // After a false alarm, a rank's first process to be heard of may be a restored one.
     let mut running = BTreeSet::new();
-    let started = until(&mut job, 0, ranks, |kind| match kind {
-        Kind::Started(incarnation) | Kind::Restored { incarnation, .. } => running.insert(incarnation.rank),
+    let started = until(&mut job, 0, "all ranks had started", |kind| match kind {
+        Kind::Started(at) | Kind::Restored { incarnation: at, .. } => running.insert(at.rank) && running.len() == ranks,
         _ => false,
     })?;
     figures.note("seconds to start the ranks", started - launched);
-    let decrees = |crowd: &Crowd| crowd.status().map(|status| (status.decrees, unix_time())).ok_or("no status");
-    let before = decrees(&crowd)?;
+    let decrees = |crowd: &Crowd| (crowd.patient_status().decrees, unix_time());
+    let launcher = job.id();
+    let (before, launcher_before) = (decrees(&crowd), crowd::processor_time(launcher));
     let mut saved = BTreeSet::new();
-    let all_saved = until(&mut job, 0, ranks, |kind| matches!(kind, Kind::Saved { rank, .. } if saved.insert(*rank)))?;
+    let all_saved = until(
+        &mut job,
+        0,
+        "all ranks were saved",
+        |kind| matches!(kind, Kind::Saved { rank, .. } if saved.insert(*rank) && saved.len() == ranks),
+    )?;
     figures.note("seconds until all are saved", all_saved - launched);
     note_sizes(&crowd, &mut figures);
-    let steady = decrees(&crowd)?;
+    let steady = decrees(&crowd);
+    let launcher_share = (crowd::processor_time(launcher) - launcher_before) / (steady.1 - before.1);
+    figures.note("launcher, % of a core", 100.0 * launcher_share);
+    figures.note("launcher, sockets", crowd::sockets(launcher) as f64);
     figures.note("decrees a second, steady", (steady.0 - before.0) as f64 / (steady.1 - before.1));
 
-    let mut random = fastrand::Rng::with_seed(options.seed);
+    let (mut random, mut silenced) = (fastrand::Rng::with_seed(options.seed), BTreeSet::new());
     for (count, rounds, name) in [(1, options.singles, "one loss"), (burst, usize::from(burst > 0), "a burst")] {
         let (mut stalls, mut rests) = (Vec::new(), Vec::new());
         for _ in 0..rounds {
             let victims = choose_victims(job.history(), count, &mut random);
             let (stall, detect) = lose(&mut crowd, &mut job, &victims)?;
+            silenced.extend(victims);
             stalls.push(stall);
             rests.push(stall - detect);
         }
@@ -191,18 +253,22 @@ fn measure_size(options: &Options, machines: usize) -> Result<(), String> {
             figures.note(&format!("stall after detection in seconds, {name}"), median(&rests));
         }
     }
-    let churned = decrees(&crowd)?;
+    let churned = decrees(&crowd);
     figures.note("decrees a second, under losses", (churned.0 - steady.0) as f64 / (churned.1 - steady.1));
 
-    until(&mut job, 0, 1, |kind| matches!(kind, Kind::Finished { .. }))?;
+    until(&mut job, 0, "its end", |kind| matches!(kind, Kind::Finished { .. }))?;
     let outcome = job.finish().succeeded();
     figures.note("seconds in all", outcome.elapsed.as_secs_f64());
-    figures.note("false alarms", (outcome.history.lost().count() - spares) as f64);
+    let false_alarms: Vec<_> = outcome.history.lost().filter(|machine| !silenced.remove(*machine)).collect();
+    figures.note("false alarms", false_alarms.len() as f64);
+    for machine in false_alarms {
+        println!("    {machine} was given up alive; see {}", folder.join(format!("{machine}.log")).display());
+    }
     drop(crowd);
     let stock = Command::new("mpiexec.mpich").args(["-n", "1", &ocean]).args(arguments.split(' ')).output();
     let expected = stock.map_err(|error| format!("cannot run stock MPICH: {error}"))?.stdout;
     if expected != outcome.stdout.as_bytes() {
-        return Err(format!("the output differs from stock MPICH's; it is in {}", folder.display()));
+        return Err(format!("the output differs from stock MPICH's; it is in {}", folder.display()).into());
     }
     println!("    the output is right");
     Ok(())

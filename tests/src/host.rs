@@ -133,6 +133,11 @@ impl Running {
         Running(command.spawn().expect("util-linux is installed"))
     }
 
+    /// The process that was spawned, which is the program's own if it was started on no host.
+    pub fn id(&self) -> u32 {
+        self.0.id()
+    }
+
     /// The program's own process, unless it has ended.
     pub fn process(&self) -> Option<Process> {
         process::child_of(self.0.id())

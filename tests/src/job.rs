@@ -77,6 +77,11 @@ impl Job {
         &self.history
     }
 
+    /// See [`Running::id`].
+    pub fn id(&self) -> u32 {
+        self.running.id()
+    }
+
     /// The command's own process.
     pub fn process(&self) -> Process {
         self.running.process().expect("the command still runs")
