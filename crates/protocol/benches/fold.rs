@@ -1,0 +1,78 @@
+//! What the decrees of a loss cost every agent, by the size of the job: `cargo bench -p holdfast-protocol`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::pool::{Decree, Job, JobDecree, JobSpec, MachineSpec, Place, Pool, Testimony};
+use holdfast_protocol::{DiskId, JobId, MachineId};
+
+const JOB: JobId = JobId(1);
+const LOSSES: u64 = 30;
+const SPARES: u64 = 4;
+
+/// A pool, and how long each kind of decree has taken it.
+#[derive(Default)]
+struct Timed {
+    pool: Pool,
+    times: BTreeMap<&'static str, Vec<Duration>>,
+}
+
+impl Timed {
+    fn apply(&mut self, kind: &'static str, decree: Decree) {
+        let began = Instant::now();
+        self.pool.apply(&decree);
+        self.times.entry(kind).or_default().push(began.elapsed());
+    }
+
+    fn job(&self) -> &Job {
+        &self.pool.jobs[&JOB]
+    }
+
+    fn join(&mut self, kind: &'static str, number: u64, slots: u32) {
+        let (id, name) = (MachineId(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)), format!("m{number}"));
+        let hardware = MachineSpec { slots, cores: 1, memory: 1 << 32, ..MachineSpec::default() };
+        let spec = MachineSpec { id, process: id, disk: DiskId(number), address: name.clone(), name, ..hardware };
+        self.apply(kind, Decree::Join(spec.into()));
+    }
+
+    fn lose(&mut self, lost: MachineId) {
+        let ranks = self.job().posts.hosted_by(lost).to_vec();
+        self.apply("loss", Decree::Lost(lost));
+        let holders = ranks.iter().flat_map(|rank| self.job().posts[rank.0 as usize].wanted_holders());
+        let mut witnesses: BTreeSet<_> = holders.collect();
+        while let Some(witness) = witnesses.pop_first() {
+            let testify = JobDecree::Testify { lost, witness, testimony: Testimony::default(), rumours: Vec::new() };
+            self.apply(if witnesses.is_empty() { "verdict" } else { "testimony" }, Decree::Job(JOB, testify));
+        }
+        let insecure = self.job().ranks().filter(|(_, post)| !post.is_secure());
+        let repairs = insecure.map(|(rank, post)| (rank, post.tenure, 0)).collect();
+        self.apply("repair", Decree::Job(JOB, JobDecree::Secured(repairs)));
+        for rank in ranks {
+            let post = &self.job().posts[rank.0 as usize];
+            if let Some(to) = post.home.filter(|home| post.place != Place::On(*home)) {
+                self.apply("move", Decree::Job(JOB, JobDecree::Moved { rank, epoch: post.epoch, to }));
+            }
+        }
+    }
+}
+
+fn main() {
+    println!("Median microseconds for a decree, in {LOSSES} losses");
+    for (machines, slots) in [(250, 16), (1_000, 4), (1_000, 16), (1_000, 64), (2_000, 8), (2_000, 16)] {
+        let mut timed = Timed::default();
+        (1..=machines + SPARES).for_each(|number| timed.join("join, no job", number, slots));
+        timed.apply("launch", Decree::Submit(JobSpec { size: machines as u32 * slots, ..JobSpec::default() }.into()));
+        for loss in 1..=LOSSES {
+            let hosts = timed.job().roster.iter().filter(|machine| !timed.job().posts.hosted_by(**machine).is_empty());
+            timed.lose(*hosts.cycle().nth(loss as usize * 37).expect("the job has machines"));
+            timed.join("arrival", machines + SPARES + loss, slots);
+            let commit = JobDecree::Commit { generation: loss, layout: timed.job().layout, image_bytes: 1 << 20 };
+            timed.apply("commit", Decree::Job(JOB, commit));
+        }
+        let medians = timed.times.into_iter().map(|(kind, mut times)| {
+            times.sort();
+            format!("{kind} {}", times[times.len() / 2].as_micros())
+        });
+        println!("{machines} machines of {slots} ranks: {}", medians.collect::<Vec<_>>().join("; "));
+    }
+}
