@@ -41,6 +41,8 @@ const WAKE: Token = Token(0);
 const LINKS: std::ops::Range<usize> = 1..1 << 24;
 
 const PATIENCE: Duration = Duration::from_millis(800);
+/// So long between two turns of the loop is logged, since it explains a false alarm.
+const STANDSTILL: Millis = 500;
 const TIDY_EVERY: Millis = 100;
 /// How long a signalled agent tries to drain: within a cloud's shortest notice, and briefly if no job needs it.
 const DRAIN_LIMIT: Millis = 27_000;
@@ -171,6 +173,7 @@ impl Agent {
         depot.set_encryption(!config.plain_bulk);
 
         let mut machine = Machine::new(spec.clone(), config.patience.unwrap_or(PATIENCE).as_millis() as Millis, 0);
+        config.decrees_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         load_copies(&mut machine, &data, &depot);
 
         let stockkeeper = Stockkeeper::start(data.path.join("staged"), &config.secret, post.clone());
@@ -225,9 +228,14 @@ impl Agent {
 
     pub fn run(mut self) -> Result<(), Error> {
         let (mut events, mut incoming) = (Events::with_capacity(1024), Vec::new());
+        let mut last_turn = 0;
         loop {
             let instant = Instant::now();
             let now = self.millis(instant);
+            let milliseconds = now - std::mem::replace(&mut last_turn, now);
+            if milliseconds >= STANDSTILL {
+                tracing::info!(milliseconds, "this agent has stood still");
+            }
             for event in &events {
                 match ProcessToken::of(event.token()) {
                     Some(token) => _ = self.host.jobs.entry(token.job).and_modify(|job| job.handle_ready(token)),

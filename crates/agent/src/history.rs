@@ -5,7 +5,7 @@
 
 use holdfast_net::Scribe;
 use holdfast_protocol::pool::Decree;
-use holdfast_protocol::{Annals, DECREES_KEPT, Machine, Millis, View};
+use holdfast_protocol::{Annals, Machine, Millis, View};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::sync::Arc;
@@ -61,7 +61,8 @@ impl History {
             return;
         }
         let (from, decrees) = machine.excerpt(self.written);
-        if self.spoilt.swap(false, Relaxed) || from > self.written || view > self.begun + DECREES_KEPT as View {
+        let is_long = view > self.begun + machine.decrees_kept() as View;
+        if self.spoilt.swap(false, Relaxed) || from > self.written || is_long {
             self.scribe.write_atomically(FILE, pack_records(&[Entry::Annals(machine.annals())]));
             self.begun = view;
         } else {

@@ -114,6 +114,9 @@ impl Network for RealHost {
     }
 
     fn append(&mut self, decree: Decree) {
+        if let Decree::Lost(machine) = decree {
+            tracing::info!(%machine, kernel_answers = !self.is_deaf(machine), "giving a machine up");
+        }
         self.coordination.ledger.append(encode(&decree));
     }
 }

@@ -60,6 +60,8 @@ pub struct Config {
     pub log_budget: Option<u64>,
     /// How long another machine may be silent before it is given up.
     pub patience: Option<Duration>,
+    /// By default, [`holdfast_protocol::DECREES_KEPT`].
+    pub decrees_kept: Option<usize>,
     /// Leave checkpoints unencrypted on the wire.
     pub plain_bulk: bool,
     /// By default, those that the agent may run on.

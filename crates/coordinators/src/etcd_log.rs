@@ -154,6 +154,7 @@ impl<'a> EtcdLog<'a> {
                 while within(LAPSE, self.client.kv_client().txn(once.clone())).await.is_err() {
                     sleep(HEDGE_AFTER).await;
                 }
+                tracing::info!(first = u64::from_be_bytes(first), "the ledger is trimmed");
             }
             sleep(PROBE_EVERY).await;
         }

@@ -127,6 +127,11 @@ impl Machine {
         self.node.kept = count;
     }
 
+    /// How many decrees it remembers at least.
+    pub fn decrees_kept(&self) -> usize {
+        self.node.kept
+    }
+
     /// Gives the ledger to a machine that knows nothing of it yet.
     pub fn load_annals(&mut self, annals: Annals) {
         self.node.adopt(annals);
@@ -192,7 +197,9 @@ impl Machine {
     pub fn start_over(&mut self, id: MachineId, now: Millis, host: &mut dyn Host) {
         self.shares.keys().for_each(|job| host.end_job(*job));
         let spec = MachineSpec { id, process: id, ..MachineSpec::clone(&self.spec) };
+        let kept = self.node.kept;
         *self = Machine { draining: self.draining, ..Machine::new(spec, self.detector.patience, now) };
+        self.node.kept = kept;
     }
 
     /// Decrees from another agent, which are taken only if they continue this machine's.

@@ -110,6 +110,34 @@ fn after_a_power_cut_to_the_whole_pool_the_job_goes_on() {
 }
 
 #[test]
+fn newcomers_take_over_a_ledger_that_has_been_trimmed_and_restart_it_after_a_power_cut() {
+    let lane = Lane::take();
+    let mut forgetful = trial::hardware(&lane, SLOTS);
+    forgetful.agent_options += " --keep-decrees 16";
+    let mut pool = trial::pool(&lane, 3, forgetful.clone());
+    let founders = pool.machines();
+    let has_trimmed = |pool: &Pool| founders.iter().all(|seat| log_of(pool, seat).contains("the ledger is trimmed"));
+    // Every job makes at least two decrees.
+    for _ in 0..16 {
+        pool.holdfast("run", &format!("-n 1 {}", trial::ocean(1, 1))).finish().succeeded();
+    }
+    wait::until("the seats to trim the ledger", || has_trimmed(&pool));
+
+    // Nobody has the first decrees any more, and the newcomers' votes are needed once two founders have gone.
+    let newcomers = [pool.add(&forgetful), pool.add(&forgetful)];
+    until_whole(&pool);
+    pool.destroy(&names(&founders[..2]));
+    until_whole(&pool);
+    assert_works(&lane, &pool);
+
+    pool.power_off(&names(&newcomers));
+    pool.power_off(&[&founders[2]]);
+    newcomers.iter().chain(&founders[2..]).for_each(|machine| pool.power_on(machine));
+    until_whole(&pool);
+    assert_works(&lane, &pool);
+}
+
+#[test]
 fn a_bare_majority_of_seats_restarts_the_pool_and_the_rest_are_given_up() {
     let lane = Lane::take();
     let mut pool = small_pool(&lane, 9);

@@ -2,7 +2,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::builder::RangedU64ValueParser;
 use holdfast_agent::{Config, Store};
+use holdfast_protocol::DECREES_KEPT;
 use rustix::process::{Signal, getpid, kill_process};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -56,6 +58,9 @@ pub struct Agent {
     /// How long another machine may be silent before it is given up
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     patience: Option<Duration>,
+    /// How many of the ledger's last entries to remember; a machine that misses more goes on as if restarted
+    #[arg(long, value_name = "N", default_value_t = DECREES_KEPT, value_parser = RangedU64ValueParser::<usize>::new().range(8..1 << 32))]
+    keep_decrees: usize,
     /// Do not encrypt checkpoints on the wire; for a trusted network
     #[arg(long)]
     plain_bulk: bool,
@@ -113,6 +118,7 @@ impl Agent {
             store,
             log_budget: self.log_budget,
             patience: self.patience,
+            decrees_kept: Some(self.keep_decrees),
             plain_bulk: self.plain_bulk,
             cores: self.cores,
             memory: self.memory,
