@@ -7,11 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::placement::{Loads, count_homes};
-use super::{Holder, Job, Members, Origin, Place, Post};
+use super::parts::{COPIES, Parts, Ties, runs, shift};
+use super::{Holder, Job, Member, Members, Origin, Place, Post};
 use crate::ids::*;
 
-const COPIES: usize = 2;
 /// How many strangers are looked at for one from another zone.
 const SHORTLIST: usize = 64;
 /// And how many where zones do not count.
@@ -19,10 +18,9 @@ const SHORTLIST_WITHOUT_ZONES: usize = 8;
 
 struct Copysets<'a> {
     members: &'a Members,
-    residents: Loads,
-    held: Loads,
-    /// The machines that each shares a set with.
-    partners: BTreeMap<MachineId, BTreeSet<MachineId>>,
+    parts: &'a Parts,
+    /// Where they differ from what `parts` has.
+    ties: BTreeMap<MachineId, Ties>,
     /// Those that can hold, by number of partners. Machines with ranks come before spares, which are kept free to
     /// inherit.
     by_partners: BTreeSet<(usize, bool, MachineId)>,
@@ -30,19 +28,35 @@ struct Copysets<'a> {
 
 /// The holders chosen for a run of ranks that are alike.
 struct Choice {
-    ranks: Range<usize>,
+    ranks: Range<u32>,
     home: MachineId,
     holders: Vec<MachineId>,
 }
 
+fn can_hold(member: &Member) -> bool {
+    !member.draining && !member.disk_full
+}
+
 impl Copysets<'_> {
+    fn ties(&self, machine: MachineId) -> &Ties {
+        self.ties.get(&machine).unwrap_or_else(|| &self.parts.of(machine).ties)
+    }
+
+    fn ties_mut(&mut self, machine: MachineId) -> &mut Ties {
+        self.ties.entry(machine).or_insert_with(|| self.parts.of(machine).ties.clone())
+    }
+
     fn held(&self, machine: MachineId) -> u32 {
-        self.held.get(&machine).copied().unwrap_or(0)
+        self.ties(machine).held
+    }
+
+    fn hold(&mut self, machine: MachineId, ranks: i32) {
+        shift(&mut self.ties_mut(machine).held, ranks);
     }
 
     /// How many ranks a machine holds when it does its share for machines like `home`.
     fn share(&self, machine: MachineId, home: MachineId) -> u32 {
-        COPIES as u32 * self.residents[&home].max(self.members.live[&machine].spec.slots)
+        COPIES as u32 * (self.parts.of(home).residents.len() as u32).max(self.members.live[&machine].spec.slots)
     }
 
     fn in_same_zone(&self, a: MachineId, b: MachineId) -> bool {
@@ -51,28 +65,36 @@ impl Copysets<'_> {
     }
 
     fn can_hold(&self, machine: MachineId) -> bool {
-        self.members.live.get(&machine).is_some_and(|member| !member.draining && !member.disk_full)
+        self.members.live.get(&machine).is_some_and(can_hold)
     }
 
     fn key(&self, machine: MachineId) -> (usize, bool, MachineId) {
-        (self.partners.get(&machine).map_or(0, BTreeSet::len), !self.residents.contains_key(&machine), machine)
+        (self.ties(machine).partners().len(), self.parts.of(machine).abiding == 0, machine)
     }
 
-    fn link(&mut self, home: MachineId, holders: &[MachineId]) {
-        for &machine in holders.iter().chain([&home]) {
+    /// So many more `ranks` have this set, or fewer.
+    fn link(&mut self, home: MachineId, holders: &[MachineId], ranks: i32) {
+        let set = || holders.iter().copied().chain([home]);
+        for machine in set() {
             let listed = self.by_partners.remove(&self.key(machine));
-            let others = holders.iter().chain([&home]).filter(|other| **other != machine);
-            self.partners.entry(machine).or_default().extend(others);
+            self.ties_mut(machine).tie(machine, set(), ranks);
             if listed {
                 self.by_partners.insert(self.key(machine));
             }
         }
     }
 
-    /// The holders that `post` should have and already has.
-    fn kept(&self, post: &Post, home: MachineId) -> Vec<MachineId> {
-        let suits = |holder: &MachineId| self.can_hold(*holder) && *holder != home && post.place != Place::On(*holder);
-        post.wanted_holders().filter(suits).take(COPIES).collect()
+    /// Takes the holders that cannot go on out of the sets of some ranks that are like `post`.
+    fn strike_off(&mut self, post: &Post, ranks: i32) {
+        let Some(home) = post.abode() else { return };
+        for (holders, ranks) in [(post.kept_holders(|_| true), -ranks), (self.kept(post), ranks)] {
+            holders.iter().for_each(|holder| self.hold(*holder, ranks));
+            self.link(home, &holders, ranks);
+        }
+    }
+
+    fn kept(&self, post: &Post) -> Vec<MachineId> {
+        post.kept_holders(|holder| self.can_hold(holder))
     }
 
     /// Nothing is saved in so small a pool, but a local copy still lets logs be trimmed. If there is no room for that
@@ -95,21 +117,35 @@ impl Copysets<'_> {
         let set = || chosen.iter().chain([&home]);
         let has_zone = |machine| self.members.spec(machine).is_some_and(|spec| spec.zone.is_some());
         let shortlist = if set().copied().any(has_zone) { SHORTLIST } else { SHORTLIST_WITHOUT_ZONES };
-        let strangers = self.by_partners.iter().take(shortlist).map(|(_, _, machine)| machine);
-        let acquaintances = set().filter_map(|machine| self.partners.get(machine)).flatten();
-        let candidates = post.holders.iter().map(|holder| &holder.machine).chain(acquaintances).chain(strangers);
-        let suits = |machine: &&MachineId| {
-            self.can_hold(**machine) && set().all(|other| other != *machine) && post.place != Place::On(**machine)
+        let strangers = self.by_partners.iter().take(shortlist).map(|(_, _, machine)| *machine);
+        let acquaintances = set().flat_map(|machine| self.ties(*machine).partners());
+        let candidates = post.holders.iter().map(|holder| holder.machine).chain(acquaintances).chain(strangers);
+        let suits = |machine: &MachineId| {
+            self.can_hold(*machine) && set().all(|other| other != machine) && post.place != Place::On(*machine)
         };
-        let preference = |machine: &&MachineId| {
-            let has_copy = post.holders.iter().any(|holder| holder.machine == **machine && holder.ready);
-            let same_zone = set().filter(|other| self.in_same_zone(**other, **machine)).count();
-            let held = self.held(**machine);
-            let full = held + ranks > self.share(**machine, home);
-            let new_partners = set().filter(|other| !self.partners.get(other).is_some_and(|set| set.contains(machine)));
-            (!has_copy, same_zone, full, new_partners.count(), held, self.key(**machine))
+        let preference = |&machine: &MachineId| {
+            let has_copy = post.holders.iter().any(|holder| holder.machine == machine && holder.ready);
+            let same_zone = set().filter(|other| self.in_same_zone(**other, machine)).count();
+            let ties = self.ties(machine);
+            let full = ties.held + ranks > self.share(machine, home);
+            let new_partners = set().filter(|other| ties.partners().all(|partner| partner != **other));
+            (!has_copy, same_zone, full, new_partners.count(), ties.held, self.key(machine))
         };
-        candidates.filter(suits).min_by_key(preference).copied()
+        candidates.filter(suits).min_by_key(preference)
+    }
+
+    fn choose(&mut self, ranks: Range<u32>, post: &Post) -> Choice {
+        let (home, mut chosen) = (post.abode().expect("it runs"), self.kept(post));
+        while chosen.len() < COPIES {
+            let Some(holder) = self.best_addition(post, home, &chosen, ranks.len() as u32) else {
+                self.make_do(post, home, &mut chosen);
+                break;
+            };
+            chosen.push(holder);
+            self.hold(holder, ranks.len() as i32);
+            self.link(home, &chosen, 1);
+        }
+        Choice { ranks, home, holders: chosen }
     }
 
     /// Machines that are left over from the triples burden others and hold little themselves, and a checkpoint is as
@@ -127,9 +163,10 @@ impl Copysets<'_> {
                     && self.held(*machine) + ranks <= self.share(*machine, home)
                     && others().all(|other| other != machine && !self.in_same_zone(*other, *machine))
             };
-            if let Some(idle) = self.residents.keys().copied().find(suits) {
-                *self.held.entry(busy).or_default() -= ranks;
-                *self.held.entry(idle).or_default() += ranks;
+            let homes = self.parts.iter().filter(|(_, part)| part.abiding > 0);
+            if let Some(idle) = homes.map(|(machine, _)| machine).find(suits) {
+                self.hold(busy, -(ranks as i32));
+                self.hold(idle, ranks as i32);
                 choice.holders[index] = idle;
             }
         }
@@ -139,67 +176,51 @@ impl Copysets<'_> {
 impl Job {
     /// Gives every placed rank two wanted holders if the pool has them. True if anything changed.
     pub(super) fn choose_holders(&mut self, members: &Members) -> bool {
-        let mut sets = Copysets {
-            members,
-            residents: Loads::new(),
-            held: Loads::new(),
-            partners: BTreeMap::new(),
-            by_partners: BTreeSet::new(),
-        };
-        let alike = |a: &Post, b: &Post| (a.home, a.place, &a.holders) == (b.home, b.place, &b.holders);
-        let home_of = |post: &Post| match post.place {
-            Place::On(machine) => Some(post.home.unwrap_or(machine)),
-            _ => None,
-        };
-        let (mut groups, mut start) = (Vec::new(), 0);
-        for group in self.posts.chunk_by(alike) {
-            let home = home_of(&group[0]).or(group[0].home);
-            groups.extend(home.map(|home| (start..start + group.len(), home, sets.kept(&group[0], home))));
-            start += group.len();
-        }
-        let is_served = |(ranks, _, kept): &(Range<usize>, _, Vec<_>)| {
-            let post = &self.posts[ranks.start];
-            home_of(post).is_none() || kept.len() == COPIES && post.wanted_holders().count() == COPIES
-        };
-        if groups.iter().all(is_served) {
-            return false;
-        }
-        count_homes(self, &mut sets.residents);
-        let mut pairs = Vec::new();
-        for (ranks, home, kept) in &groups {
-            sets.residents.entry(*home).or_default();
-            kept.iter().for_each(|holder| *sets.held.entry(*holder).or_default() += ranks.len() as u32);
-            let set = || kept.iter().chain([home]).copied();
-            pairs.extend(set().flat_map(|one| set().filter(move |other| *other != one).map(move |other| (one, other))));
-        }
-        pairs.sort_unstable();
-        let partners = |pairs: &[(MachineId, MachineId)]| (pairs[0].0, pairs.iter().map(|(_, it)| *it).collect());
-        sets.partners = pairs.chunk_by(|a, b| a.0 == b.0).map(partners).collect();
-        sets.by_partners = members.live.keys().filter(|id| sets.can_hold(**id)).map(|id| sets.key(*id)).collect();
-
-        groups.retain(|group| !is_served(group));
-        let mut choices = Vec::new();
-        for (ranks, home, mut chosen) in groups {
-            let post = &self.posts[ranks.start];
-            while chosen.len() < COPIES {
-                let Some(holder) = sets.best_addition(post, home, &chosen, ranks.len() as u32) else {
-                    sets.make_do(post, home, &mut chosen);
-                    break;
-                };
-                chosen.push(holder);
-                *sets.held.entry(holder).or_default() += ranks.len() as u32;
-                sets.link(home, &chosen);
-            }
-            choices.push(Choice { ranks, home, holders: chosen });
-        }
+        self.posts.reindex();
         let mut changed = false;
-        for mut choice in choices {
-            if self.posts[choice.ranks.start].holders.is_empty() && !choice.holders.contains(&choice.home) {
-                sets.even_out(&mut choice);
-            }
-            choice.ranks.for_each(|at| changed |= want(&mut self.posts[at], &choice.holders));
+        for Choice { ranks, holders, .. } in self.choices(members) {
+            ranks.for_each(|rank| changed |= want(&mut self.posts[rank as usize], &holders));
         }
         changed
+    }
+
+    /// The ranks that list a holder which cannot go on holding, in rising order.
+    fn forsaken(&self, members: &Members) -> BTreeSet<Rank> {
+        let mut able = members.live.iter().filter(|(_, member)| can_hold(member)).map(|(id, _)| *id).peekable();
+        let is_unable = |(machine, _): &(MachineId, _)| {
+            while able.next_if(|id| id < machine).is_some() {}
+            able.peek() != Some(machine)
+        };
+        self.posts.parts().iter().filter(is_unable).flat_map(|(_, part)| part.held.iter().copied()).collect()
+    }
+
+    /// Reads only the posts that lack a holder.
+    fn choices(&self, members: &Members) -> Vec<Choice> {
+        let (parts, forsaken) = (self.posts.parts(), self.forsaken(members));
+        let mut sets = Copysets { members, parts, ties: BTreeMap::new(), by_partners: BTreeSet::new() };
+        let with_post = |rank: &Rank| (*rank, &self.posts[rank.0 as usize]);
+        let mut needy = runs(forsaken.union(&parts.ill_held).map(with_post));
+        needy.retain(|(_, post)| post.needs_holders(&sets.kept(post)));
+        if needy.is_empty() {
+            return Vec::new();
+        }
+        let mut part_of = parts.in_turn();
+        let key = |(&id, _)| {
+            let part = part_of(id);
+            (part.ties.partners().len(), part.abiding == 0, id)
+        };
+        sets.by_partners = members.live.iter().filter(|(_, member)| can_hold(member)).map(key).collect();
+        for (ranks, post) in runs(forsaken.iter().map(with_post)) {
+            sets.strike_off(post, ranks.len() as i32);
+        }
+
+        let mut choices: Vec<_> = needy.into_iter().map(|(ranks, post)| sets.choose(ranks, post)).collect();
+        for choice in &mut choices {
+            if self.posts[choice.ranks.start as usize].holders.is_empty() && !choice.holders.contains(&choice.home) {
+                sets.even_out(choice);
+            }
+        }
+        choices
     }
 }
 
@@ -233,7 +254,7 @@ mod tests {
                 pool.apply(&Decree::Join(Arc::new(MachineSpec { id, disk, address: name.clone(), name, ..hardware })));
             }
             pool.apply(&Decree::Submit(Arc::new(JobSpec { size: 4 * machines as u32, ..JobSpec::default() })));
-            let mut held = Loads::new();
+            let mut held = BTreeMap::<_, u32>::new();
             let holders = pool.jobs[&JobId(1)].posts.iter().flat_map(Post::wanted_holders);
             holders.for_each(|holder| *held.entry(holder).or_default() += 1);
             assert_eq!(held.into_values().collect::<Vec<_>>(), vec![8; machines as usize]);

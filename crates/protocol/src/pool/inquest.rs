@@ -193,7 +193,7 @@ impl Job {
             let is_stranded = |post: &Post| post.is_in_doubt(members) && !matches!(post.place, Place::Lost(_));
             findings.iter().all(|finding| matches!(finding, Finding::Concluded(_)))
                 && !self.awaits_canvass(members)
-                && !self.posts.iter().any(is_stranded)
+                && !self.posts.unplaced().any(|(_, post)| is_stranded(post))
         };
         let must_wait = self.inquests.values().any(Inquest::is_warned) && !is_complete();
         let mut concluded = false;

@@ -9,6 +9,7 @@ mod deposits;
 mod inquest;
 mod job;
 mod members;
+mod parts;
 mod placement;
 mod posts;
 mod rescue;
@@ -127,6 +128,7 @@ impl Pool {
             _ => return IGNORED.into(),
         }
         self.members.fill_seats();
+        self.jobs.values_mut().for_each(|job| _ = job.posts.reindex());
         for id in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
             self.settle(id, true, &mut changes);
         }
@@ -206,9 +208,11 @@ impl Pool {
             job.short_in = Some(self.view);
         }
         // Ranks of an unprotected job cannot move, having no snapshots.
-        let can_move = job.spec.protect != Protect::None || job.posts.iter().any(|post| post.place == Place::Waiting);
+        job.posts.reindex();
+        let is_waiting = |(_, post): (Rank, &Post)| post.place == Place::Waiting;
+        let can_move = job.spec.protect != Protect::None || job.posts.unplaced().any(is_waiting);
         if rehome && (enough || started) && can_move {
-            changed |= job.choose_homes(members, loads);
+            changed |= job.choose_homes(members, &loads);
         }
         if enough {
             changed |= job.place_waiting(members);

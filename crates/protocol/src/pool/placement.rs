@@ -1,7 +1,10 @@
 //! Which machine each rank should live on, and where a lost one replays.
+//!
+//! Both look at each machine once, and only at the posts of ranks that need a place.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 
 use super::{Job, Member, Members, Origin, Place};
 use crate::ids::*;
@@ -11,25 +14,48 @@ pub(super) type Loads = BTreeMap<MachineId, u32>;
 
 /// Adds this job's ranks to `loads` by their homes.
 pub(super) fn count_homes(job: &Job, loads: &mut Loads) {
-    count(&job.posts.iter().map(|post| post.home).collect::<Vec<_>>(), loads);
-}
-
-fn count(homes: &[Option<MachineId>], loads: &mut Loads) {
-    for alike in homes.chunk_by(|a, b| a == b) {
-        if let Some(home) = alike[0] {
-            *loads.entry(home).or_default() += alike.len() as u32;
-        }
+    for (machine, part) in job.posts.parts().iter() {
+        *loads.entry(machine).or_default() += part.residents.len() as u32;
     }
 }
 
-fn load(loads: &Loads, machine: &Member) -> u32 {
-    loads.get(&machine.spec.id).copied().unwrap_or(0)
+/// A machine that ranks may live on.
+struct Host<'a> {
+    member: &'a Member,
+    /// The ranks of all jobs whose home it is.
+    load: u32,
+    /// How many it has the memory for, and how many would be its share.
+    limit: u32,
+    fair: u32,
+}
+
+impl Host<'_> {
+    fn room(&self) -> u32 {
+        self.fair.min(self.limit).saturating_sub(self.load)
+    }
+}
+
+/// Shares `demand` ranks among the hosts, by their slots. What one has no memory for falls to the others.
+fn share_out(hosts: &mut [Host], mut demand: u64) {
+    let mut roomy: Vec<_> = hosts.iter().map(|host| (host.member.spec.slots, host.limit)).collect();
+    loop {
+        let all_slots: u64 = roomy.iter().map(|(slots, _)| u64::from(*slots)).sum();
+        let weights: u64 = roomy.iter().map(|(slots, _)| u64::from(*slots).max(1)).sum();
+        let fair = |slots: u32| match demand <= all_slots {
+            true => slots,
+            false => slots.max((demand * u64::from(slots.max(1))).div_ceil(weights) as u32),
+        };
+        let cramped: Vec<_> = roomy.extract_if(.., |(slots, limit)| *limit < fair(*slots)).collect();
+        if cramped.is_empty() || roomy.is_empty() {
+            return hosts.iter_mut().for_each(|host| host.fair = fair(host.member.spec.slots));
+        }
+        demand = demand.saturating_sub(cramped.iter().map(|(_, limit)| u64::from(*limit)).sum());
+    }
 }
 
 impl Job {
-    pub(super) fn hosts<'a>(&self, members: &'a Members) -> Vec<&'a Member> {
-        let fit = |member: &&Member| !member.draining && !self.unfit.contains_key(&member.spec.id);
-        members.live.values().filter(fit).collect()
+    fn can_host(&self, id: MachineId, member: &Member) -> bool {
+        !member.draining && !self.unfit.contains_key(&id)
     }
 
     /// How many ranks fit in a machine's memory, each with its snapshot, when a quarter is left to the logs.
@@ -37,73 +63,57 @@ impl Job {
         (machine.spec.memory / 4 * 3 / (2 * self.image_bytes).max(1)).min(u32::MAX.into()) as u32
     }
 
-    /// How many of `demand` ranks each host should take, by its slots. What one has no memory for falls to the others.
-    fn fair_shares(&self, hosts: &[&Member], mut demand: u64) -> impl Fn(&Member) -> u32 + use<> {
-        let mut roomy = hosts.to_vec();
-        loop {
-            let slots: u64 = roomy.iter().map(|host| u64::from(host.spec.slots)).sum();
-            let weights: u64 = roomy.iter().map(|host| u64::from(host.spec.slots.max(1))).sum();
-            let fair = move |host: &Member| match demand <= slots {
-                true => host.spec.slots,
-                false => host.spec.slots.max((demand * u64::from(host.spec.slots.max(1))).div_ceil(weights) as u32),
-            };
-            let cramped: Vec<_> = roomy.extract_if(.., |host| self.memory_limit(host) < fair(host)).collect();
-            if cramped.is_empty() || roomy.is_empty() {
-                return fair;
+    /// The ranks that have no home among the hosts, or are to give theirs up, and the hosts as those leave them.
+    fn evict<'a>(&self, members: &'a Members, loads: &Loads) -> (Vec<Rank>, Vec<Host<'a>>) {
+        let parts = self.posts.parts();
+        let (mut homeless, mut homes) = (Vec::from_iter(parts.homeless.iter().copied()), parts.iter().peekable());
+        let (mut hosts, mut demand) = (Vec::with_capacity(members.live.len()), u64::from(self.spec.size));
+        for (id, member) in members.live.iter().filter(|(id, member)| self.can_host(**id, member)) {
+            while let Some((_, no_host)) = homes.next_if(|(home, _)| home < id) {
+                homeless.extend(&no_host.residents);
             }
-            demand = demand.saturating_sub(cramped.iter().map(|host| u64::from(self.memory_limit(host))).sum());
+            let own = homes.next_if(|(home, _)| home == id).map_or(0, |(_, part)| part.residents.len() as u32);
+            let others = loads.get(id).copied().unwrap_or(0);
+            demand += u64::from(others);
+            hosts.push(Host { member, load: own + others, limit: self.memory_limit(member), fair: 0 });
         }
+        homeless.extend(homes.flat_map(|(_, no_host)| &no_host.residents));
+        share_out(&mut hosts, demand);
+
+        // Ranks that have a home give it up only for room that the homeless leave over.
+        let left_over = hosts.iter().map(Host::room).sum::<u32>().saturating_sub(homeless.len() as u32);
+        let crowded = hosts.iter().enumerate().filter(|(_, host)| left_over > 0 && host.load > host.fair);
+        let residents = |(at, host): (usize, &Host)| parts.of(host.member.spec.id).residents.iter().zip(repeat(at));
+        let mut residents: Vec<_> = crowded.flat_map(residents).collect();
+        residents.sort_by_key(|(rank, _)| Reverse((self.posts[rank.0 as usize].crowding, **rank)));
+        let leaves = |(_, at): &(&Rank, usize)| {
+            let is_too_many = hosts[*at].load > hosts[*at].fair;
+            hosts[*at].load -= u32::from(is_too_many);
+            is_too_many
+        };
+        homeless.extend(residents.into_iter().filter(leaves).take(left_over as usize).map(|(rank, _)| rank));
+        homeless.sort();
+        (homeless, hosts)
     }
 
     /// Gives a home to each rank that has none or is one too many there. `loads` counts other jobs' ranks. True if
     /// any home changed.
-    pub(super) fn choose_homes(&mut self, members: &Members, mut loads: Loads) -> bool {
-        let mut hosts = self.hosts(members);
-        let mut homes: Vec<_> = self.posts.iter().map(|post| post.home).collect();
-        for alike in homes.chunk_by_mut(|a, b| a == b) {
-            let is_host = |home| hosts.binary_search_by_key(&home, |host| host.spec.id).is_ok();
-            if !alike[0].is_some_and(is_host) {
-                alike.fill(None);
-            }
-        }
-        let demand = u64::from(self.spec.size + hosts.iter().map(|host| load(&loads, host)).sum::<u32>());
-        let fair = self.fair_shares(&hosts, demand);
-        count(&homes, &mut loads);
-        let capacities: Loads =
-            hosts.iter().map(|host| (host.spec.id, fair(host).min(self.memory_limit(host)))).collect();
-        let room = |loads: &Loads, host: &Member| capacities[&host.spec.id].saturating_sub(load(loads, host));
-
-        // Ranks that have a home give it up only for room that the homeless leave over.
-        let homeless = homes.iter().filter(|home| home.is_none()).count() as u32;
-        let mut left_over = hosts.iter().map(|host| room(&loads, host)).sum::<u32>().saturating_sub(homeless);
-        if left_over > 0 && hosts.iter().any(|host| load(&loads, host) > fair(host)) {
-            for only_crowding in [true, false] {
-                let posts = self.posts.iter().zip(&mut homes).rev();
-                for (_, home) in posts.filter(|(post, _)| post.crowding || !only_crowding) {
-                    let Some(host) = home.filter(|_| left_over > 0).map(|home| &members.live[&home]) else { continue };
-                    if load(&loads, host) > fair(host) {
-                        *loads.entry(host.spec.id).or_default() -= 1;
-                        (*home, left_over) = (None, left_over - 1);
-                    }
-                }
-            }
-        }
+    pub(super) fn choose_homes(&mut self, members: &Members, loads: &Loads) -> bool {
+        let (homeless, mut hosts) = self.evict(members, loads);
+        let Some(first) = homeless.first().map(|rank| &self.posts[rank.0 as usize]) else { return false };
 
         // The roomiest machine first, in rank order: few machines, and neighbours together. A rank's own holder comes
         // last, since it would then need another.
-        let homeless: Vec<_> = (0..homes.len()).filter(|at| homes[*at].is_none()).collect();
-        if let Some(first) = homeless.first().map(|at| &self.posts[*at]) {
-            hosts.retain(|host| room(&loads, host) > 0);
-            let holds = |host: &Member| first.holders.iter().any(|holder| holder.machine == host.spec.id);
-            hosts.sort_by_cached_key(|host| (Reverse(room(&loads, host)), holds(host), host.order()));
-        }
+        hosts.retain(|host| host.room() > 0);
+        let holds = |host: &Host| first.holders.iter().any(|holder| holder.machine == host.member.spec.id);
+        hosts.sort_by_cached_key(|host| (Reverse(host.room()), holds(host), host.member.order()));
         let mut beds = hosts.iter().flat_map(|host| {
-            let taken = load(&loads, host);
-            (taken..taken + room(&loads, host)).map(|bed| (host.spec.id, bed >= host.spec.slots))
+            let spec = &host.member.spec;
+            (host.load..host.load + host.room()).map(|bed| (spec.id, bed >= spec.slots))
         });
         let mut changed = false;
-        for at in homeless {
-            let (bed, post) = (beds.next(), &mut self.posts[at]);
+        for rank in homeless {
+            let (bed, post) = (beds.next(), &mut self.posts[rank.0 as usize]);
             let home = bed.map(|(home, _)| home);
             changed |= post.home != home;
             (post.home, post.crowding) = (home, bed.map_or(post.crowding, |(_, crowding)| crowding));
@@ -122,50 +132,60 @@ impl Job {
         if due.is_empty() {
             return false;
         }
-        let mut residents = Loads::new();
-        count_homes(self, &mut residents);
-        let mut replaying = Loads::new();
-        for post in &self.posts {
-            match post.place {
-                Place::On(machine) if Some(machine) != post.home => *replaying.entry(machine).or_default() += 1,
-                _ => {}
-            }
-        }
-        let lodging = |host| Lodging {
-            host,
-            limit: self.memory_limit(host),
-            residents: load(&residents, host),
-            replaying: load(&replaying, host),
-        };
-        let mut lodgings: Vec<_> = self.hosts(members).into_iter().map(lodging).collect();
+        let mut lodgings = self.lodgings(members);
+        let mut vacancies: BTreeSet<_> = lodgings.iter().enumerate().filter_map(Lodging::vacancy).collect();
         for rank in due {
             let post = &mut self.posts[rank.0 as usize];
             let mut machine = post.home.expect("filtered");
             if post.origin == Origin::Failure {
-                let can_take = |Lodging { host, limit, residents, replaying }: &&mut Lodging| {
-                    let holds = post.wanted_holders().any(|holder| holder == host.spec.id);
-                    host.spec.id == machine || !holds && residents + replaying < *limit
-                };
-                let preference = |Lodging { host, residents, replaying, .. }: &&mut Lodging| {
-                    let sharing = replaying / host.spec.cores.max(1);
+                let home = lodgings.binary_search_by_key(&machine, |lodging| lodging.id).ok();
+                let holds = |at: &usize| post.wanted_holders().any(|holder| holder == lodgings[*at].id);
+                let abroad = vacancies.iter().map(|(.., at)| *at).find(|at| Some(*at) != home && !holds(at));
+                let preference = |at: &usize| {
                     // A home that cannot take them all is busy inheriting the lost machine's copies.
-                    let (is_home, crowded) = (host.spec.id == machine, *residents > host.spec.cores);
-                    (sharing, is_home && crowded, !is_home, *residents)
+                    let (lodging, is_home) = (&lodgings[*at], Some(*at) == home);
+                    (lodging.sharing(), is_home && lodging.residents > lodging.cores, !is_home)
                 };
-                if let Some(best) = lodgings.iter_mut().filter(can_take).min_by_key(preference) {
-                    (machine, best.replaying) = (best.host.spec.id, best.replaying + 1);
+                if let Some(at) = home.into_iter().chain(abroad).min_by_key(preference) {
+                    Lodging::vacancy((at, &lodgings[at])).map(|vacancy| vacancies.remove(&vacancy));
+                    lodgings[at].replaying += 1;
+                    vacancies.extend(Lodging::vacancy((at, &lodgings[at])));
+                    machine = lodgings[at].id;
                 }
             }
             post.place = Place::On(machine);
         }
         true
     }
+
+    /// In the order of their ids.
+    fn lodgings(&self, members: &Members) -> Vec<Lodging> {
+        let mut part_of = self.posts.parts().in_turn();
+        let lodging = |(&id, member): (&MachineId, &Member)| {
+            let (part, cores, limit) = (part_of(id), member.spec.cores, self.memory_limit(member));
+            Lodging { id, cores, limit, residents: part.residents.len() as u32, replaying: part.guests }
+        };
+        members.live.iter().filter(|(id, member)| self.can_host(**id, member)).map(lodging).collect()
+    }
 }
 
 /// A machine that might take a guest, and the ranks that it has.
-struct Lodging<'a> {
-    host: &'a Member,
+struct Lodging {
+    id: MachineId,
+    cores: u32,
     limit: u32,
     residents: u32,
     replaying: u32,
+}
+
+impl Lodging {
+    /// With how many that replay another would share a core.
+    fn sharing(&self) -> u32 {
+        self.replaying / self.cores.max(1)
+    }
+
+    /// Its place in the queue for guests, if it has the memory for one.
+    fn vacancy((at, lodging): (usize, &Lodging)) -> Option<(u32, u32, usize)> {
+        (lodging.residents + lodging.replaying < lodging.limit).then(|| (lodging.sharing(), lodging.residents, at))
+    }
 }

@@ -1,59 +1,12 @@
 //! Every rank's post, indexed by machine, with a record of what the last decree changed.
 
 use serde::{Deserialize, Serialize, Serializer};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Index, IndexMut};
 
-use super::{Place, Post};
+use super::Post;
+use super::parts::Parts;
 use crate::ids::*;
-
-/// Ranks by machine, in rising order. No list is empty.
-#[derive(Clone, Debug, Default, PartialEq)]
-struct Lists(BTreeMap<MachineId, Vec<Rank>>);
-
-impl Lists {
-    fn of(&self, machine: MachineId) -> &[Rank] {
-        self.0.get(&machine).map_or(&[], Vec::as_slice)
-    }
-
-    fn insert(&mut self, machine: MachineId, rank: Rank) {
-        let list = self.0.entry(machine).or_default();
-        list.insert(list.partition_point(|other| *other < rank), rank);
-    }
-
-    fn remove(&mut self, machine: MachineId, rank: Rank) {
-        let list = self.0.get_mut(&machine).expect("it was listed");
-        list.remove(list.binary_search(&rank).expect("it was listed"));
-        if list.is_empty() {
-            self.0.remove(&machine);
-        }
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq)]
-struct Whereabouts {
-    hosted: Lists,
-    held: Lists,
-    unplaced: BTreeSet<Rank>,
-}
-
-impl Whereabouts {
-    fn insert(&mut self, rank: Rank, post: &Post) {
-        post.holders.iter().for_each(|holder| self.held.insert(holder.machine, rank));
-        match post.place {
-            Place::On(machine) => self.hosted.insert(machine, rank),
-            _ => _ = self.unplaced.insert(rank),
-        }
-    }
-
-    fn remove(&mut self, rank: Rank, post: &Post) {
-        post.holders.iter().for_each(|holder| self.held.remove(holder.machine, rank));
-        match post.place {
-            Place::On(machine) => self.hosted.remove(machine, rank),
-            _ => _ = self.unplaced.remove(&rank),
-        }
-    }
-}
 
 /// A slice of posts, by rank. Changing one by its index costs the same in any job; borrowing them all to change some
 /// costs a copy of all. The index is as of the last [`Posts::reindex`], with which every decree ends.
@@ -61,7 +14,7 @@ impl Whereabouts {
 #[serde(from = "Vec<Post>")]
 pub struct Posts {
     all: Vec<Post>,
-    index: Whereabouts,
+    index: Parts,
     /// As the index has them: the posts that have been borrowed singly, and all if they have been borrowed together.
     borrowed: BTreeMap<Rank, Post>,
     all_borrowed: Option<Vec<Post>>,
@@ -70,8 +23,8 @@ pub struct Posts {
 
 impl From<Vec<Post>> for Posts {
     fn from(all: Vec<Post>) -> Posts {
-        let mut index = Whereabouts::default();
-        (0..).map(Rank).zip(&all).for_each(|(rank, post)| index.insert(rank, post));
+        let mut index = Parts::default();
+        index.enter((0..).map(Rank).zip(&all), true);
         Posts { all, index, ..Posts::default() }
     }
 }
@@ -85,12 +38,12 @@ impl Serialize for Posts {
 impl Posts {
     /// The ranks that run on a machine.
     pub fn hosted_by(&self, machine: MachineId) -> &[Rank] {
-        self.index.hosted.of(machine)
+        &self.index.of(machine).hosted
     }
 
     /// The ranks that list a machine among their holders.
     pub fn held_by(&self, machine: MachineId) -> &[Rank] {
-        self.index.held.of(machine)
+        &self.index.of(machine).held
     }
 
     /// The ranks that run nowhere.
@@ -103,9 +56,9 @@ impl Posts {
         &self.changed
     }
 
-    /// The machines that host or hold ranks. One that does both comes twice.
-    pub(super) fn machines(&self) -> impl Iterator<Item = MachineId> + '_ {
-        self.index.hosted.0.keys().chain(self.index.held.0.keys()).copied()
+    pub(super) fn parts(&self) -> &Parts {
+        assert!(self.borrowed.is_empty() && self.all_borrowed.is_none(), "the index is out of date");
+        &self.index
     }
 
     pub(super) fn get_mut(&mut self, at: usize) -> Option<&mut Post> {
@@ -113,7 +66,7 @@ impl Posts {
     }
 
     pub(super) fn note_departure(&mut self, machine: MachineId) {
-        self.changed.extend(self.index.held.of(machine));
+        self.changed.extend(&self.index.of(machine).held);
     }
 
     pub(super) fn begin_decree(&mut self) {
@@ -130,24 +83,21 @@ impl Posts {
         }
         before.retain(|rank, old| *old != self.all[rank.0 as usize]);
         let posts = before.iter().flat_map(|(rank, old)| [old, &self.all[rank.0 as usize]]);
-        let host = |post: &Post| if let Place::On(machine) = post.place { Some(machine) } else { None };
-        let machines = posts.flat_map(|post| post.holders.iter().map(|holder| holder.machine).chain(host(post)));
+        let machines = posts.flat_map(|post| post.holders.iter().map(|holder| holder.machine).chain(post.host()));
         let mut machines: Vec<_> = machines.collect();
         machines.sort_unstable();
         machines.dedup();
         let had_part: Vec<_> = machines.into_iter().map(|machine| (machine, self.has_part(machine))).collect();
-        for (rank, old) in before {
-            self.index.remove(rank, &old);
-            self.index.insert(rank, &self.all[rank.0 as usize]);
-            self.changed.push(rank);
-        }
+        self.index.enter(before.iter().map(|(rank, old)| (*rank, old)), false);
+        self.index.enter(before.keys().map(|rank| (*rank, &self.all[rank.0 as usize])), true);
+        self.changed.extend(before.keys());
         self.changed.sort();
         self.changed.dedup();
         had_part.into_iter().any(|(machine, had)| had != self.has_part(machine))
     }
 
     fn has_part(&self, machine: MachineId) -> bool {
-        !self.hosted_by(machine).is_empty() || !self.held_by(machine).is_empty()
+        self.index.of(machine).hosts_or_holds()
     }
 }
 
@@ -195,7 +145,7 @@ impl<'a> IntoIterator for &'a Posts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pool::{Holder, Job, JobSpec};
+    use crate::pool::{Holder, Job, JobSpec, Place};
 
     #[test]
     fn the_index_follows_posts_however_they_are_borrowed() {
@@ -210,7 +160,7 @@ mod tests {
 
         posts.begin_decree();
         posts[0].place = Place::Waiting;
-        posts[3].place = Place::On(two);
+        (posts[3].place, posts[3].home) = (Place::On(two), Some(one));
         assert!(!posts.reindex());
         assert_eq!(posts.changed(), [Rank(3)]);
         assert_eq!(posts.index, Posts::from(posts.to_vec()).index);
