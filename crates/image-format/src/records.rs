@@ -143,7 +143,7 @@ record! {
         Path,
         /// By its path, size and [`sample_identity`](crate::sample_identity): a file open for reading.
         Input,
-        /// By its path, size and [`identity`](crate::identity): a mapped program, library or system file.
+        /// By its path, size and [`identity`](crate::identity()): a mapped program, library or system file.
         Installed,
         /// From its runs: a memfd, a deleted file or anonymous shared memory.
         Nameless,

@@ -2,7 +2,7 @@
 //!
 //! There are two ways in. Functions that need libc's own version behind them are *interposed*: exported under libc's
 //! name, which preloading makes win. Thin wrappers of system calls are *redirected*: once the process has attached,
-//! their entry points in libc jump to [`system_calls`], which also catches libc's calls to itself, as from stdio.
+//! their entry points in libc jump to `system_calls`, which also catches libc's calls to itself, as from stdio.
 //! In a process that never attaches, such as a script's helper, the first kind pass through and the second do not exist.
 
 mod children;

@@ -9,7 +9,7 @@ use super::parts::Parts;
 use crate::ids::*;
 
 /// A slice of posts, by rank. Changing one by its index costs the same in any job; borrowing them all to change some
-/// costs a copy of all. The index is as of the last [`Posts::reindex`], with which every decree ends.
+/// costs a copy of all. The index is as of the last `reindex`, with which every decree ends.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(from = "Vec<Post>")]
 pub struct Posts {
