@@ -47,6 +47,7 @@ a late one. My reason had been that with lazy pulling the receiver may never rea
 recall goes on the `Ack` lane, which carries nothing unasked otherwise and so can always be served, and tokens count up, so
 the receiver can tell a message that is still on its way and drop it later (`mpi/src/synchronous.rs`). A program that
 cancels no send records no more outcomes than before. The wait needs the receiver to be in some MPI call that waits or tests.
+MPICH's `scancel` and `pscancel` went from 12 errors each to 8, which are their eager sends.
 
 ## Communicators without agreement
 
