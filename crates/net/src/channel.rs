@@ -1,18 +1,27 @@
 //! A socket that is encrypted or not. It blocks, or reports `WouldBlock`, as the socket does.
 
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::cell::Cell;
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::mem;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use rustix::buffer::spare_capacity;
 use rustix::io::retry_on_intr;
 use rustix::net::{SendAncillaryBuffer, SendFlags};
-use rustls::Connection;
 
 use crate::handshake::{Author, Greetings, Key};
+use crate::records::{self, HEADER_LEN, OVERHEAD, PLAINTEXT_MAX, Records};
+use crate::tls::Handshake;
 
-/// The most ciphertext that waits for the socket, and that one `read` takes from it.
-const OUTGOING_MAX: usize = 320 << 10;
-const INCOMING_MAX: usize = 256 << 10;
+/// The most that one `write` seals, and about the most that one `read` takes from the socket. It stays in the cache.
+const BATCH: usize = 256 << 10;
+pub(crate) const READ_AHEAD: usize = BATCH + BATCH / PLAINTEXT_MAX * OVERHEAD + 128;
+
+thread_local! {
+    /// A buffer to seal into. A channel keeps it only while the socket is full, so a thousand links need but a few.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// What is written to an encrypted channel leaves only with [`Write::flush`].
 pub(crate) struct Channel<S> {
@@ -21,10 +30,81 @@ pub(crate) struct Channel<S> {
 }
 
 struct Tls {
-    session: Connection,
-    /// Ciphertext that [`Read::read`] has received, and how much of it the session has taken.
+    session: Session,
+    /// What has been received. Records before `opened` are done with, but for the `plaintext` that is yet to be read.
     incoming: Vec<u8>,
-    taken: usize,
+    opened: usize,
+    plaintext: Range<usize>,
+    /// Records for the socket, and how much of them it has taken.
+    outgoing: Vec<u8>,
+    sent: usize,
+}
+
+enum Session {
+    Shaking(Box<Handshake>),
+    Open(Box<Records>),
+    Broken,
+}
+
+impl Session {
+    /// Takes a whole record, and returns where in it the plaintext now is.
+    fn absorb(&mut self, record: &mut [u8], outgoing: &mut Vec<u8>) -> io::Result<Range<usize>> {
+        let invalid = |error| io::Error::new(ErrorKind::InvalidData, error);
+        let mut length = 0;
+        *self = match mem::replace(self, Self::Broken) {
+            Self::Shaking(mut handshake) => match handshake.absorb(record, outgoing).map_err(invalid)? {
+                true => Self::Open(Box::new(handshake.finish().map_err(invalid)?)),
+                false => Self::Shaking(handshake),
+            },
+            Self::Open(mut records) => {
+                length = records.open(record)?;
+                Self::Open(records)
+            }
+            Self::Broken => return Err(ErrorKind::InvalidData.into()),
+        };
+        Ok(HEADER_LEN..HEADER_LEN + length)
+    }
+}
+
+impl Tls {
+    fn drain(&mut self, socket: &mut Quiet) -> io::Result<()> {
+        while self.sent < self.outgoing.len() {
+            self.sent += socket.write(&self.outgoing[self.sent..])?;
+        }
+        if self.sent > 0 {
+            self.sent = 0;
+            self.outgoing.clear();
+            SPARE.set(mem::take(&mut self.outgoing));
+        }
+        Ok(())
+    }
+
+    /// Seals the start of `pieces`, and says how much.
+    fn seal(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        let records = match &mut self.session {
+            Session::Open(records) => records,
+            _ => return Err(ErrorKind::NotConnected.into()),
+        };
+        if self.outgoing.capacity() == 0 {
+            self.outgoing = SPARE.take();
+        }
+        let total = pieces.iter().map(|piece| piece.len()).sum::<usize>().min(BATCH);
+        self.outgoing.reserve(total + total.div_ceil(PLAINTEXT_MAX) * OVERHEAD);
+        let (mut pieces, mut piece) = (pieces.iter(), &[][..]);
+        for start in (0..total).step_by(PLAINTEXT_MAX) {
+            records.seal(&mut self.outgoing, |body| {
+                let end = body.len() + PLAINTEXT_MAX.min(total - start);
+                while body.len() < end {
+                    if piece.is_empty() {
+                        piece = pieces.next().expect("they were counted");
+                    }
+                    let part = piece.split_off(..piece.len().min(end - body.len()));
+                    body.extend_from_slice(part.expect("it is that long"));
+                }
+            });
+        }
+        Ok(total)
+    }
 }
 
 impl<S: AsFd> Channel<S> {
@@ -32,12 +112,14 @@ impl<S: AsFd> Channel<S> {
         Self { stream, tls: None }
     }
 
-    /// Encrypts all that follows, unless the secret is empty. The TLS handshake runs as the channel is used.
+    /// Encrypts all that follows, unless the secret is empty. The TLS handshake runs as the channel is read, and nothing
+    /// can be written until it is over.
     pub fn secure(&mut self, key: &Key, greetings: &Greetings, me: Author) {
         if key.is_secret() {
-            let mut session = crate::tls::session(key, greetings, me);
-            session.set_buffer_limit(Some(OUTGOING_MAX));
-            self.tls = Some(Box::new(Tls { session, incoming: Vec::new(), taken: 0 }));
+            let mut outgoing = Vec::new();
+            let session = Session::Shaking(Box::new(Handshake::begin(key, greetings, me, &mut outgoing)));
+            let tls = Tls { session, incoming: Vec::new(), opened: 0, plaintext: 0..0, outgoing, sent: 0 };
+            self.tls = Some(Box::new(tls));
         }
     }
 
@@ -46,51 +128,58 @@ impl<S: AsFd> Channel<S> {
     }
 
     pub fn is_handshaking(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.session.is_handshaking())
+        self.tls.as_ref().is_some_and(|tls| matches!(tls.session, Session::Shaking(_)))
     }
 
     pub fn needs_flush(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.session.wants_write())
+        self.tls.as_ref().is_some_and(|tls| !tls.outgoing.is_empty())
     }
 
-    /// Sends what the session has to say, then gives it more input. False at the end of the stream.
+    /// Opens the next record, or else sends what is waiting and receives more. False at the end of the stream.
     pub fn advance(&mut self) -> io::Result<bool> {
-        self.flush()?;
-        let Some(tls) = &mut self.tls else { return Ok(true) };
-        if tls.taken == tls.incoming.len() {
-            tls.taken = 0;
-            tls.incoming.clear();
-            tls.incoming.reserve_exact(INCOMING_MAX);
-            if retry_on_intr(|| rustix::io::read(&self.stream, spare_capacity(&mut tls.incoming)))? == 0 {
-                return Ok(false);
-            }
+        let Some(tls) = self.tls.as_mut().filter(|tls| tls.plaintext.is_empty()) else { return Ok(true) };
+        let rest = &mut tls.incoming[tls.opened..];
+        if let Some(record) = rest.get_mut(..records::needed(rest)?) {
+            let plaintext = tls.session.absorb(record, &mut tls.outgoing)?;
+            tls.plaintext = tls.opened + plaintext.start..tls.opened + plaintext.end;
+            tls.opened += record.len();
+            return Ok(true);
         }
-        tls.taken += absorb(&mut tls.session, &tls.incoming[tls.taken..])?;
-        Ok(true)
+        tls.drain(&mut Quiet(self.stream.as_fd()))?;
+        tls.incoming.drain(..mem::take(&mut tls.opened));
+        tls.plaintext = 0..0;
+        tls.incoming.reserve_exact(READ_AHEAD - tls.incoming.len());
+        Ok(retry_on_intr(|| rustix::io::read(&self.stream, spare_capacity(&mut tls.incoming)))? > 0)
     }
 
-    /// For a caller that reads the socket itself: passes the plaintext in `received` to `consume`.
-    pub fn decrypt(&mut self, mut received: &[u8], mut consume: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    /// For a caller that reads the socket itself, and never uses [`Read`]: passes the plaintext in `received` to `consume`.
+    pub fn decrypt(
+        &mut self,
+        mut received: &mut [u8],
+        mut consume: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let Some(tls) = &mut self.tls else { return consume(received) };
+        let Tls { session, incoming: partial, outgoing, .. } = &mut **tls;
+        let mut open = |record: &mut [u8]| match session.absorb(record, outgoing)? {
+            plaintext if plaintext.is_empty() => Ok(()),
+            plaintext => consume(&record[plaintext]),
+        };
         while !received.is_empty() {
-            received = &received[absorb(&mut tls.session, received)?..];
-            let mut reader = tls.session.reader();
-            while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
-                let count = plaintext.len();
-                consume(plaintext)?;
-                reader.consume(count);
+            if partial.is_empty()
+                && let Some(record) = received.split_off_mut(..records::needed(received)?)
+            {
+                open(record)?;
+                continue;
+            }
+            let count = received.len().min(records::needed(partial)? - partial.len());
+            partial.extend_from_slice(received.split_off_mut(..count).expect("it is that long"));
+            if partial.len() == records::needed(partial)? {
+                open(partial)?;
+                partial.clear();
             }
         }
         Ok(())
     }
-}
-
-/// Gives the session the start of `ciphertext`, and says how much it took.
-fn absorb(session: &mut Connection, mut ciphertext: &[u8]) -> io::Result<usize> {
-    let count = session.read_tls(&mut ciphertext)?;
-    session.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
-    // It takes nothing once the peer has closed the session.
-    if count == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(count) }
 }
 
 impl<S: AsFd> Read for Channel<S> {
@@ -99,9 +188,10 @@ impl<S: AsFd> Read for Channel<S> {
             let Some(tls) = &mut self.tls else {
                 return Ok(retry_on_intr(|| rustix::io::read(&self.stream, &mut *buffer))?);
             };
-            match tls.session.reader().read(buffer) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                result => return result,
+            if !tls.plaintext.is_empty() {
+                let count = (&tls.incoming[tls.plaintext.clone()]).read(buffer)?;
+                tls.plaintext.start += count;
+                return Ok(count);
             }
             if !self.advance()? {
                 return Ok(0);
@@ -118,22 +208,15 @@ impl<S: AsFd> Write for Channel<S> {
     fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
         let socket = &mut Quiet(self.stream.as_fd());
         let Some(tls) = &mut self.tls else { return socket.write_vectored(pieces) };
-        match tls.session.writer().write_vectored(pieces)? {
-            0 => drain(&mut tls.session, socket).and_then(|()| tls.session.writer().write_vectored(pieces)),
-            count => Ok(count),
+        if tls.outgoing.len() >= BATCH / 2 {
+            tls.drain(socket)?;
         }
+        tls.seal(pieces)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.tls.as_mut().map_or(Ok(()), |tls| drain(&mut tls.session, &mut Quiet(self.stream.as_fd())))
+        self.tls.as_mut().map_or(Ok(()), |tls| tls.drain(&mut Quiet(self.stream.as_fd())))
     }
-}
-
-fn drain(session: &mut Connection, socket: &mut Quiet) -> io::Result<()> {
-    while session.wants_write() {
-        session.write_tls(socket)?;
-    }
-    Ok(())
 }
 
 /// Writes without raising `SIGPIPE`.

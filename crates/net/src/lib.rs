@@ -18,6 +18,7 @@ mod depot;
 pub mod fuzz;
 mod handshake;
 mod links;
+mod records;
 mod scribe;
 mod tcp_info;
 mod tls;

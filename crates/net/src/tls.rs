@@ -4,21 +4,26 @@
 //! only the key that the other end must have derived. So a session cannot be spliced onto another connection's hello.
 //! TLS starts after the hello has been checked: strangers reach neither its parser nor its arithmetic.
 
+use std::net::Ipv4Addr;
 use std::sync::{Arc, LazyLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, UnbufferedServerConnection};
 use rustls::sign::CertifiedKey;
+use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
 use rustls::{
-    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName, Error,
-    ServerConfig, ServerConnection, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
 };
 
 use crate::handshake::{Author, Greetings, Key};
+use crate::records::Records;
+
+/// With raw keys in place of certificates, none is a quarter of this.
+const HANDSHAKE_RECORD_MAX: usize = 4096;
 
 /// The DER that makes a PKCS #8 document of the 32-byte Ed25519 seed after it (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -33,36 +38,96 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 });
 
-/// A session for the end `me` of a connection, with its handshake yet to run.
-pub(crate) fn session(key: &Key, greetings: &Greetings, me: Author) -> Connection {
-    try_session(key, greetings, me).expect("the TLS settings are fixed and valid")
+/// One end of a TLS handshake that is under way.
+pub(crate) struct Handshake {
+    end: End,
+    /// Records that hold only a part of a message.
+    unfinished: Vec<u8>,
 }
 
-fn try_session(key: &Key, greetings: &Greetings, me: Author) -> Result<Connection, Error> {
-    let dialer = identity(key.derive(greetings, Author::Dialer))?;
-    let acceptor = identity(key.derive(greetings, Author::Acceptor))?;
-    let versions = &[&rustls::version::TLS13];
-    Ok(match me {
-        Author::Dialer => {
-            let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
-                .with_protocol_versions(versions)?
-                .dangerous()
-                .with_custom_certificate_verifier(Arc::new(Expected(acceptor)))
-                .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(dialer)));
-            config.resumption = Resumption::disabled();
-            let unnamed = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
-            ClientConnection::new(Arc::new(config), unnamed)?.into()
+enum End {
+    Dialer(UnbufferedClientConnection),
+    Acceptor(UnbufferedServerConnection),
+}
+
+impl Handshake {
+    /// Begins as the end `me` of a connection. What there is to send is appended to `outgoing`.
+    pub fn begin(key: &Key, greetings: &Greetings, me: Author, outgoing: &mut Vec<u8>) -> Self {
+        let end = match me {
+            Author::Dialer => dialer_config(key, greetings)
+                .and_then(|config| UnbufferedClientConnection::new(config, Ipv4Addr::UNSPECIFIED.into()))
+                .map(End::Dialer),
+            Author::Acceptor => {
+                acceptor_config(key, greetings).and_then(UnbufferedServerConnection::new).map(End::Acceptor)
+            }
+        };
+        let mut handshake = Self { end: end.expect("the TLS settings are fixed and valid"), unfinished: Vec::new() };
+        handshake.absorb(&[], outgoing).expect("nothing has been received");
+        handshake
+    }
+
+    /// Takes one record, and so never one that follows the handshake. True once it is time to [`Self::finish`].
+    pub fn absorb(&mut self, record: &[u8], outgoing: &mut Vec<u8>) -> Result<bool, Error> {
+        self.unfinished.extend_from_slice(record);
+        loop {
+            let (used, more) = match &mut self.end {
+                End::Dialer(end) => attend(end.process_tls_records(&mut self.unfinished), outgoing)?,
+                End::Acceptor(end) => attend(end.process_tls_records(&mut self.unfinished), outgoing)?,
+            };
+            self.unfinished.drain(..used);
+            match &self.end {
+                _ if more => {}
+                End::Dialer(end) => return Ok(!end.is_handshaking()),
+                End::Acceptor(end) => return Ok(!end.is_handshaking()),
+            }
         }
-        Author::Acceptor => {
-            let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
-                .with_protocol_versions(versions)?
-                .with_client_cert_verifier(Arc::new(Expected(dialer)))
-                .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(acceptor)));
-            config.session_storage = Arc::new(NoServerSessionStorage {});
-            config.send_tls13_tickets = 0;
-            ServerConnection::new(Arc::new(config))?.into()
+    }
+
+    pub fn finish(self) -> Result<Records, Error> {
+        match self.end {
+            End::Dialer(end) => end.dangerous_into_kernel_connection().map(Records::new),
+            End::Acceptor(end) => end.dangerous_into_kernel_connection().map(Records::new),
         }
-    })
+    }
+}
+
+/// Does what rustls asks for. Returns how much input it has used, and whether it may ask for more.
+fn attend<Data>(status: UnbufferedStatus<Data>, outgoing: &mut Vec<u8>) -> Result<(usize, bool), Error> {
+    match status.state? {
+        ConnectionState::EncodeTlsData(mut message) => {
+            let mut record = [0; HANDSHAKE_RECORD_MAX];
+            let length = message.encode(&mut record).map_err(|error| Error::General(error.to_string()))?;
+            outgoing.extend_from_slice(&record[..length]);
+        }
+        ConnectionState::TransmitTlsData(flight) => flight.done(),
+        ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => return Ok((status.discard, false)),
+        _ => return Err(Error::HandshakeNotComplete),
+    }
+    Ok((status.discard, true))
+}
+
+fn dialer_config(key: &Key, greetings: &Greetings) -> Result<Arc<ClientConfig>, Error> {
+    let [dialer, acceptor] = [Author::Dialer, Author::Acceptor].map(|end| identity(key.derive(greetings, end)));
+    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(Expected(acceptor?)))
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(dialer?)));
+    config.resumption = Resumption::disabled();
+    config.enable_secret_extraction = true;
+    Ok(Arc::new(config))
+}
+
+fn acceptor_config(key: &Key, greetings: &Greetings) -> Result<Arc<ServerConfig>, Error> {
+    let [dialer, acceptor] = [Author::Dialer, Author::Acceptor].map(|end| identity(key.derive(greetings, end)));
+    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(Arc::new(Expected(dialer?)))
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(acceptor?)));
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    config.enable_secret_extraction = true;
+    Ok(Arc::new(config))
 }
 
 /// A signing key, with its raw public key (RFC 7250) in the place of a certificate.
@@ -150,27 +215,99 @@ impl ClientCertVerifier for Expected {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+
+    use rustls::{ClientConnection, Connection, ServerConnection};
+
     use super::*;
     use crate::handshake::greeting;
+    use crate::records::{self, HEADER_LEN};
 
-    fn shake(mut from: Connection, mut to: Connection) -> Result<(), Error> {
-        while from.is_handshaking() || to.is_handshaking() {
-            let mut flight = Vec::new();
-            while from.wants_write() {
-                from.write_tls(&mut flight).unwrap();
+    /// An end with rustls's own record layer.
+    fn stock(key: &Key, greetings: &Greetings, me: Author) -> Connection {
+        match me {
+            Author::Dialer => {
+                let unnamed = Ipv4Addr::UNSPECIFIED.into();
+                ClientConnection::new(dialer_config(key, greetings).unwrap(), unnamed).unwrap().into()
             }
-            assert_eq!(to.read_tls(&mut &flight[..]).unwrap(), flight.len());
-            to.process_new_packets()?;
-            (from, to) = (to, from);
+            Author::Acceptor => ServerConnection::new(acceptor_config(key, greetings).unwrap()).unwrap().into(),
+        }
+    }
+
+    fn records_from(stock: &mut Connection) -> Vec<Vec<u8>> {
+        let (mut flight, mut records) = (Vec::new(), Vec::new());
+        while stock.wants_write() {
+            stock.write_tls(&mut flight).unwrap();
+        }
+        while !flight.is_empty() {
+            records.push(flight.drain(..records::needed(&flight).unwrap()).collect());
+        }
+        records
+    }
+
+    fn deliver(outgoing: Vec<u8>, stock: &mut Connection) -> Result<(), Error> {
+        let mut rest = &outgoing[..];
+        while !rest.is_empty() {
+            stock.read_tls(&mut rest).unwrap();
+            stock.process_new_packets()?;
         }
         Ok(())
+    }
+
+    fn shake(stock: &mut Connection, key: &Key, greetings: &Greetings, me: Author) -> Result<Records, Error> {
+        let (mut outgoing, mut done) = (Vec::new(), false);
+        let mut ours = Handshake::begin(key, greetings, me, &mut outgoing);
+        while !done {
+            deliver(std::mem::take(&mut outgoing), stock)?;
+            for record in records_from(stock) {
+                done = ours.absorb(&record, &mut outgoing)?;
+            }
+        }
+        deliver(outgoing, stock).and_then(|()| ours.finish())
+    }
+
+    #[test]
+    fn our_records_are_rustls_s_own_across_key_updates_and_none_opens_changed_or_twice() {
+        let (key, greetings) = (Key::new(b"secret"), Greetings { dialer: greeting(), acceptor: greeting() });
+        for (me, other) in [(Author::Dialer, Author::Acceptor), (Author::Acceptor, Author::Dialer)] {
+            let mut theirs = stock(&key, &greetings, other);
+            let mut ours = shake(&mut theirs, &key, &greetings, me).unwrap();
+            for (length, update) in [(1, false), (records::PLAINTEXT_MAX, true), (300, false), (7, true)] {
+                let (message, mut opened) = (vec![0; length], Vec::new());
+                if update {
+                    theirs.refresh_traffic_keys().unwrap();
+                }
+                theirs.writer().write_all(&message).unwrap();
+                for mut record in records_from(&mut theirs) {
+                    let length = ours.open(&mut record).unwrap();
+                    opened.extend_from_slice(&record[HEADER_LEN..][..length]);
+                }
+                assert_eq!(opened, message);
+                let mut outgoing = Vec::new();
+                ours.seal(&mut outgoing, |body| body.extend(&message));
+                assert_eq!(outgoing.len() > length + records::OVERHEAD, update, "we update when asked to");
+                deliver(outgoing, &mut theirs).unwrap();
+                opened.fill(1);
+                theirs.reader().read_exact(&mut opened).unwrap();
+                assert_eq!(opened, message);
+            }
+            for index in 0..1 + records::OVERHEAD {
+                theirs.writer().write_all(b"x").unwrap();
+                let mut record = records_from(&mut theirs).remove(0);
+                record[index] ^= 1;
+                assert!(ours.open(&mut record).is_err());
+            }
+            theirs.writer().write_all(b"x").unwrap();
+            let record = records_from(&mut theirs).remove(0);
+            assert_eq!([(); 2].map(|()| ours.open(&mut record.clone()).is_ok()), [true, false]);
+        }
     }
 
     #[test]
     fn a_session_forms_only_with_the_same_secret_on_the_same_connection() {
         let (key, greetings) = (Key::new(b"secret"), Greetings { dialer: greeting(), acceptor: greeting() });
         let against = |other: &Key, theirs| {
-            shake(session(&key, &greetings, Author::Dialer), session(other, theirs, Author::Acceptor))
+            shake(&mut stock(other, theirs, Author::Acceptor), &key, &greetings, Author::Dialer).map(drop)
         };
         let elsewhere = Greetings { acceptor: greeting(), ..greetings };
         assert_eq!(against(&key, &greetings), Ok(()));
@@ -194,7 +331,7 @@ mod tests {
                 .with_custom_certificate_verifier(Arc::new(Expected(acceptor)))
                 .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
             let dialer = ClientConnection::new(Arc::new(config), "pool".try_into().unwrap()).unwrap();
-            assert_eq!(shake(dialer.into(), session(&key, &greetings, Author::Acceptor)).is_ok(), admitted);
+            assert_eq!(shake(&mut dialer.into(), &key, &greetings, Author::Acceptor).is_ok(), admitted);
         }
     }
 }

@@ -80,12 +80,12 @@ impl Reader {
             streams.inbox.fill(placed, deliver);
             buffer.set_len(count - placed);
         }
-        let received = buffer.split().freeze();
+        let mut received = buffer.split();
         self.inconclusive = !received.is_empty();
         if channel.is_encrypted() {
-            channel.decrypt(&received, |plaintext| self.decode(plaintext, streams, deliver))?;
+            channel.decrypt(&mut received, |plaintext| self.decode(plaintext, streams, deliver))?;
         } else {
-            self.decode(received, streams, deliver)?;
+            self.decode(received.freeze(), streams, deliver)?;
         }
         Ok(if count == in_place.iov_len + buffered.iov_len { Flow::More } else { Flow::Done })
     }
