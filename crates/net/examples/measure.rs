@@ -1,6 +1,6 @@
 //! The figures of journal/bulk-transfer.md. Both ends run in this process, so processor time is the sum of the two.
 //!
-//!     taskset -c 0 cargo run --release --example measure -- links|parcels|busy
+//!     taskset -c 0 cargo run --release --example measure -- links|parcels|busy [plain|TLS]
 
 use std::fs::File;
 use std::io::Write;
@@ -8,8 +8,9 @@ use std::net::TcpListener;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use holdfast_net::{Bytes, Depot, LinkEvent, Links, Origin, Place, Pulled, Source};
+use holdfast_net::{Bytes, Depot, LinkEvent, Links, Mapping, Origin, Place, Pulled, Source};
 use mio::{Events, Poll};
+use rustix::fs::MemfdFlags;
 
 const IMAGE_MIB: usize = 16;
 const IMAGES: usize = 16;
@@ -52,6 +53,7 @@ impl Node {
 struct Pair {
     client: Node,
     server: Arc<Depot>,
+    images: Vec<Mapping>,
     origin: Origin,
     depot: Depot,
     pulled: mpsc::Receiver<Pulled>,
@@ -79,17 +81,13 @@ impl Pair {
                 }
             }
         });
-        Self { client, server, origin, depot, pulled, _folder: folder }
+        Self { client, server, images: (0..IMAGES).map(|_| image()).collect(), origin, depot, pulled, _folder: folder }
     }
 
+    /// The buffers are reused, as a rank's is.
     fn publish(&self, generation: usize) {
-        let mut bytes = vec![0; IMAGE_MIB << 20];
-        fastrand::fill(&mut bytes);
-        for image in 0..IMAGES {
-            let mut file = File::from(rustix::fs::memfd_create("image", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
-            file.write_all(&bytes).unwrap();
-            let source = Source::File { file: file.into(), length: bytes.len() as u64 };
-            self.server.publish(&format!("{generation}.{image}"), source);
+        for (image, mapping) in self.images.iter().enumerate() {
+            self.server.publish(&format!("{generation}.{image}"), Source::Mapped(mapping.clone()));
         }
     }
 
@@ -109,6 +107,14 @@ impl Pair {
     }
 }
 
+fn image() -> Mapping {
+    let mut bytes = vec![0; IMAGE_MIB << 20];
+    fastrand::fill(&mut bytes);
+    let mut file = File::from(rustix::fs::memfd_create("image", MemfdFlags::ALLOW_SEALING).unwrap());
+    file.write_all(&bytes).unwrap();
+    Mapping::new(file, bytes.len() as u64, None).unwrap()
+}
+
 fn processor_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap()
 }
@@ -121,7 +127,8 @@ fn summary(mut times: Vec<Duration>) -> String {
 
 fn main() {
     let what = std::env::args().nth(1).unwrap_or_default();
-    for (mode, secret) in [("plain", ""), ("TLS", "secret")] {
+    let is_wanted = |(mode, _): &(&str, _)| std::env::args().nth(2).is_none_or(|wanted| wanted == *mode);
+    for (mode, secret) in [("plain", ""), ("TLS", "secret")].into_iter().filter(is_wanted) {
         let mut pair = Pair::new(secret);
         let origin = pair.origin.clone();
         match what.as_str() {
@@ -133,9 +140,9 @@ fn main() {
                 }
             }
             "parcels" => {
-                for generation in 0..4 {
+                for generation in 0..8 {
                     pair.publish(generation);
-                    let urgent = generation == 3;
+                    let urgent = generation == 7;
                     let label = format!("{mode} generation {generation} to disk, urgent: {urgent}");
                     pair.pull(&label, generation, origin.clone(), Place::Disk, urgent, true);
                     for image in 0..IMAGES {
@@ -143,7 +150,7 @@ fn main() {
                         pair.depot.remove(&format!("{}.{image}", generation.wrapping_sub(1)));
                     }
                 }
-                pair.pull("own disk to Memory", 3, Origin::Local, Place::Memory, true, false);
+                pair.pull("own disk to Memory", 7, Origin::Local, Place::Memory, true, false);
             }
             "busy" => {
                 pair.publish(0);

@@ -80,6 +80,8 @@ pub(super) struct Process {
     pub last_words: Vec<u8>,
     /// The buffer for snapshots, and the length of the last.
     pub snapshot: (OwnedFd, u64),
+    /// Our view of that buffer, once an image has been sent from it.
+    pub mapping: Option<holdfast_net::Mapping>,
     /// The image that is in that buffer, until another snapshot is asked for.
     pub image: Option<Parcel>,
     pub scratch: PathBuf,
@@ -161,7 +163,7 @@ impl Process {
         if let State::Alive { child, .. } = self.state {
             services.dying.borrow_mut().push(Dying::kill(child));
         }
-        let (scratch, snapshot) = (self.scratch, self.snapshot);
+        let (scratch, snapshot) = (self.scratch, (self.snapshot, self.mapping));
         services.janitor.see_to(|| drop((std::fs::remove_dir_all(scratch), snapshot)));
         [self.mail.head, self.notes.head, self.journal, self.replay]
     }

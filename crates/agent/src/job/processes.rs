@@ -64,6 +64,7 @@ impl Job {
         let mut writer = replay;
         writer.write(&arena, start.replay, Pressure::Spill);
         writer.publish(&arena);
+        let sealable = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let mut process = Process {
             state: if start.manifest.exited { State::Exited } else { State::Spawning(serial) },
             berth: self.take_berth(&arena)?,
@@ -76,7 +77,8 @@ impl Job {
             has_output: false,
             last_words: Vec::new(),
             // Fresh pages are dear, so the image that it is restored from becomes its buffer.
-            snapshot: (image.map_or_else(|| memfd_create("holdfast-snapshot", MemfdFlags::CLOEXEC), Ok)?, 0),
+            snapshot: (image.map_or_else(|| memfd_create("holdfast-snapshot", sealable), Ok)?, 0),
+            mapping: None,
             image: start.manifest.image,
             scratch: self.services.scratch.join(serial.to_string()),
             pid: None,

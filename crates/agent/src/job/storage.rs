@@ -1,7 +1,7 @@
 //! A job's parcels in the depot, and its records on disk.
 
 use holdfast_archive::{Archive, Unpacked};
-use holdfast_net::{Origin, Place, PullError, Pulled, Source};
+use holdfast_net::{Mapping, Origin, Place, PullError, Pulled, Source};
 use holdfast_protocol::host::{Record, Report, Storage, TransferError};
 use holdfast_protocol::manifest::{Manifest, Parcel, Seed};
 use holdfast_protocol::pool::MachineSpec;
@@ -192,8 +192,10 @@ impl Storage for Job {
         let process = self.processes.get_mut(&parcel.rank).expect("started");
         process.image = Some(parcel);
         let (file, length) = &process.snapshot;
-        let source =
-            Source::File { file: file.try_clone().expect("the agent has descriptors to spare"), length: *length };
+        process.mapping = Mapping::new(file, *length, process.mapping.as_ref()).ok();
+        let unmapped =
+            || Source::File { file: file.try_clone().expect("the agent has descriptors to spare"), length: *length };
+        let source = process.mapping.clone().map_or_else(unmapped, Source::Mapped);
         self.publish(parcel, source);
     }
 
@@ -250,7 +252,8 @@ impl Storage for Job {
         self.fetches.insert(rank, Fetch { serial, manifest, seed: None, image: None, logs: None, earlier });
         let terms = self.runnable.as_ref().and_then(|runnable| runnable.program.archive.clone());
         std::thread::spawn(move || {
-            let create = || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC)?.into());
+            let create =
+                || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into());
             let unpacked = terms.and_then(|terms| Some(Archive(terms.folder).unpack(terms.seed?, rank, create)));
             let result = unpacked.unwrap_or_else(|| Err(io::Error::other("the job names none")));
             post.send(News::Job(job, JobNews::Unarchived(serial, result)))

@@ -9,11 +9,14 @@ use std::ops::{Deref, DerefMut};
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::OFlags;
+use rustix::mm::Advice;
 
 /// What direct I/O needs of addresses, offsets and lengths on any common disk.
 const ALIGNMENT: usize = 4096;
+pub(super) const HUGE_PAGE: usize = 2 << 20;
 
-/// A buffer that starts on a page.
+/// A buffer that starts on a page, and is made of huge pages if it is large enough and the kernel has them.
+#[derive(Default)]
 pub(super) struct Aligned {
     bytes: Vec<u8>,
     start: usize,
@@ -21,9 +24,14 @@ pub(super) struct Aligned {
 
 impl Aligned {
     pub fn new(length: usize) -> Self {
-        let mut bytes = vec![0; length + ALIGNMENT];
-        let start = bytes.as_ptr().align_offset(ALIGNMENT);
+        let page = if length >= HUGE_PAGE { HUGE_PAGE } else { ALIGNMENT };
+        let mut bytes = vec![0u8; length + page];
+        let start = bytes.as_ptr().align_offset(page);
         bytes.truncate(start + length);
+        if page == HUGE_PAGE {
+            // SAFETY: the memory is ours, and this advice changes none of it.
+            let _ = unsafe { rustix::mm::madvise(bytes[start..].as_mut_ptr().cast(), length, Advice::LinuxHugepage) };
+        }
         Self { bytes, start }
     }
 }
@@ -60,5 +68,9 @@ pub(super) fn read(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()>
 
 /// Likewise.
 pub(super) fn write(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-    past_the_cache(file, bytes, || file.write_all_at(bytes, offset))
+    let (pages, tail) = bytes.split_at(bytes.len() / ALIGNMENT * ALIGNMENT);
+    if !pages.is_empty() {
+        past_the_cache(file, pages, || file.write_all_at(pages, offset))?;
+    }
+    file.write_all_at(tail, offset + pages.len() as u64)
 }

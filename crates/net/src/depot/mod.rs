@@ -2,6 +2,7 @@
 
 mod direct;
 mod loan;
+mod mapping;
 mod outcome;
 mod pace;
 mod parcel;
@@ -9,6 +10,7 @@ mod protocol;
 mod puller;
 mod server;
 mod shelf;
+mod sink;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -21,6 +23,7 @@ use std::time::Instant;
 use rustix::fs::MemfdFlags;
 
 pub use self::loan::{Lender, Loan};
+pub use self::mapping::Mapping;
 pub use self::outcome::{Delivery, Origin, Place, PullError, Pulled};
 use self::pace::RightOfWay;
 use self::parcel::Parcel;
@@ -29,6 +32,7 @@ use self::protocol::Order;
 use self::puller::{Remote, Supply};
 use self::server::Turnstiles;
 use self::shelf::{Draft, NAME_MAX, Shelf};
+use self::sink::{Buffers, Sink};
 use crate::channel::BulkStream;
 use crate::handshake::{Key, Kind};
 use crate::worker::{self, lock};
@@ -49,6 +53,7 @@ struct Shared {
     key: Key,
     encrypted: AtomicBool,
     shelf: Shelf,
+    buffers: Buffers,
     turnstiles: Turnstiles,
     right_of_way: RightOfWay,
     /// Never held across I/O, since the event loop takes it.
@@ -97,6 +102,7 @@ impl Depot {
             key: Key::new(secret),
             encrypted: AtomicBool::new(true),
             shelf,
+            buffers: Buffers::default(),
             turnstiles: Turnstiles::default(),
             right_of_way: RightOfWay::new(),
             state: Mutex::new(State { stored, ..State::default() }),
@@ -273,16 +279,16 @@ impl Shared {
             self.shelve(pull, draft)?;
             return Ok(Delivery { length, file: None });
         }
-        let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC);
+        let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING);
         let memory = File::from(memory.map_err(|error| PullError::Failed(error.to_string()))?);
         self.drain(pull, &mut supply, &memory)?;
         Ok(Delivery { length, file: Some(memory.into()) })
     }
 
-    fn drain(&self, pull: &Pull, supply: &mut Supply, sink: &File) -> Result<u64, PullError> {
+    fn drain(&self, pull: &Pull, supply: &mut Supply, file: &File) -> Result<u64, PullError> {
         let polite_until = pace::polite_until(pull.urgent, pull.asked.elapsed(), supply.length());
         let length = supply.length();
-        supply.drain(&pull.name, (sink, pull.into), polite_until, || {
+        supply.drain(&pull.name, &mut Sink::new(file, pull.into, length, &self.buffers), polite_until, || {
             // The server gives up on a puller that takes nothing for long.
             let until = Instant::now() + server::PATIENCE / 4;
             let can_wait = || pace::can_wait(pull.urgent, pull.asked.elapsed(), length);

@@ -37,7 +37,7 @@ pub struct Pulled {
 pub struct Delivery {
     /// Its length in bytes.
     pub length: u64,
-    /// Holds it from offset 0, and is closed on exec. `None` for [`Place::Disk`].
+    /// Holds it from offset 0, allows seals, and is closed on exec. `None` for [`Place::Disk`].
     pub file: Option<OwnedFd>,
 }
 

@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use twox_hash::XxHash3_64;
 
+use super::Mapping;
+
 /// Bytes are moved and hashed in steps of this size, so that the hash finds them in the processor's cache.
 pub(super) const STEP: usize = 512 << 10;
 
@@ -24,6 +26,8 @@ pub enum Source {
         /// The parcel's length.
         length: u64,
     },
+    /// The start of a memfd that is used again and again.
+    Mapped(Mapping),
     /// These ranges, one after the other. [`Bytes::from_owner`] makes a range of memory that something else owns.
     Ranges(Vec<Bytes>),
 }
@@ -47,6 +51,7 @@ impl Checksum {
 
 enum Contents {
     File(File),
+    Mapped(Mapping),
     Stored(File),
     /// Each range with the offset at which it ends.
     Ranges(Vec<(u64, Bytes)>),
@@ -65,6 +70,10 @@ impl Parcel {
     pub fn published(source: Source) -> Self {
         let (contents, length) = match source {
             Source::File { file, length } => (Contents::File(file.into()), length),
+            Source::Mapped(mapping) => {
+                let length = mapping.bytes().len() as u64;
+                (Contents::Mapped(mapping), length)
+            }
             Source::Ranges(ranges) => {
                 let mut end = 0;
                 let ranges = ranges.into_iter().filter(|range| !range.is_empty()).map(|range| {
@@ -85,6 +94,7 @@ impl Parcel {
     pub fn file(&self) -> Option<&File> {
         match &self.contents {
             Contents::File(file) => Some(file),
+            Contents::Mapped(mapping) => Some(mapping.file()),
             Contents::Stored(_) | Contents::Ranges(_) => None,
         }
     }
@@ -112,9 +122,19 @@ impl Parcel {
         (!self.is_withdrawn()).then(|| *self.checksum.get_or_init(|| computed.value()))
     }
 
+    /// These bytes where they lie, if that is in one piece of our memory.
+    pub fn in_place(&self, offset: u64, length: usize) -> Option<&[u8]> {
+        match &self.contents {
+            Contents::Mapped(mapping) => Some(&mapping.bytes()[offset as usize..][..length]),
+            Contents::Ranges(ranges) => pieces(ranges, offset, length).next().filter(|piece| piece.len() == length),
+            Contents::File(_) | Contents::Stored(_) => None,
+        }
+    }
+
     pub fn read(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         match &self.contents {
             Contents::File(file) => file.read_exact_at(buffer, offset),
+            Contents::Mapped(mapping) => buffer.write_all(&mapping.bytes()[offset as usize..][..buffer.len()]),
             Contents::Stored(file) => super::direct::read(file, buffer, offset),
             Contents::Ranges(ranges) => {
                 pieces(ranges, offset, buffer.len()).try_for_each(|piece| buffer.write_all(piece))

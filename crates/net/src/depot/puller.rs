@@ -1,17 +1,16 @@
 //! The receiving end of a transfer: the one place where bytes are checked against their checksum.
 
-use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use super::direct::{self, Aligned};
+use super::PullError;
 use super::parcel::{Checksum, Parcel, STEP};
 use super::protocol::{Answer, Order};
-use super::{Place, PullError};
-use crate::channel::Channel;
+use super::sink::Sink;
+use crate::channel::{Channel, READ_AHEAD};
 use crate::handshake::{Key, Kind};
 use crate::{client, worker};
 
@@ -39,31 +38,23 @@ impl Supply<'_> {
     pub fn drain(
         &mut self,
         name: &str,
-        (sink, place): (&File, Place),
+        sink: &mut Sink,
         polite_until: Instant,
         before_step: impl Fn() -> Result<(), PullError> + Sync,
     ) -> Result<u64, PullError> {
         let length = self.length();
-        let mut buffer = Aligned::new(length.min(STEP as u64) as usize);
         let mut checksum = Checksum::new(name);
-        let mut offset = 0;
         worker::repeat(polite_until, || {
             before_step()?;
-            let bytes = &mut buffer[..(length - offset).min(STEP as u64) as usize];
+            let (left, bytes) = (sink.left(), sink.room());
             match self {
                 Self::Local(parcel) if parcel.is_withdrawn() => return Err(PullError::Missing),
-                Self::Local(parcel) => parcel.read(offset, bytes).map_err(PullError::reading)?,
-                Self::Remote(remote) => remote.step(bytes)?,
+                Self::Local(parcel) => parcel.read(length - left, bytes).map_err(PullError::reading)?,
+                Self::Remote(remote) => remote.step(bytes, left)?,
             }
             checksum.add(bytes);
-            let written = if place == Place::Disk {
-                direct::write(sink, bytes, offset)
-            } else {
-                sink.write_all_at(bytes, offset)
-            };
-            written.map_err(PullError::writing)?;
-            offset += bytes.len() as u64;
-            Ok(offset < length)
+            sink.advance().map_err(PullError::writing)?;
+            Ok(sink.left() > 0)
         })?;
         let expected = match self {
             Self::Local(parcel) => parcel.vouch(&checksum).ok_or(PullError::Missing)?,
@@ -77,6 +68,8 @@ impl Supply<'_> {
 pub(super) struct Remote<'a> {
     channel: Channel<TcpStream>,
     length: u64,
+    /// Whether the kernel wakes us only for a whole step.
+    dozing: bool,
     cancelled: &'a AtomicBool,
 }
 
@@ -96,7 +89,7 @@ impl<'a> Remote<'a> {
         channel.stream.set_read_timeout(Some(PATIENCE / LOOKS)).map_err(broken)?;
         channel.stream.set_write_timeout(Some(PATIENCE)).map_err(broken)?;
         order.write(&mut channel).map_err(broken)?;
-        let mut remote = Self { channel, length: 0, cancelled };
+        let mut remote = Self { channel, length: 0, dozing: false, cancelled };
         loop {
             match remote.answer()? {
                 Answer::Queued => check(cancelled)?,
@@ -106,16 +99,27 @@ impl<'a> Remote<'a> {
         }
     }
 
-    fn step(&mut self, bytes: &mut [u8]) -> Result<(), PullError> {
+    /// Receives the first `bytes` of the `left` that the parcel still has.
+    fn step(&mut self, bytes: &mut [u8], left: u64) -> Result<(), PullError> {
         if bytes.is_empty() {
             return Ok(());
         }
+        // A wake-up costs as much as 100 kB do. A read that has taken some bytes waits for a whole step beyond them.
+        self.doze(left >= (2 * STEP + READ_AHEAD) as u64);
         loop {
             match self.answer()? {
                 Answer::Queued => check(self.cancelled)?,
                 Answer::Step => return self.read(bytes),
                 other => return Err(other.into_error()),
             }
+        }
+    }
+
+    fn doze(&mut self, dozing: bool) {
+        if std::mem::replace(&mut self.dozing, dozing) != dozing {
+            let (socket, mark) = (self.channel.stream.as_raw_fd(), if dozing { STEP as libc::c_int } else { 1 });
+            // SAFETY: the kernel only reads the mark. If it refuses, we are woken as before.
+            unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, (&raw const mark).cast(), 4) };
         }
     }
 

@@ -92,7 +92,7 @@ pub(super) fn serve(
     Answer::Length(parcel.length).write(stream)?;
 
     let mut checksum = Checksum::new(&order.name);
-    let (mut offset, mut buffer) = (0, Aligned::new(parcel.length.min(STEP as u64) as usize));
+    let (mut offset, mut buffer) = (0, None);
     worker::repeat(pace::polite_until(order.urgent, age(), parcel.length), || {
         if offset == parcel.length || parcel.is_withdrawn() {
             return Ok(false);
@@ -101,20 +101,25 @@ pub(super) fn serve(
             return Answer::Queued.write(stream).map(|()| true);
         }
         let length = (parcel.length - offset).min(STEP as u64) as usize;
-        let buffer = &mut buffer[..length];
         let direct = parcel.file().filter(|_| !stream.is_encrypted());
         // Once another transfer has finished the sum, ours is not needed and will not be used.
         let hashing = !parcel.has_checksum();
-        if hashing || direct.is_none() {
-            parcel.read(offset, buffer).inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
-        }
-        if hashing {
-            checksum.add(buffer);
-        }
+        let bytes = match parcel.in_place(offset, length) {
+            Some(bytes) => bytes,
+            None if hashing || direct.is_none() => {
+                let buffer = buffer.get_or_insert_with(|| Aligned::new(length));
+                parcel.read(offset, &mut buffer[..length]).inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
+                &buffer[..length]
+            }
+            None => &[],
+        };
         Answer::Step.write(stream)?;
         match direct {
             Some(file) => send_file(&stream.stream, file, offset, length)?,
-            None => stream.write_all(buffer).and_then(|()| stream.flush())?,
+            None => stream.write_all(bytes).and_then(|()| stream.flush())?,
+        }
+        if hashing {
+            checksum.add(bytes);
         }
         offset += length as u64;
         io::Result::Ok(offset < parcel.length)

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use holdfast_net::{Bytes, Depot, Origin, Place, PullError, Pulled, Source};
+use holdfast_net::{Bytes, Depot, Mapping, Origin, Place, PullError, Pulled, Source};
+use rustix::fs::MemfdFlags;
 use tempfile::TempDir;
 
 use super::node::{Node, Running, dead_address};
@@ -46,7 +47,7 @@ impl Machine {
 
     /// Publishes from a memfd that is longer than the parcel, as a reused buffer is.
     fn publish(&self, name: &str, bytes: &[u8]) -> File {
-        let mut file = File::from(rustix::fs::memfd_create("test", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+        let mut file = File::from(rustix::fs::memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
         file.write_all(&[bytes, b"left over"].concat()).unwrap();
         self.depot.publish(name, Source::File { file: file.try_clone().unwrap().into(), length: bytes.len() as u64 });
         file
@@ -105,6 +106,24 @@ fn a_parcel_travels_from_memory_over_a_disk_and_a_restart_to_any_place() {
             assert!(owner.pull(name, holder.origin(), Place::Memory).unwrap() == bytes);
         }
     }
+}
+
+#[test]
+fn a_mapped_buffer_serves_each_image_as_it_grows_and_cannot_be_shrunk_under_a_transfer() {
+    let (owner, holder) = (Machine::new(), Machine::new());
+    let buffer = File::from(rustix::fs::memfd_create("test", MemfdFlags::ALLOW_SEALING).unwrap());
+    let mut mapping = None;
+    for (seed, length) in [(1, MB + 1), (2, 2 * MB), (3, 7 * MB + 4097), (4, 9)] {
+        let (name, bytes) = (&seed.to_string(), noise(seed, length));
+        buffer.write_all_at(&bytes, 0).unwrap();
+        mapping = Some(Mapping::new(&buffer, length as u64, mapping.as_ref()).unwrap());
+        owner.depot.publish(name, Source::Mapped(mapping.clone().unwrap()));
+        assert!(buffer.set_len(0).is_err());
+        holder.pull(name, owner.origin(), Place::Disk).unwrap();
+        owner.depot.withdraw(name);
+        assert!(holder.pull(name, Origin::Local, Place::Memory).unwrap() == bytes);
+    }
+    assert!(Mapping::new(&buffer, 8 * MB as u64, mapping.as_ref()).is_err());
 }
 
 #[test]
