@@ -52,6 +52,7 @@ pub struct Depot(Arc<Shared>);
 struct Shared {
     key: Key,
     encrypted: AtomicBool,
+    hasty: AtomicBool,
     shelf: Shelf,
     buffers: Buffers,
     turnstiles: Turnstiles,
@@ -101,6 +102,7 @@ impl Depot {
         Ok(Self(Arc::new(Shared {
             key: Key::new(secret),
             encrypted: AtomicBool::new(true),
+            hasty: AtomicBool::new(false),
             shelf,
             buffers: Buffers::default(),
             turnstiles: Turnstiles::default(),
@@ -115,6 +117,12 @@ impl Depot {
     /// Switching it off saves processor time on a trusted network. The handshake and the checksum remain.
     pub fn set_encryption(&self, encrypted: bool) {
         self.0.encrypted.store(encrypted, Ordering::Relaxed);
+    }
+
+    /// Whether the pulls that start from now on compete with the ranks at once, at both ends, and fill the network's
+    /// queues. They still take turns and give way. That is cheaper where they cannot go unnoticed anyway.
+    pub fn hasten(&self, hasty: bool) {
+        self.0.hasty.store(hasty, Ordering::Relaxed);
     }
 
     /// Serves `source` as `name`, in preference to a stored copy. Whatever was published as `name` is withdrawn.
@@ -261,7 +269,8 @@ impl Shared {
     fn fetch(&self, pull: &Pull) -> Result<Delivery, PullError> {
         match &pull.from {
             Origin::Address(address) => {
-                let order = Order { name: pull.name.clone(), urgent: pull.urgent, age: pull.asked.elapsed() };
+                let hasty = self.hasty.load(Ordering::Relaxed);
+                let order = Order { name: pull.name.clone(), urgent: pull.urgent, hasty, age: pull.asked.elapsed() };
                 let kind = if self.encrypted.load(Ordering::Relaxed) { Kind::Bulk } else { Kind::PlainBulk };
                 self.copy(pull, Supply::Remote(Remote::order(address, (&self.key, kind), &order, &pull.cancelled)?))
             }
@@ -286,7 +295,8 @@ impl Shared {
     }
 
     fn drain(&self, pull: &Pull, supply: &mut Supply, file: &File) -> Result<u64, PullError> {
-        let polite_until = pace::polite_until(pull.urgent, pull.asked.elapsed(), supply.length());
+        let quick = pull.urgent || self.hasty.load(Ordering::Relaxed);
+        let polite_until = pace::polite_until(quick, pull.asked.elapsed(), supply.length());
         let length = supply.length();
         supply.drain(&pull.name, &mut Sink::new(file, pull.into, length, &self.buffers), polite_until, || {
             // The server gives up on a puller that takes nothing for long.

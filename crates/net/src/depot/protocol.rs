@@ -16,6 +16,8 @@ pub(super) const QUEUED_EVERY: Duration = Duration::from_millis(500);
 pub(super) struct Order {
     pub name: String,
     pub urgent: bool,
+    /// Whether it is to be over soon rather than go unnoticed.
+    pub hasty: bool,
     /// How long ago the pull was asked for.
     pub age: Duration,
 }
@@ -23,17 +25,24 @@ pub(super) struct Order {
 impl Order {
     pub fn write(&self, stream: &mut impl Write) -> io::Result<()> {
         let age = u32::try_from(self.age.as_millis()).unwrap_or(u32::MAX).to_le_bytes();
-        stream.write_all(&[&[self.urgent.into(), self.name.len() as u8][..], &age, self.name.as_bytes()].concat())
+        stream.write_all(
+            &[&[self.urgent.into(), self.hasty.into(), self.name.len() as u8][..], &age, self.name.as_bytes()].concat(),
+        )
     }
 
     pub fn read(mut stream: impl Read) -> io::Result<Self> {
-        let mut header = [0; 6];
+        let mut header = [0; 7];
         stream.read_exact(&mut header)?;
-        let [urgent, name_length, age @ ..] = header;
+        let [urgent, hasty, name_length, age @ ..] = header;
         let mut name = vec![0; name_length.into()];
         stream.read_exact(&mut name)?;
         let name = String::from_utf8(name).map_err(|_| ErrorKind::InvalidData)?;
-        Ok(Self { name, urgent: urgent != 0, age: Duration::from_millis(u32::from_le_bytes(age).into()) })
+        Ok(Self {
+            name,
+            urgent: urgent != 0,
+            hasty: hasty != 0,
+            age: Duration::from_millis(u32::from_le_bytes(age).into()),
+        })
     }
 }
 

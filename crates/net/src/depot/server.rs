@@ -86,14 +86,15 @@ pub(super) fn serve(
     let age = || order.age + arrived.elapsed();
     let turnstile = if parcel.is_stored() { &turnstiles.stored } else { &turnstiles.published };
     let _turn = if order.urgent { None } else { Some(turnstile.enter(stream)?) };
-    if !order.urgent {
+    let quick = order.urgent || order.hasty;
+    if !quick {
         pace::limit_queueing(&stream.stream);
     }
     Answer::Length(parcel.length).write(stream)?;
 
     let mut checksum = Checksum::new(&order.name);
     let (mut offset, mut buffer) = (0, None);
-    worker::repeat(pace::polite_until(order.urgent, age(), parcel.length), || {
+    worker::repeat(pace::polite_until(quick, age(), parcel.length), || {
         if offset == parcel.length || parcel.is_withdrawn() {
             return Ok(false);
         }
