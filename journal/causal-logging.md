@@ -14,12 +14,12 @@ the clock around every exchange paid 33 to 43% for it, against a target of 3%. S
 
 **Rumours** (`grapevine.rs`, `hearsay.rs`). Whoever has an outcome, or bytes that depend on one, has every outcome that led to
 it and is not held. So ahead of stream data, batches, journals and moving ranks goes all that the machine has heard and that
-peer has not been told. A rumour is a stretch of opaque bytes, so passing it on costs a copy. It is forgotten when its origin's
-next says that it is held, or a roll call does. Batches have no timer: they go at roll calls, or when half the allowance is used.
+peer has not been told. A rumour is a stretch of opaque bytes, so passing it on costs a copy. An inquest needs it until its origin's
+next says that it is held, or a roll call does; it is kept until it is on disk (`rescue.md`). Batches have no timer: they go at roll calls, or when half the allowance is used.
 
 **The allowance** (`gate.rs`). The machines of a job divide 64 KiB equally, and a machine may have only its share of unheld
-outcomes abroad. Beyond that its bytes wait for its own batch, as they always did. No frame carries, and no machine remembers,
-more than the 64 KiB, and nobody ever waits for another machine's holders. A job of more than 128 machines has no allowance.
+outcomes abroad. Beyond that its bytes wait for its own batch, as they always did. No canvass carries more than the 64 KiB,
+no frame or machine has much more than 1 MiB of rumours, held ones included, and nobody ever waits for another machine's holders. A job of more than 128 machines has no allowance.
 
 **The canvass** (`canvass.rs`). After a loss, what each machine has heard from the lost goes up the roll call's tree, and the
 chair enters it in the ledger. The inquest decides about the last batch as before, and every holder then adds the same
@@ -97,7 +97,7 @@ deterministic" when inquests are made to skip the canvass.
 
 ## Limits
 
-- Each rumour reaches every machine of a job that exchanges steadily, so the bytes on a link grow with the job up to the 64 KiB.
+- Each rumour reaches every machine of a job that exchanges steadily, so the bytes on a link grow with the job up to those bounds.
 - A job of more than 128 machines pays the pessimistic price. I had guessed that shares which shrink with the job would see to that.
   But at 1,000 machines single entries still fitted, each reached everybody, and handling them took a quarter of the agents' time. The
   128 is a guess between that and the 8 machines above; nothing between them was measured.

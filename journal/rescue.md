@@ -12,7 +12,7 @@ disk cannot testify to batches that it never heard of.
 | Never go back; stop the job | Keeps the promise to the letter, and throws away a job that could finish. |
 | Replay from whatever is there, and go back only if the checksums differ | Nearly always works. But a wildcard made afresh may match a message that was caused by a later send, and still send the same bytes: a history that no run could have. |
 | Put outcomes on disk before anything depends on them | A sync for each exchange, in programs that read the clock. |
-| Have every receiver keep all outcomes that it depends on until they are on disk | Complete, but after one reduction that is 300 ms of every machine's outcomes at every machine. |
+| Have every receiver keep all outcomes that it depends on until they are on disk | Complete, but after one reduction that is 300 ms of every machine's outcomes at every machine. Added later, within a bound (below). |
 | **Ask the survivors what they depend on** | One stamp in each frame, and a decree from each machine in this rare case. Chosen. |
 
 ## The proofs
@@ -26,6 +26,7 @@ A rescue (`pool/rescue.rs`) restores the lost ranks alone if one of these holds 
 - **The rank's own machine is back alive.** It has the whole journal, and lends it to a holder that has the checkpoint. In
   a triple, this and the last mean that any one machine's memory is enough for all three.
   The machine on which it crashed counts as its own.
+- **A disk is whole up to where the survivors' rumours begin.** See below.
 
 If none holds, the job waits for whoever has not returned, up to `--wait-for-copies`, since they may bring more. Only then
 does every rank go back, with a warning.
@@ -46,11 +47,39 @@ does every rank go back, with a warning.
 A holder that was given up can lag behind the published output without any disk showing it. So the launcher enters what
 it has relied on in the ledger whenever disks are needed, and the job waits for a better copy instead of failing.
 
-## What is left
+## When all three agents die
 
-If all three agents die, the outcomes of the last roll call or two die with them. A program that reads the clock at every
-step has nearly always acted on some, and every rank goes back. The proof is also cautious: it does not ask *whose*
-outcome a stamp stands for, so a recent one of a survivor's that came back through a lost machine counts too.
+The outcomes of the last roll call or two die with them. A program that reads the clock at every step has nearly always acted on
+some, so with the first three proofs every rank went back. But since rumours (`causal-logging.md`), survivors have *heard* most of those.
+
+| Option | Verdict |
+| --- | --- |
+| A fourth machine is sent every batch | Works at any size, but only moves the case to four machines, and adds half to the messages that a large job waits for. |
+| Survivors merely keep what they hear | Free, but has gaps: an outcome that is held before the next message leaves is never told. |
+| **Outcomes are passed on until they are on disk** | Nothing new waits, and in a steady exchange each already crossed each link once. Chosen. |
+
+The gate keeps its own entries until a roll call has found them on disk, and so does whoever hears them. An inquest still reads only
+the part that is not held. The machines divide 1 MiB for this. What a machine leaves out or forgets, for whatever reason, raises one
+stamp, `untold`, which goes ahead of the same frames as rumours do. So does whatever comes by another way, such as a restored rank's
+journal. Hence **all that a machine depends on is in its hearsay or stamped below its `untold`.** If the disks are whole up to the
+greatest of those, the rescue cuts the journals there and adds what has been heard. As in a canvass, a survivor answers only once its
+own rumours are held.
+
+| Simulated power cuts to a copyset (`--blackout`) | Survivors went back |
+| --- | --- |
+| 378 with no other fault than cut links, without this proof | 352 |
+| The same, with it | 1 |
+| 20,000 with old disks, small log budgets, moves and further losses | 3,797 |
+
+My mistake: a holder that had lost power before its first write had no journal to add the rumours to, and ignored them. That failed
+382 of the first 10,000 such seeds, two with wrong messages, while both scripts passed.
+
+With real processes, `survivors_give_back_the_outcomes_…` passes, and takes every survivor back without this. **The cost is not
+measured well**: `fine` with timers on three machines took 2.94, 2.04 and 1.90 s before and 2.18, 2.08 and 2.24 s after, in turn, on a
+host with a load of 100. With `RETENTIONS` equal to `ALLOWANCES` in `gate.rs` about as much is passed on as before.
+
+**What is left.** A job of more than 128 machines passes nothing on, and goes back as before. So does one that has just overflowed,
+restored or moved, since `untold` does not say *whose* outcomes are missing.
 
 ## A move whose destination dies
 

@@ -49,7 +49,8 @@ impl Canvass {
             return;
         }
         if self.barrier.take_if(|barrier| gate.has_passed(*barrier)).is_some() {
-            hearsay.rumours().filter(|it| context.job.has_inquest(it.origin)).for_each(|it| self.found.hear(it));
+            let of_the_lost = hearsay.rumours().filter(|it| context.job.has_inquest(it.origin));
+            of_the_lost.filter_map(Rumour::unheld).for_each(|it| self.found.hear(&it));
             if let Some(parent) = self.parent {
                 context.send(parent, JobFrame::Canvassed { muster: self.muster, rumours: self.rumours() });
             }

@@ -93,6 +93,8 @@ pub enum JobFrame {
     OutcomesHeld(Batch),
     /// Outcomes that the next frames may depend on.
     Rumours(Vec<Rumour>),
+    /// What else they may depend on is stamped below this.
+    Untold(Stamp),
     /// Up the tree after a loss: what has been heard from the lost machines.
     Canvassed {
         muster: View,

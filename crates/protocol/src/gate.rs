@@ -3,9 +3,12 @@
 //! The machine is the unit: messages between its own ranks never wait. Outcomes go to the holders in batches, one in
 //! flight at a time. Until then they travel as rumours (`grapevine.rs`), and nothing waits, if two things are so:
 //!
-//! - They fit in the machine's allowance. The allowances of a job add up to a constant, which so bounds what any frame
-//!   carries and any machine remembers. In a large job there is none, and bytes wait for each batch.
+//! - They fit in the machine's allowance. The allowances of a job add up to a constant, which so bounds what an
+//!   inquest must gather. In a large job there is none, and bytes wait for each batch.
 //! - The holders have been warned. If they have not, an inquest need ask nobody else.
+//!
+//! Outcomes go on travelling once they are held, until they are on disk, within a larger bound. Nothing waits for that.
+//! It is what lets survivors stay as they are when a machine and both its holders lose power (`pool/rescue.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -18,10 +21,12 @@ use crate::marks::mark;
 
 /// The allowances of all of a job's machines, in bytes.
 const ALLOWANCES: u64 = 64 << 10;
+/// Likewise, what they may have abroad that is not on disk.
+const RETENTIONS: u64 = 1 << 20;
 /// In a larger job no outcome travels. A rumour reaches every machine, and costs each something however short it is.
 const MOST_MACHINES: usize = 128;
-/// Rumours take at most this share of the memory for logs.
-const LOG_TO_RUMOURS: u64 = 8;
+/// The two take at most these shares of the memory for logs.
+const LOG_TO_RUMOURS: (u64, u64) = (8, 2);
 /// The warning is withdrawn when no bytes have left right after new outcomes for this long.
 const QUIET: Millis = 2_000;
 
@@ -49,16 +54,22 @@ pub(crate) struct Gate {
     warned: Vec<MachineId>,
     recorded_at: Option<Millis>,
     allowance: usize,
-    /// The entries that may travel and are not held.
+    retention: usize,
+    /// The entries that are passed on, and where those of each stamp end.
     own: Rumour,
+    ends: VecDeque<(Stamp, Offset)>,
+    /// Those that are no longer among them, or never were, are stamped below this.
+    pub untold: Stamp,
     /// Where those ended when batch `sent` was made.
     own_sent: Offset,
     /// The batches with the last outcome that may travel, and with the last that may not.
     rumoured: Batch,
     floor: Batch,
-    /// The entries of the collection that is under way, and whether any has been left out.
+    /// The entries of the collection that is under way, whether any has been left out, and whether any must be held
+    /// before it is heard of.
     cut: Vec<u8>,
     cut_is_short: bool,
+    cut_must_wait: bool,
     held: VecDeque<Waiting>,
     /// Ends of output, each waiting for its stamp to be durable: what is published cannot be taken back after a power cut.
     unpublished: VecDeque<(Stamp, Stream, Offset)>,
@@ -101,13 +112,15 @@ impl Gate {
     }
 
     pub fn share_out(&mut self, machines: usize, log_budget: u64) {
-        let all = if machines > MOST_MACHINES { 0 } else { ALLOWANCES.min(log_budget / LOG_TO_RUMOURS) };
-        self.allowance = all as usize / machines.max(1);
+        let share = |all: u64| if machines > MOST_MACHINES { 0 } else { all as usize / machines.max(1) };
+        self.allowance = share(ALLOWANCES.min(log_budget / LOG_TO_RUMOURS.0));
+        self.retention = share(RETENTIONS.min(log_budget / LOG_TO_RUMOURS.1));
     }
 
     /// Takes in what a rank with these `holders` has recorded. [`Gate::end_cut`] follows the last rank.
     pub fn record(&mut self, entry: Entry, mut holders: impl Iterator<Item = MachineId>) {
-        self.cut_is_short |= entry.bytes.len() > self.allowance || !holders.all(|holder| self.warned.contains(&holder));
+        self.cut_must_wait |= entry.bytes.len() > self.allowance || !holders.all(|it| self.warned.contains(&it));
+        self.cut_is_short |= self.cut.len() + entry.bytes.len() > self.retention;
         if !self.cut_is_short {
             entry.append_to(&mut self.cut);
         }
@@ -120,14 +133,26 @@ impl Gate {
             return false;
         }
         self.unsent = true;
-        if std::mem::take(&mut self.cut_is_short) || self.warned.is_empty() {
+        let is_short = std::mem::take(&mut self.cut_is_short);
+        let must_wait = std::mem::take(&mut self.cut_must_wait) || self.warned.is_empty();
+        let fits = !is_short && (self.own.end() - self.own.held) as usize + self.cut.len() <= self.allowance;
+        if is_short || self.own.text.len() + self.cut.len() > self.retention {
+            mark("outcomes are too many to be passed on until they are on disk");
+            self.untold = self.untold.max(stamp + 1);
+        }
+        if fits && !must_wait || stamp >= self.untold {
+            self.own.text.extend_from_slice(&self.cut);
+            self.own.stamp = stamp;
+            self.ends.pop_back_if(|(last, _)| *last == stamp);
+            self.ends.push_back((stamp, self.own.end()));
+        }
+        if must_wait {
             self.close();
-        } else if self.own.text.len() + self.cut.len() > self.allowance {
+        } else if !fits {
             mark("outcomes exceed the allowance");
             self.close();
         } else {
-            self.own.text.extend_from_slice(&self.cut);
-            (self.own.stamp, self.rumoured) = (stamp, self.latest());
+            self.rumoured = self.latest();
             // Early enough that the other half lasts until the holders answer.
             if self.own.end() - self.own_sent > self.allowance as u64 / 2 {
                 self.barrier();
@@ -135,6 +160,19 @@ impl Gate {
         }
         self.cut.clear();
         true
+    }
+
+    /// Outcomes that are stamped below `below` need no longer be passed on, once they are held.
+    pub fn forget(&mut self, below: Stamp) {
+        self.untold = self.untold.max(below);
+        let mut before = 0;
+        while let Some(&(_, end)) = self.ends.front().filter(|(stamp, _)| *stamp < self.untold) {
+            before = end.min(self.own.held);
+            if self.ends.pop_front_if(|_| end <= self.own.held).is_none() {
+                break;
+            }
+        }
+        self.own.forget_before(before);
     }
 
     /// Bytes are leaving right after new outcomes, so it is worth warning the holders.
@@ -185,7 +223,8 @@ impl Gate {
 
     fn note_passing(&mut self) {
         if self.awaited.is_empty() {
-            self.own.forget_before(self.own_sent);
+            self.own.held = self.own_sent;
+            self.forget(0);
             if self.warning {
                 self.warned.clone_from(&self.recipients);
             }

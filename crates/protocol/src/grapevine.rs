@@ -3,6 +3,10 @@
 //! The rule: whoever has an outcome, or bytes that depend on one, has all outcomes that led to it and are not held. So
 //! ahead of each frame with either goes all that this machine has heard and that peer has not been told. Then what the
 //! survivors of any loss know between them fits together, and includes all that they depend on.
+//!
+//! Outcomes that are held are passed on too, as far as they can be, until they are on disk. One stamp, which travels in
+//! the same way, says below which the exceptions lie. Disks that are whole up to there, and what the survivors have heard,
+//! are then enough even if the holders have lost their memory.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +22,12 @@ pub(crate) struct Grapevine {
     pub hearsay: Hearsay,
     /// By peer and origin, where the rumour ends that the peer is known to have.
     told: BTreeMap<MachineId, BTreeMap<MachineId, Offset>>,
-    /// Every outcome that is stamped below this is held.
-    settled: Stamp,
+    /// Whatever this machine depends on, and is not in its hearsay, is stamped below this.
+    pub untold: Stamp,
+    /// What each peer has last been told of that.
+    untold_at: BTreeMap<MachineId, Stamp>,
+    /// Every outcome that is stamped below the first is held, and below the second on disk.
+    settled: (Stamp, Stamp),
 }
 
 /// Output is not among these, since it waits until its outcomes are on disk.
@@ -41,19 +49,34 @@ fn matters(context: &Context, origin: MachineId) -> bool {
 impl Grapevine {
     pub fn handle_rumours(&mut self, context: &Context, from: MachineId, rumours: &[Rumour]) {
         let told = self.told.entry(from).or_default();
-        for rumour in rumours.iter().filter(|rumour| rumour.stamp >= self.settled && matters(context, rumour.origin)) {
+        for rumour in rumours {
+            if rumour.stamp < self.settled.1 || !matters(context, rumour.origin) {
+                self.untold = self.untold.max(rumour.stamp + 1);
+                continue;
+            }
             let end = told.entry(rumour.origin).or_default();
             *end = rumour.end().max(*end);
             self.hearsay.hear(rumour);
         }
     }
 
+    /// This machine has come to depend on outcomes that it has not heard, and which are stamped below `untold`.
+    pub fn lack(&mut self, untold: Stamp) {
+        self.untold = self.untold.max(untold);
+    }
+
     /// Puts rumours ahead of the frames that are about to leave.
     pub fn escort(&mut self, context: &mut Context) {
+        let (me, mut escorted) = (context.me, Vec::new());
+        context.precede(|peer, frame| {
+            let is_news = peer != me
+                && depends_on_outcomes(frame)
+                && self.untold_at.insert(peer, self.untold).unwrap_or(0) < self.untold;
+            is_news.then_some(JobFrame::Untold(self.untold))
+        });
         if self.hearsay.is_empty() {
             return;
         }
-        let (me, mut escorted) = (context.me, Vec::new());
         context.precede(|peer, frame| {
             if peer == me || !depends_on_outcomes(frame) || escorted.contains(&peer) {
                 return None;
@@ -73,16 +96,18 @@ impl Grapevine {
         });
     }
 
-    /// A roll call has found every outcome held that is stamped below `settled`.
-    pub fn settle(&mut self, settled: Stamp) {
-        if settled > self.settled {
-            self.settled = settled;
-            self.hearsay.retain(|rumour| rumour.stamp >= settled);
+    /// Roll calls have found every outcome held that is stamped below `held`, and on disk below `durable`.
+    pub fn settle(&mut self, held: Stamp, durable: Stamp) {
+        if held > self.settled.0 || durable > self.settled.1 {
+            self.settled = (held.max(self.settled.0), durable.max(self.settled.1));
+            self.hearsay.settle(held);
+            self.untold = self.untold.max(self.hearsay.retain(|rumour| rumour.stamp >= durable));
         }
     }
 
     pub fn forget_departed(&mut self, context: &Context) {
-        self.hearsay.retain(|rumour| matters(context, rumour.origin));
+        self.untold = self.untold.max(self.hearsay.retain(|rumour| matters(context, rumour.origin)));
+        self.untold_at.retain(|peer, _| context.members.is_live(*peer));
         self.told.retain(|peer, told| {
             // A loss would otherwise cost a look at every pair of a peer and a machine. Stale entries do no harm.
             if told.len() > 2 * context.members.live.len() {
@@ -94,6 +119,6 @@ impl Grapevine {
 
     /// What is left for a machine that has been given up. The journals that it keeps may depend on it.
     pub fn into_memory(self) -> Grapevine {
-        Grapevine { told: BTreeMap::new(), ..self }
+        Grapevine { told: BTreeMap::new(), untold_at: BTreeMap::new(), ..self }
     }
 }

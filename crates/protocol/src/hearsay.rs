@@ -1,4 +1,4 @@
-//! Outcomes that are not known to be at their holders, as other machines have them.
+//! Outcomes that are not known to be on their holders' disks, as other machines have them.
 //!
 //! Each machine writes the outcomes that it lets travel one after another, and a *rumour* is a stretch of that text. Those
 //! who pass it on never look inside. Only the holders of a lost machine read it.
@@ -31,7 +31,9 @@ impl Entry<'_> {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rumour {
     pub origin: MachineId,
-    /// The entries before this are at the holders. Those from here to `start` have been told before.
+    /// The entries before this are no longer passed on. Those from here to `start` have been told before.
+    pub kept: Offset,
+    /// The entries before this are at the holders, if only in memory.
     pub held: Offset,
     pub start: Offset,
     #[serde(with = "serde_bytes")]
@@ -55,21 +57,33 @@ impl Rumour {
         })
     }
 
+    /// Some of the entries, for the holders.
+    pub(crate) fn only(&self, mut keeps: impl FnMut(&Entry) -> bool) -> Rumour {
+        let mut rumour = Rumour { origin: self.origin, ..Rumour::default() };
+        self.entries().filter(|entry| keeps(entry)).for_each(|entry| entry.append_to(&mut rumour.text));
+        rumour
+    }
+
     /// The part from `offset` on.
     pub(crate) fn after(&self, offset: Offset) -> Rumour {
         let start = offset.max(self.start);
         Rumour { start, text: self.text[(start - self.start) as usize..].to_vec(), ..*self }
     }
 
-    pub(crate) fn forget_before(&mut self, held: Offset) {
-        if held > self.start {
-            self.text.drain(..((held - self.start) as usize).min(self.text.len()));
-            (self.held, self.start) = (held, held);
+    /// The part that an inquest needs, if any.
+    pub(crate) fn unheld(&self) -> Option<Rumour> {
+        (self.held < self.end()).then(|| Rumour { kept: self.held.max(self.kept), ..self.after(self.held) })
+    }
+
+    pub(crate) fn forget_before(&mut self, kept: Offset) {
+        if kept > self.start {
+            self.text.drain(..((kept - self.start) as usize).min(self.text.len()));
+            (self.kept, self.start) = (kept, kept);
         }
     }
 }
 
-/// All that somebody has heard, and does not know to be held: one rumour for each origin.
+/// All that somebody has heard, and has not forgotten: one rumour for each origin.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Hearsay(BTreeMap<MachineId, Rumour>);
 
@@ -85,10 +99,10 @@ impl Hearsay {
         let known =
             self.0.entry(rumour.origin).or_insert_with(|| Rumour { origin: rumour.origin, ..Rumour::default() });
         // What was told before and is not here has been forgotten, and so is held.
-        known.forget_before(if rumour.start > known.end() { rumour.start } else { rumour.held });
+        known.forget_before(if rumour.start > known.end() { rumour.start } else { rumour.kept });
         let news = (known.end() - rumour.start) as usize..end.saturating_sub(rumour.start) as usize;
         known.text.extend_from_slice(rumour.text.get(news).unwrap_or_default());
-        known.stamp = known.stamp.max(rumour.stamp);
+        (known.stamp, known.held) = (known.stamp.max(rumour.stamp), known.held.max(rumour.held));
         if known.text.is_empty() {
             self.0.remove(&rumour.origin);
         }
@@ -106,7 +120,13 @@ impl Hearsay {
         self.0.remove(&origin)
     }
 
-    pub fn retain(&mut self, keeps: impl Fn(&Rumour) -> bool) {
-        self.0.retain(|_, rumour| keeps(rumour));
+    /// Every outcome that is stamped below `settled` is at its holders.
+    pub fn settle(&mut self, settled: Stamp) {
+        self.0.values_mut().filter(|it| it.stamp < settled).for_each(|it| it.held = it.held.max(it.end()));
+    }
+
+    /// Returns a stamp that all which is thereby forgotten lies below.
+    pub fn retain(&mut self, keeps: impl Fn(&Rumour) -> bool) -> Stamp {
+        self.0.extract_if(.., |_, rumour| !keeps(rumour)).map(|(_, rumour)| rumour.stamp + 1).max().unwrap_or(0)
     }
 }

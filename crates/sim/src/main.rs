@@ -16,6 +16,9 @@ struct Arguments {
     /// Draws only jobs that record outcomes all the time, and faults that strike neighbours together.
     #[arg(long, global = true)]
     chatty: bool,
+    /// Draws only power cuts to a rank's machine and both of its holders, with other faults around them.
+    #[arg(long, global = true, conflicts_with = "chatty")]
+    blackout: bool,
 }
 
 #[derive(Subcommand)]
@@ -56,8 +59,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, bug, chatty } = Arguments::parse();
-    let draw = if chatty { Scenario::chatty } else { Scenario::random };
+    let Arguments { command, bug, chatty, blackout } = Arguments::parse();
+    let draw = match (chatty, blackout) {
+        (true, _) => Scenario::chatty,
+        (_, true) => Scenario::blackout,
+        _ => Scenario::random,
+    };
     let began = Instant::now();
     let passed = match command {
         Command::Seeds { count, first, threads } => {

@@ -27,6 +27,10 @@ pub enum Bug {
     NoWarning,
     /// Only the chair's own knowledge counts in a canvass.
     NoCanvassAnswers,
+    /// Nobody learns that outcomes have been left out of the rumours.
+    NoUntold,
+    /// A rescue counts on the rumours that survivors have heard, but is not given them.
+    NoHeard,
     /// Holders say that they have a checkpoint as soon as they are asked to keep it.
     SealedAtOnce,
     /// Everybody claims to have just heard from a majority of the coordinators.
@@ -62,6 +66,7 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
             return (None, None);
         }
         (Bug::NoSecondHand, JobFrame::Rumours(rumours)) => rumours.retain(|rumour| rumour.origin == from),
+        (Bug::NoUntold, JobFrame::Untold(_)) => return (None, None),
         (Bug::NoWarning, JobFrame::Outcomes { warning, .. }) => *warning = false,
         (Bug::NoCanvassAnswers, JobFrame::Canvassed { rumours, .. }) => rumours.clear(),
         (
@@ -77,6 +82,9 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
 
 /// Tampers with a decree on its way into the ledger.
 pub(crate) fn on_append(bug: Option<Bug>, decree: &mut Decree) {
+    if let (Some(Bug::NoHeard), Decree::Job(_, JobDecree::Inventory { account, .. })) = (bug, &mut *decree) {
+        account.heard.clear();
+    }
     if let (Some(Bug::OldDiskPasses), Decree::Job(_, JobDecree::Relied(stamp))) = (bug, &mut *decree) {
         *stamp = 0;
     }

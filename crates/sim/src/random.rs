@@ -137,6 +137,47 @@ impl Scenario {
     }
 }
 
+impl Scenario {
+    /// A rank's machine and both of its holders lose power within moments, under ranks that record much. Other faults
+    /// come just before, and as the rank is rescued.
+    pub fn blackout(seed: u64) -> Scenario {
+        let rng = &mut Rng::with_seed(seed ^ 0xb1ac_0070);
+        let machines = pick(rng, &[7, 8, 9, 9, 10]);
+        let size = rng.u32(5..=14);
+        let mut scenario = Scenario::plain(seed, machines, size);
+        scenario.log_budget = pick(rng, &[1 << 30, 1 << 30, 40_000, 8_000]);
+        (scenario.delays.link, scenario.delays.disk) = (pick(rng, &[1, 2, 10]), pick(rng, &[1, 10, 150]));
+        scenario.flakiness = pick(rng, &[0, 0, 0, 3]);
+        let program = &mut scenario.jobs[0].program;
+        (program.rounds, program.pace) = pick(rng, &[(70, 20), (20, 100), (8, 400)]);
+        (program.clock_rate, program.pipeline) = (pick(rng, &[10, 100, 100]), rng.u32(..4) == 0);
+        let (rank, at) = (rng.u32(..size), rng.u64(2_000..3_000));
+        let copyset = [Target::HostOf(rank), Target::HolderOf(rank, 0), Target::HolderOf(rank, 1)];
+        let cut = |rng: &mut Rng| {
+            let fates = [DiskFate::Same, DiskFate::Same, DiskFate::Same, DiskFate::Same, DiskFate::Same, DiskFate::Old];
+            let mut restart = |target| Fault::Restart(target, pick(rng, &fates), rng.u64(500..4_000));
+            Fault::Burst(copyset.map(&mut restart).to_vec())
+        };
+        // First they may lose some links, so that survivors have heard different things.
+        for target in copyset.into_iter().cycle().take(pick(rng, &[0, 2, 6])) {
+            let ends = (target, Target::Any(rng.usize(..64)));
+            let link = Fault::CutLink { ends, both_ways: false, lasting: 1_000 };
+            scenario.faults.push((When::At(at - rng.u64(..200)), link));
+        }
+        scenario.faults.push((When::At(at), cut(rng)));
+        for _ in 0..rng.usize(..3) {
+            let cues = ["decree Rescue", "decree Inventory", "ranks are rescued from disks"];
+            let when = match rng.bool() {
+                true => When::At(at - rng.u64(..1_500)),
+                false => When::After { mark: pick(rng, &cues), count: 1, delay: pick(rng, &[0, 3, 30, 300]) },
+            };
+            let kind = pick(rng, &[0, 1, 2, 3, 6, 11, 13, 14, 14]);
+            scenario.faults.push((when, if rng.u32(..6) == 0 { cut(rng) } else { fault(rng, kind) }));
+        }
+        scenario
+    }
+}
+
 fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
     let rounds = rng.u32(4..24);
     // Messages this large use up a stream's credit.

@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use holdfast_testbed::job::Job;
+use holdfast_testbed::pool::Pool;
 use holdfast_testbed::wait;
 
 use crate::trial::{MACHINES, OFTEN, RANKS, SLOTS, Trial};
@@ -67,9 +69,9 @@ fn a_holder_with_a_full_disk_is_relieved() {
 }
 
 /// A rank with its machine and both holders, which can all be lost without the coordinators' majority.
-fn copyset(trial: &mut Trial) -> (u32, [String; 3]) {
-    let seats = trial.pool.status().expect("the pool answers").coordinators();
-    let history = trial.job.history();
+pub fn copyset(pool: &Pool, job: &mut Job) -> (u32, [String; 3]) {
+    let seats = pool.status().expect("the pool answers").coordinators();
+    let history = job.history();
     history
         .last_saved()
         .into_iter()
@@ -81,7 +83,7 @@ fn copyset(trial: &mut Trial) -> (u32, [String; 3]) {
 #[test]
 fn no_survivor_goes_back_when_an_owner_wakes_and_both_holders_restart() {
     let mut trial = Trial::saved();
-    let (_, victims) = copyset(&mut trial);
+    let (_, victims) = copyset(&trial.pool, &mut trial.job);
     let [owner, first, second] = victims.each_ref().map(String::as_str);
     trial.pool.freeze(owner);
     trial.pool.power_off(&[first, second]);
@@ -97,7 +99,7 @@ fn no_survivor_goes_back_when_an_owner_wakes_and_both_holders_restart() {
 #[test]
 fn losing_an_owner_and_both_holders_stops_the_job_and_names_the_ranks() {
     let mut trial = Trial::saved();
-    let (rank, victims) = copyset(&mut trial);
+    let (rank, victims) = copyset(&trial.pool, &mut trial.job);
     trial.pool.destroy(&victims.each_ref().map(String::as_str));
 
     let outcome = trial.job.finish();

@@ -3,6 +3,7 @@
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::programs;
 
+use crate::copies::copyset;
 use crate::trial::{MACHINES, OFTEN, hardware, judge, pool};
 
 #[test]
@@ -42,4 +43,22 @@ fn a_restored_rank_repeats_the_wildcards_probes_and_clocks_that_survivors_saw() 
     }
     let expected: String = (1..=GAMES).map(|game| format!("game {game}: 0 disputes\n")).collect();
     judge(job.finish(), &expected, &pool);
+}
+
+#[test]
+fn survivors_give_back_the_outcomes_that_an_owner_and_both_holders_lost_with_their_power() {
+    const RANKS: usize = 16;
+    const GAMES: usize = 500;
+    let lane = Lane::take();
+    let mut pool = pool(&lane, MACHINES, hardware(&lane, 2));
+    let tickets = programs::compile("tests/programs/tickets.c", &pool.site.path("work"));
+    let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 1s {tickets} {GAMES}"));
+    job.until_all_saved(RANKS);
+    job.until_printed(20);
+    let (_, victims) = copyset(&pool, &mut job);
+    pool.power_off(&victims.each_ref().map(String::as_str));
+    job.until_events("all three given up", |history| history.lost().count() == 3);
+    victims.iter().for_each(|victim| pool.power_on(victim));
+    let expected: String = (1..=GAMES).map(|game| format!("game {game}: 0 disputes\n")).collect();
+    assert_eq!(judge(job.finish(), &expected, &pool).restorations().count(), 3 * RANKS / MACHINES);
 }

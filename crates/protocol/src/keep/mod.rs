@@ -219,6 +219,10 @@ impl Keep {
         for entry in rumour.entries() {
             // A holder that is reinstated does not follow yet.
             let is_source = context.post(entry.rank).sources(context.members).any(|holder| holder == context.me);
+            if is_source {
+                // It may have lost power before its first write.
+                self.estates.entry(entry.rank).or_default();
+            }
             let estate = self.estates.get_mut(&entry.rank).filter(|estate| estate.following || is_source);
             if estate.is_some_and(|estate| estate.journal.recall(entry)) {
                 mark("a holder learns of an outcome from an inquest");

@@ -30,8 +30,8 @@ impl Keep {
         self.own_journals.remove(&rank);
     }
 
-    /// Has its say in a revival or a rescue. `depends` is what this machine's own ranks have from departed machines.
-    pub fn take_inventory(&mut self, context: &mut Context, depends: Stamp) {
+    /// Has its say in a revival or a rescue. The `account` is so far of this machine's own ranks.
+    pub fn take_inventory(&mut self, context: &mut Context, mut account: Account) {
         let (job, members, witness) = (context.job, context.members, context.me);
         let Some((revival, heard)) = job.inventory_of(witness) else { return };
         let rescued = job.in_rescue(members);
@@ -47,22 +47,28 @@ impl Keep {
         let written = !self.reshaped && self.is_durable(self.issued);
         let is_news = heard.map_or(written || self.failed_at.is_some(), |heard| written && heard != claims);
         if (is_summoned || !claims.is_empty()) && is_news {
-            let journals = self.own_journals.iter().map(|(rank, (_, journal))| (*rank, journal.start())).collect();
-            let outcomes_below = depends.max(self.to_be_replayed(context));
-            let rumours = if self.own_journals.is_empty() { Vec::new() } else { self.last_rumours.clone() };
-            let account = Account { outcomes_below, departed_heard_in: context.departed_heard_in, journals, rumours };
+            account.journals = self.own_journals.iter().map(|(rank, (_, journal))| (*rank, journal.start())).collect();
+            account.rumours = if self.own_journals.is_empty() { Vec::new() } else { self.last_rumours.clone() };
+            account.departed_heard_in = context.departed_heard_in;
+            for (rank, depends) in self.to_be_replayed(context) {
+                account.outcomes_below = account.outcomes_below.max(depends);
+                // The journal of a rank in doubt is cut before rumours are added to it.
+                if !context.post(rank).is_in_doubt(members) {
+                    account.untold = account.untold.max(depends);
+                }
+            }
             context.propose(JobDecree::Inventory { revival, witness, claims, account });
         }
         self.lend_journals(context, revival, is_summoned);
     }
 
     /// What the journals depend on that no running process has added to, and so no other machine may account for.
-    fn to_be_replayed(&self, context: &Context) -> Stamp {
+    fn to_be_replayed(&self, context: &Context) -> Vec<(Rank, Stamp)> {
         let followed = self.estates.iter().filter(|(_, estate)| estate.following);
         let orphaned = followed.filter(|(rank, estate)| {
             estate.host.is_none() || estate.journal.tip().stamp < first_stamp(context.post(**rank).current_since)
         });
-        orphaned.map(|(_, estate)| estate.journal.tip().depends).max().unwrap_or(0)
+        orphaned.map(|(rank, estate)| (*rank, estate.journal.tip().depends)).collect()
     }
 
     /// The ranks whose first holder this is.

@@ -103,6 +103,10 @@ pub struct Account {
     pub journals: Vec<(Rank, Offset)>,
     /// What those may depend on.
     pub rumours: Vec<Rumour>,
+    /// All that it has heard from machines that give no account.
+    pub heard: Vec<Rumour>,
+    /// Whatever else it depends on is stamped below this, or has come from a machine that gives one.
+    pub untold: Stamp,
 }
 
 /// How a rank's process died.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 use super::{Change, Holder, Job, Members, Origin, Place, Post, Testimony};
-use crate::hearsay::{Hearsay, Rumour};
+use crate::hearsay::{Entry, Hearsay, Rumour};
 use crate::ids::*;
 use crate::marks::mark;
 
@@ -159,12 +159,9 @@ impl Job {
     pub(super) fn enforce(&mut self, verdict: Verdict, id: JobId, view: View, changes: &mut Vec<Change>) {
         let Verdict { lost, last, ranks, holders } = verdict;
         let heard = self.inquests.remove(&lost).expect("a verdict is of an open inquest").heard;
-        let mut rumour = Rumour { origin: lost, ..Rumour::default() };
-        for entry in self.hearsay.take(lost).iter().flat_map(Rumour::entries) {
-            if ranks.contains(&entry.rank) && self.posts[entry.rank.0 as usize].epoch == entry.epoch {
-                entry.append_to(&mut rumour.text);
-            }
-        }
+        let is_last =
+            |entry: &Entry| ranks.contains(&entry.rank) && self.posts[entry.rank.0 as usize].epoch == entry.epoch;
+        let rumour = self.hearsay.take(lost).unwrap_or_default().only(is_last);
         for (rank, holders) in ranks.into_iter().zip(holders) {
             let post = &mut self.posts[rank.0 as usize];
             for holder in holders.iter().filter(|holder| !post.holders.contains(holder)) {

@@ -136,7 +136,7 @@ impl Post {
     }
 
     /// Whether its last outcomes are not agreed on, or are with nobody who answers roll calls.
-    pub(super) fn is_in_doubt(&self, members: &Members) -> bool {
+    pub(crate) fn is_in_doubt(&self, members: &Members) -> bool {
         match self.place {
             Place::Lost(_) | Place::Stranded => true,
             Place::Waiting => self.origin != Origin::Launch && self.sources(members).next().is_none(),

@@ -1,11 +1,12 @@
 //! Bringing back ranks that were lost with all of their holders, and nobody else.
 //!
 //! Survivors need not go back if the copies that have returned have every outcome that they depend on. Each machine of the
-//! job accounts for what that is, and any of three things can then prove it:
+//! job accounts for what that is, and any of four things can then prove it:
 //!
 //! - a disk whose journal is whole up to the latest outcome that anybody depends on;
 //! - a holder that is back alive, if nobody has heard from a lost machine that had gone on without it;
-//! - the rank's own machine, back alive with the journal, which it lends to a holder.
+//! - the rank's own machine, back alive with the journal, which it lends to a holder;
+//! - a disk that is whole up to the latest of those outcomes that no survivor has heard as a rumour.
 //!
 //! All such ranks are brought back at once or not at all, since their journals must fit together.
 
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::revival::{Offers, Revival};
 use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place};
-use crate::hearsay::Rumour;
+use crate::hearsay::{Hearsay, Rumour};
 use crate::ids::*;
 use crate::marks::mark;
 
@@ -24,6 +25,8 @@ pub(super) struct Rescue {
     /// The job's machines when it began. Nobody else can depend on the lost ranks but through them.
     roster: Vec<MachineId>,
     accounts: BTreeMap<MachineId, Account>,
+    /// What they have heard, between them.
+    hearsay: Hearsay,
     /// The ranks whose holders are to borrow journals.
     pub borrowing: Vec<Rank>,
     /// Everybody has been heard, and some outcome may be missing.
@@ -33,13 +36,17 @@ pub(super) struct Rescue {
 impl Rescue {
     pub fn new(began: View, roster: Vec<MachineId>) -> Rescue {
         let inventories = Revival::new(began, Vec::new());
-        Rescue { inventories, roster, accounts: BTreeMap::new(), borrowing: Vec::new(), falls_short: false }
+        let (accounts, hearsay) = Default::default();
+        Rescue { inventories, roster, accounts, hearsay, borrowing: Vec::new(), falls_short: false }
     }
 
     pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim], account: &Account) {
         if began == self.inventories.began {
             self.inventories.hear(began, witness, claims);
-            self.accounts.entry(witness).or_insert_with(|| account.clone());
+            self.accounts.entry(witness).or_insert_with(|| {
+                account.heard.iter().for_each(|rumour| self.hearsay.hear(rumour));
+                Account { heard: Vec::new(), ..account.clone() }
+            });
         }
     }
 
@@ -129,16 +136,22 @@ impl Job {
         let remembered = self.verdicts(members, Some(heard_in));
         let mut others = ranks.clone();
         others.retain(|rank| !remembered.iter().any(|verdict| verdict.ranks.contains(rank)));
-        let plan = [(remembered, others, whole(began)), (Vec::new(), ranks, depended_on)].into_iter().find_map(
-            |(verdicts, ranks, need)| Some((self.prospect(&rescue, &ranks, members, need)?, verdicts, ranks)),
-        );
+        let (heard, untold) = self.rumours_of(&rescue, members);
+        let plans = [
+            (remembered, others, whole(began), Vec::new()),
+            (Vec::new(), ranks.clone(), depended_on, Vec::new()),
+            (Vec::new(), ranks, untold.min(whole(began)), heard),
+        ];
+        let plan = plans.into_iter().find_map(|(verdicts, ranks, need, heard)| {
+            Some((self.prospect(&rescue, &ranks, members, need)?, verdicts, ranks, heard))
+        });
         match plan {
             None => rescue.falls_short = true,
-            Some((Prospect::MustBorrow, _, ranks)) => {
+            Some((Prospect::MustBorrow, _, ranks, _)) => {
                 ranks.iter().for_each(|rank| self.posts[rank.0 as usize].borrowed = true);
                 rescue.borrowing = ranks;
             }
-            Some((Prospect::Ready(offers, below), verdicts, _)) => {
+            Some((Prospect::Ready(offers, below), verdicts, _, heard)) => {
                 for verdict in verdicts {
                     mark("one holder's memory is proved to be enough");
                     self.enforce(verdict, id, view, changes);
@@ -150,6 +163,10 @@ impl Job {
                     }
                     self.restart_from(offers, below..first_stamp(began), view);
                     changes.push(Change::Revived { job: id, below });
+                    for rumour in heard {
+                        mark("journals are completed from what survivors have heard");
+                        changes.push(Change::Recalled { job: id, rumour: rumour.only(|entry| entry.stamp >= below) });
+                    }
                 }
                 self.stranded.clear();
                 return true;
@@ -157,6 +174,22 @@ impl Job {
         }
         self.rescue = Some(rescue);
         false
+    }
+
+    /// What survivors have heard of the last processes of the ranks in doubt, and a stamp that all else lies below which
+    /// they may need of those ranks.
+    fn rumours_of(&self, rescue: &Rescue, members: &Members) -> (Vec<Rumour>, Stamp) {
+        let mut untold = rescue.accounts.values().map(|account| account.untold).max().unwrap_or(0);
+        let mut heard = Vec::new();
+        for rumour in rescue.hearsay.rumours() {
+            heard.push(rumour.only(|entry| {
+                let Some(post) = self.post(entry.rank).filter(|post| post.is_in_doubt(members)) else { return false };
+                let is_last = (post.epoch, post.place) == (entry.epoch, Place::Lost(rumour.origin));
+                untold = untold.max(if is_last { 0 } else { entry.stamp + 1 });
+                is_last
+            }));
+        }
+        (heard, untold)
     }
 
     /// None unless `ranks` can all be had with every outcome that is stamped below `need`.

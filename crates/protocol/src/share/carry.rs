@@ -54,6 +54,11 @@ impl Share {
         if self.gate.is_awaited() {
             self.roll_call.hurry(context);
         }
+        self.count_untold();
         self.grapevine.escort(context);
+    }
+
+    pub(super) fn count_untold(&mut self) {
+        self.grapevine.lack(self.gate.untold.max(self.streams.inherited));
     }
 }

@@ -11,7 +11,11 @@ impl Share {
     pub fn handle_frame(&mut self, context: &mut Context, host: &mut dyn JobHost, from: MachineId, frame: JobFrame) {
         let is_traffic = matches!(
             frame,
-            JobFrame::Stream { .. } | JobFrame::Outcomes { .. } | JobFrame::OutcomesHeld(_) | JobFrame::Rumours(_)
+            JobFrame::Stream { .. }
+                | JobFrame::Outcomes { .. }
+                | JobFrame::OutcomesHeld(_)
+                | JobFrame::Rumours(_)
+                | JobFrame::Untold(_)
         );
         self.stirred |= !is_traffic || self.roll_call.open.is_some() || self.canvass.is_some();
         match frame {
@@ -40,6 +44,7 @@ impl Share {
             }
             JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
             JobFrame::Rumours(rumours) => self.grapevine.handle_rumours(context, from, &rumours),
+            JobFrame::Untold(below) => self.grapevine.lack(below),
             JobFrame::Canvassed { muster, rumours } => {
                 self.canvass.iter_mut().for_each(|canvass| canvass.handle_answer(from, muster, &rumours))
             }

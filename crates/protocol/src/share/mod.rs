@@ -1,5 +1,6 @@
 //! One machine's share of one job: the ranks that it runs, and those that it holds.
 
+mod account;
 mod carry;
 mod frames;
 
@@ -9,9 +10,10 @@ use crate::canvass::Canvass;
 use crate::context::Context;
 use crate::cost::{CostMeter, Reading};
 use crate::door::Door;
-use crate::frame::{Handover, Tally};
+use crate::frame::Handover;
 use crate::gate::Gate;
 use crate::grapevine::Grapevine;
+use crate::hearsay::Rumour;
 use crate::host::{Gauges, JobHost, Report, Start, TransferError};
 use crate::ids::*;
 use crate::journal::Journal;
@@ -260,8 +262,9 @@ impl Share {
         self.close_departed(context, host);
         self.door.turn_away(context, host, true);
         self.keep.stop_following(context, host);
+        self.count_untold();
         let grapevine = std::mem::take(&mut self.grapevine).into_memory();
-        self.keep.last_rumours = grapevine.hearsay.rumours().cloned().collect();
+        self.keep.last_rumours = grapevine.hearsay.rumours().filter_map(Rumour::unheld).collect();
         *self = Share { keep: std::mem::take(&mut self.keep), grapevine, frozen: self.frozen, ..Share::default() };
     }
 
@@ -424,7 +427,8 @@ impl Share {
             self.roll_call.advance(context);
             self.streams.stamp = self.streams.stamp.max(self.roll_call.call.number);
             self.streams.relied_on = self.streams.relied_on.max(self.roll_call.call.relied_on);
-            self.grapevine.settle(self.roll_call.call.settled);
+            self.grapevine.settle(self.roll_call.call.settled, self.roll_call.call.relied_on);
+            self.gate.forget(self.roll_call.call.relied_on);
             self.gate.advance(context.now);
             self.streams.inherit(self.roll_call.call.relied_on);
         }
@@ -441,7 +445,7 @@ impl Share {
         });
         self.door.advance(context);
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
-            self.keep.take_inventory(context, self.streams.depends_on_departed(context));
+            self.give_account(context);
         }
         if self.is_replaying() && !self.keep.is_pressed() && !self.tenants.values().any(Tenant::is_sealing_alone) {
             host.give_way();
@@ -462,50 +466,5 @@ impl Share {
     /// Whether a rank's holders were lost before it was restored here, so that it is about to be stranded.
     fn has_orphans(&self, context: &Context) -> bool {
         self.restores.keys().any(|rank| context.post(*rank).sources(context.members).next().is_none())
-    }
-
-    /// Whether one has no holder that can write down a roll call, though it has others that would excuse these from it.
-    fn has_unwritable(&self, context: &Context) -> bool {
-        let is_full = |holder| context.members.has_full_disk(holder);
-        self.restores.keys().any(|rank| context.post(*rank).sources(context.members).all(is_full))
-    }
-
-    /// Answers once this machine's outcomes from before the call are held, and those that it holds are on disk.
-    fn answer_call(&mut self, context: &mut Context, host: &mut dyn JobHost) {
-        let Some(awaits) = self.roll_call.open.as_ref().map(|open| open.awaits) else { return };
-        let (barrier, ticket) = awaits.unwrap_or_else(|| {
-            self.collect_outcomes(host);
-            (self.gate.barrier(), self.keep.settle(host, self.roll_call.call.settled, self.roll_call.call.relied_on))
-        });
-        self.roll_call.open.as_mut().expect("seen above").awaits = Some((barrier, ticket));
-        let member = &context.members.live[&context.me];
-        // A full disk is being replaced as a holder, which may itself need roll calls.
-        let written = self.keep.is_durable(ticket) || member.disk_full && self.keep.is_dispensable(context);
-        if !written
-            || self.has_unwritable(context)
-            || !self.gate.has_passed(barrier)
-            || !self.roll_call.has_heard_children()
-        {
-            return;
-        }
-        let gauges = self.gauges(host);
-        let log_floor = self.at_save.log_bytes.min(gauges.log_bytes);
-        self.at_save.log_bytes = log_floor;
-        let mut tally = Tally {
-            outcomes_below: self.streams.depends.max(self.keep.outcomes_below()),
-            replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
-            unsettled: !self.restores.is_empty(),
-            wants_generation: self.is_outgrown(context, host)
-                || gauges.log_bytes > schedule::log_limit(gauges.log_budget, log_floor, self.meter.sent_while_saving),
-            hurry: self.gate.is_awaited(),
-            cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
-            ranks_a_core: (self.tenants.len() as u32).div_ceil(member.spec.cores.max(1)),
-            ..Tally::default()
-        };
-        self.with_tenants(context, host, |tenants, context, around| {
-            tenants.values().for_each(|tenant| tally.merge(&tenant.tally(context, around)));
-        });
-        tally.outcomes_below = context.job.past_voids(tally.outcomes_below);
-        self.roll_call.answer(context, &tally);
     }
 }

@@ -66,6 +66,19 @@ fn every_way_of_losing_a_rumour_is_caught() {
 }
 
 #[test]
+fn a_rescue_that_lacks_what_survivors_depend_on_is_caught() {
+    let copyset = [Target::HostOf(0), Target::HolderOf(0, 0), Target::HolderOf(0, 1)];
+    let burst = Fault::Burst(copyset.map(|target| Fault::Restart(target, DiskFate::Same, 2_000)).to_vec());
+    for bug in [Bug::NoHeard, Bug::NoUntold] {
+        // The machines with four ranks have more outcomes than they may pass on, and the survivor with one has not.
+        assert_caught(bug, &[Promise::Liveness], |Scenario { seed, bug, .. }| {
+            let log_budget = 2_000 + 100 * seed;
+            strike(burst.clone())(Scenario { bug, log_budget, slots: 4, ..Scenario::plain(seed, 4, 13) })
+        });
+    }
+}
+
+#[test]
 fn calling_a_checkpoint_saved_too_early_is_caught() {
     assert_caught(Bug::SealedAtOnce, &[Promise::Saved], |scenario| scenario);
 }

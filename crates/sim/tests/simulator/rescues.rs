@@ -8,6 +8,7 @@ const TIMINGS: u64 = 60;
 /// The last of twelve, whose machine and holders have no seats.
 const RANK: u32 = 11;
 const COPYSET: [Target; 3] = [HostOf(RANK), HolderOf(RANK, 0), HolderOf(RANK, 1)];
+const COMPLETED: &str = "journals are completed from what survivors have heard";
 
 fn reboot(target: Target) -> Fault {
     Restart(target, DiskFate::Same, 4_000)
@@ -47,7 +48,9 @@ fn two_wake_and_one_is_destroyed() {
 #[test]
 fn one_wakes_and_two_restart() {
     let scenario = |seed| burst(seed, |turn, target| if turn == 0 { Pause(target, 12_000) } else { reboot(target) });
-    assert_nobody_else_goes_back(scenario, "a holder borrows a journal");
+    assert_nobody_else_goes_back(scenario, COMPLETED);
+    // Without rumours, the one that wakes is needed.
+    assert_nobody_else_goes_back(|seed| Scenario { log_budget: 1_000, ..scenario(seed) }, "a holder borrows a journal");
 }
 
 #[test]
@@ -77,8 +80,25 @@ fn both_holders_stand_still_while_the_rank_is_restored() {
 }
 
 #[test]
+fn all_restart_with_outcomes_that_only_survivors_remember() {
+    assert_nobody_else_goes_back(|seed| burst(seed, |_, target| reboot(target)), COMPLETED);
+}
+
+#[test]
+fn all_restart_under_a_program_that_records_all_the_time() {
+    let scenario = |seed| {
+        let mut scenario = burst(seed, |_, target| reboot(target));
+        let program = &mut scenario.jobs[0].program;
+        (program.clock_rate, program.wildcard_rate, program.pace, program.rounds) = (100, 80, 20, 400);
+        scenario
+    };
+    assert_nobody_else_goes_back(scenario, COMPLETED);
+}
+
+#[test]
 fn the_launcher_says_so_if_outcomes_are_gone_and_survivors_must_go_back() {
-    let marks = complete(|seed| burst(seed, |_, target| reboot(target))).marks;
+    // With so little memory, hardly an outcome is passed on.
+    let marks = complete(|seed| Scenario { log_budget: 1_000, ..burst(seed, |_, target| reboot(target)) }).marks;
     assert!(marks["decree Revive"] > TIMINGS / 2);
     assert_eq!(marks["survivors go back"], marks["decree Revive"]);
 }

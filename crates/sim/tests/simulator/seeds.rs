@@ -47,6 +47,13 @@ fn outcomes_on_their_way_survive_faults_among_neighbours() {
 }
 
 #[test]
+fn every_promise_holds_when_a_whole_copyset_loses_power() {
+    let campaign = run_seeds(0..600, THREADS, Scenario::blackout);
+    assert!(campaign.failures.is_empty(), "to see why, trace a seed with --blackout\n{:#?}", campaign.failures);
+    assert!(campaign.marks["journals are completed from what survivors have heard"] > 300);
+}
+
+#[test]
 fn a_seed_reproduces_its_run() {
     for scenario in (0..40).map(Scenario::random) {
         let (first, second) = (run(&scenario, true), run(&scenario, true));

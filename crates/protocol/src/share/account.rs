@@ -1,0 +1,71 @@
+//! What a machine says of itself: to a roll call, and to a rescue or a revival.
+
+use super::Share;
+use crate::context::Context;
+use crate::frame::Tally;
+use crate::host::JobHost;
+use crate::pool::Account;
+use crate::schedule;
+
+impl Share {
+    pub(super) fn give_account(&mut self, context: &mut Context) {
+        let mut account = Account { outcomes_below: self.streams.depends_on_departed(context), ..Account::default() };
+        if context.job.rescue_hears(context.me) {
+            // As in a canvass: what is recovered from rumours may depend on those that this machine has let out.
+            let barrier = self.gate.secure_rumours();
+            if !self.gate.has_passed(barrier) {
+                return;
+            }
+            self.count_untold();
+            let heard = self.grapevine.hearsay.rumours().filter(|rumour| !context.job.rescue_hears(rumour.origin));
+            (account.heard, account.untold) = (heard.cloned().collect(), self.grapevine.untold);
+        }
+        self.keep.take_inventory(context, account);
+    }
+
+    /// Whether a rank that is being restored here has no holder that can write down a roll call. Its new holders,
+    /// which have nothing yet, would excuse the others from that.
+    fn has_unwritable(&self, context: &Context) -> bool {
+        let is_full = |holder| context.members.has_full_disk(holder);
+        self.restores.keys().any(|rank| context.post(*rank).sources(context.members).all(is_full))
+    }
+
+    /// Answers once this machine's outcomes from before the call are held, and those that it holds are on disk.
+    pub(super) fn answer_call(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        let Some(awaits) = self.roll_call.open.as_ref().map(|open| open.awaits) else { return };
+        let (barrier, ticket) = awaits.unwrap_or_else(|| {
+            self.collect_outcomes(host);
+            (self.gate.barrier(), self.keep.settle(host, self.roll_call.call.settled, self.roll_call.call.relied_on))
+        });
+        self.roll_call.open.as_mut().expect("seen above").awaits = Some((barrier, ticket));
+        let member = &context.members.live[&context.me];
+        // A full disk is being replaced as a holder, which may itself need roll calls.
+        let written = self.keep.is_durable(ticket) || member.disk_full && self.keep.is_dispensable(context);
+        if !written
+            || self.has_unwritable(context)
+            || !self.gate.has_passed(barrier)
+            || !self.roll_call.has_heard_children()
+        {
+            return;
+        }
+        let gauges = self.gauges(host);
+        let log_floor = self.at_save.log_bytes.min(gauges.log_bytes);
+        self.at_save.log_bytes = log_floor;
+        let mut tally = Tally {
+            outcomes_below: self.streams.depends.max(self.keep.outcomes_below()),
+            replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
+            unsettled: !self.restores.is_empty(),
+            wants_generation: self.is_outgrown(context, host)
+                || gauges.log_bytes > schedule::log_limit(gauges.log_budget, log_floor, self.meter.sent_while_saving),
+            hurry: self.gate.is_awaited(),
+            cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
+            ranks_a_core: (self.tenants.len() as u32).div_ceil(member.spec.cores.max(1)),
+            ..Tally::default()
+        };
+        self.with_tenants(context, host, |tenants, context, around| {
+            tenants.values().for_each(|tenant| tally.merge(&tenant.tally(context, around)));
+        });
+        tally.outcomes_below = context.job.past_voids(tally.outcomes_below);
+        self.roll_call.answer(context, &tally);
+    }
+}
