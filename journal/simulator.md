@@ -213,7 +213,7 @@ with the first fixes, and fail at 831c16c too. None published wrong bytes, and a
 
 | Seed | Breaks | What was wrong | Guard |
 | --- | --- | --- | --- |
-| 5421261 | Promise 3: survivors went back although no agent had died | A rank crashed without holders. Its machine remembered the journal, was given up and came back with no part in the job, so the rescue never asked it. A post now knows where it crashed, and that machine is waited for and heard. | A script in `rescues.rs`, which failed under only 1 of 60 timings before |
+| 5421261 | Promise 3: survivors went back although no agent had died | A rank crashed without holders. Its machine remembered the journal, was given up and came back with no part in the job, so the rescue never asked it. A post now knows where it crashed, and that machine is waited for and heard. | A script in `rescues.rs`. The first failed under only 1 of 60 timings without the fix, and later under none: its rank stood waiting, so the new holders lacked nothing. One that crashes the head of a pipeline fails under 16 of 60 |
 | 5549235 | Promise 5, the saying | A seat's only accuser died before the verdict. The case expired, and the seat vouched for a majority until it noticed that it had none. An unanswered case now counts as undecided for 3 s more. | A script in `races.rs`: 19 of 40 before |
 | 6059565, 6176002 | Promise 3, the telling | In the first, a rank moved while its job stood still, and `moved` was told only after the rollback's warning, so its `restored` had no explanation. Such moves are now told first. That cures the second too, whose trace was not read. | A unit test in `news.rs`, not seen to fail |
 

@@ -227,16 +227,30 @@ fn an_inquest_reinstates_a_holder_that_has_missed_roll_calls_and_then_loses_powe
     assert!(complete(scenario).marks["a disk is completed from the ledger"] > TIMINGS / 2);
 }
 
+/// Both holders are given up, the rank crashes, and then its machine stands still for so long.
+fn crash_without_holders(seed: u64, rank: u32, pause: u64) -> Scenario {
+    let after = |mark, count, delay| When::After { mark, count, delay };
+    // With machines to spare, it gets no new part in the job that would have it asked anyway.
+    let mut scenario = Scenario::plain(seed, 12, 8)
+        .with(At(5_000 + 7 * seed), Burst(vec![Pause(HolderOf(rank, 0), 9_000), Pause(HolderOf(rank, 1), 9_000)]))
+        .with(after("decree Lost", 2, 350), KillRank(rank))
+        .with(after("decree Unrestorable", 1, 0), Pause(Any(rank as usize), pause));
+    (scenario.zones, scenario.delays.transfer, scenario.jobs[0].program.clock_rate) = (3, 600, 100);
+    scenario
+}
+
 #[test]
 fn a_rank_crashes_without_holders_and_its_machine_is_given_up_and_comes_back_alive() {
-    let after = |mark, count, delay| When::After { mark, count, delay };
+    assert_nobody_else_goes_back(|seed| crash_without_holders(seed, 7, 10_000), "a holder borrows a journal");
+}
+
+#[test]
+fn only_the_machine_on_which_a_rank_crashed_has_its_last_outcomes_and_it_comes_back_last() {
     let scenario = |seed| {
-        // With machines to spare, it gets no new part in the job that would have it asked anyway.
-        let mut scenario = Scenario::plain(seed, 12, 8)
-            .with(At(5_000 + 7 * seed), Burst(vec![Pause(HolderOf(7, 0), 9_000), Pause(HolderOf(7, 1), 9_000)]))
-            .with(after("decree Lost", 2, 350), KillRank(7))
-            .with(after("decree Unrestorable", 1, 0), Pause(Any(7), 10_000));
-        (scenario.zones, scenario.delays.transfer, scenario.jobs[0].program.clock_rate) = (3, 600, 100);
+        // The head of a pipeline runs on after its holders are given up. Roll calls lag, and survivors hear no rumours.
+        let mut scenario = Scenario { log_budget: 1_000, ..crash_without_holders(seed, 0, 15_000) };
+        let program = &mut scenario.jobs[0].program;
+        (program.pace, program.rounds, program.pipeline, scenario.delays.disk) = (40, 500, true, 150);
         scenario
     };
     assert_nobody_else_goes_back(scenario, "a holder borrows a journal");
