@@ -10,6 +10,7 @@ mod data_dir;
 mod event_loop;
 mod history;
 mod host;
+mod idleness;
 mod installation;
 mod janitor;
 mod job;

@@ -1,4 +1,4 @@
-//! What a generation costs the job, as one machine sees it.
+//! What a generation costs the job, and how much time there is to spare between them, as one machine sees it.
 
 use crate::ids::Millis;
 
@@ -9,6 +9,8 @@ const LOST_A_WORKED: u64 = 2;
 const GUESSED_RATE: u64 = 125_000;
 /// A job's pace wavers by this much anyway.
 const NOISE: f64 = 0.2;
+/// Transfers that slow the job by this much more are not hidden in its idle time.
+const UNHIDDEN: f64 = 0.25;
 /// A pace is not worked out from less.
 const SHORTEST_SAMPLE: Millis = 2_000;
 
@@ -21,6 +23,8 @@ pub(crate) struct Reading {
     pub ranks: usize,
     /// Each core's time on snapshots and their transfer.
     pub work: Millis,
+    /// Each core's time with nothing to do.
+    pub idle: Millis,
 }
 
 impl Reading {
@@ -44,6 +48,10 @@ pub(crate) struct CostMeter {
     cost: Option<Millis>,
     /// How much the ranks would send, at their usual pace, while a generation is saved.
     pub sent_while_saving: Option<u64>,
+    /// The share of the time for which the cores are usually idle, in percent.
+    pub slack: Option<u8>,
+    /// The last generation held the job up although it gave way, as on a slow network. Then it is best got over with.
+    pub wants_haste: bool,
 }
 
 impl CostMeter {
@@ -51,11 +59,17 @@ impl CostMeter {
         self.cost.unwrap_or_else(|| state_bytes_a_core() / GUESSED_RATE)
     }
 
+    fn note_usual(&mut self, since: &Reading, now: &Reading) {
+        let Some(pace) = now.pace_since(since) else { return };
+        let slack = 100 * now.idle.saturating_sub(since.idle) / (now.at - since.at);
+        (self.usual, self.slack) = (Some(pace), Some(slack.min(100) as u8));
+    }
+
     /// A recovery, repair or move is going on, and would be taken for a generation's cost.
     pub fn disturbed(&mut self, read: impl FnOnce() -> Reading) {
         match (self.since.take(), &mut self.generation) {
             (_, Some(whole)) => *whole = false,
-            (Some(since), None) => self.usual = read().pace_since(&since).or(self.usual),
+            (Some(since), None) => self.note_usual(&since, &read()),
             (None, None) => {}
         }
     }
@@ -66,7 +80,7 @@ impl CostMeter {
     }
 
     pub fn ordered(&mut self, now: Reading) {
-        self.usual = self.since.and_then(|since| now.pace_since(&since)).or(self.usual);
+        self.since.into_iter().for_each(|since| self.note_usual(&since, &now));
         (self.generation, self.since) = (Some(self.since.is_some()), self.since.and(Some(now)));
     }
 
@@ -74,8 +88,9 @@ impl CostMeter {
         let (Some(began), Some(whole)) = (self.since.replace(now), self.generation.take()) else { return };
         // A machine whose guest has gone home sends less, though the job is no slower.
         let usual = self.usual.filter(|(pace, ranks)| *pace > 0.0 && *ranks == now.ranks).map(|(pace, _)| pace);
-        let slowed = |((pace, _), usual): ((f64, _), f64)| (now.at - began.at) as f64 * (1.0 - NOISE - pace / usual);
-        let lost = now.pace_since(&began).zip(usual).map_or(0.0, slowed) as Millis;
+        let slowed = now.pace_since(&began).zip(usual).map(|((pace, _), usual)| 1.0 - NOISE - pace / usual);
+        self.wants_haste = slowed.is_some_and(|slowed| slowed > UNHIDDEN);
+        let lost = ((now.at - began.at) as f64 * slowed.unwrap_or(0.0)) as Millis;
         if whole {
             self.sent_while_saving = usual.map(|usual| (usual * (now.at - began.at) as f64) as u64);
             let sample = lost.max(now.work.saturating_sub(began.work) * LOST_A_WORKED);
@@ -91,23 +106,33 @@ impl CostMeter {
 mod tests {
     use super::*;
 
-    fn cost_with(sent_meanwhile: u64) -> Millis {
+    fn meter_with(sent_meanwhile: u64) -> CostMeter {
         let mut meter = CostMeter::default();
-        meter.quiet(|| Reading { at: 0, sent: 0, ranks: 16, work: 0 });
-        meter.ordered(Reading { at: 10_000, sent: 1_000, ranks: 16, work: 0 });
-        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, ranks: 16, work: 500 });
-        meter.cost(|| 0)
+        meter.quiet(|| Reading { at: 0, sent: 0, ranks: 16, work: 0, idle: 0 });
+        meter.ordered(Reading { at: 10_000, sent: 1_000, ranks: 16, work: 0, idle: 3_000 });
+        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, ranks: 16, work: 500, idle: 3_000 });
+        meter
     }
 
     #[test]
     fn a_slower_pace_counts_only_beyond_the_noise() {
-        assert_eq!([1_200, 900, 300].map(|sent| (cost_with(sent) + 50) / 100), [10, 10, 50]);
+        assert_eq!([1_200, 900, 300].map(|sent| (meter_with(sent).cost(|| 0) + 50) / 100), [10, 10, 50]);
+    }
+
+    #[test]
+    fn only_a_generation_that_holds_the_job_up_calls_for_haste() {
+        assert_eq!([900, 700, 300].map(|sent| meter_with(sent).wants_haste), [false, false, true]);
+    }
+
+    #[test]
+    fn slack_is_measured_between_generations() {
+        assert_eq!(meter_with(300).slack, Some(30));
     }
 
     #[test]
     fn a_spare_that_once_had_a_guest_sees_no_slowdown_in_sending_nothing() {
         let mut meter = CostMeter::default();
-        let idle = |at| Reading { at, sent: 0, ranks: 0, work: 0 };
+        let idle = |at| Reading { at, sent: 0, ranks: 0, work: 0, idle: at };
         meter.quiet(|| Reading { ranks: 1, ..idle(0) });
         meter.disturbed(|| Reading { sent: 1_000, ranks: 1, ..idle(10_000) });
         meter.ordered(idle(60_000));

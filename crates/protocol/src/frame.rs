@@ -11,6 +11,9 @@ use crate::lineage::Lineage;
 use crate::manifest::{Manifest, Parcel};
 use crate::pool::Decree;
 
+/// Enough hosts for the guests of a few losses at once.
+const IDLEST: usize = 64;
+
 /// A frame, and how much of the ledger its sender had applied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Packet {
@@ -237,10 +240,12 @@ pub struct Call {
     pub all_caught_up: bool,
     pub order: Option<Order>,
     pub interval: Millis,
+    /// Transfers are to take what they need, and not to wait for idle time.
+    pub haste: bool,
 }
 
 /// Comes back up the tree. Each field is the most that any machine says.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
     /// One more than the latest stamp of any outcome.
     pub outcomes_below: Stamp,
@@ -260,6 +265,9 @@ pub struct Tally {
     pub cost: Millis,
     pub image_bytes: u64,
     pub ranks_a_core: u32,
+    pub wants_haste: bool,
+    /// While a generation is packed: the machines with the most idle time, the idlest first, and that in percent.
+    pub idlest: Vec<(u8, MachineId)>,
 }
 
 impl Tally {
@@ -275,5 +283,9 @@ impl Tally {
         self.cost = self.cost.max(other.cost);
         self.image_bytes = self.image_bytes.max(other.image_bytes);
         self.ranks_a_core = self.ranks_a_core.max(other.ranks_a_core);
+        self.wants_haste |= other.wants_haste;
+        self.idlest.extend(&other.idlest);
+        self.idlest.sort_by(|a, b| b.cmp(a));
+        self.idlest.truncate(IDLEST);
     }
 }

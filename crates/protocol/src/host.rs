@@ -88,6 +88,8 @@ pub trait Processes {
     fn gauges(&mut self) -> Gauges;
     /// About how large the ranks' images would be, all together.
     fn state_bytes(&self) -> u64;
+    /// How long each of the machine's cores has been idle so far, on average.
+    fn idle_time(&self) -> Millis;
 }
 
 /// What a job uses of a machine.
@@ -138,6 +140,8 @@ pub trait Storage {
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool);
     /// A hint to hold back transfers that can wait, for a moment: ranks are being restored, or replay here.
     fn give_way(&mut self) {}
+    /// A hint whether the transfers that start from now on should take what they need, and not wait for idle time.
+    fn hasten(&mut self, _haste: bool) {}
     /// Like `fetch`, from the archive that the job was restarted from.
     fn fetch_seed(&mut self, rank: Rank);
     /// What that got, once it has succeeded.

@@ -86,7 +86,8 @@ impl RollCall {
         self.parent = position.filter(|at| *at > 0).map(|at| roster[(at - 1) / FAN_OUT]);
         let children = position.into_iter().flat_map(|at| roster.iter().skip(at * FAN_OUT + 1).take(FAN_OUT));
         self.children = children.copied().collect();
-        self.call = Call { number: first_stamp(context.job.muster), interval: self.call.interval, ..Call::default() };
+        let Call { interval, haste, .. } = self.call;
+        self.call = Call { number: first_stamp(context.job.muster), interval, haste, ..Call::default() };
         (self.open, self.hurried) = (None, false);
         let due = || (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
         let chair = || Chair {
@@ -189,8 +190,12 @@ impl RollCall {
             }
             Some(order) => {
                 if order.pack && !tally.unsealed {
-                    let (generation, image_bytes) = (order.generation, tally.image_bytes);
-                    chair.commit.get_or_insert(JobDecree::Commit { generation, layout: job.layout, image_bytes });
+                    chair.commit.get_or_insert_with(|| JobDecree::Commit {
+                        generation: order.generation,
+                        layout: job.layout,
+                        image_bytes: tally.image_bytes,
+                        idlest: tally.idlest.iter().map(|(_, machine)| *machine).collect(),
+                    });
                 }
                 Some(Order { pack: order.pack || !tally.unpledged && !tally.insecure, ..order })
             }
@@ -218,6 +223,7 @@ impl RollCall {
             all_caught_up,
             order,
             interval,
+            haste: tally.wants_haste,
         };
         (chair.closed, chair.due) = (number, Some(context.now + pause + restraint(context)));
     }

@@ -2,7 +2,7 @@
 
 use holdfast_protocol::host::{Exit, Gauges, Processes, Report, Start};
 use holdfast_protocol::manifest::Snapshot;
-use holdfast_protocol::{Lane, Offset, Rank, Stream};
+use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
 use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port, Pressure, Ticket, collect_outcomes};
 use holdfast_wire::encode;
 use mio::Interest;
@@ -18,6 +18,7 @@ use super::Job;
 use super::process::{Channel, Process, ProcessToken, State};
 use super::tapes::made;
 use crate::child::{Child, Dying};
+use crate::idleness::idle_time;
 use crate::log::Log;
 use crate::spawner::Spawn;
 
@@ -340,6 +341,10 @@ impl Processes for Job {
 
     fn state_bytes(&self) -> u64 {
         self.processes.values().filter_map(Process::private_bytes).sum()
+    }
+
+    fn idle_time(&self) -> Millis {
+        idle_time()
     }
 
     fn gauges(&mut self) -> Gauges {

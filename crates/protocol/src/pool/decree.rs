@@ -209,6 +209,8 @@ pub enum JobDecree {
         generation: Generation,
         layout: View,
         image_bytes: u64,
+        /// The machines that have had the most time to spare, the idlest first.
+        idlest: Vec<MachineId>,
     },
     /// Find out whether the stranded ranks alone can go back to what their holders have returned with.
     Rescue {

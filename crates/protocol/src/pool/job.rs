@@ -188,6 +188,8 @@ pub struct Job {
     pub generation: Generation,
     /// The size of the largest image in the last generation.
     pub image_bytes: u64,
+    /// The machines that had the most time to spare before it, the idlest first.
+    pub(super) idlest: Vec<MachineId>,
     /// What the launcher has last said that its output relies on.
     pub(crate) relied_on: Stamp,
     /// The last view in which it was below its minimum, until the machines have been counted again: one may have died
@@ -241,6 +243,7 @@ impl Job {
             roster: Vec::new(),
             generation: 0,
             image_bytes: 0,
+            idlest: Vec::new(),
             relied_on: 0,
             short_in: None,
             losses: 0,
@@ -386,9 +389,10 @@ impl Job {
                 // It has not run there, so its holders are as current as they were.
                 post.map(|post| post.renew(Place::Waiting, origin(post), post.current_since)).is_some() || new
             }
-            JobDecree::Commit { generation, layout, image_bytes } => {
+            JobDecree::Commit { generation, layout, image_bytes, ref idlest } => {
                 if layout == self.layout && generation > self.generation {
                     (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
+                    self.idlest.clone_from(idlest);
                 }
                 false
             }

@@ -124,7 +124,8 @@ impl Job {
     /// Starts the ranks that wait. True if there were any.
     ///
     /// Everybody waits for lost ranks, so cores are idle everywhere. Those that would share a core at home therefore
-    /// replay as guests of other machines, one a core, and move home afterwards.
+    /// replay as guests of other machines, one a core, and move home afterwards. The slowest host sets the pace of
+    /// the replay, and of the job until its guest has left, so those that usually have the most time to spare come first.
     pub(super) fn place_waiting(&mut self, members: &Members) -> bool {
         self.posts.reindex();
         let due = self.posts.unplaced().filter(|(_, post)| post.place == Place::Waiting && post.home.is_some());
@@ -160,10 +161,13 @@ impl Job {
 
     /// In the order of their ids.
     fn lodgings(&self, members: &Members) -> Vec<Lodging> {
+        let ranking: BTreeMap<_, _> = self.idlest.iter().copied().zip(1..).collect();
         let mut part_of = self.posts.parts().in_turn();
         let lodging = |(&id, member): (&MachineId, &Member)| {
             let (part, cores, limit) = (part_of(id), member.spec.cores, self.memory_limit(member));
-            Lodging { id, cores, limit, residents: part.residents.len() as u32, replaying: part.guests }
+            let residents = part.residents.len() as u32;
+            let busyness = if residents == 0 { 0 } else { ranking.get(&id).copied().unwrap_or(u32::MAX) };
+            Lodging { id, cores, limit, residents, busyness, replaying: part.guests }
         };
         members.live.iter().filter(|(id, member)| self.can_host(**id, member)).map(lodging).collect()
     }
@@ -175,6 +179,8 @@ struct Lodging {
     cores: u32,
     limit: u32,
     residents: u32,
+    /// Its place among the idlest.
+    busyness: u32,
     replaying: u32,
 }
 
@@ -185,7 +191,40 @@ impl Lodging {
     }
 
     /// Its place in the queue for guests, if it has the memory for one.
-    fn vacancy((at, lodging): (usize, &Lodging)) -> Option<(u32, u32, usize)> {
-        (lodging.residents + lodging.replaying < lodging.limit).then(|| (lodging.sharing(), lodging.residents, at))
+    fn vacancy((at, lodging): (usize, &Lodging)) -> Option<(u32, u32, u32, usize)> {
+        let has_memory = lodging.residents + lodging.replaying < lodging.limit;
+        has_memory.then(|| (lodging.sharing(), lodging.busyness, lodging.residents, at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pool::{Decree, JobDecree, JobSpec, MachineSpec, Pool, Testimony};
+
+    #[test]
+    fn lost_ranks_replay_on_the_idlest_machines_that_do_not_hold_them() {
+        let (mut pool, id) = (Pool::default(), JobId(1));
+        for number in 1..=13 {
+            let (id, disk, name) = (MachineId(number), DiskId(number), format!("m{number}"));
+            let hardware = MachineSpec { slots: 3, cores: 1, memory: 1 << 30, ..MachineSpec::default() };
+            pool.apply(&Decree::Join(MachineSpec { id, disk, address: name.clone(), name, ..hardware }.into()));
+        }
+        pool.apply(&Decree::Submit(JobSpec { size: 36, ..JobSpec::default() }.into()));
+        let job = &pool.jobs[&id];
+        let (lost, layout) = (job.locate(Rank(0)).expect("placed").1, job.layout);
+        let holders: Vec<_> = job.posts[0].wanted_holders().collect();
+        let strangers = job.roster.iter().rev().filter(|it| **it != lost && !holders.contains(it));
+        let chosen: Vec<_> = strangers.copied().step_by(2).take(3).collect();
+
+        let idlest = [&holders[..], &chosen].concat();
+        pool.apply(&Decree::Job(id, JobDecree::Commit { generation: 1, layout, image_bytes: 1, idlest }));
+        pool.apply(&Decree::Lost(lost));
+        for witness in holders {
+            let (testimony, rumours) = (Testimony::default(), Vec::new());
+            pool.apply(&Decree::Job(id, JobDecree::Testify { lost, witness, testimony, rumours }));
+        }
+        let hosts = [0, 1, 2].map(|rank| pool.jobs[&id].locate(Rank(rank)).expect("restored").1);
+        assert_eq!(hosts[..], chosen);
     }
 }

@@ -66,6 +66,7 @@ fn reading(streams: &Streams, context: &Context, host: &mut dyn JobHost) -> Read
         sent: streams.all_written(host),
         ranks: streams.ranks(),
         work: host.gauges().checkpoint_work / u64::from(cores),
+        idle: host.idle_time(),
     }
 }
 
@@ -433,6 +434,7 @@ impl Share {
             self.streams.inherit(self.roll_call.call.relied_on);
         }
         if std::mem::take(&mut self.roll_call.fresh_order) {
+            host.hasten(self.roll_call.call.haste);
             self.meter.ordered(reading(&self.streams, context, host));
         }
         match self.roll_call.call.all_caught_up {

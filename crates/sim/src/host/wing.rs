@@ -202,6 +202,11 @@ impl Processes for Wing {
         0
     }
 
+    /// Any figure will do that differs between machines and over time.
+    fn idle_time(&self) -> u64 {
+        self.tokens * self.tokens
+    }
+
     fn gauges(&mut self) -> Gauges {
         Gauges { log_bytes: self.memory.log_bytes(), log_budget: self.log_budget, checkpoint_work: self.work }
     }
