@@ -7,6 +7,7 @@ pub mod exchange;
 pub mod gather;
 pub mod reduce;
 pub mod spread;
+mod tiers;
 mod tree;
 
 use std::cell::Cell;

@@ -3,10 +3,11 @@
 //! Reduce, allreduce and reduce-scatter all bracket their operands as the [`Tree`] does: ((0 1) (2 3)) ((4 5) 6), in
 //! rank order. So their bits depend on the number of ranks alone, and not on the root, the count or the algorithm.
 
+use std::iter::once;
 use std::mem::swap;
 
 use super::Team;
-use super::spread::{SUMMIT, foothills};
+use super::tiers::Tiers;
 use super::tree::Tree;
 use crate::buffer::{Buffer, Scratch};
 use crate::reduction::Reduction;
@@ -14,8 +15,9 @@ use crate::reduction::Reduction;
 /// Above this size an allreduce is bound by copying rather than by latency.
 const LARGE_BYTES: usize = 32 << 10;
 
-/// Combines the ranks that this one leads, and passes the result to its parent or else returns it.
-async fn climb(team: Team<'_>, tree: Tree, input: &Buffer, reduction: &Reduction) -> Option<Scratch> {
+/// The result, at the root. log p steps of n bytes.
+pub async fn reduce(team: Team<'_>, root: usize, input: &Buffer, reduction: &Reduction) -> Option<Scratch> {
+    let tree = Tree::new(team.me, team.size, root);
     if let (Some(parent), None) = (tree.parent, tree.children().next()) {
         team.send(parent, input);
         return None;
@@ -34,11 +36,6 @@ async fn climb(team: Team<'_>, tree: Tree, input: &Buffer, reduction: &Reduction
     None
 }
 
-/// The result, at the root. log p steps of n bytes.
-pub async fn reduce(team: Team<'_>, root: usize, input: &Buffer, reduction: &Reduction) -> Option<Scratch> {
-    climb(team, Tree::new(team.me, team.size, root), input, reduction).await
-}
-
 /// `input` may be `output`.
 pub async fn allreduce(team: Team<'_>, input: &Buffer, output: &Buffer, reduction: &Reduction) {
     if input.bytes() >= LARGE_BYTES && team.size.is_multiple_of(2) {
@@ -48,29 +45,48 @@ pub async fn allreduce(team: Team<'_>, input: &Buffer, output: &Buffer, reductio
     allreduce_by_tree(team, input, output, reduction).await;
 }
 
-/// 2 log p - 3 steps of n bytes, and about two messages a machine across the network.
+/// About log p steps of n bytes if those are few, and twice as many otherwise. Some two messages a machine cross the network.
 async fn allreduce_by_tree(team: Team<'_>, input: &Buffer, output: &Buffer, reduction: &Reduction) {
-    let (tree, width) = foothills(team);
-    if let Some(partial) = climb(team, tree, input, reduction).await {
-        let leaders = (0..team.size).step_by(width).filter(|&leader| leader != team.me);
-        leaders.clone().for_each(|leader| team.send(leader, &partial));
-        let mut partials: [Option<Scratch>; SUMMIT] = Default::default();
-        partials[team.me / width] = Some(partial);
-        for leader in leaders {
-            team.receive(leader, partials[leader / width].insert(Scratch::like(input))).await;
-        }
-        let merge = |left: Option<Scratch>, right: Option<Scratch>| {
-            left.iter().zip(&right).for_each(|(left, right)| reduction.combine(left, right));
-            right.or(left)
-        };
-        let [first, second, third, fourth] = partials;
-        let total = merge(merge(first, second), merge(third, fourth));
-        output.copy_from(&total.expect("this rank's own part is among them"));
+    let tiers = Tiers::new(team.me, team.size, input.bytes());
+    let mut partial = None;
+    for children in tiers.children() {
+        let own = partial.unwrap_or_else(|| Scratch::copy_of(input));
+        partial = Some(merge(team, input, own, once(team.me).chain(children), reduction).await);
     }
-    if let Some(parent) = tree.parent {
+    if let Some(parent) = tiers.parent() {
+        team.send(parent, partial.as_deref().unwrap_or(input));
         team.receive(parent, output).await;
+    } else {
+        let own = partial.unwrap_or_else(|| Scratch::copy_of(input));
+        tiers.summit().filter(|&leader| leader != team.me).for_each(|leader| team.send(leader, &own));
+        output.copy_from(&*merge(team, input, own, tiers.summit(), reduction).await);
     }
-    tree.children().rev().for_each(|child| team.send(child.start, output));
+    tiers.descend(|child| team.send(child, output));
+}
+
+/// Combines the parts of up to 16 `leaders` of equal blocks in pairs, and those in pairs. This rank is among them.
+async fn merge(
+    team: Team<'_>,
+    input: &Buffer,
+    own: Scratch,
+    leaders: impl Iterator<Item = usize>,
+    reduction: &Reduction,
+) -> Scratch {
+    let mut own = Some(own);
+    // Like the digits of a binary counter: the combination of 1, 2, 4, ... parts, where it awaits its neighbour.
+    let mut waiting: [Option<Scratch>; 5] = Default::default();
+    for leader in leaders {
+        let part = own.take_if(|_| leader == team.me).unwrap_or_else(|| Scratch::like(input));
+        if leader != team.me {
+            team.receive(leader, &part).await;
+        }
+        let carries = waiting.iter_mut().map_while(Option::take).inspect(|left| reduction.combine(left, &part)).count();
+        waiting[carries] = Some(part);
+    }
+    let mut rest = waiting.into_iter().flatten();
+    let total = rest.next().expect("this rank's own part is among them");
+    rest.for_each(|left| reduction.combine(&left, &total));
+    total
 }
 
 /// Neighbours at distances 1, 2, 4, ... each take half of what is left to combine, for as long as the ranks pair off

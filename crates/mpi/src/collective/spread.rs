@@ -1,36 +1,24 @@
 //! Barrier and broadcast.
 
+use super::tiers::Tiers;
 use super::tree::Tree;
 use super::{Round, Team};
 use crate::buffer::Buffer;
 
-/// A collective with no root stops its tree at this many leaders, who then all tell each other. That takes one hop
-/// where the top of the tree takes four, and those are the hops that cross the network.
-pub(super) const SUMMIT: usize = 4;
-
-/// The trees below the summit, and the distance between their leaders.
-pub(super) fn foothills(team: Team) -> (Tree, usize) {
-    let width = team.size.div_ceil(SUMMIT).next_power_of_two();
-    (Tree::forest(team.me, team.size, 0, width), width)
-}
-
-/// 2 log p - 3 steps.
+/// About log p steps.
 pub async fn barrier(round: &Round) {
     let team = round.local();
-    let (tree, width) = foothills(team);
-    for child in tree.children() {
-        team.receive_bytes(child.start).await;
+    let tiers = Tiers::new(team.me, team.size, 0);
+    for child in tiers.children().flatten() {
+        team.receive_bytes(child).await;
     }
-    let partners = match tree.parent {
-        Some(parent) => (parent..parent + 1).step_by(1),
-        None => (0..team.size).step_by(width),
-    };
+    let partners = tiers.parent().map_or(tiers.summit(), |parent| (parent..parent + 1).step_by(1));
     let partners = partners.filter(|&partner| partner != team.me);
     partners.clone().for_each(|partner| team.send_bytes(partner, &[]));
     for partner in partners {
         team.receive_bytes(partner).await;
     }
-    tree.children().rev().for_each(|child| team.send_bytes(child.start, &[]));
+    tiers.descend(|child| team.send_bytes(child, &[]));
     if let Some(remote) = round.remote() {
         swap(team, remote, Vec::new()).await;
     }

@@ -18,11 +18,7 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(me: usize, size: usize, root: usize) -> Tree {
-        Tree::forest(me, size, root, size.next_power_of_two())
-    }
-
-    /// Stops merging at blocks of `width` ranks, a power of two. Their leaders have no parent.
-    pub fn forest(me: usize, size: usize, root: usize, width: usize) -> Tree {
+        let width = size.next_power_of_two();
         let leader = |height: u32| if me >> height == root >> height { root } else { me >> height << height };
         let height = (0..width.ilog2()).find(|&height| leader(height + 1) != me);
         Tree {
