@@ -6,7 +6,7 @@
 
 #define CHECK(condition) ((condition) ? 0 : (fprintf(stderr, "line %d: %s\n", __LINE__, #condition), MPI_Abort(MPI_COMM_WORLD, 1)))
 
-enum { MOST_RANKS = 64, LARGE = 9001 };
+enum { MOST_RANKS = 256, LARGE = 9001 };
 
 static int me, size;
 
@@ -22,7 +22,7 @@ static double bracketed(int first, int width, int index) {
 static void sums_have_one_order_whatever_the_call_root_or_count(void) {
   static double mine[LARGE], sums[LARGE];
   for (int index = 0; index < LARGE; index++) mine[index] = term(me, index);
-  for (int count = 1; count <= LARGE; count += LARGE / 3) {
+  for (int count = 1; count <= LARGE; count += count < 100 ? 100 : (LARGE - 101) / 4) {
     MPI_Allreduce(mine, sums, count, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
     for (int index = 0; index < count; index++) CHECK(sums[index] == bracketed(0, MOST_RANKS, index));
   }

@@ -27,7 +27,7 @@ fn reduction_order_names_padding_and_error_classes_are_as_documented() {
     let lane = Lane::take();
     let site = Site::open(lane.cores());
     let program = build(&site, "mpicc.mpich", "tests/programs/promised.c", "");
-    for ranks in [1, 7, 24] {
+    for ranks in [1, 7, 24, 139] {
         assert_eq!(site.holdfast("run", &format!("-n {ranks} {program}")).finish().succeeded().stdout, "kept\n");
     }
 }

@@ -245,6 +245,10 @@ impl Storage for Job {
         self.services.depot.give_way();
     }
 
+    fn hasten(&mut self, haste: bool) {
+        self.services.depot.hasten(haste);
+    }
+
     fn fetch_seed(&mut self, rank: Rank) {
         self.discard(rank);
         let (job, post, serial) = (self.id, self.services.post.clone(), self.services.serial());
