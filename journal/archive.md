@@ -33,4 +33,10 @@ order of arrival proves nothing for the same reason. So the transcript also note
 is refused if two ranks' touches do not commute (`launcher/src/crossings.rs`). That also refuses programs whose order is
 fixed, which the launcher cannot tell apart; their users have `--same-order`.
 
-**Not measured:** a real shared file system, or any job beyond 16 ranks. The simulator does not restart from archives.
+**Not measured:** a real shared file system, or any job beyond 16 ranks.
+
+**In the simulator** (`world/archive.rs`) one seed in eight has archives. Its job is cancelled or loses a copyset's disks, is restarted,
+and is struck again. Holders, the rule for which drafts count (`archive/src/fit.rs`) and the restarted job's protocol are the real code.
+The checker of promise 1 takes all that the job and its successors have published as one output. Of 20,000 seeds 1,188 restarted
+and 974 then completed; none broke a promise. Dropping the archived outcomes, or the comparison, is caught. The launcher's comparison
+is a model of `echoes.rs`, and files that ranks share are not simulated.

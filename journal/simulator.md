@@ -229,7 +229,7 @@ accusation waited for another to judge it. It no longer does, for up to 15 s.
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
   vote. Rebuilt coordinators continue the whole ledger; two that fork it are not simulated.
-- The toy ranks have no synchronous sends, stderr or aborts. Restarting from an archive is not simulated.
+- The toy ranks have no synchronous sends, stderr or aborts.
 - A newcomer folds the whole ledger, and nothing compacts it. At about 20 decrees a loss, joining gets slower for as long
   as the pool lives.
 - Every change of layout breaks off a generation. When losses come faster than ranks catch up, ranks save alone, at a

@@ -1,16 +1,14 @@
 //! A generation that is being written, and the test that it must pass to count.
 
-use std::collections::HashMap;
 use std::fs::{self, DirBuilder};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use holdfast_protocol::manifest::{Holding, Parcel};
-use holdfast_protocol::{Rank, Stamp};
 
 use crate::entry::{self, Entry};
-use crate::{Archive, Index, record};
+use crate::{Archive, Fit, Index, record};
 
 /// A folder that holders fill. Nothing is ever restored from it.
 pub struct Draft {
@@ -52,31 +50,15 @@ impl Draft {
         Ok((number, index))
     }
 
-    /// The holders wrote at slightly different moments, so nothing is taken on trust. The rule for outcomes is a
-    /// revival's.
     fn examine(&self, ranks: u32) -> io::Result<Index> {
-        let mut index = Index { cut: Stamp::MAX, ..Index::default() };
-        let (mut relied_on, mut revivals, mut all_fit) = (0, None, true);
-        let (mut owed_from, mut received) = (Vec::new(), HashMap::new());
+        let (mut fit, mut entries) = (Fit::default(), Vec::new());
         for rank in 0..ranks {
             let (Entry { holding, .. }, checksum) = record::read(&self.folder.join(rank.to_string()))?;
-            let manifest = holding.manifest;
-            all_fit &= manifest.id.0 > 0 && *revivals.get_or_insert(holding.revivals) == holding.revivals;
-            index.entries.push(checksum);
-            index.cut = index.cut.min(holding.settled);
-            relied_on = manifest.relied_on.max(relied_on);
-            owed_from.extend(manifest.sent.into_iter().map(|(stream, owed)| (stream, owed.start)));
-            received.extend(manifest.received);
+            fit.add(&holding);
+            entries.push(checksum);
         }
-        let (output, messages): (Vec<_>, _) =
-            owed_from.into_iter().partition(|(stream, _)| stream.to == Rank::LAUNCHER);
-        let has_messages = messages.iter().all(|(stream, start)| *start <= received.get(stream).copied().unwrap_or(0));
-        if !(all_fit && has_messages && relied_on <= index.cut) {
-            return Err(io::Error::other("the ranks' checkpoints are from different times"));
-        }
-        index.resumes =
-            received.into_iter().filter(|(stream, _)| stream.from == Rank::LAUNCHER).chain(output).collect();
-        Ok(index)
+        let index = fit.index().ok_or_else(|| io::Error::other("the ranks' checkpoints are from different times"))?;
+        Ok(Index { entries, ..index })
     }
 }
 
@@ -87,7 +69,7 @@ mod tests {
 
     use holdfast_protocol::journal::Journal;
     use holdfast_protocol::manifest::Manifest;
-    use holdfast_protocol::{CheckpointId, Epoch, Lane, MachineId, Stream};
+    use holdfast_protocol::{CheckpointId, Epoch, Lane, MachineId, Rank, Stream};
 
     use super::*;
 

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
 
-use holdfast_protocol::manifest::{Holding, Manifest, Parcel, Seed};
+use holdfast_protocol::manifest::{Holding, Parcel, Seed};
 use serde::{Deserialize, Serialize};
 
 use crate::{Index, damaged, record};
@@ -64,23 +64,15 @@ pub(crate) fn write(
 }
 
 pub(crate) fn unpack(path: &Path, index: &Index, create: impl Fn() -> io::Result<File>) -> io::Result<Unpacked> {
-    let (Entry { holding: Holding { rank, manifest, mut journal, .. }, parcels }, checksum) = record::read(path)?;
-    journal.cut_below(index.cut);
+    let (Entry { holding, parcels }, checksum) = record::read(path)?;
+    let (rank, image, owed) = (holding.rank, holding.manifest.image, holding.manifest.owed);
     let is_listed = index.entries.get(rank.0 as usize) == Some(&checksum) && path.ends_with(rank.to_string());
-    if !is_listed || !journal.covers(manifest.journal) {
-        return Err(damaged(path));
-    }
+    let seed = index.seed(holding).filter(|_| is_listed).ok_or_else(|| damaged(path))?;
     let (mut source, mut parcels) = (BufReader::with_capacity(1 << 20, File::open(path)?), parcels.into_iter());
     let mut next = |_| {
         let (file, expected) = (create()?, parcels.next().ok_or_else(|| damaged(path))?);
         let found = summed(&file, |sink| io::copy(&mut source.by_ref().take(expected.0), sink).map(drop))?;
         if found == expected { Ok(file) } else { Err(damaged(path)) }
     };
-    let (image, owed) = (manifest.image.map(&mut next).transpose()?, manifest.owed.map(&mut next).transpose()?);
-    let (outcomes, polled) = (journal.bytes_from(manifest.journal).to_vec(), journal.tip().polled);
-    // Epochs, stamps and the journal's offsets all begin again. No parcel of the new job has serial 0.
-    let Manifest { exited, sent, received, .. } = manifest;
-    let image_name = image.as_ref().map(|_| Parcel { rank, epoch: Default::default(), serial: 0 });
-    let manifest = Manifest { image: image_name, exited, sent, received, ..Manifest::default() };
-    Ok(Unpacked { seed: Seed { manifest, outcomes, polled }, image, owed })
+    Ok(Unpacked { seed, image: image.map(&mut next).transpose()?, owed: owed.map(&mut next).transpose()? })
 }

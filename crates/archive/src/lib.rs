@@ -6,16 +6,18 @@
 //! generation-N/           a draft that proved whole, with an index, renamed in one step
 //! ```
 //!
-//! Everything here blocks, and belongs on a thread of its own.
+//! All that touches files blocks, and belongs on a thread of its own.
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
 mod draft;
 mod entry;
+mod fit;
 mod record;
 
 pub use draft::Draft;
 pub use entry::Unpacked;
+pub use fit::Fit;
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};

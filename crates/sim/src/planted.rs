@@ -33,6 +33,10 @@ pub enum Bug {
     NoHeard,
     /// Holders say that they have a checkpoint as soon as they are asked to keep it.
     SealedAtOnce,
+    /// Ranks are restarted from an archive without the outcomes that follow their checkpoints.
+    NoArchivedOutcomes,
+    /// What they write again is taken to be what has been published.
+    NoEchoCheck,
     /// Everybody claims to have just heard from a majority of the coordinators.
     NoPause,
     /// An old disk passes for a current one.

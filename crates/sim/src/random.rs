@@ -89,6 +89,10 @@ impl Scenario {
             let when = When::After { mark: "a deposit is proposed", count: 1, delay: pick(rng, &[3, 20, 100]) };
             scenario.faults.push((when, Fault::Restart(Target::Marked, fate, rng.u64(50..4_000))));
         }
+        if rng.u32(..8) == 0 {
+            scenario.archived = true;
+            scenario.faults.extend(archive_faults(rng, &kinds));
+        }
         scenario
     }
 }
@@ -224,6 +228,20 @@ fn copyset_faults(rng: &mut Rng, at: Millis) -> Vec<(When, Fault)> {
     rng.shuffle(&mut faults);
     let later = faults.split_off(rng.usize(1..=3));
     vec![(When::At(at), Fault::Burst(faults)), (When::At(at + rng.u64(..2_500)), Fault::Burst(later))]
+}
+
+/// Stops a job that has an archive, and strikes the one that goes on from there.
+fn archive_faults(rng: &mut Rng, kinds: &[u32]) -> Vec<(When, Fault)> {
+    let after = |rng: &mut Rng, mark| When::After { mark, count: rng.u64(1..3), delay: pick(rng, &[0, 20, 200, 700]) };
+    let copyset = [Target::HostOf(0), Target::HolderOf(0, 0), Target::HolderOf(0, 1)];
+    let wipe = Fault::Burst(copyset.map(|target| Fault::Restart(target, DiskFate::Empty, 2_000)).to_vec());
+    let stop = if rng.u32(..4) == 0 { wipe } else { Fault::Cancel(0) };
+    let mut faults = vec![(after(rng, "a generation is archived"), stop)];
+    for _ in 0..rng.usize(..3) {
+        let (when, kind) = (after(rng, "a job is restarted from its archive"), pick(rng, kinds));
+        faults.push((when, if rng.u32(..6) == 0 { Fault::Cancel(0) } else { fault(rng, kind) }));
+    }
+    faults
 }
 
 fn target(rng: &mut Rng) -> Target {

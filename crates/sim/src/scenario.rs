@@ -25,6 +25,8 @@ pub struct Scenario {
     /// How often, in a hundred, an append is dropped, is doubled or is late, and a snapshot or a transfer fails.
     pub flakiness: u32,
     pub jobs: Vec<JobPlan>,
+    /// Jobs have archives, and one that stops is restarted from there, up to three times.
+    pub archived: bool,
     pub faults: Vec<(When, Fault)>,
     /// No fault begins after this. From then on an operator sees to it that the pool has machines and a ledger.
     pub calm_at: Millis,
@@ -127,6 +129,8 @@ pub enum Fault {
     Drain(Target),
     /// A job's launcher dies, and another attaches.
     ReplaceLauncher(usize, Millis),
+    /// The user cancels a job.
+    Cancel(usize),
     /// The user suspends every job, and resumes it.
     Suspend(Millis),
     /// Several at once. Targets are found before any of them strikes.
@@ -163,6 +167,7 @@ impl Scenario {
             delays: Delays { link: 2, ledger: 10, disk: 10, transfer: 50 },
             flakiness: 0,
             jobs: vec![job],
+            archived: false,
             faults: Vec::new(),
             calm_at: 20_000,
             deadline: 400_000,

@@ -1,11 +1,11 @@
 //! Once faults stop, every job ends; and it fails only if it is unprotected, could never run, or has a rank that
-//! has lost all of its copies.
+//! has lost all of its copies. The user may cancel it, and a restart from its archive may be refused if it has choices to make.
 
 use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{Decree, Protect};
 use rustc_hash::FxHashSet;
 
-use super::{Sight, Verdict};
+use super::{CANCELLED, NOT_REPEATED, Sight, Verdict};
 
 #[derive(Default)]
 pub(super) struct Liveness {
@@ -34,7 +34,9 @@ impl Liveness {
                     reason.contains("every sound copy") && !copies_remain || too_old && self.unsound.contains(&job);
                 let burst = lost && harmed_disks > 0;
                 let never_could = reason.contains("no machine can run") && !fit_machine && !self.started.contains(&job);
-                if !unprotected && !burst && !never_could {
+                let has_choices = plan.program.clock_rate + plan.program.wildcard_rate > 0;
+                let stopped = reason == CANCELLED || reason == NOT_REPEATED && has_choices;
+                if !unprotected && !burst && !never_could && !stopped {
                     return Err(format!("job {job} fails with {harmed_disks} disks harmed: {reason}"));
                 }
             }

@@ -24,6 +24,10 @@ use crate::scenario::JobPlan;
 /// The place of an agent or launcher in the simulated world, which stays the same through its restarts.
 pub(crate) type SiteId = usize;
 
+/// Why a launcher ends a job: the user says so, or its output differs after a restart from its archive.
+pub(crate) const CANCELLED: &str = "the user has cancelled it";
+pub(crate) const NOT_REPEATED: &str = "a rank does not repeat what has been published";
+
 /// What a run must keep to. The first six are the design's promises, in its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -122,6 +126,14 @@ pub(crate) enum Sight<'a> {
         job: JobId,
         event: &'a Event,
     },
+    /// The job goes on with the output of the one that it comes `after`, from a generation of the one that was
+    /// `archived`, in which these ranks had `exited`.
+    Restarted {
+        job: JobId,
+        after: JobId,
+        archived: JobId,
+        exited: &'a [Rank],
+    },
     /// The job's launcher is gone.
     Detached(JobId),
     Decreed {
@@ -176,6 +188,11 @@ impl Checkers {
             && self.finishers.get(&(job, rank)).is_none_or(|(latest, _)| *latest < epoch)
         {
             self.finishers.insert((job, rank), (epoch, toy.clone()));
+        }
+        if let Sight::Restarted { job, archived, exited, .. } = *sight {
+            exited
+                .iter()
+                .for_each(|&rank| _ = self.finishers.insert((job, rank), self.finishers[&(archived, rank)].clone()));
         }
         let breaks = |promise| move |what| (promise, what);
         messages::see(sight, &self.finishers).map_err(breaks(Promise::Messages))?;

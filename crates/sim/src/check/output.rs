@@ -21,6 +21,11 @@ impl Output {
             Sight::Published { job, stream, bytes } if stream.lane != Lane::Exit => {
                 self.published.entry(job).or_default().entry(stream).or_default().extend(bytes);
             }
+            // Whatever is doubled or lost across a restart then shows as other bytes.
+            Sight::Restarted { job, after, .. } => {
+                let earlier = self.published.remove(&after).unwrap_or_default();
+                assert!(self.published.insert(job, earlier).is_none(), "job {job} has published too early");
+            }
             Sight::Ended { job, plan, ending, .. } if ending.code == 0 => {
                 let mut expected = undisturbed(plan.program, |rank| &finishers[&(job, rank)].1.outcomes)?;
                 expected.retain(|stream, _| stream.to == Rank::LAUNCHER);

@@ -10,7 +10,7 @@ pub(crate) use wing::{Blob, Chore, Wing};
 use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::{Host, JobHost, Network};
 use holdfast_protocol::pool::{Change, Decree, JobSpec, Pool};
-use holdfast_protocol::{JobId, MachineId, View};
+use holdfast_protocol::{Generation, JobId, MachineId, View};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -34,11 +34,13 @@ pub(crate) type Folds = Rc<RefCell<BTreeMap<View, (Arc<Pool>, Vec<Change>)>>>;
 pub(crate) struct Body {
     pub requests: Vec<Request>,
     pub wings: BTreeMap<JobId, Wing>,
-    /// A job's `program` is an index into these.
+    /// A job's `program` begins with an index into these.
     pub programs: Vec<Program>,
     pub log_budget: u64,
     pub unfit: bool,
     pub folds: Folds,
+    /// The last generation of each job that it has offered to the archive.
+    pub generations: BTreeMap<JobId, Generation>,
 }
 
 impl Network for Body {

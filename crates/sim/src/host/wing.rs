@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_protocol::host::{Gauges, Processes, Record, Report, Start, Storage, Tapes};
-use holdfast_protocol::manifest::{Manifest, Parcel, Snapshot};
+use holdfast_protocol::manifest::{Manifest, Parcel, Seed, Snapshot};
 use holdfast_protocol::pool::{MachineSpec, Protect};
 use holdfast_protocol::{Epoch, MachineId, Offset, Rank, Stream};
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +20,16 @@ pub(crate) enum Blob {
     Owed(Rc<[u8]>),
 }
 
+impl Blob {
+    /// As it is in a job that is restarted from an archive.
+    pub fn with_new_journal(&self) -> Blob {
+        match self {
+            Blob::Image(image) => Blob::Image(Rc::new(Image { journal: 0, ..Image::clone(image) })),
+            owed => owed.clone(),
+        }
+    }
+}
+
 /// What the world is to see to. A token tells a transfer from one that was called off before.
 pub(crate) enum Chore {
     Started { rank: Rank, epoch: Epoch, progress: u64 },
@@ -27,6 +37,7 @@ pub(crate) enum Chore {
     Store { parcel: Parcel, from: MachineId, token: u64 },
     Remove(Parcel),
     Fetch { rank: Rank, parcels: Vec<Parcel>, from: MachineId, token: u64 },
+    FetchSeed { rank: Rank, token: u64 },
     Sync,
 }
 
@@ -45,6 +56,7 @@ pub(crate) struct Wing {
     pub storing: BTreeMap<Parcel, u64>,
     pub fetching: BTreeMap<Rank, u64>,
     pub fetched: BTreeMap<Rank, BTreeMap<Parcel, Blob>>,
+    pub seeds: BTreeMap<Rank, Seed>,
     /// Writes that are not on disk yet, as `persist` was given them.
     pub writes: VecDeque<(Vec<Record>, bool, u64)>,
     tokens: u64,
@@ -68,6 +80,7 @@ impl Wing {
             storing: BTreeMap::new(),
             fetching: BTreeMap::new(),
             fetched: BTreeMap::new(),
+            seeds: BTreeMap::new(),
             writes: VecDeque::new(),
             tokens: 0,
             work: 0,
@@ -256,17 +269,21 @@ impl Storage for Wing {
         });
     }
 
-    fn fetch_seed(&mut self, _: Rank) {
-        unreachable!("no simulated job is restarted from an archive");
+    fn fetch_seed(&mut self, rank: Rank) {
+        self.discard(rank);
+        self.tokens += 1;
+        self.fetching.insert(rank, self.tokens);
+        self.chores.push(Chore::FetchSeed { rank, token: self.tokens });
     }
 
-    fn take_seed(&mut self, _: Rank) -> holdfast_protocol::manifest::Seed {
-        unreachable!("none was fetched");
+    fn take_seed(&mut self, rank: Rank) -> Seed {
+        self.seeds.remove(&rank).expect("it has been fetched")
     }
 
     fn discard(&mut self, rank: Rank) {
         self.fetching.remove(&rank);
         self.fetched.remove(&rank);
+        self.seeds.remove(&rank);
         self.withhold_reports(|report| matches!(report, Report::Fetched(of, _) if *of == rank));
     }
 

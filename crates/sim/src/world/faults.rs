@@ -128,6 +128,7 @@ impl World<'_> {
             Fault::Drain(_) if !self.is_paused(site) => self.tell_agent(site, |machine, _| machine.drain()),
             Fault::Drain(_) => {}
             Fault::ReplaceLauncher(job, after) => self.replace_launcher(job % self.scenario.jobs.len(), after),
+            Fault::Cancel(job) => self.cancel(job % self.scenario.jobs.len()),
             Fault::Suspend(lasting) => {
                 self.switch_jobs(true);
                 self.schedule(lasting, Event::Resume);

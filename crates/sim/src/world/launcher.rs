@@ -6,12 +6,14 @@ use holdfast_protocol::{Epoch, Errand, JobId, Lane, Launcher, Millis, Offset, Ra
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Event, Local, Node, Role, SiteId, World};
-use crate::check::{Promise, Sight};
+use crate::check::{CANCELLED, NOT_REPEATED, Promise, Sight};
 use crate::host::Body;
 use crate::host::tapes::{Memory, Tape};
+use crate::planted::Bug;
 use crate::program::file_reply;
 
 const WAIT_FOR_COPIES: Millis = 60_000;
+const MOST_RESTARTS: usize = 3;
 
 pub(super) struct Console {
     pub launcher: Launcher,
@@ -25,6 +27,12 @@ pub(super) struct Console {
     flushed: Vec<Rank>,
     attached: bool,
     unpublished: BTreeSet<Stream>,
+    /// After a restart from an archive: what must come next on each stream, since it has been published already.
+    echoes: BTreeMap<Stream, Vec<u8>>,
+    /// Something else came.
+    refused: bool,
+    /// The job that this one goes on from, until it has been submitted.
+    predecessor: Option<JobId>,
 }
 
 /// What a launcher keeps on disk for the next.
@@ -33,9 +41,44 @@ pub(super) struct Legacy {
     relied_on: Stamp,
     logs: Vec<(Stream, Tape)>,
     published: BTreeMap<Stream, Vec<u8>>,
+    /// The job has ended, and is to be restarted from its archive.
+    has_stopped: bool,
+}
+
+impl Legacy {
+    /// Prepares for ranks that go back to where streams `resume`. Returns what they must write again.
+    fn rewind(&mut self, resumes: &BTreeMap<Stream, Offset>) -> BTreeMap<Stream, Vec<u8>> {
+        let resume = |stream: &Stream| resumes.get(stream).copied().unwrap_or(0);
+        for (stream, tape) in &mut self.logs {
+            let requests = &self.published[&Stream { from: stream.to, to: Rank::LAUNCHER, lane: Lane::Files }];
+            let start = tape.start.min(resume(stream));
+            let bytes = requests[start as usize..tape.end() as usize].chunks(8).flat_map(file_reply).collect();
+            *tape = Tape { start, bytes };
+        }
+        let echoes = self.published.iter_mut().map(|(stream, all)| (*stream, all.split_off(resume(stream) as usize)));
+        echoes.filter(|(_, bytes)| !bytes.is_empty()).collect()
+    }
 }
 
 impl Console {
+    fn bequeath(&mut self, job: JobId, has_stopped: bool) -> Legacy {
+        let logs = self.memory.logs.iter().map(|(stream, log)| (*stream, log.tape.clone())).collect();
+        let mut published = std::mem::take(&mut self.published);
+        published.retain(|stream, _| stream.lane != Lane::Exit);
+        self.echoes.iter().for_each(|(stream, bytes)| published.entry(*stream).or_default().extend(bytes));
+        Legacy { job, relied_on: self.launcher.relied_on(), logs, published, has_stopped }
+    }
+
+    /// Takes the echo off the front of what has arrived. Nothing is new once that has differed.
+    fn sift(&mut self, stream: Stream, mut bytes: Vec<u8>, compares: bool) -> Vec<u8> {
+        if let Some(expected) = self.echoes.get_mut(&stream) {
+            let length = expected.len().min(bytes.len());
+            self.refused |= !expected.drain(..length).eq(bytes.drain(..length)) && compares;
+            self.echoes.retain(|_, expected| !expected.is_empty());
+        }
+        if self.refused { Vec::new() } else { bytes }
+    }
+
     pub fn poll(&mut self, now: Millis, body: &mut Body) -> Millis {
         let next = self.launcher.poll(now, body, &mut self.memory);
         self.job = self.job.or(self.launcher.job().map(|(id, _)| id));
@@ -69,14 +112,25 @@ impl World<'_> {
             seeded: false,
             program: Bytes::from(vec![site as u8]),
         };
-        let (mut errand, mut job) = (Errand::Submit(spec), None);
-        let (mut memory, mut published) = (Memory::default(), BTreeMap::new());
-        if let Some(legacy) = self.legacies.remove(&site) {
+        let (mut errand, mut job, mut predecessor) = (Errand::Submit(spec.clone()), None, None);
+        let (mut memory, mut published, mut echoes) = (Memory::default(), BTreeMap::new(), BTreeMap::new());
+        if let Some(mut legacy) = self.legacies.remove(&site) {
+            let archive = self.archives.entry(site).or_default();
+            if let Some(whole) = archive.generations.last().filter(|_| legacy.has_stopped) {
+                echoes = legacy.rewind(&whole.index.resumes);
+            }
             let sent = legacy.logs.iter().map(|(stream, tape)| (*stream, tape.start..tape.end())).collect();
             let received = legacy.published.iter().map(|(stream, all)| (*stream, all.len() as Offset)).collect();
             legacy.logs.into_iter().for_each(|(stream, tape)| memory.open_log(stream, tape));
-            (errand, job) =
-                (Errand::Attach { job: legacy.job, sent, received, relied_on: legacy.relied_on }, Some(legacy.job));
+            if legacy.has_stopped {
+                let program = Bytes::from(vec![site as u8, archive.restarts.len() as u8]);
+                archive.restarts.push(archive.generations.len());
+                errand = Errand::Restart { spec: JobSpec { seeded: true, program, ..spec }, sent, received };
+                predecessor = Some(legacy.job);
+            } else {
+                errand = Errand::Attach { job: legacy.job, sent, received, relied_on: legacy.relied_on };
+                job = Some(legacy.job);
+            }
             published = legacy.published;
         }
         let launcher = Launcher::new(id, errand, Default::default(), self.clock(site));
@@ -90,6 +144,9 @@ impl World<'_> {
             flushed: Vec::new(),
             attached: false,
             unpublished: BTreeSet::new(),
+            echoes,
+            refused: false,
+            predecessor,
         }));
         let body = Body { folds: self.ledger.folds.clone(), ..Body::default() };
         self.sites[site].node = Some(Node { id, role, body, poll_at: None, scout_at: 0 });
@@ -102,19 +159,31 @@ impl World<'_> {
             return;
         }
         let console = self.console(site);
-        let Some(job) = console.job else { return };
-        let logs = console.memory.logs.iter().map(|(stream, log)| (*stream, log.tape.clone())).collect();
-        console.published.retain(|stream, _| stream.lane != Lane::Exit);
-        let legacy = Legacy {
-            job,
-            relied_on: console.launcher.relied_on(),
-            logs,
-            published: std::mem::take(&mut console.published),
-        };
+        // Only the launcher that has restarted a job knows what must be written again.
+        let Some(job) = console.job.filter(|_| console.echoes.is_empty() && !console.refused) else { return };
+        let legacy = console.bequeath(job, false);
         self.legacies.insert(site, legacy);
         self.see(Sight::Detached(job));
         self.halt(site);
         self.schedule(after, Event::Launch(site));
+    }
+
+    pub(super) fn cancel(&mut self, site: SiteId) {
+        if self.sites[site].node.is_some() {
+            self.console(site).launcher.end(Ending::failure(CANCELLED.into()));
+        }
+    }
+
+    /// Restarts a job that has failed, if the user would. True if so.
+    fn restart_from_archive(&mut self, site: SiteId, job: JobId) -> bool {
+        let archive = self.archives.entry(site).or_default();
+        if archive.generations.is_empty() || archive.restarts.len() >= MOST_RESTARTS || self.console(site).refused {
+            return false;
+        }
+        let (legacy, delay) = (self.console(site).bequeath(job, true), self.up_to(2_000));
+        self.legacies.insert(site, legacy);
+        self.schedule(delay, Event::Launch(site));
+        true
     }
 
     pub(super) fn tend_launcher(&mut self, site: SiteId) {
@@ -142,16 +211,34 @@ impl World<'_> {
                 self.mark(site, "a job pauses");
             }
         }
+        if let Some(after) = self.console(site).predecessor.take() {
+            let whole = self.archives[&site].generations.last().expect("it began from one");
+            let (archived, exited) = (whole.job, whole.exited());
+            self.see(Sight::Restarted { job, after, archived, exited: &exited });
+            self.mark(site, "a job is restarted from its archive");
+        }
+        if self.scenario.archived {
+            let console = self.console(site);
+            let wanted = console.echoes.is_empty() && !console.refused;
+            let generation = console.launcher.job().map_or(0, |(_, job)| job.generation);
+            self.tend_archive(site, (job, generation), wanted);
+        }
         if let Some(ending) = ending {
             self.trace(site, || format!("ENDS {ending:?}"));
             self.mark(site, if ending.code == 0 { "a job completes" } else { "a job fails" });
-            self.outcome.endings.push(ending);
+            if ending.code == 0 && self.ledger.pool.jobs[&job].spec.seeded {
+                self.mark(site, "a job completes after a restart from its archive");
+            }
+            if ending.code == 0 || !self.restart_from_archive(site, job) {
+                self.outcome.endings.push(ending);
+            }
             self.halt(site);
         }
     }
 
     pub(super) fn publish(&mut self, site: SiteId) {
         let (now, size) = (self.clock(site), self.scenario.jobs[site].program.size);
+        let compares = self.scenario.bug != Some(Bug::NoEchoCheck);
         let console = self.console(site);
         console.memory.woken.clear();
         let mut news = Vec::new();
@@ -170,13 +257,16 @@ impl World<'_> {
             if stream.lane != Lane::Exit {
                 console.launcher.handle_published(&[(stream, end)], now, &mut console.memory);
             }
-            news.push((stream, bytes));
+            news.push((stream, console.sift(stream, bytes, compares)));
         }
         console.memory.reports.clear();
         while console.complete < size && console.is_complete(Rank(console.complete)) {
             console.complete += 1;
         }
-        if console.complete == size {
+        console.refused |= console.complete == size && !console.echoes.is_empty();
+        if console.refused {
+            console.launcher.end(Ending::failure(NOT_REPEATED.into()));
+        } else if console.complete == size {
             console.launcher.end(Ending { code: 0, reason: None });
         }
         if let Some(job) = console.job {

@@ -1,6 +1,7 @@
 //! The simulated world: a queue of events in time order, and the machines that they happen to.
 
 mod agent;
+mod archive;
 mod faults;
 mod launcher;
 mod ledger;
@@ -12,7 +13,7 @@ mod trace;
 use fastrand::Rng;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{Decree, Ending};
-use holdfast_protocol::{Annals, DiskId, Epoch, JobId, Machine, MachineId, Millis, Rank};
+use holdfast_protocol::{Annals, DiskId, Epoch, Generation, JobId, Machine, MachineId, Millis, Rank};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -104,6 +105,12 @@ enum Local {
         token: u64,
     },
     Synced(JobId),
+    Archived(JobId, Generation, Box<archive::Entry>),
+    Unarchived {
+        job: JobId,
+        rank: Rank,
+        token: u64,
+    },
     /// Its seat or its scout has news.
     ReadLedger,
     Scouted(u64, Vec<Decree>),
@@ -148,6 +155,8 @@ pub(crate) struct World<'a> {
     ledger: Ledger,
     /// What each launcher leaves for one that attaches.
     legacies: BTreeMap<SiteId, launcher::Legacy>,
+    /// By launcher.
+    archives: BTreeMap<SiteId, archive::Archive>,
     checkers: Checkers,
     tracing: bool,
     outcome: &'a mut Outcome,
@@ -169,6 +178,7 @@ impl<'a> World<'a> {
             links: Links::default(),
             ledger: Ledger::default(),
             legacies: BTreeMap::new(),
+            archives: BTreeMap::new(),
             checkers: Checkers::default(),
             tracing,
             outcome,
@@ -239,6 +249,8 @@ impl<'a> World<'a> {
             Local::Transferred(transfer) => self.transferred(site, transfer),
             Local::Written { job, parcel, blob, token } => self.written(site, job, parcel, blob, token),
             Local::Synced(job) => self.synced(site, job),
+            Local::Archived(job, generation, entry) => self.archived(job, generation, *entry),
+            Local::Unarchived { job, rank, token } => self.unarchived(site, job, rank, token),
             Local::ReadLedger => self.read_ledger(site),
             Local::Scouted(from, decrees) => self.hand_in_decrees(site, from, decrees),
             Local::Briefed(annals) => self.hand_in_annals(site, annals),

@@ -30,6 +30,10 @@ impl World<'_> {
                 self.sites[site].disk.folders.entry(job).or_default().parcels.remove(&parcel);
                 return;
             }
+            Chore::FetchSeed { rank, token } => {
+                let delay = self.up_to(self.scenario.delays.transfer);
+                return self.schedule_at(site, delay, Local::Unarchived { job, rank, token });
+            }
             Chore::Sync => {
                 let delay = self.up_to(self.scenario.delays.disk);
                 return self.schedule_at(site, delay, Local::Synced(job));

@@ -1,5 +1,6 @@
 //! The protocol under the simulator, and a model of its rules.
 
+mod archives;
 mod global;
 mod model;
 mod planted;

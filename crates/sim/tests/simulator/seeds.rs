@@ -32,6 +32,7 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
         "to see why: cargo run --profile simulate -p holdfast-sim -- trace SEED\n{:#?}",
         campaign.failures
     );
+    assert!(campaign.marks["a job completes after a restart from its archive"] > 200);
     let mut marks = BTreeSet::new();
     marks_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../protocol/src"), &mut marks);
     assert!(marks.len() > TOO_RARE.len());

@@ -1,0 +1,50 @@
+//! A job that has lost a rank for good goes on from its archive, with output neither doubled nor lost.
+
+use holdfast_sim::{Bug, Campaign, Fault::*, Promise, Scenario, Target::*, When, run_seeds};
+
+use crate::THREADS;
+
+const TIMINGS: u64 = 40;
+const COMPLETES: &str = "a job completes after a restart from its archive";
+
+/// A burst destroys a rank's machine and both holders. The job that goes on loses a machine as it starts.
+fn campaign(bug: Option<Bug>, makes_choices: bool, prints: bool) -> Campaign {
+    run_seeds(0..TIMINGS, THREADS, |seed| {
+        let burst = Burst([HostOf(8), HolderOf(8, 0), HolderOf(8, 1)].map(Destroy).to_vec());
+        let restarted = When::After { mark: "a job is restarted from its archive", count: 1, delay: 5 * seed };
+        let mut scenario = Scenario { archived: true, bug, calm_at: 100_000, ..Scenario::plain(seed, 9, 9) }
+            .with(When::At(5_000 + 37 * seed), burst)
+            .with(restarted, Destroy(HostOf(seed as u32)));
+        let program = &mut scenario.jobs[0].program;
+        (program.clock_rate, program.wildcard_rate) = if makes_choices { (60, 60) } else { (0, 0) };
+        (program.print_rate, program.file_rate) = if prints { (50, 10) } else { (0, 0) };
+        scenario
+    })
+}
+
+fn assert_completes(campaign: Campaign) {
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert_eq!(campaign.marks.get(COMPLETES), Some(&TIMINGS));
+}
+
+fn assert_breaks(campaign: Campaign, promise: Promise) {
+    assert!(campaign.failures.values().any(|violation| violation.promise == promise), "{:#?}", campaign.failures);
+}
+
+#[test]
+fn what_was_published_after_the_generation_is_not_published_again() {
+    assert_completes(campaign(None, false, true));
+}
+
+#[test]
+fn ranks_repeat_the_outcomes_that_other_archived_ranks_depend_on() {
+    assert_completes(campaign(None, true, false));
+    assert_breaks(campaign(Some(Bug::NoArchivedOutcomes), true, false), Promise::Messages);
+}
+
+#[test]
+fn a_restart_that_would_print_something_else_is_refused() {
+    let sound = campaign(None, true, true);
+    assert!(sound.failures.is_empty(), "{:#?}", sound.failures);
+    assert_breaks(campaign(Some(Bug::NoEchoCheck), true, true), Promise::Output);
+}
