@@ -3,6 +3,7 @@
 //! A rank may be killed at any instruction, so nothing here takes a lock: the worst that a death leaves is a few lost blocks.
 
 mod arena;
+mod copying;
 mod doorbell;
 mod mail;
 mod outcomes;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
 
 use crate::arena::{Arena, BLOCK, BerthId, Pressure, prefetch};
+use crate::copying::{self, LONG};
 
 /// Which tape of an arena. Never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -84,10 +85,12 @@ impl Cursor {
     pub fn write(&mut self, arena: &Arena, mut bytes: &[u8], pressure: Pressure) {
         // Blocks that are already chained beyond this one.
         let mut taken = 0;
+        let is_long = bytes.len() >= LONG;
         while !bytes.is_empty() {
             let (piece, rest) = bytes.split_at(bytes.len().min(BLOCK - self.within_block()));
+            let to = arena.block(self.block).wrapping_add(self.within_block());
             // SAFETY: the piece fits in the block, and nobody else touches bytes beyond a tape's end.
-            unsafe { arena.block(self.block).add(self.within_block()).copy_from(piece.as_ptr(), piece.len()) };
+            unsafe { if is_long { copying::write_long(piece, to) } else { to.copy_from(piece.as_ptr(), piece.len()) } };
             self.offset += piece.len() as u64;
             if self.within_block() == 0 {
                 let link = &arena.block_links()[self.block as usize];
@@ -100,6 +103,9 @@ impl Cursor {
                 arena.enter_block(self.block);
             }
             bytes = rest;
+        }
+        if is_long {
+            copying::settle();
         }
     }
 
@@ -135,11 +141,26 @@ impl Cursor {
     /// Fills `into` with the next bytes, which must be available.
     #[inline]
     pub fn read(&mut self, arena: &Arena, into: &mut [u8]) {
+        if into.len() >= LONG {
+            return self.read_long(arena, into);
+        }
         let mut filled = 0;
         self.visit(arena, into.len() as u64, |piece| {
             into[filled..filled + piece.len()].copy_from_slice(piece);
             filled += piece.len();
         });
+    }
+
+    fn read_long(&mut self, arena: &Arena, mut into: &mut [u8]) {
+        while !into.is_empty() {
+            let (piece, rest) = into.split_at_mut(into.len().min(BLOCK - self.within_block()));
+            let mut start = *self;
+            self.visit(arena, piece.len() as u64, |_| {});
+            // Lines beyond what is read may be the writer's, and asking for them would slow it down.
+            let next = if rest.is_empty() { piece.as_ptr() } else { arena.block(self.block) };
+            start.visit(arena, piece.len() as u64, |bytes| copying::read_long(bytes, next, piece));
+            into = rest;
+        }
     }
 
     /// This cursor moved forward to `offset`, which must not be beyond the end.
