@@ -242,9 +242,13 @@ impl Agent {
                     None => self.host.transport.handle_event(event, instant, &mut incoming),
                 }
             }
+            let listens = self.vigil.should_listen(&self.host, !incoming.is_empty());
             incoming.drain(..).for_each(|incoming| self.handle_incoming(incoming, now));
             while let Ok(news) = self.news.try_recv() {
                 self.handle_news(news, now);
+            }
+            if listens {
+                self.host.jobs.values_mut().for_each(|job| job.listen_to_ranks());
             }
             self.pass_on_reports(now);
             let due = self.started + Duration::from_millis(self.machine.poll(now, &mut self.host));
@@ -266,7 +270,6 @@ impl Agent {
     }
 
     fn pass_on_reports(&mut self, now: Millis) {
-        self.host.jobs.values_mut().for_each(|job| job.listen_to_ranks());
         while let Some((id, report)) =
             self.host.jobs.iter_mut().find_map(|(id, job)| Some((*id, job.reports.pop_front()?)))
         {

@@ -5,7 +5,7 @@ use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::{Host, JobHost, Network, Report};
 use holdfast_protocol::pool::{Decree, JobSpec};
 use holdfast_protocol::{JobId, MachineId};
-use holdfast_shm::Attention;
+use holdfast_shm::Doorbell;
 use holdfast_wire::{Transport, encode};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeMap;
@@ -77,10 +77,13 @@ impl RealHost {
         (1..=self.services.cores as usize).contains(&self.processes()) && !self.crowding.is_crowded()
     }
 
-    /// Tells every rank how to call the agent from now on.
-    pub fn set_attention(&self, attention: Attention) {
-        let core = rustix::thread::sched_getcpu() as u32;
-        self.jobs.values().for_each(|job| job.set_attention(attention, core));
+    pub fn doorbells(&self) -> impl Iterator<Item = Doorbell<'_>> {
+        self.jobs.values().filter_map(Job::doorbell)
+    }
+
+    /// Whether the agent can work only on a core that it takes from a rank, which has it to itself.
+    pub fn takes_turns(&self) -> bool {
+        self.ranks_have_cores() && self.processes() == self.services.cores as usize
     }
 
     pub fn has_news(&self) -> bool {

@@ -1,7 +1,7 @@
 //! How the agent waits. Waking it by an interrupt costs more than all else that a small message needs, so it stays
 //! awake while a core has nothing better to do, and takes turns with the rank on its core when there is no other.
 
-use holdfast_shm::Attention;
+use holdfast_shm::{Attention, Doorbell};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use std::io;
@@ -13,7 +13,8 @@ use crate::job::Job;
 
 /// The longest that the agent stays awake with nothing to do. Traffic counts as dense for as long.
 const WINDOW: Duration = Duration::from_micros(200);
-/// The longest that it dozes. A timer that is due before the kernel's next tick would be dear to set.
+/// How long it dozes, whatever falls due meanwhile: a timer before the kernel's next tick costs 7 us to set, and as much
+/// to cancel.
 const DOZE: Duration = Duration::from_millis(5);
 const MOST_SKIPPED: u32 = 64;
 
@@ -25,6 +26,8 @@ pub(crate) struct Vigil {
     /// Whether the last wait ended with something to do, and when that was last done.
     has_work: bool,
     worked_at: Instant,
+    /// Whether the last turn left the notes unread.
+    put_off: bool,
 }
 
 /// How staying awake ended.
@@ -39,10 +42,10 @@ impl Vigil {
     pub fn new(doorbell: &OwnedFd) -> io::Result<Vigil> {
         let dozing = Poll::new()?;
         dozing.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), Token(0), Interest::READABLE)?;
-        Ok(Vigil { dozing, backoff: Backoff::default(), has_work: false, worked_at: Instant::now() })
+        Ok(Vigil { dozing, backoff: Backoff::default(), has_work: false, worked_at: Instant::now(), put_off: false })
     }
 
-    /// Returns when there are `events` or notes, or by `due`. The doorbell's token in `poll` is zero.
+    /// Returns when there are `events` or notes, or by a doze after `due`. The doorbell's token in `poll` is zero.
     pub fn wait(&mut self, poll: &mut Poll, events: &mut Events, host: &RealHost, due: Instant) -> io::Result<()> {
         let ranks_have_cores = host.ranks_have_cores();
         host.jobs.values().for_each(|job| job.set_spinning(ranks_have_cores));
@@ -51,22 +54,24 @@ impl Vigil {
         let now = Instant::now();
         let left = due.saturating_duration_since(now);
         let may_doze = || now < self.worked_at + WINDOW && !host.jobs.values().any(Job::has_sleeper);
-        let sleep = |attention, poll: &mut Poll, events: &mut Events, timeout| {
-            host.set_attention(attention);
-            let polled = poll.poll(events, Some(if host.has_news() { Duration::ZERO } else { timeout }));
-            host.set_attention(Attention::Awake);
-            polled
-        };
         match watch {
             Watch::Work => {}
             Watch::Yielded if may_doze() => {
-                sleep(Attention::Dozing, &mut self.dozing, events, left.min(DOZE))?;
+                rest(host, Attention::Dozing, &mut self.dozing, events, DOZE)?;
                 poll.poll(events, Some(Duration::ZERO))?;
             }
-            Watch::Yielded | Watch::Nothing => sleep(Attention::Asleep, poll, events, left)?,
+            Watch::Yielded | Watch::Nothing => rest(host, Attention::Asleep, poll, events, left)?,
         }
         self.has_work = host.has_news() || events.iter().any(|event| event.token() != Token(0));
         Ok(())
+    }
+
+    /// Whether to read the ranks' notes in this turn of the loop. Packets come first, since they may be what the rank on
+    /// this core waits for.
+    pub fn should_listen(&mut self, host: &RealHost, has_packets: bool) -> bool {
+        let is_called = host.doorbells().filter(Doorbell::take_call).count() > 0;
+        self.put_off = !self.put_off && has_packets && !is_called && host.takes_turns();
+        !self.put_off
     }
 
     /// Looks for work without sleeping, for as long as the core is not missed.
@@ -96,6 +101,21 @@ impl Vigil {
             }
         }
     }
+}
+
+/// Sleeps or dozes, unless there is work that cannot wait.
+fn rest(host: &RealHost, how: Attention, poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<()> {
+    let core = rustix::thread::sched_getcpu() as u32;
+    let is_called = host.doorbells().filter(|bell| bell.rest(how, core)).count() > 0;
+    // Other ranks' messages can leave in one packet with those that the rank on this core is about to write.
+    let has_work = if how.dozes() { Job::has_reports } else { Job::has_news };
+    let timeout = if is_called || host.jobs.values().any(has_work) { Duration::ZERO } else { timeout };
+    if how.dozes() {
+        host.jobs.values().filter(|job| job.has_news()).filter_map(Job::doorbell).for_each(|bell| bell.leave_word());
+    }
+    let polled = poll.poll(events, Some(timeout));
+    host.doorbells().for_each(|bell| bell.wake());
+    polled
 }
 
 /// Gives up on staying awake while that does not pay: traffic is sparse, or the core is not as free as it seems,

@@ -57,7 +57,7 @@ pub fn unhurried<T>(sends: impl FnOnce() -> T) -> T {
 pub fn hurry() {
     if link::LEFT_WORD.load(Relaxed) {
         link::LEFT_WORD.store(false, Relaxed);
-        enter().link.arena.doorbell().ring_if_wanted();
+        enter().hurry();
     }
 }
 

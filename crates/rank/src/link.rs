@@ -1,6 +1,6 @@
 //! The process's connection to its agent. It is all that a restore replaces.
 
-use holdfast_shm::{Arena, Berth, Note, Ticket, descriptors};
+use holdfast_shm::{Arena, Attention, Berth, Note, Ticket, descriptors};
 use rustix::time::{ClockId, clock_gettime};
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
@@ -70,6 +70,19 @@ impl Link {
         self.ticket.notes.post(&self.arena, note);
         self.arena.doorbell().leave_word();
         LEFT_WORD.store(true, Relaxed);
+    }
+
+    /// Whether the agent has yet to read some note of this rank's.
+    #[inline]
+    pub fn is_unheard(&self) -> bool {
+        self.ticket.notes.tape.consumed(&self.arena) < self.ticket.notes.offset
+    }
+
+    /// Gets the agent to look for packets, and to read this rank's notes if there are any.
+    #[inline]
+    pub fn call_agent(&self) {
+        let bell = self.arena.doorbell();
+        if bell.attention() != Attention::Called && self.is_unheard() { bell.ring() } else { bell.rouse() }
     }
 
     #[inline]

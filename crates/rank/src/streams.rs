@@ -250,7 +250,7 @@ impl Runtime {
             if !block {
                 // Even a core of its own may be shared with ranks that the agent does not know of.
                 self.ports.empty_polls += 1;
-                self.link.arena.doorbell().ring_if_dozing();
+                self.link.call_agent();
                 if self.link.arena.spinning() == Spinning::Never || self.ports.empty_polls.is_multiple_of(64) {
                     rustix::thread::sched_yield();
                 }

@@ -15,6 +15,8 @@ const GLANCES: usize = 8;
 const LONGEST_ROUND: f64 = 25e-6;
 /// After so many seconds a rank stops counting on the one that shares the agent's core to call the agent.
 const CALL_AFTER: f64 = 30e-6;
+/// What it costs a rank to interrupt another core.
+const INTERRUPT: f64 = 20e-6;
 /// How long a rank spins before it sleeps, [`Spinning::Briefly`] and [`Spinning::Freely`].
 const BRIEF_SPIN: f64 = 400e-6;
 const LONG_SPIN: f64 = 2e-3;
@@ -71,8 +73,8 @@ impl Runtime {
                     std::hint::spin_loop();
                 }
                 // Handing this core over is far cheaper than the interrupt that would take it later.
-                if self.hosts_agent() && (needs_agent() || glance >= GLANCES / 2) {
-                    bell.ring_if_dozing();
+                if self.hosts_agent() && bell.attention().dozes() && (needs_agent() || glance >= GLANCES / 2) {
+                    self.link.call_agent();
                 }
             }
             if !self.pass_time(&mut spin, needs_agent()) {
@@ -81,6 +83,22 @@ impl Runtime {
         };
         berth.set_spinning(None);
         found
+    }
+
+    /// Has the agent read this rank's notes soon. The rank on its core is likely to hand that over at any moment, which
+    /// is awaited for as long as an interrupt would take.
+    pub fn hurry(&self) {
+        let bell = self.link.arena.doorbell();
+        let is_kept_waiting = || self.link.is_unheard() && bell.attention().dozes();
+        if is_kept_waiting() && !self.hosts_agent() {
+            let until = seconds(ClockId::Monotonic) + INTERRUPT;
+            while is_kept_waiting() && seconds(ClockId::Monotonic) < until {
+                std::hint::spin_loop();
+            }
+        }
+        if self.link.is_unheard() {
+            bell.ring();
+        }
     }
 
     #[inline]
@@ -98,7 +116,7 @@ impl Runtime {
             bell.ring();
         }
         let (waited, freely) = (now - *spin.began.get_or_insert(now), arena.spinning() == Spinning::Freely);
-        let agent_is_here = self.hosts_agent() && bell.attention() == Attention::Awake;
+        let agent_is_here = self.hosts_agent() && matches!(bell.attention(), Attention::Awake | Attention::Called);
         if !agent_is_here && waited > WARM_AFTER && arena.warm_ahead() {
             spin.seen = None;
             return true;
@@ -118,7 +136,7 @@ impl Runtime {
 
     pub fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
         let tape: Option<TapeId> = source.and_then(|at| self.ports.sources.all[at].cursor).map(|cursor| cursor.tape);
-        self.link.arena.doorbell().ring_if_dozing();
+        self.link.call_agent();
         self.link.berth().sleep(tape, timeout, || ready(self) || self.link.has_mail());
         self.safe_point();
     }

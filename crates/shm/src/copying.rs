@@ -8,7 +8,7 @@
 use std::arch::x86_64::{__m128i, _MM_HINT_T1, _mm_loadu_si128, _mm_prefetch, _mm_sfence, _mm_stream_si128};
 
 /// A shorter stretch reaches its reader sooner through the caches.
-pub(crate) const LONG: usize = 4 << 10;
+pub(crate) const LONG: usize = 8 << 10;
 const LINE: usize = 64;
 /// How far a read asks ahead. The processor's own guesses stop at the end of each page.
 const AHEAD: usize = 2 << 10;

@@ -17,9 +17,17 @@ pub enum Attention {
     Dozing,
     /// It dozes, and a note is waiting.
     Wanted,
+    /// It is awake or has been woken, and must read the notes before it dozes again.
+    Called,
 }
 
 impl Attention {
+    #[inline]
+    fn numbered(number: u32) -> Attention {
+        use Attention::*;
+        [Awake, Asleep, Dozing, Wanted, Called][number.min(Called as u32) as usize]
+    }
+
     /// Whether the agent dozes, wanted or not.
     pub fn dozes(self) -> bool {
         matches!(self, Attention::Dozing | Attention::Wanted)
@@ -42,8 +50,7 @@ impl Doorbell<'_> {
     /// What the agent last said, or a rank since.
     #[inline]
     pub fn attention(&self) -> Attention {
-        use Attention::*;
-        [Awake, Asleep, Dozing, Wanted][self.state.attention.load(Relaxed) as usize % 4]
+        Attention::numbered(self.state.attention.load(Relaxed))
     }
 
     /// The core that the agent was last on. Only a hint.
@@ -52,46 +59,66 @@ impl Doorbell<'_> {
         self.state.core.load(Relaxed)
     }
 
-    /// For the agent, which must look at the notes once more before it stops looking.
-    pub fn set(&self, attention: Attention, core: u32) {
-        // Spinning ranks read this line, so it is left alone when nothing changes.
-        if (self.attention(), self.core()) != (attention, core) {
+    /// For the agent, as it stops looking. It must look at the notes once more, and go on if this says that it is called.
+    pub fn rest(&self, attention: Attention, core: u32) -> bool {
+        if self.core() != core {
             self.state.core.store(core, Relaxed);
-            self.state.attention.store(attention as u32, SeqCst);
         }
+        let is_called = self.change(Attention::Awake, attention).is_err();
         fence(SeqCst);
+        is_called
     }
 
-    /// Makes sure that the agent looks at its ranks' notes soon.
+    /// For the agent, as it looks again. A call stands until it is [taken](Self::take_call).
+    pub fn wake(&self) {
+        while let attention @ (Attention::Asleep | Attention::Dozing | Attention::Wanted) = self.attention()
+            && self.change(attention, Attention::Awake).is_err()
+        {}
+    }
+
+    /// For the agent, which must read the notes if this is true.
+    pub fn take_call(&self) -> bool {
+        self.attention() == Attention::Called && self.change(Attention::Called, Attention::Awake).is_ok()
+    }
+
+    fn change(&self, from: Attention, to: Attention) -> Result<u32, u32> {
+        self.state.attention.compare_exchange(from as u32, to as u32, SeqCst, SeqCst)
+    }
+
+    fn interrupt(&self) {
+        let _ = rustix::io::write(self.eventfd, &1u64.to_ne_bytes());
+    }
+
+    /// Makes sure that the agent reads its ranks' notes soon.
     pub fn ring(&self) {
         fence(SeqCst);
-        let awake = Attention::Awake as u32;
-        if self.attention() != Attention::Awake && self.state.attention.swap(awake, SeqCst) != awake {
-            let _ = rustix::io::write(self.eventfd, &1u64.to_ne_bytes());
+        if self.attention() != Attention::Called {
+            let before = Attention::numbered(self.state.attention.swap(Attention::Called as u32, SeqCst));
+            if !matches!(before, Attention::Awake | Attention::Called) {
+                self.interrupt();
+            }
         }
     }
 
     /// As [`Self::ring`], but lets an agent doze on.
     pub fn leave_word(&self) {
-        let (dozing, wanted) = (Attention::Dozing as u32, Attention::Wanted as u32);
-        if self.state.attention.compare_exchange(dozing, wanted, SeqCst, SeqCst) == Err(Attention::Asleep as u32) {
+        fence(SeqCst);
+        let attention = match self.attention() {
+            Attention::Dozing => self.change(Attention::Dozing, Attention::Wanted).err().map(Attention::numbered),
+            attention => Some(attention),
+        };
+        if attention == Some(Attention::Asleep) {
             self.ring();
         }
     }
 
-    /// Rings if word has been left.
+    /// Has an agent that dozes look for packets. It reads the notes when the rank on its core can spare the time.
     #[inline]
-    pub fn ring_if_wanted(&self) {
-        if self.attention() == Attention::Wanted {
-            self.ring();
-        }
-    }
-
-    /// Rings unless a packet would be noticed anyway, and no word has been left.
-    #[inline]
-    pub fn ring_if_dozing(&self) {
-        if self.attention().dozes() {
-            self.ring();
+    pub fn rouse(&self) {
+        while let attention @ (Attention::Dozing | Attention::Wanted) = self.attention() {
+            if self.change(attention, Attention::Awake).is_ok() {
+                return self.interrupt();
+            }
         }
     }
 }
@@ -102,23 +129,32 @@ mod tests {
     use rustix::event::{EventfdFlags, eventfd};
     use std::os::fd::AsFd;
 
+    /// Whether each of `acts` interrupts an agent that has begun to rest in this way, and whether it is called at the end.
+    fn interrupts<const N: usize>(how: Attention, acts: [fn(&Doorbell); N]) -> ([bool; N], bool) {
+        let state = DoorbellState { attention: AtomicU32::new(0), core: AtomicU32::new(0) };
+        let file = eventfd(0, EventfdFlags::NONBLOCK).unwrap();
+        let bell = Doorbell { state: &state, eventfd: file.as_fd() };
+        assert!(!bell.rest(how, 0));
+        let rang = acts.map(|act| {
+            act(&bell);
+            rustix::io::read(&file, &mut [0; 8]).is_ok()
+        });
+        bell.wake();
+        (rang, bell.take_call())
+    }
+
     #[test]
     fn word_wakes_a_sleeping_agent_at_once_and_a_dozing_one_when_a_rank_waits() {
-        let (state, file) = (
-            DoorbellState { attention: AtomicU32::new(0), core: AtomicU32::new(0) },
-            eventfd(0, EventfdFlags::NONBLOCK).unwrap(),
-        );
-        let bell = Doorbell { state: &state, eventfd: file.as_fd() };
-        let rang = || rustix::io::read(&file, &mut [0; 8]).is_ok();
-        let rings = |attention| {
-            bell.set(attention, 0);
-            [Doorbell::ring_if_wanted, Doorbell::leave_word, Doorbell::ring_if_wanted].map(|act| {
-                act(&bell);
-                rang()
-            })
-        };
-        assert_eq!(rings(Attention::Awake), [false, false, false]);
-        assert_eq!(rings(Attention::Asleep), [false, true, false]);
-        assert_eq!(rings(Attention::Dozing), [false, false, true]);
+        let acts: [fn(&Doorbell); 2] = [|bell| bell.leave_word(), |bell| bell.rouse()];
+        assert_eq!(interrupts(Attention::Awake, acts), ([false, false], false));
+        assert_eq!(interrupts(Attention::Asleep, acts), ([true, false], true));
+        assert_eq!(interrupts(Attention::Dozing, acts), ([false, true], false));
+    }
+
+    #[test]
+    fn an_agent_that_was_rung_for_while_awake_does_not_doze_before_it_has_taken_the_call() {
+        let acts: [fn(&Doorbell); 2] = [|bell| bell.ring(), |bell| assert!(bell.rest(Attention::Dozing, 0))];
+        assert_eq!(interrupts(Attention::Awake, acts), ([false, false], true));
+        assert_eq!(interrupts(Attention::Dozing, acts), ([true, false], true));
     }
 }

@@ -12,7 +12,7 @@ use holdfast_protocol::host::Report;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Rank, Stream};
-use holdfast_shm::{Arena, Attention, BerthId, Cursor, Spinning, TapeId};
+use holdfast_shm::{Arena, BerthId, Cursor, Doorbell, Spinning, TapeId};
 use holdfast_wire::decode;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -120,9 +120,8 @@ impl Job {
         }
     }
 
-    /// Tells ranks how to call the agent from now on. It must look at [`Self::has_news`] afterwards.
-    pub fn set_attention(&self, attention: Attention, core: u32) {
-        self.arena.iter().for_each(|arena| arena.doorbell().set(attention, core));
+    pub fn doorbell(&self) -> Option<Doorbell<'_>> {
+        self.arena.as_ref().map(|arena| arena.doorbell())
     }
 
     /// Whether some rank sleeps.
@@ -151,6 +150,11 @@ impl Job {
     pub fn has_news(&self) -> bool {
         let from_ranks = |arena: &Arc<Arena>| self.processes.values().any(|process| process.has_news(arena));
         self.arena.as_ref().is_some_and(from_ranks) || !self.reports.is_empty()
+    }
+
+    /// Whether there is news besides the ranks' notes, which they call the agent for when those are pressing.
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty() || self.processes.values().any(|process| process.has_output)
     }
 
     /// Whether this core is that of a rank which waits for a message.

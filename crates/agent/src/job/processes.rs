@@ -230,7 +230,10 @@ impl Job {
     fn read_notes(&mut self, rank: Rank) {
         loop {
             let (arena, process) = (made(&self.arena), self.processes.get_mut(&rank).expect("only a process notes"));
-            let Some(note) = process.notes.cursor.collect(arena) else { return };
+            let Some(note) = process.notes.cursor.collect(arena) else {
+                process.notes.cursor.report_consumed(arena);
+                return;
+            };
             match note {
                 Note::Wrote(port) => self.reports.push_back(Report::Wrote(sent(rank, port))),
                 Note::Consumed(port) => self.reports.push_back(Report::Consumed(received(rank, port))),
