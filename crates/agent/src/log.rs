@@ -2,23 +2,38 @@
 
 use holdfast_protocol::Offset;
 use holdfast_shm::{Arena, Cursor, Pressure};
+use std::ops::Range;
 
 pub(crate) struct Log {
     pub head: Cursor,
     /// Where the last read began. Reads mostly go forward, and so need not walk from the head.
     recent: Cursor,
+    /// Where it ended. Only a hint of where the next will begin, since that block may have been trimmed.
+    ahead: Cursor,
     /// The end, as long as it is the agent that writes.
     pub tail: Cursor,
 }
 
 impl Log {
     pub fn new(head: Cursor) -> Log {
-        Log { head, recent: head, tail: head }
+        Log { head, recent: head, ahead: head, tail: head }
     }
 
     pub fn append(&mut self, arena: &Arena, bytes: &[u8]) {
         self.tail.write(arena, bytes, Pressure::Spill);
         self.tail.publish(arena);
+    }
+
+    /// Says that the log will be read on soon.
+    pub fn prefetch(&self, arena: &Arena) {
+        self.ahead.prefetch_news(arena);
+    }
+
+    pub fn read(&mut self, arena: &Arena, range: Range<Offset>) -> Vec<u8> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.ahead = self.seek(arena, range.start);
+        self.ahead.read(arena, &mut bytes);
+        bytes
     }
 
     pub fn seek(&mut self, arena: &Arena, offset: Offset) -> Cursor {

@@ -7,10 +7,12 @@ mod copying;
 mod doorbell;
 mod mail;
 mod outcomes;
+mod stash;
 mod tape;
 
 pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure, Spinning};
 pub use doorbell::{Attention, Doorbell};
 pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};
 pub use outcomes::{OutcomeHeader, collect_outcomes};
+pub use stash::Stash;
 pub use tape::{Cursor, TapeId};

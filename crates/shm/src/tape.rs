@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
 
 use crate::arena::{Arena, BLOCK, BerthId, Pressure, prefetch};
 use crate::copying::{self, LONG};
+use crate::stash::Stash;
 
 /// Which tape of an arena. Never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -80,9 +81,31 @@ impl Cursor {
         prefetch(arena.block(self.block).wrapping_add(self.within_block() + ahead));
     }
 
+    /// Asks for the tape's end and its next few bytes. The agent does so for all that it is about to read, since each line
+    /// is in another core's cache.
+    #[inline]
+    pub fn prefetch_news(&self, arena: &Arena) {
+        prefetch(std::ptr::from_ref(&arena.tape(self.tape).writer).cast());
+        (0..3).for_each(|line| self.prefetch(arena, 64 * line));
+    }
+
     /// Writes at the tape's end, which this cursor must be. Readers see nothing until [`Cursor::publish`].
     #[inline]
-    pub fn write(&mut self, arena: &Arena, mut bytes: &[u8], pressure: Pressure) {
+    pub fn write(&mut self, arena: &Arena, bytes: &[u8], pressure: Pressure) {
+        self.write_with(arena, bytes, |most| arena.take_blocks(most, pressure));
+    }
+
+    /// As [`Cursor::write`], for the agent, on a tape that begins at `head` and need not keep what has been read.
+    pub fn write_over(&mut self, arena: &Arena, bytes: &[u8], head: &mut Cursor, stash: &mut Stash) {
+        if self.within_block() + bytes.len() >= BLOCK {
+            let (first, count) = head.leave(arena, self.tape.consumed(arena));
+            stash.put(arena, first, count);
+        }
+        self.write_with(arena, bytes, |most| stash.take(arena, most));
+    }
+
+    #[inline]
+    fn write_with(&mut self, arena: &Arena, mut bytes: &[u8], mut take_blocks: impl FnMut(u32) -> (u32, u32)) {
         // Blocks that are already chained beyond this one.
         let mut taken = 0;
         let is_long = bytes.len() >= LONG;
@@ -95,7 +118,7 @@ impl Cursor {
             if self.within_block() == 0 {
                 let link = &arena.block_links()[self.block as usize];
                 if taken == 0 {
-                    let (first, count) = arena.take_blocks(1 + (rest.len() / BLOCK) as u32, pressure);
+                    let (first, count) = take_blocks(1 + (rest.len() / BLOCK) as u32);
                     link.store(first, Relaxed);
                     taken = count;
                 }
@@ -190,9 +213,14 @@ impl Cursor {
 
     /// Moves this cursor, the tape's head, to `offset`, and frees the blocks that it leaves.
     pub fn trim(&mut self, arena: &Arena, offset: Offset) {
-        let head = self.at(arena, offset);
-        arena.give_back_blocks(self.block, (offset / BLOCK as u64 - self.offset / BLOCK as u64) as u32);
-        *self = head;
+        let (first, count) = self.leave(arena, offset);
+        arena.give_back_blocks(first, count);
+    }
+
+    /// Moves to `offset`. Returns the first of the blocks that this leaves, and how many they are.
+    fn leave(&mut self, arena: &Arena, offset: Offset) -> (u32, u32) {
+        let left = std::mem::replace(self, self.at(arena, offset));
+        (left.block, (offset / BLOCK as u64 - left.offset / BLOCK as u64) as u32)
     }
 
     /// Frees the tape whose head this is. Its writer and reader must be done with it.
@@ -290,6 +318,28 @@ mod tests {
         assert!(read == bytes);
         head.free(&arena);
         assert_eq!(arena.used(), 0);
+    }
+
+    #[test]
+    fn an_inbox_is_written_over_only_where_it_has_been_read_and_keeps_to_a_few_blocks() {
+        let (arena, mut stash) = (small_arena(), Stash::default());
+        let [mut head, mut tail, mut reader] = [Cursor::new_tape(&arena, 7); 3];
+        let (mut log, mut blocks) = (Cursor::new_tape(&arena, 0), std::collections::BTreeSet::new());
+        for turn in 0..40 {
+            let bytes: Vec<u8> = (tail.offset..).take(turn % 4 * 9_001).map(|offset| (offset % 251) as u8).collect();
+            tail.write_over(&arena, &bytes, &mut head, &mut stash);
+            tail.publish(&arena);
+            blocks.insert(tail.block);
+            log.write(&arena, &[0; BLOCK], Pressure::Spill);
+            let (from, mut read) = (reader.offset, vec![0; reader.available(&arena) as usize * 2 / 3]);
+            reader.read(&arena, &mut read);
+            reader.report_consumed(&arena);
+            assert!((from..).zip(read).all(|(offset, byte)| byte == (offset % 251) as u8));
+        }
+        assert!(blocks.len() <= 5, "it went through {} blocks", blocks.len());
+        head.free(&arena);
+        stash.release(&arena);
+        assert_eq!(arena.used(), 41 * BLOCK as u64);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use holdfast_protocol::host::Report;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Rank, Stream};
-use holdfast_shm::{Arena, BerthId, Cursor, Doorbell, Spinning, TapeId};
+use holdfast_shm::{Arena, BerthId, Cursor, Doorbell, Spinning, Stash, TapeId};
 use holdfast_wire::decode;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -45,6 +45,7 @@ pub(crate) struct Job {
     processes: BTreeMap<Rank, Process>,
     logs: FxHashMap<Stream, Log>,
     inboxes: FxHashMap<Stream, Inbox>,
+    stash: Stash,
     /// Inboxes that a rank has been told to leave.
     abandoned: HashMap<TapeId, (Rank, Cursor)>,
     /// The heads of tapes, and the berths, that a killed process may touch until it is gone.
@@ -76,6 +77,7 @@ impl Job {
             processes: BTreeMap::new(),
             logs: FxHashMap::default(),
             inboxes: FxHashMap::default(),
+            stash: Stash::default(),
             abandoned: HashMap::new(),
             graveyard: Vec::new(),
             vacated: Vec::new(),
@@ -169,6 +171,7 @@ impl Job {
         let Some(arena) = &self.arena else { return };
         let saving: BTreeSet<Rank> = self.published.iter().map(|parcel| parcel.rank).collect();
         arena.set_saving(self.processes.keys().all(|rank| saving.contains(rank)));
+        self.stash.release(arena);
         self.inboxes.values_mut().for_each(|inbox| inbox.trim(arena));
         self.processes.values_mut().for_each(|process| process.trim(arena));
         if self.spawning == 0 && self.services.dying.borrow().is_empty() {

@@ -219,6 +219,10 @@ impl Job {
     pub fn listen_to_ranks(&mut self) {
         let Some(arena) = &self.arena else { return };
         let talkative = self.processes.iter().filter(|(_, process)| process.has_news(arena));
+        let talkative = talkative.inspect(|(_, process)| {
+            process.notes.cursor.prefetch(arena, 0);
+            process.journal.prefetch_news(arena);
+        });
         for (rank, has_output) in talkative.map(|(rank, process)| (*rank, process.has_output)).collect::<Vec<_>>() {
             self.read_notes(rank);
             if has_output {
@@ -235,7 +239,10 @@ impl Job {
                 return;
             };
             match note {
-                Note::Wrote(port) => self.reports.push_back(Report::Wrote(sent(rank, port))),
+                Note::Wrote(port) => {
+                    self.logs.get(&sent(rank, port)).into_iter().for_each(|log| log.prefetch(arena));
+                    self.reports.push_back(Report::Wrote(sent(rank, port)));
+                }
                 Note::Consumed(port) => self.reports.push_back(Report::Consumed(received(rank, port))),
                 Note::AwaitsReply(sequel) => self.reports.push_back(Report::AwaitsReply(rank, sequel)),
                 Note::Opened(port, head) => {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use holdfast_protocol::host::Tapes;
 use holdfast_protocol::{Offset, Stream};
-use holdfast_shm::{Arena, Cursor, Mail, Port, Pressure};
+use holdfast_shm::{Arena, Cursor, Mail, Port};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -57,10 +57,7 @@ impl Tapes for Job {
     }
 
     fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {
-        let (arena, log) = (made(&self.arena), self.logs.get_mut(&stream).expect("open"));
-        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
-        log.seek(arena, range.start).visit(arena, range.end - range.start, |piece| bytes.extend_from_slice(piece));
-        bytes.into()
+        self.logs.get_mut(&stream).expect("open").read(made(&self.arena), range).into()
     }
 
     fn trim_log(&mut self, stream: Stream, before: Offset) {
@@ -85,8 +82,8 @@ impl Tapes for Job {
     }
 
     fn deliver(&mut self, stream: Stream, bytes: &[u8]) {
-        let Some(Inbox::Own { tail, .. }) = self.inboxes.get_mut(&stream) else { panic!("{stream:?} has no inbox") };
-        tail.write(made(&self.arena), bytes, Pressure::Spill);
+        let Some(Inbox::Own { head, tail }) = self.inboxes.get_mut(&stream) else { panic!("{stream:?} has no inbox") };
+        tail.write_over(made(&self.arena), bytes, head, &mut self.stash);
         tail.publish(made(&self.arena));
     }
 
