@@ -4,6 +4,7 @@
 //! a plain copy. New pages are written with `pwrite`, which spares the kernel zeroing them first, and turns a full
 //! machine into an error and not a `SIGBUS`.
 
+use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
 use std::os::fd::BorrowedFd;
 use std::sync::Mutex;
 
@@ -79,7 +80,7 @@ impl<'a> Buffer<'a> {
     pub unsafe fn copy(&mut self, offset: u64, address: u64, length: u64) -> Result<(), Failure> {
         let mut done = self.window.mapped.saturating_sub(offset).min(length);
         // SAFETY: the destination is mapped, and is not the source since no window is ever saved.
-        unsafe { libc::memcpy((self.window.address + offset) as _, address as _, done as usize) };
+        unsafe { stream(self.window.address + offset, address, done) };
         while done < length {
             let file = std::os::fd::AsRawFd::as_raw_fd(&self.file);
             // SAFETY: the kernel only reads.
@@ -87,5 +88,30 @@ impl<'a> Buffer<'a> {
                 .to("write the image")?;
         }
         Ok(())
+    }
+}
+
+/// Copies past the caches, which stay the program's, and need not first read what is overwritten. The processor
+/// prefetches within a page only, so four are copied at once.
+///
+/// # Safety
+/// As for `memcpy`.
+unsafe fn stream(to: u64, from: u64, length: u64) {
+    const GROUP: u64 = 4 * PAGE;
+    let streamed = if to.is_multiple_of(64) { length / GROUP * GROUP } else { 0 };
+    for group in 0..streamed / GROUP {
+        for line in 0..PAGE / 64 {
+            for page in 0..4 {
+                let at = group * GROUP + page * PAGE + line * 64;
+                let (to, from) = ((to + at) as *mut __m128i, (from + at) as *const __m128i);
+                // SAFETY: the line is within both, and aligned where it is stored.
+                (0..4).for_each(|part| unsafe { _mm_stream_si128(to.add(part), _mm_loadu_si128(from.add(part))) });
+            }
+        }
+    }
+    // SAFETY: the caller's promise. The fence puts the streamed stores before whatever announces the image.
+    unsafe {
+        _mm_sfence();
+        libc::memcpy((to + streamed) as _, (from + streamed) as _, (length - streamed) as usize);
     }
 }
