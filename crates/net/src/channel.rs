@@ -47,23 +47,32 @@ enum Session {
 }
 
 impl Session {
-    /// Takes a whole record, and returns where in it the plaintext now is.
-    fn absorb(&mut self, record: &mut [u8], outgoing: &mut Vec<u8>) -> io::Result<Range<usize>> {
+    /// Takes a whole record. Its plaintext goes to `room` if it fits there, and else stays in it.
+    fn absorb(&mut self, record: &mut [u8], room: &mut [u8], outgoing: &mut Vec<u8>) -> io::Result<Opened> {
         let invalid = |error| io::Error::new(ErrorKind::InvalidData, error);
-        let mut length = 0;
+        let mut opened = Opened::InRoom(0);
         *self = match mem::replace(self, Self::Broken) {
             Self::Shaking(mut handshake) => match handshake.absorb(record, outgoing).map_err(invalid)? {
                 true => Self::Open(Box::new(handshake.finish().map_err(invalid)?)),
                 false => Self::Shaking(handshake),
             },
             Self::Open(mut records) => {
-                length = records.open(record)?;
+                opened = match records.open_into(record, room)? {
+                    Some(length) => Opened::InRoom(length),
+                    None => Opened::InRecord(HEADER_LEN..HEADER_LEN + records.open(record)?),
+                };
                 Self::Open(records)
             }
             Self::Broken => return Err(ErrorKind::InvalidData.into()),
         };
-        Ok(HEADER_LEN..HEADER_LEN + length)
+        Ok(opened)
     }
+}
+
+/// Where a record's plaintext is.
+enum Opened {
+    InRoom(usize),
+    InRecord(Range<usize>),
 }
 
 impl Tls {
@@ -90,18 +99,24 @@ impl Tls {
         }
         let total = pieces.iter().map(|piece| piece.len()).sum::<usize>().min(BATCH);
         self.outgoing.reserve(total + total.div_ceil(PLAINTEXT_MAX) * OVERHEAD);
-        let (mut pieces, mut piece) = (pieces.iter(), &[][..]);
+        let mut pieces = pieces.iter().map(|piece| &**piece);
+        let (mut piece, mut gathered) = (pieces.next().unwrap_or_default(), Vec::new());
         for start in (0..total).step_by(PLAINTEXT_MAX) {
-            records.seal(&mut self.outgoing, |body| {
-                let end = body.len() + PLAINTEXT_MAX.min(total - start);
-                while body.len() < end {
-                    if piece.is_empty() {
-                        piece = pieces.next().expect("they were counted");
-                    }
-                    let part = piece.split_off(..piece.len().min(end - body.len()));
-                    body.extend_from_slice(part.expect("it is that long"));
+            let length = PLAINTEXT_MAX.min(total - start);
+            if let Some(data) = piece.split_off(..length) {
+                records.seal(data, &mut self.outgoing);
+                continue;
+            }
+            gathered.clear();
+            gathered.reserve(length);
+            while gathered.len() < length {
+                if piece.is_empty() {
+                    piece = pieces.next().expect("they were counted");
                 }
-            });
+                let part = piece.split_off(..piece.len().min(length - gathered.len()));
+                gathered.extend_from_slice(part.expect("it is that long"));
+            }
+            records.seal(&gathered, &mut self.outgoing);
         }
         Ok(total)
     }
@@ -135,21 +150,26 @@ impl<S: AsFd> Channel<S> {
         self.tls.as_ref().is_some_and(|tls| !tls.outgoing.is_empty())
     }
 
-    /// Opens the next record, or else sends what is waiting and receives more. False at the end of the stream.
-    pub fn advance(&mut self) -> io::Result<bool> {
-        let Some(tls) = self.tls.as_mut().filter(|tls| tls.plaintext.is_empty()) else { return Ok(true) };
+    /// Opens the next record, or else sends what is waiting and receives more. Says how much plaintext went to `room`;
+    /// `None` at the end of the stream.
+    pub fn advance(&mut self, room: &mut [u8]) -> io::Result<Option<usize>> {
+        let Some(tls) = self.tls.as_mut().filter(|tls| tls.plaintext.is_empty()) else { return Ok(Some(0)) };
         let rest = &mut tls.incoming[tls.opened..];
         if let Some(record) = rest.get_mut(..records::needed(rest)?) {
-            let plaintext = tls.session.absorb(record, &mut tls.outgoing)?;
-            tls.plaintext = tls.opened + plaintext.start..tls.opened + plaintext.end;
+            let start = tls.opened;
             tls.opened += record.len();
-            return Ok(true);
+            match tls.session.absorb(record, room, &mut tls.outgoing)? {
+                Opened::InRoom(length) => return Ok(Some(length)),
+                Opened::InRecord(range) => tls.plaintext = start + range.start..start + range.end,
+            }
+            return Ok(Some(0));
         }
         tls.drain(&mut Quiet(self.stream.as_fd()))?;
         tls.incoming.drain(..mem::take(&mut tls.opened));
         tls.plaintext = 0..0;
         tls.incoming.reserve_exact(READ_AHEAD - tls.incoming.len());
-        Ok(retry_on_intr(|| rustix::io::read(&self.stream, spare_capacity(&mut tls.incoming)))? > 0)
+        let count = retry_on_intr(|| rustix::io::read(&self.stream, spare_capacity(&mut tls.incoming)))?;
+        Ok((count > 0).then_some(0))
     }
 
     /// For a caller that reads the socket itself, and never uses [`Read`]: passes the plaintext in `received` to `consume`.
@@ -160,9 +180,9 @@ impl<S: AsFd> Channel<S> {
     ) -> io::Result<()> {
         let Some(tls) = &mut self.tls else { return consume(received) };
         let Tls { session, incoming: partial, outgoing, .. } = &mut **tls;
-        let mut open = |record: &mut [u8]| match session.absorb(record, outgoing)? {
-            plaintext if plaintext.is_empty() => Ok(()),
-            plaintext => consume(&record[plaintext]),
+        let mut open = |record: &mut [u8]| match session.absorb(record, &mut [], outgoing)? {
+            Opened::InRecord(range) if !range.is_empty() => consume(&record[range]),
+            _ => Ok(()),
         };
         while !received.is_empty() {
             if partial.is_empty()
@@ -193,8 +213,9 @@ impl<S: AsFd> Read for Channel<S> {
                 tls.plaintext.start += count;
                 return Ok(count);
             }
-            if !self.advance()? {
-                return Ok(0);
+            match self.advance(buffer)? {
+                Some(0) => {}
+                count => return Ok(count.unwrap_or(0)),
             }
         }
     }
@@ -208,7 +229,7 @@ impl<S: AsFd> Write for Channel<S> {
     fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
         let socket = &mut Quiet(self.stream.as_fd());
         let Some(tls) = &mut self.tls else { return socket.write_vectored(pieces) };
-        if tls.outgoing.len() >= BATCH / 2 {
+        if tls.outgoing.len() >= BATCH {
             tls.drain(socket)?;
         }
         tls.seal(pieces)

@@ -82,7 +82,7 @@ pub(crate) fn connect(address: &str, key: &Key, kind: Kind, deadline: Instant) -
         timed.channel.secure(key, &greetings, Author::Dialer);
     }
     while timed.channel.is_handshaking() {
-        timed.attempt(|channel| channel.advance().map(usize::from)).map_err(Unreachable)?;
+        timed.attempt(|channel| channel.advance(&mut []).map(|count| count.is_some().into())).map_err(Unreachable)?;
     }
     Ok(timed.channel)
 }

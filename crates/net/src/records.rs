@@ -1,11 +1,12 @@
 //! The record layer of TLS 1.3 (RFC 8446, section 5), for after the handshake.
 //!
 //! rustls allocates for every record and copies it twice at each end, which costs more than the cipher does. So it hands
-//! over its keys, as it would to a kernel, and records are sealed and opened in the buffers that the socket uses.
+//! over its keys, as it would to a kernel, and records are sealed on their way into the socket's buffer and opened
+//! on their way out of it. The cipher is AWS-LC's, which can work from one buffer into another, and uses AVX-512.
 
 use std::io::{self, ErrorKind};
 
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::kernel::KernelConnection;
 use rustls::{ConnectionTrafficSecrets, ExtractedSecrets};
 
@@ -64,17 +65,13 @@ impl Direction {
         Nonce::assume_unique_for_key(nonce)
     }
 
-    fn seal(&mut self, kind: u8, outgoing: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
-        let start = outgoing.len();
-        outgoing.extend_from_slice(&[DATA, 3, 3, 0, 0]);
-        fill(outgoing);
-        outgoing.push(kind);
-        let (header, body) = outgoing[start..].split_at_mut(HEADER_LEN);
-        assert!(body.len() <= PLAINTEXT_MAX + 1);
-        header[3..].copy_from_slice(&((body.len() + TAG_LEN) as u16).to_be_bytes());
-        let nonce = self.next_nonce();
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), body).expect("a record is short");
-        outgoing.extend_from_slice(tag.as_ref());
+    fn seal(&mut self, kind: u8, plaintext: &[u8], outgoing: &mut Vec<u8>) {
+        assert!(plaintext.len() <= PLAINTEXT_MAX);
+        let [high, low] = ((plaintext.len() + 1 + TAG_LEN) as u16).to_be_bytes();
+        let (header, nonce) = ([DATA, 3, 3, high, low], self.next_nonce());
+        outgoing.extend_from_slice(&header);
+        let sealed = self.key.seal_out_of_place_append(nonce, Aad::from(header), plaintext, &[kind], outgoing);
+        sealed.expect("a record is short");
     }
 }
 
@@ -93,21 +90,37 @@ impl Records {
         Self { schedule: Box::new(schedule), sealing, opening, update_at: RECORDS_A_KEY }
     }
 
-    /// Appends a record of what `fill` appends, which is at most [`PLAINTEXT_MAX`] bytes.
-    pub fn seal(&mut self, outgoing: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
+    /// Appends a record of `data`, which is at most [`PLAINTEXT_MAX`] bytes.
+    pub fn seal(&mut self, data: &[u8], outgoing: &mut Vec<u8>) {
         if self.sealing.sequence >= self.update_at {
-            self.sealing.seal(HANDSHAKE, outgoing, |body| body.extend(KEY_UPDATE));
+            self.sealing.seal(HANDSHAKE, &KEY_UPDATE, outgoing);
             self.sealing = Direction::new(self.schedule.next_sealing().expect("TLS 1.3 has key updates"));
             self.update_at = RECORDS_A_KEY;
         }
-        self.sealing.seal(DATA, outgoing, fill);
+        self.sealing.seal(DATA, data, outgoing);
     }
 
     /// Decrypts a whole record where it lies, and returns the length of the data that now follows its header.
     pub fn open(&mut self, record: &mut [u8]) -> io::Result<usize> {
         let (header, body) = record.split_at_mut(HEADER_LEN);
         let nonce = self.opening.next_nonce();
-        let padded = self.opening.key.open_in_place(nonce, Aad::from(header), body).or(Err(ErrorKind::InvalidData))?;
+        self.unpad(self.opening.key.open_in_place(nonce, Aad::from(header), body).or(Err(ErrorKind::InvalidData))?)
+    }
+
+    /// Decrypts a whole record to the start of `room`, and returns the length of its data; or `None`, with nothing done,
+    /// if it does not fit. The rest of `room` may be overwritten.
+    pub fn open_into(&mut self, record: &[u8], room: &mut [u8]) -> io::Result<Option<usize>> {
+        let (header, body) = record.split_at(HEADER_LEN);
+        let (ciphertext, tag) = body.split_last_chunk::<TAG_LEN>().ok_or(ErrorKind::InvalidData)?;
+        let Some(padded) = room.get_mut(..ciphertext.len()) else { return Ok(None) };
+        let nonce = self.opening.next_nonce();
+        let opened = self.opening.key.open_separate_gather(nonce, Aad::from(header), ciphertext, tag, padded);
+        opened.or(Err(ErrorKind::InvalidData))?;
+        self.unpad(padded).map(Some)
+    }
+
+    /// The length of the data in a decrypted record. A key update has none.
+    fn unpad(&mut self, padded: &[u8]) -> io::Result<usize> {
         let length = padded.iter().rposition(|byte| *byte != 0).ok_or(ErrorKind::InvalidData)?;
         match (padded[length], &padded[..length]) {
             (DATA, _) => Ok(length),

@@ -28,8 +28,8 @@ const HANDSHAKE_RECORD_MAX: usize = 4096;
 /// The DER that makes a PKCS #8 document of the 32-byte Ed25519 seed after it (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-// rustls prefers its other provider for post-quantum key exchange. That one is a large C build, and with both in a
-// program no default is chosen for the etcd client.
+// rustls prefers its other provider for post-quantum key exchange. But with both in a program, no default is chosen
+// for the etcd client.
 #[allow(deprecated)]
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
@@ -279,12 +279,17 @@ mod tests {
                 }
                 theirs.writer().write_all(&message).unwrap();
                 for mut record in records_from(&mut theirs) {
-                    let length = ours.open(&mut record).unwrap();
-                    opened.extend_from_slice(&record[HEADER_LEN..][..length]);
+                    let mut room = [0; 100];
+                    if let Some(length) = ours.open_into(&record, &mut room).unwrap() {
+                        opened.extend_from_slice(&room[..length]);
+                    } else {
+                        let length = ours.open(&mut record).unwrap();
+                        opened.extend_from_slice(&record[HEADER_LEN..][..length]);
+                    }
                 }
                 assert_eq!(opened, message);
                 let mut outgoing = Vec::new();
-                ours.seal(&mut outgoing, |body| body.extend(&message));
+                ours.seal(&message, &mut outgoing);
                 assert_eq!(outgoing.len() > length + records::OVERHEAD, update, "we update when asked to");
                 deliver(outgoing, &mut theirs).unwrap();
                 opened.fill(1);
@@ -292,10 +297,13 @@ mod tests {
                 assert_eq!(opened, message);
             }
             for index in 0..1 + records::OVERHEAD {
-                theirs.writer().write_all(b"x").unwrap();
-                let mut record = records_from(&mut theirs).remove(0);
-                record[index] ^= 1;
-                assert!(ours.open(&mut record).is_err());
+                let [mut one, other] = [(); 2].map(|()| {
+                    theirs.writer().write_all(b"x").unwrap();
+                    let mut record = records_from(&mut theirs).remove(0);
+                    record[index] ^= 1;
+                    record
+                });
+                assert!(ours.open(&mut one).is_err() && ours.open_into(&other, &mut [0; 2]).is_err());
             }
             theirs.writer().write_all(b"x").unwrap();
             let record = records_from(&mut theirs).remove(0);

@@ -1,7 +1,6 @@
 //! A parcel's bytes and checksum, wherever they lie.
 
 use std::fs::File;
-use std::hash::Hasher;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
@@ -9,7 +8,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use twox_hash::XxHash3_64;
+use crc_fast::{CrcAlgorithm, Digest};
 
 use super::Mapping;
 
@@ -32,20 +31,22 @@ pub enum Source {
     Ranges(Vec<Bytes>),
 }
 
-/// Seeded by the name, so that one parcel cannot pass for another.
-pub(super) struct Checksum(XxHash3_64);
+/// A 64-bit CRC that starts with the name, so that one parcel cannot pass for another.
+pub(super) struct Checksum(Digest);
 
 impl Checksum {
     pub fn new(name: &str) -> Self {
-        Self(XxHash3_64::with_seed(XxHash3_64::oneshot(name.as_bytes())))
+        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+        digest.update(&[&[name.len() as u8], name.as_bytes()].concat());
+        Self(digest)
     }
 
     pub fn add(&mut self, bytes: &[u8]) {
-        self.0.write(bytes);
+        self.0.update(bytes);
     }
 
     pub fn value(&self) -> u64 {
-        self.0.finish()
+        self.0.finalize()
     }
 }
 

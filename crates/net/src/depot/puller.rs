@@ -49,10 +49,12 @@ impl Supply<'_> {
             let (left, bytes) = (sink.left(), sink.room());
             match self {
                 Self::Local(parcel) if parcel.is_withdrawn() => return Err(PullError::Missing),
-                Self::Local(parcel) => parcel.read(length - left, bytes).map_err(PullError::reading)?,
-                Self::Remote(remote) => remote.step(bytes, left)?,
+                Self::Local(parcel) => {
+                    parcel.read(length - left, bytes).map_err(PullError::reading)?;
+                    checksum.add(bytes);
+                }
+                Self::Remote(remote) => remote.step(bytes, left, &mut checksum)?,
             }
-            checksum.add(bytes);
             sink.advance().map_err(PullError::writing)?;
             Ok(sink.left() > 0)
         })?;
@@ -100,7 +102,7 @@ impl<'a> Remote<'a> {
     }
 
     /// Receives the first `bytes` of the `left` that the parcel still has.
-    fn step(&mut self, bytes: &mut [u8], left: u64) -> Result<(), PullError> {
+    fn step(&mut self, bytes: &mut [u8], left: u64, checksum: &mut Checksum) -> Result<(), PullError> {
         if bytes.is_empty() {
             return Ok(());
         }
@@ -109,7 +111,7 @@ impl<'a> Remote<'a> {
         loop {
             match self.answer()? {
                 Answer::Queued => check(self.cancelled)?,
-                Answer::Step => return self.read(bytes),
+                Answer::Step => return self.read(bytes, |piece| checksum.add(piece)),
                 other => return Err(other.into_error()),
             }
         }
@@ -133,15 +135,19 @@ impl<'a> Remote<'a> {
 
     fn answer(&mut self) -> Result<Answer, PullError> {
         let mut answer = [0; Answer::LEN];
-        self.read(&mut answer).map(|()| Answer::decode(answer))
+        self.read(&mut answer, |_| ()).map(|()| Answer::decode(answer))
     }
 
-    fn read(&mut self, mut buffer: &mut [u8]) -> Result<(), PullError> {
+    /// Each piece is shown to `inspect` while it is in the nearest cache.
+    fn read(&mut self, mut buffer: &mut [u8], mut inspect: impl FnMut(&[u8])) -> Result<(), PullError> {
         let mut idle_looks = 0;
         while !buffer.is_empty() {
             match self.channel.read(buffer) {
                 Ok(0) => return Err(PullError::Unreachable("the connection was closed".to_owned())),
-                Ok(count) => (buffer, idle_looks) = (&mut buffer[count..], 0),
+                Ok(count) => {
+                    inspect(&buffer[..count]);
+                    (buffer, idle_looks) = (&mut buffer[count..], 0);
+                }
                 Err(error) if error.kind() == ErrorKind::InvalidData => return Err(PullError::Corrupt),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     check(self.cancelled)?;

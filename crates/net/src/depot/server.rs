@@ -13,6 +13,7 @@ use super::parcel::{Checksum, Parcel, STEP};
 use super::protocol::{Answer, Order, QUEUED_EVERY};
 use super::{PullError, pace};
 use crate::channel::Channel;
+use crate::records::PLAINTEXT_MAX;
 use crate::worker::{self, lock};
 
 /// Transfers that are not urgent and are served at once.
@@ -115,12 +116,16 @@ pub(super) fn serve(
             None => &[],
         };
         Answer::Step.write(stream)?;
-        match direct {
-            Some(file) => send_file(&stream.stream, file, offset, length)?,
-            None => stream.write_all(bytes).and_then(|()| stream.flush())?,
-        }
-        if hashing {
-            checksum.add(bytes);
+        if let Some(file) = direct {
+            send_file(&stream.stream, file, offset, length)?;
+            checksum.add(if hashing { bytes } else { &[] });
+        } else {
+            // A record at a time, so that the hash finds it in the nearest cache.
+            for piece in bytes.chunks(if stream.is_encrypted() { PLAINTEXT_MAX } else { STEP }) {
+                stream.write_all(piece)?;
+                checksum.add(if hashing { piece } else { &[] });
+            }
+            stream.flush()?;
         }
         offset += length as u64;
         io::Result::Ok(offset < parcel.length)

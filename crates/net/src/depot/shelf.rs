@@ -19,7 +19,7 @@ use super::PullError;
 use super::parcel::Parcel;
 use crate::worker::lock;
 
-const TRAILER_MAGIC: u64 = u64::from_le_bytes(*b"HFPARCL1");
+const TRAILER_MAGIC: u64 = u64::from_le_bytes(*b"HFPARCL2");
 const TRAILER_LEN: u64 = 24;
 /// Drafts and spares start with this, and no parcel's file does.
 const SCRATCH_PREFIX: &str = ".scratch-";
