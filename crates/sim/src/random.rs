@@ -93,6 +93,7 @@ impl Scenario {
             scenario.archived = true;
             scenario.faults.extend(archive_faults(rng, &kinds));
         }
+        scenario.cramped = (rng.u32(..12) == 0).then(|| (rng.usize(..machines), pick(rng, &[1 << 20, 3 << 20])));
         scenario
     }
 }

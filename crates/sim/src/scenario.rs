@@ -17,6 +17,8 @@ pub struct Scenario {
     pub zones: usize,
     /// A machine that cannot run the programs.
     pub unfit: Option<usize>,
+    /// A machine with so little memory, in bytes. An image takes 1 MiB.
+    pub cramped: Option<(usize, u64)>,
     pub patience: Millis,
     pub log_budget: u64,
     /// If set, agents remember only so many decrees, and those that ask around may be given annals.
@@ -161,6 +163,7 @@ impl Scenario {
             cores: 1,
             zones: 0,
             unfit: None,
+            cramped: None,
             patience: 1_000,
             log_budget: 1 << 30,
             decrees_kept: None,

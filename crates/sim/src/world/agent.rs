@@ -35,7 +35,7 @@ impl World<'_> {
             zone: (scenario.zones > 0).then(|| (site % scenario.zones).to_string()),
             slots: scenario.slots,
             cores: scenario.cores,
-            memory: 1 << 34,
+            memory: self.cramped_memory(site).unwrap_or(1 << 34),
             processor: Default::default(),
         };
         let mut machine = Machine::new(spec, scenario.patience, self.clock(site));
@@ -55,6 +55,10 @@ impl World<'_> {
         self.trace(site, || format!("BOOTS as {id}"));
         self.call_election();
         self.poll(site);
+    }
+
+    pub(super) fn cramped_memory(&self, site: SiteId) -> Option<u64> {
+        self.scenario.cramped.filter(|(machine, _)| self.machines().start + machine == site).map(|(_, bytes)| bytes)
     }
 
     /// Ends a node's life. Of the writes that it had not seen through, some may have reached the disk.

@@ -212,8 +212,8 @@ impl World<'_> {
 
     fn add_machine_if_need_be(&mut self) {
         let members = &self.ledger.pool.members;
-        let staying =
-            self.machines().filter(|site| !self.has_left(*site)).filter_map(|site| self.sites[site].node.as_ref());
+        let roomy = self.machines().filter(|site| !self.has_left(*site) && self.cramped_memory(*site).is_none());
+        let staying = roomy.filter_map(|site| self.sites[site].node.as_ref());
         let is_going = |id| members.has_departed(id) || members.live.get(&id).is_some_and(|member| member.draining);
         let usable = staying.filter(|node| !node.body.unfit && !is_going(node.id)).count();
         if self.scenario.jobs.iter().any(|job| job.min_machines as usize > usable) {
