@@ -4,6 +4,7 @@
 //! a seat that cannot reach the accused either has it declared lost. A wrong verdict costs time, never safety.
 
 mod blackouts;
+mod sluggishness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,7 @@ use crate::marks::mark;
 use crate::node::Node;
 use crate::pool::{Decree, Members, Pool};
 use blackouts::Blackouts;
+use sluggishness::Sluggishness;
 
 const PING_OFTEN: Millis = 100;
 /// How often a seat looks again while a machine is said to be deaf.
@@ -36,7 +38,6 @@ const RECESS: Millis = 2_500;
 const OUTNUMBERED_LIMIT: Millis = 4_000;
 /// A machine is accused only after this many times the longest that any has lately taken to answer, up to a limit.
 const SLUGGISH_FACTOR: Millis = 4;
-const SLUGGISH_LIMIT: Millis = 750;
 
 /// The machines that `me` gossips to: its successors, and fingers that reach the whole ring in few hops.
 pub(crate) fn overlay(me: MachineId, members: &Members) -> Vec<MachineId> {
@@ -85,8 +86,7 @@ pub(crate) struct Detector {
     /// Seats that were pinged because they gave no verdict, and since when they have not answered.
     mute_judges: BTreeMap<MachineId, Millis>,
     ticked_at: Millis,
-    /// The longest recent wait for an answer that did come. It fades by a millisecond a tick.
-    sluggishness: Millis,
+    sluggishness: Sluggishness,
     has_served: bool,
     /// Since when this seat has served without hearing from most seats.
     outnumbered_since: Option<Millis>,
@@ -103,7 +103,7 @@ impl Detector {
             blackouts: Blackouts::default(),
             mute_judges: BTreeMap::new(),
             ticked_at: now,
-            sluggishness: 0,
+            sluggishness: Sluggishness::default(),
             has_served: false,
             outnumbered_since: None,
             recess_until: 0,
@@ -132,8 +132,8 @@ impl Detector {
         self.blackouts.heard(peer);
         if let Some(watch) = self.watches.get_mut(&peer) {
             // A longer silence was a cut or a pause, and says nothing of how busy the machines are.
-            let waited = Some(std::mem::take(&mut watch.silence)).filter(|waited| *waited <= 2 * SLUGGISH_LIMIT);
-            self.sluggishness = self.sluggishness.max(waited.unwrap_or(0).min(SLUGGISH_LIMIT));
+            let waited = Some(std::mem::take(&mut watch.silence)).filter(|waited| *waited <= 2 * sluggishness::LIMIT);
+            self.sluggishness.note(waited.unwrap_or(0));
             (watch.unanswered_since, watch.called_deaf) = (None, false);
         }
         self.cases.entry(peer).and_modify(|case| case.probed_at = None);
@@ -141,7 +141,7 @@ impl Detector {
 
     /// Nobody of that id is at the peer's address, so there is no use in waiting.
     pub fn refused(&mut self, peer: MachineId, now: Millis) {
-        let long_ago = Some(now.saturating_sub(self.patience.max(SLUGGISH_FACTOR * self.sluggishness)));
+        let long_ago = Some(now.saturating_sub(self.patience.max(SLUGGISH_FACTOR * self.sluggishness.get())));
         self.watches.entry(peer).and_modify(|watch| watch.unanswered_since = long_ago);
         self.cases.entry(peer).and_modify(|case| case.probed_at = long_ago);
     }
@@ -175,8 +175,8 @@ impl Detector {
     pub fn tick(&mut self, node: &mut Node, network: &dyn Network, now: Millis) {
         // Time in which this machine did not run itself is not held against anybody.
         let overslept = (now - self.ticked_at).saturating_sub(2 * PING_OFTEN);
-        let faded = (now / PING_OFTEN - self.ticked_at / PING_OFTEN).min(2);
-        self.sluggishness = self.sluggishness.saturating_sub(faded).max(overslept.min(SLUGGISH_LIMIT));
+        self.sluggishness.fade(self.ticked_at, now);
+        self.sluggishness.note(overslept);
         self.ticked_at = now;
         let waits = self.watches.values_mut().map(|watch| &mut watch.unanswered_since);
         for since in waits.chain(self.cases.values_mut().map(|case| &mut case.probed_at)).flatten() {
@@ -190,7 +190,7 @@ impl Detector {
 
     fn name_the_deaf(&mut self, node: &mut Node, network: &dyn Network) {
         // A little less than an eighth, so that by default it is said at the first tick after a ping.
-        let after = (self.patience / 9).max(SLUGGISH_FACTOR * self.sluggishness);
+        let after = (self.patience / 9).max(SLUGGISH_FACTOR * self.sluggishness.get());
         for (&peer, watch) in self.watches.iter_mut().filter(|(_, watch)| watch.silence >= after && !watch.called_deaf)
         {
             watch.called_deaf = network.is_deaf(peer);
@@ -210,7 +210,7 @@ impl Detector {
                 watch.unanswered_since.get_or_insert(now);
                 node.ping(peer, now);
             }
-            if silence >= (self.patience / 2).max(SLUGGISH_FACTOR * self.sluggishness)
+            if silence >= (self.patience / 2).max(SLUGGISH_FACTOR * self.sluggishness.get())
                 && now >= watch.accused_at + ACCUSE_AGAIN
             {
                 watch.accused_at = now;
@@ -264,7 +264,7 @@ impl Detector {
         }
         let silent = |case: &Case| case.probed_at.is_some_and(|at| now >= at + self.patience / 2);
         let mut verdicts: Vec<_> = self.cases.iter().filter(|(_, case)| silent(case)).map(|(id, _)| *id).collect();
-        let probed_by = now.saturating_sub((self.patience / 4).max(SLUGGISH_FACTOR * self.sluggishness));
+        let probed_by = now.saturating_sub((self.patience / 4).max(SLUGGISH_FACTOR * self.sluggishness.get()));
         let dark = self.blackouts.proven(node.me, &node.pool.members, probed_by).into_iter();
         verdicts.extend(dark.filter(|deaf| network.is_deaf(*deaf)).inspect(|_| mark("a machine has gone dark")));
         if verdicts.is_empty() {
