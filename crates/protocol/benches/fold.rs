@@ -50,7 +50,7 @@ impl Timed {
         for rank in ranks {
             let post = &self.job().posts[rank.0 as usize];
             if let Some(to) = post.home.filter(|home| post.place != Place::On(*home)) {
-                self.apply("move", Decree::Job(JOB, JobDecree::Moved { rank, epoch: post.epoch, to }));
+                self.apply("move", Decree::Job(JOB, JobDecree::Moved { ranks: vec![(rank, post.epoch)], to }));
             }
         }
     }

@@ -3,6 +3,8 @@
 //! A rank that shares a core can stand still for a moment unnoticed, since the others use its turn. Were all to come at
 //! once, each would stand still until the last had arrived. Their logs all come first, on idle time: once ranks live
 //! here, there is little of that.
+//!
+//! Small ranks arrive in a moment, so they come together, and share a decree.
 
 use std::collections::BTreeMap;
 
@@ -11,19 +13,30 @@ use crate::frame::{Handover, JobFrame, Reply};
 use crate::host::{Storage, TransferError};
 use crate::ids::*;
 use crate::manifest::Manifest;
+use crate::node::PROPOSE_AGAIN;
 use crate::pool::JobDecree;
 
 /// A rank that takes longer than this to halt loses its turn, though it may still come.
 const TURN: Millis = 300;
 /// A rank whose log is here waits this long at most for the others' logs.
 const LOGS_FIRST: Millis = 4_000;
+/// As many ranks come at once as have so many bytes of images.
+const BYTES_AT_ONCE: u64 = 8 << 20;
+/// If that is a good many, the first to be here waits this long at most for the others.
+const GATHER: Millis = 30;
+const MANY: usize = 4;
 
 enum Step {
     FetchingLog,
     Queued(Millis),
     Invited(Millis),
     FetchingRest(Box<Handover>),
-    Fetched(Box<Handover>),
+    Fetched {
+        handover: Box<Handover>,
+        /// When its move is next to be proposed, at the latest.
+        due: Millis,
+        is_proposed: bool,
+    },
 }
 
 struct Arrival {
@@ -38,6 +51,11 @@ impl Arrival {
         let frame = Reply::Received { number: self.number, done };
         context.send(self.from.1, JobFrame::ToHost { rank, epoch: self.from.0, frame });
     }
+}
+
+/// None until a generation has shown how large the ranks are.
+fn small_ones_at_once(context: &Context) -> usize {
+    BYTES_AT_ONCE.checked_div(context.job.image_bytes).unwrap_or(0) as usize
 }
 
 #[derive(Default)]
@@ -85,18 +103,17 @@ impl Door {
         result: Result<(), TransferError>,
     ) {
         let Some(mut arrival) = self.arrivals.remove(&rank) else { return };
-        if result.is_err() || matches!(arrival.step, Step::FetchingRest(_)) {
-            arrival.answer(context, rank, result.is_ok());
-        }
-        arrival.step = match (result, arrival.step) {
-            (Ok(()), Step::FetchingRest(handover)) => Step::Fetched(handover),
-            (Ok(()), _) => Step::Queued(context.now),
-            (Err(error), _) => {
-                if let TransferError::Unfit(reason) = error {
-                    context.propose(JobDecree::Unfit { machine: context.me, rank: None, reason });
-                }
-                return storage.discard(rank);
+        if let Err(error) = result {
+            arrival.answer(context, rank, false);
+            if let TransferError::Unfit(reason) = error {
+                context.propose(JobDecree::Unfit { machine: context.me, rank: None, reason });
             }
+            return storage.discard(rank);
+        }
+        let due = context.now + if small_ones_at_once(context) >= MANY { GATHER } else { 0 };
+        arrival.step = match arrival.step {
+            Step::FetchingRest(handover) => Step::Fetched { handover, due, is_proposed: false },
+            _ => Step::Queued(context.now),
         };
         self.arrivals.insert(rank, arrival);
     }
@@ -104,7 +121,7 @@ impl Door {
     /// The first part of the log and all the rest, of a rank whose move has been decreed.
     pub fn admit(&mut self, rank: Rank) -> Option<(Manifest, Handover)> {
         match self.arrivals.remove(&rank)? {
-            Arrival { log, step: Step::Fetched(handover), .. } => Some((log, *handover)),
+            Arrival { log, step: Step::Fetched { handover, .. }, .. } => Some((log, *handover)),
             _ => None,
         }
     }
@@ -115,14 +132,46 @@ impl Door {
         self.arrivals.extract_if(.., gone).for_each(|(rank, _)| storage.discard(rank));
     }
 
+    /// When the ranks that are here stop waiting for the others.
+    pub fn due(&self) -> Option<Millis> {
+        let due = |arrival: &Arrival| match arrival.step {
+            Step::Fetched { due, is_proposed: false, .. } => Some(due),
+            _ => None,
+        };
+        self.arrivals.values().filter_map(due).min()
+    }
+
     pub fn advance(&mut self, context: &mut Context) {
+        self.invite(context);
+        self.propose_moves(context);
+    }
+
+    fn propose_moves(&mut self, context: &mut Context) {
+        let all_are_here = self.arrivals.values().all(|arrival| matches!(arrival.step, Step::Fetched { .. }));
+        let is_gathered = all_are_here || self.due().is_some_and(|due| due <= context.now);
+        let mut ranks = Vec::new();
+        for (rank, arrival) in &mut self.arrivals {
+            if let Step::Fetched { due, is_proposed, .. } = &mut arrival.step
+                && (*due <= context.now || is_gathered && !*is_proposed)
+            {
+                (*due, *is_proposed) = (context.now + PROPOSE_AGAIN, true);
+                ranks.push((*rank, arrival.from.0));
+            }
+        }
+        if !ranks.is_empty() {
+            context.propose(JobDecree::Moved { ranks, to: context.me });
+        }
+    }
+
+    fn invite(&mut self, context: &mut Context) {
         let now = context.now;
         let has_turn = |arrival: &&Arrival| match arrival.step {
             Step::Invited(at) => now < at + TURN,
             _ => matches!(arrival.step, Step::FetchingRest(_)),
         };
         let cores = context.members.live[&context.me].spec.cores.max(1) as usize;
-        let free = cores.saturating_sub(self.arrivals.values().filter(has_turn).count());
+        let free =
+            cores.max(small_ones_at_once(context)).saturating_sub(self.arrivals.values().filter(has_turn).count());
         let logs_are_in = !self.arrivals.values().any(|arrival| matches!(arrival.step, Step::FetchingLog));
         let is_due = |step: &Step| matches!(*step, Step::Queued(since) if logs_are_in || now >= since + LOGS_FIRST);
         for (rank, arrival) in self.arrivals.iter_mut().filter(|(_, arrival)| is_due(&arrival.step)).take(free) {

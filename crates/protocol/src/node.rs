@@ -12,7 +12,7 @@ use crate::marks::mark;
 use crate::pool::{Change, Decree, Pool};
 
 /// How long a proposal is left to take effect before it is made again.
-const PROPOSE_AGAIN: Millis = 400;
+pub(crate) const PROPOSE_AGAIN: Millis = 400;
 /// With no news of a majority for this long, a node looks for decrees by other ways: it may have been given up.
 const ADRIFT_AFTER: Millis = 3_000;
 /// The news comes by more hops in a larger pool, so this is added for each doubling beyond 32 machines.

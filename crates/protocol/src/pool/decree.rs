@@ -184,10 +184,9 @@ pub enum JobDecree {
         epoch: Epoch,
         crash: Crash,
     },
-    /// The rank stands still, and `to` has all that it needs to go on from there.
+    /// These ranks stand still, and `to` has all that they need to go on from there.
     Moved {
-        rank: Rank,
-        epoch: Epoch,
+        ranks: Vec<(Rank, Epoch)>,
         to: MachineId,
     },
     /// Every wanted holder of these ranks, as of the given tenures, has checkpoint and journal.

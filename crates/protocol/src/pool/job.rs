@@ -373,8 +373,9 @@ impl Job {
                 false
             }
             JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, view),
-            JobDecree::Moved { rank, epoch, to } if members.is_live(to) => {
-                self.running(rank, epoch).map(|post| post.renew(Place::On(to), Origin::Move, view)).is_some()
+            JobDecree::Moved { ref ranks, to } if members.is_live(to) => {
+                let arrive = |post: &mut Post| post.renew(Place::On(to), Origin::Move, view);
+                ranks.iter().filter_map(|(rank, epoch)| self.running(*rank, *epoch).map(arrive)).count() > 0
             }
             JobDecree::Secured(ref ranks) => {
                 ranks.iter().filter(|(rank, tenure, saved)| self.secure(*rank, *tenure, *saved)).count() > 0

@@ -3,6 +3,7 @@
 mod account;
 mod carry;
 mod frames;
+mod securing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,15 +20,13 @@ use crate::ids::*;
 use crate::journal::Journal;
 use crate::keep::Keep;
 use crate::manifest::{Manifest, Seed};
-use crate::pool::{JobDecree, Origin, Protect};
+use crate::pool::{Origin, Protect};
 use crate::roll_call::RollCall;
 use crate::schedule;
 use crate::soundings::files_of;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
-
-/// Ranks that are secured one soon after another share a decree.
-const SECURE_EVERY: Millis = 80;
+use securing::Securing;
 
 /// A spare keeps memory ready for logs of this many times the size of the images.
 const LOG_TO_IMAGE: u64 = 5;
@@ -50,8 +49,7 @@ pub(crate) struct Share {
     generation: Generation,
     losses: u32,
     frozen: bool,
-    /// When ranks were last proposed as secured.
-    secured_at: Option<Millis>,
+    securing: Securing,
     /// The gauges when a checkpoint was last saved.
     at_save: Gauges,
     meter: CostMeter,
@@ -87,7 +85,7 @@ impl Share {
     }
 
     pub fn due(&self) -> Option<Millis> {
-        self.roll_call.due()
+        self.roll_call.due().into_iter().chain(self.door.due()).min()
     }
 
     /// Journals count as log, since they too grow until a checkpoint is saved.
@@ -140,13 +138,7 @@ impl Share {
         if saved {
             self.at_save = self.gauges(host);
         }
-        // Repairs are few and pressing. Checkpoints that go alone may come from every machine at once.
-        let repairs = secured.iter().any(|(rank, ..)| !context.post(*rank).is_secure());
-        let pause = if repairs { SECURE_EVERY } else { SECURE_EVERY.max(context.job.turn_at_ledger()) };
-        if !secured.is_empty() && self.secured_at.is_none_or(|at| context.now >= at + pause) {
-            self.secured_at = Some(context.now);
-            context.propose(JobDecree::Secured(secured));
-        }
+        self.securing.propose(context, secured, self.tenants.keys().copied());
     }
 
     /// Whether the last decree has changed a rank that this machine runs, holds, awaits or has a stream with.

@@ -10,7 +10,6 @@ use crate::frame::{Handover, HostFrame, JobFrame};
 use crate::ids::*;
 use crate::manifest::Manifest;
 use crate::marks::mark;
-use crate::pool::JobDecree;
 
 const RETRY: Millis = 2_000;
 /// A smaller image moves in a few milliseconds.
@@ -21,8 +20,9 @@ enum Step {
     /// Waiting for the answer with this number.
     SendingLog(u32),
     Halting,
+    /// The rank must not run again, whatever happens, unless `to` answers that it has failed, or is lost: it proposes
+    /// the move as soon as it has the rest.
     SendingRest(u32),
-    Received,
 }
 
 pub(super) struct Move {
@@ -42,14 +42,11 @@ impl Move {
 
 impl Tenant {
     pub(super) fn advance_move(&mut self, context: &mut Context, around: &mut Surroundings) {
-        let (rank, epoch) = (self.rank, self.epoch);
         if self.moving.as_ref().is_some_and(|moving| !context.members.is_live(moving.to)) {
             self.call_off_move(around);
         }
         let Some(moving) = &self.moving else { return self.begin_move(context, around) };
         match (moving.step, &moving.draft) {
-            // From here the rank must not run again, whatever happens, unless `to` is lost: the decree may yet come.
-            (Step::Received, _) => context.propose(JobDecree::Moved { rank, epoch, to: moving.to }),
             (Step::Halting, None) => self.request_snapshot(context, around),
             (Step::Halting, Some(draft)) if around.gate.has_passed(draft.barrier) => self.hand_over(context, around),
             _ => {}
@@ -109,7 +106,7 @@ impl Tenant {
                 }
                 Step::Halting
             }
-            Step::SendingRest(awaited) if awaited == number => Step::Received,
+            Step::SendingRest(awaited) if awaited == number => moving.step,
             _ => return,
         };
         if !done {
