@@ -125,13 +125,16 @@ fn until(job: &mut Job, from: usize, what: &str, mut is_last: impl FnMut(&Kind) 
     Err(format!("{PHASE_LIMIT:?} have passed before {what}:\n{}", job.stderr()).into())
 }
 
-/// Machines with ranks, chosen at random among those whose loss together leaves every rank a copy.
+/// Machines that are full of ranks, chosen at random among those whose loss together leaves every rank a copy.
 fn choose_victims(history: &History, count: usize, random: &mut fastrand::Rng) -> Vec<String> {
     let (placement, saved) = (history.placement(), history.last_saved());
     let gone: BTreeSet<_> = history.lost().collect();
     let set = |rank| saved[rank].1.iter().chain([&placement[rank].machine]).map(String::as_str).collect::<Vec<_>>();
     let sets: BTreeSet<_> = placement.keys().map(set).collect();
-    let mut hosts = Vec::from_iter(placement.values().map(|rank| &*rank.machine).collect::<BTreeSet<_>>());
+    let mut hosts: Vec<_> = placement.values().map(|rank| &*rank.machine).collect();
+    hosts.sort();
+    let full = hosts.chunk_by(|a, b| a == b).filter(|ranks| ranks.len() >= SLOTS);
+    let mut hosts: Vec<_> = full.map(|ranks| ranks[0]).collect();
     random.shuffle(&mut hosts);
     let mut victims = Vec::new();
     for host in hosts {
@@ -258,6 +261,7 @@ fn measure_size(options: &Options, machines: usize, work: usize) -> Result<(), M
 
     until(&mut job, 0, "its end", |kind| matches!(kind, Kind::Finished { .. }))?;
     let outcome = job.finish().succeeded();
+    figures.note("decrees for each loss", (decrees(&crowd).0 - steady.0) as f64 / spares.max(1) as f64);
     figures.note("seconds in all", outcome.elapsed.as_secs_f64());
     let false_alarms: Vec<_> = outcome.history.lost().filter(|machine| !silenced.remove(*machine)).collect();
     figures.note("false alarms", false_alarms.len() as f64);
