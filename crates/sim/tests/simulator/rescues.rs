@@ -216,7 +216,8 @@ fn an_inquest_reinstates_a_holder_that_has_missed_roll_calls_and_then_loses_powe
             .with(At(5_000 + 7 * seed), StallDisk(holder, 6_000))
             .with(At(6_000), Suspend(20_000))
             .with(At(10_000), Pause(holder, 6_500))
-            .with(At(10_500), Burst((1..5).map(cut).collect()))
+            // Before even the quickest verdict on the holder, which takes 0.4 s.
+            .with(At(10_100), Burst((1..5).map(cut).collect()))
             .with(When::After { mark: BACK, count: 1, delay: 0 }, Burst(vec![Destroy(host), reboot(holder)]));
         // There is no allowance for rumours, and so no later batch that withdraws a warning.
         (scenario.delays.link, scenario.log_budget) = (30, 8);
