@@ -68,7 +68,10 @@ impl Tenant {
         let interval = around.call.interval;
         // Going alone takes a decree, which every machine must hear, so the ranks of a large job wait longer.
         let grace = context.job.turn_at_ledger();
-        let overdue = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 + grace && self.caught_up;
+        // Nobody is said to have caught up until all have, which is never while losses come faster than replays end.
+        let overdue = interval > 0
+            && context.now >= self.saved_at + 2 * interval + 2_000 + grace
+            && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
         let Some(draft) = &mut self.draft else {
             if ordered && !around.replaying || overdue && may_go_alone || exposed {
                 self.request_snapshot(context, around);
