@@ -19,9 +19,14 @@ const SPREAD_EFFICIENCY: f64 = 0.8;
 
 /// Whether to order a generation, `age` after the last.
 ///
-/// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs less then.
+/// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs less then. Not
+/// so where transfers cannot hide: they would slow the replay, and its hosts would still hold the job up afterwards.
 pub(crate) fn is_due(age: Millis, interval: Millis, tally: &Tally) -> bool {
-    let wait = if tally.replaying { interval / 2 } else { interval };
+    let wait = match (tally.replaying, tally.wants_haste) {
+        (true, false) => interval / 2,
+        (true, true) => interval * 3 / 2,
+        (false, _) => interval,
+    };
     !tally.unsettled && (tally.wants_generation || age >= wait)
 }
 
