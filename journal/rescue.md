@@ -71,6 +71,9 @@ own rumours are held.
 | The same, with it | 1 |
 | 20,000 with old disks, small log budgets, moves and further losses | 3,797 |
 
+At first every survivor entered all that it had heard. That is many copies of the same, in decrees that a site's etcd would refuse. Now
+accounts say only how far they have heard, and the one that has heard most enters its rumour in pieces (`pool/recollection.rs`).
+
 My mistake: a holder that had lost power before its first write had no journal to add the rumours to, and ignored them. That failed
 382 of the first 10,000 such seeds, two with wrong messages, while both scripts passed.
 

@@ -204,7 +204,7 @@ so it completes any disk that is whole up to the first, and does nothing for an 
 | Now | 0 | 0 | 0 |
 
 The third script took five tries to reach its case, since any batch that the holder has missed rules it out, even an empty one,
-and so does striking it off. A deposit has at most 4 MiB. A holder that loses power *before* it is taken back still has only its disk.
+and so does striking it off. A deposit has at most 1 MiB, which a site's etcd accepts. A holder that loses power *before* it is taken back still has only its disk.
 
 ## A second million
 

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::ids::*;
 
@@ -68,6 +69,14 @@ impl Rumour {
     pub(crate) fn after(&self, offset: Offset) -> Rumour {
         let start = offset.max(self.start);
         Rumour { start, text: self.text[(start - self.start) as usize..].to_vec(), ..*self }
+    }
+
+    /// At most so many bytes of what there is of `range`, which may end within an entry.
+    pub(crate) fn piece(&self, range: Range<Offset>, most: u64) -> Rumour {
+        let start = range.start.max(self.start);
+        let end = range.end.min(start + most).max(start);
+        let text = self.text[(start - self.start) as usize..(end - self.start) as usize].to_vec();
+        Rumour { origin: self.origin, start, text, ..Rumour::default() }
     }
 
     /// The part that an inquest needs, if any.

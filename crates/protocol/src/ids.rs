@@ -120,3 +120,12 @@ impl fmt::Display for Era {
         write!(formatter, "{:08x}-{}-{:08x}", self.pool, self.number, self.lot)
     }
 }
+
+/// "rank 3", or "ranks 0-7, 12", of ranks in rising order.
+pub fn name_ranks(ranks: &[Rank]) -> String {
+    let runs = ranks.chunk_by(|a, b| a.0 + 1 == b.0).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    });
+    format!("rank{} {}", if ranks.len() == 1 { "" } else { "s" }, runs.collect::<Vec<_>>().join(", "))
+}

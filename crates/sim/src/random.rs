@@ -171,7 +171,7 @@ impl Scenario {
         }
         scenario.faults.push((When::At(at), cut(rng)));
         for _ in 0..rng.usize(..3) {
-            let cues = ["decree Rescue", "decree Inventory", "ranks are rescued from disks"];
+            let cues = ["decree Rescue", "decree Inventory", "decree Recollect", "ranks are rescued from disks"];
             let when = match rng.bool() {
                 true => When::At(at - rng.u64(..1_500)),
                 false => When::After { mark: pick(rng, &cues), count: 1, delay: pick(rng, &[0, 3, 30, 300]) },

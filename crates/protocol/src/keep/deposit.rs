@@ -7,8 +7,9 @@ use crate::journal::Piece;
 use crate::marks::mark;
 use crate::pool::{Deposit, JobDecree};
 
-/// No decree has more bytes of journals. A rank with more than this unwritten has had no current disk here for long.
-const MOST_BYTES: usize = 4 << 20;
+/// No decree has more bytes of journals, since a site's etcd takes 1.5 MiB at once. Of a rank with more than this
+/// unwritten, nothing is deposited.
+const MOST_BYTES: usize = 1 << 20;
 
 impl Keep {
     /// Puts in the ledger what a power cut could take from the ranks that this machine may be reinstated for.

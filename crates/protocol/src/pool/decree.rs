@@ -103,8 +103,8 @@ pub struct Account {
     pub journals: Vec<(Rank, Offset)>,
     /// What those may depend on.
     pub rumours: Vec<Rumour>,
-    /// All that it has heard from machines that give no account.
-    pub heard: Vec<Rumour>,
+    /// How far it has heard the rumours of machines that give no account.
+    pub heard: Vec<(MachineId, Offset)>,
     /// Whatever else it depends on is stamped below this, or has come from a machine that gives one.
     pub untold: Stamp,
 }
@@ -224,6 +224,13 @@ pub enum JobDecree {
         witness: MachineId,
         claims: Vec<Claim>,
         account: Account,
+    },
+    /// For a rescue: the next piece of a rumour, from the machine that has heard most, and its `untold` by now.
+    Recollect {
+        revival: View,
+        from: Offset,
+        piece: Rumour,
+        untold: Stamp,
     },
     /// The launcher's output has relied on outcomes stamped below this, so a disk that has fewer is not current.
     Relied(Stamp),

@@ -411,6 +411,11 @@ impl Job {
                 self.hear_rumours(&account.rumours);
                 false
             }
+            JobDecree::Recollect { revival, from, ref piece, untold } => {
+                let current = self.rescue.iter_mut().filter(|rescue| rescue.inventories.began == revival);
+                current.for_each(|rescue| rescue.recollection.enter(from, piece, untold));
+                false
+            }
             JobDecree::Counted { short_in } => {
                 self.short_in = self.short_in.filter(|view| *view != short_in);
                 false
@@ -487,13 +492,4 @@ impl Job {
         }
         changed
     }
-}
-
-/// "rank 3", or "ranks 0-7, 12", of ranks in rising order.
-pub fn name_ranks(ranks: &[Rank]) -> String {
-    let runs = ranks.chunk_by(|a, b| a.0 + 1 == b.0).map(|run| match run {
-        [first, .., last] => format!("{first}-{last}"),
-        _ => run[0].to_string(),
-    });
-    format!("rank{} {}", if ranks.len() == 1 { "" } else { "s" }, runs.collect::<Vec<_>>().join(", "))
 }

@@ -12,11 +12,13 @@ mod members;
 mod parts;
 mod placement;
 mod posts;
+mod recollection;
 mod rescue;
 mod revival;
 
+pub use crate::ids::name_ranks;
 pub use decree::*;
-pub use job::{Holder, Job, Origin, Place, Post, name_ranks};
+pub use job::{Holder, Job, Origin, Place, Post};
 pub use members::{Member, Members};
 pub use posts::Posts;
 pub(crate) use rescue::whole;

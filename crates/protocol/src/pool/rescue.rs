@@ -12,10 +12,12 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use super::recollection::Recollection;
 use super::revival::{Offers, Revival};
 use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place};
-use crate::hearsay::{Hearsay, Rumour};
+use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::marks::mark;
 
@@ -25,8 +27,7 @@ pub(super) struct Rescue {
     /// The job's machines when it began. Nobody else can depend on the lost ranks but through them.
     roster: Vec<MachineId>,
     accounts: BTreeMap<MachineId, Account>,
-    /// What they have heard, between them.
-    hearsay: Hearsay,
+    pub recollection: Recollection,
     /// The ranks whose holders are to borrow journals.
     pub borrowing: Vec<Rank>,
     /// Everybody has been heard, and some outcome may be missing.
@@ -36,16 +37,16 @@ pub(super) struct Rescue {
 impl Rescue {
     pub fn new(began: View, roster: Vec<MachineId>) -> Rescue {
         let inventories = Revival::new(began, Vec::new());
-        let (accounts, hearsay) = Default::default();
-        Rescue { inventories, roster, accounts, hearsay, borrowing: Vec::new(), falls_short: false }
+        let (accounts, recollection) = Default::default();
+        Rescue { inventories, roster, accounts, recollection, borrowing: Vec::new(), falls_short: false }
     }
 
     pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim], account: &Account) {
         if began == self.inventories.began {
             self.inventories.hear(began, witness, claims);
             self.accounts.entry(witness).or_insert_with(|| {
-                account.heard.iter().for_each(|rumour| self.hearsay.hear(rumour));
-                Account { heard: Vec::new(), ..account.clone() }
+                self.recollection.note(witness, account);
+                account.clone()
             });
         }
     }
@@ -100,6 +101,12 @@ impl Job {
         self.rescue.as_ref().is_some_and(|rescue| rescue.roster.contains(&machine))
     }
 
+    /// The rescue under way, and the stretch of an origin's rumour that it is waiting for from this machine.
+    pub(crate) fn recollection_owed_by(&self, machine: MachineId) -> Option<(View, MachineId, Range<Offset>)> {
+        let rescue = self.rescue.as_ref()?;
+        rescue.recollection.owed_by(machine).map(|(origin, lacking)| (rescue.inventories.began, origin, lacking))
+    }
+
     /// The machines that a rescue of `ranks` must hear.
     pub(crate) fn rescue_witnesses(&self, ranks: &[Rank], members: &Members) -> BTreeSet<MachineId> {
         let mut witnesses: BTreeSet<_> = self.rescue.iter().flat_map(|rescue| &rescue.roster).copied().collect();
@@ -138,8 +145,8 @@ impl Job {
         others.retain(|rank| !remembered.iter().any(|verdict| verdict.ranks.contains(rank)));
         let (heard, untold) = self.rumours_of(&rescue, members);
         let plans = [
-            (remembered, others, whole(began), Vec::new()),
-            (Vec::new(), ranks.clone(), depended_on, Vec::new()),
+            (remembered, others, whole(began), Some(Vec::new())),
+            (Vec::new(), ranks.clone(), depended_on, Some(Vec::new())),
             (Vec::new(), ranks, untold.min(whole(began)), heard),
         ];
         let plan = plans.into_iter().find_map(|(verdicts, ranks, need, heard)| {
@@ -151,7 +158,8 @@ impl Job {
                 ranks.iter().for_each(|rank| self.posts[rank.0 as usize].borrowed = true);
                 rescue.borrowing = ranks;
             }
-            Some((Prospect::Ready(offers, below), verdicts, _, heard)) => {
+            Some((Prospect::Ready(..), _, _, None)) => rescue.recollection.is_wanted = true,
+            Some((Prospect::Ready(offers, below), verdicts, _, Some(heard))) => {
                 for verdict in verdicts {
                     mark("one holder's memory is proved to be enough");
                     self.enforce(verdict, id, view, changes);
@@ -177,11 +185,11 @@ impl Job {
     }
 
     /// What survivors have heard of the last processes of the ranks in doubt, and a stamp that all else lies below which
-    /// they may need of those ranks.
-    fn rumours_of(&self, rescue: &Rescue, members: &Members) -> (Vec<Rumour>, Stamp) {
-        let mut untold = rescue.accounts.values().map(|account| account.untold).max().unwrap_or(0);
-        let mut heard = Vec::new();
-        for rumour in rescue.hearsay.rumours() {
+    /// they may need of those ranks. Until the rumours are in the ledger there is only the stamp, which may yet rise.
+    fn rumours_of(&self, rescue: &Rescue, members: &Members) -> (Option<Vec<Rumour>>, Stamp) {
+        let (mut heard, mut untold) = (Vec::new(), rescue.recollection.untold);
+        let Some(rumours) = rescue.recollection.rumours() else { return (None, untold) };
+        for rumour in rumours {
             heard.push(rumour.only(|entry| {
                 let Some(post) = self.post(entry.rank).filter(|post| post.is_in_doubt(members)) else { return false };
                 let is_last = (post.epoch, post.place) == (entry.epoch, Place::Lost(rumour.origin));
@@ -189,7 +197,7 @@ impl Job {
                 is_last
             }));
         }
-        (heard, untold)
+        (Some(heard), untold)
     }
 
     /// None unless `ranks` can all be had with every outcome that is stamped below `need`.

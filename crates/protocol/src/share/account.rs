@@ -3,12 +3,17 @@
 use super::Share;
 use crate::context::Context;
 use crate::frame::Tally;
+use crate::hearsay::Rumour;
 use crate::host::JobHost;
-use crate::pool::Account;
+use crate::pool::{Account, JobDecree};
 use crate::schedule;
 
+/// A decree has no more of a rumour, since a site's etcd takes 1.5 MiB at once; nor more than this part of the log budget.
+const PIECE: u64 = 512 << 10;
+const LOG_TO_PIECE: u64 = 128;
+
 impl Share {
-    pub(super) fn give_account(&mut self, context: &mut Context) {
+    pub(super) fn give_account(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         let mut account = Account { outcomes_below: self.streams.depends_on_departed(context), ..Account::default() };
         if context.job.rescue_hears(context.me) {
             // As in a canvass: what is recovered from rumours may depend on those that this machine has let out.
@@ -18,9 +23,21 @@ impl Share {
             }
             self.count_untold();
             let heard = self.grapevine.hearsay.rumours().filter(|rumour| !context.job.rescue_hears(rumour.origin));
-            (account.heard, account.untold) = (heard.cloned().collect(), self.grapevine.untold);
+            account.heard = heard.map(|rumour| (rumour.origin, rumour.end())).collect();
+            account.untold = self.grapevine.untold;
+            self.recollect(context, host);
         }
         self.keep.take_inventory(context, account);
+    }
+
+    fn recollect(&self, context: &mut Context, host: &mut dyn JobHost) {
+        let Some((revival, origin, lacking)) = context.job.recollection_owed_by(context.me) else { return };
+        let (from, most) = (lacking.start, (host.gauges().log_budget / LOG_TO_PIECE).clamp(1, PIECE));
+        let rumour = self.grapevine.hearsay.rumours().find(|it| it.origin == origin && it.end() >= lacking.end);
+        // What has been forgotten since the account, or is not whole any more, has raised `untold`.
+        let forgotten = Rumour { origin, start: lacking.end, ..Rumour::default() };
+        let piece = rumour.map_or(forgotten, |rumour| rumour.piece(lacking, most));
+        context.propose(JobDecree::Recollect { revival, from, piece, untold: self.grapevine.untold });
     }
 
     /// Whether a rank that is being restored here has no holder that can write down a roll call. Its new holders,

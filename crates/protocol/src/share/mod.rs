@@ -439,7 +439,7 @@ impl Share {
         });
         self.door.advance(context);
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
-            self.give_account(context);
+            self.give_account(context, host);
         }
         if self.is_replaying() && !self.keep.is_pressed() && !self.tenants.values().any(Tenant::is_sealing_alone) {
             host.give_way();

@@ -281,6 +281,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Counted { .. } => "decree Counted",
             JobDecree::Revive { .. } => "decree Revive",
             JobDecree::Inventory { .. } => "decree Inventory",
+            JobDecree::Recollect { .. } => "decree Recollect",
             JobDecree::GiveUp { .. } => "decree GiveUp",
             JobDecree::End(_) => "decree End",
             JobDecree::Switch { .. } => "decree Switch",
