@@ -20,8 +20,8 @@ const INTERRUPT: f64 = 20e-6;
 /// How long a rank spins before it sleeps, [`Spinning::Briefly`] and [`Spinning::Freely`].
 const BRIEF_SPIN: f64 = 400e-6;
 const LONG_SPIN: f64 = 2e-3;
-/// A wait this long is likely to go on, and is put to use.
-const WARM_AFTER: f64 = 100e-6;
+/// A wait this long is put to use.
+const WARM_AFTER: f64 = 25e-6;
 
 /// Asks the kernel, since libc's shortcuts lead to memory that a restore leaves behind.
 fn this_core() -> u32 {

@@ -49,8 +49,8 @@ struct Supply {
 }
 
 impl Supply {
-    /// The first of up to `most` numbers, which `links` chains, and how many they are.
-    fn take(&self, links: &[AtomicU32], limit: u32, most: u32) -> Option<(u32, u32)> {
+    /// The first of up to `most` numbers that were given back, which `links` chains, and how many they are.
+    fn reuse(&self, links: &[AtomicU32], most: u32) -> Option<(u32, u32)> {
         let mut count = 0;
         let popped = self.top.fetch_update(AcqRel, Acquire, |top| {
             let mut rest = top as u32;
@@ -60,13 +60,23 @@ impl Supply {
             }
             (count > 0).then(|| Self::changed(top, rest))
         });
-        let fresh = || self.fresh.fetch_update(Relaxed, Relaxed, |fresh| (fresh < limit).then_some(fresh + 1));
-        let (first, count) = match popped {
-            Ok(top) => (top as u32, count),
-            Err(_) => (fresh().ok()?, 1),
-        };
+        let first = popped.ok()? as u32;
         self.used.fetch_add(count, Relaxed);
         Some((first, count))
+    }
+
+    /// As [`Self::reuse`], for consecutive numbers below `limit` that have never been taken.
+    fn take_fresh(&self, links: &[AtomicU32], limit: u32, most: u32) -> Option<(u32, u32)> {
+        let after = |fresh: u32| (fresh < limit).then_some(limit.min(fresh + most));
+        let first = self.fresh.fetch_update(Relaxed, Relaxed, after).ok()?;
+        let end = after(first)?;
+        (first + 1..end).for_each(|number| links[number as usize - 1].store(number, Relaxed));
+        self.used.fetch_add(end - first, Relaxed);
+        Some((first, end - first))
+    }
+
+    fn take(&self, links: &[AtomicU32], limit: u32, most: u32) -> Option<(u32, u32)> {
+        self.reuse(links, most).or_else(|| self.take_fresh(links, limit, most))
     }
 
     /// Gives back `count` numbers, which `links` already chains from `first` to `last`.
@@ -292,8 +302,15 @@ impl Arena {
     pub(crate) fn take_blocks(&self, most: u32, pressure: Pressure) -> (u32, u32) {
         let header = self.header();
         let memory_blocks = header.memory_blocks.load(Relaxed);
-        if let Some(chain) = header.memory.take(self.block_links(), memory_blocks, most) {
+        if let Some(chain) = header.memory.reuse(self.block_links(), most) {
             return chain;
+        }
+        if let Some((first, count)) = header.memory.take_fresh(self.block_links(), memory_blocks, most) {
+            // A single block may be a quiet tape's, and stay all but empty.
+            if most > 1 && first + count > header.warmed.0.load(Relaxed) {
+                self.populate(first, count);
+            }
+            return (first, count);
         }
         // A rank never waits for room outright, since its receiver may be waiting for this very rank. It only slows
         // down, the more the further it is over budget.
@@ -348,9 +365,15 @@ impl Arena {
     pub fn warm(&self, bytes: u64) {
         let blocks = self.header().memory_blocks.load(Relaxed).min((bytes / BLOCK as u64) as u32);
         for block in (1..blocks.saturating_sub(64)).step_by(64) {
-            // SAFETY: the blocks are mapped, and the advice changes no byte.
-            let _ = unsafe { rustix::mm::madvise(self.block(block).cast(), 64 * BLOCK, Advice::LinuxPopulateWrite) };
+            self.populate(block, 64);
         }
+    }
+
+    /// Has consecutive blocks of memory backed by pages, which in one call costs less than a fault for each.
+    fn populate(&self, first: u32, count: u32) {
+        let (start, length) = (self.block(first).cast(), count as usize * BLOCK);
+        // SAFETY: the blocks are mapped, and the advice changes no byte.
+        let _ = unsafe { rustix::mm::madvise(start, length, Advice::LinuxPopulateWrite) };
     }
 
     /// Touches one block of those that a growing log will take next, if any is left. Fresh pages cost several times
@@ -361,8 +384,7 @@ impl Arena {
         let limit = header.memory_blocks.load(Relaxed).min(fresh + (fresh / 2).min(WARM_AHEAD));
         let next = |warmed: u32| Some(warmed.max(fresh) + 1).filter(|next| *next <= limit);
         let Ok(warmed) = header.warmed.0.fetch_update(Relaxed, Relaxed, next) else { return false };
-        // SAFETY: the block is mapped, and the advice changes no byte.
-        let _ = unsafe { rustix::mm::madvise(self.block(warmed.max(fresh)).cast(), BLOCK, Advice::LinuxPopulateWrite) };
+        self.populate(warmed.max(fresh), 1);
         true
     }
 
