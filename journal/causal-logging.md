@@ -19,7 +19,7 @@ next says that it is held, or a roll call does; it is kept until it is on disk (
 
 **The allowance** (`gate.rs`). The machines of a job divide 64 KiB equally, and a machine may have only its share of unheld
 outcomes abroad. Beyond that its bytes wait for its own batch, as they always did. No canvass carries more than the 64 KiB,
-no frame or machine has much more than 1 MiB of rumours, held ones included, and nobody ever waits for another machine's holders. A job of more than 128 machines has no allowance.
+no frame or machine has much more than 8 MiB of rumours, held ones included, and nobody ever waits for another machine's holders. A job of more than 128 machines has no allowance.
 
 **The canvass** (`canvass.rs`). After a loss, what each machine has heard from the lost goes up the roll call's tree, and the
 chair enters it in the ledger. The inquest decides about the last batch as before, and every holder then adds the same

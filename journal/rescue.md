@@ -59,7 +59,7 @@ some, so with the first three proofs every rank went back. But since rumours (`c
 | **Outcomes are passed on until they are on disk** | Nothing new waits, and in a steady exchange each already crossed each link once. Chosen. |
 
 The gate keeps its own entries until a roll call has found them on disk, and so does whoever hears them. An inquest still reads only
-the part that is not held. The machines divide 1 MiB for this. What a machine leaves out or forgets, for whatever reason, raises one
+the part that is not held. The machines divide 8 MiB for this. What a machine leaves out or forgets, for whatever reason, raises one
 stamp, `untold`, which goes ahead of the same frames as rumours do. So does whatever comes by another way, such as a restored rank's
 journal. Hence **all that a machine depends on is in its hearsay or stamped below its `untold`.** If the disks are whole up to the
 greatest of those, the rescue cuts the journals there and adds what has been heard. As in a canvass, a survivor answers only once its
@@ -80,6 +80,10 @@ My mistake: a holder that had lost power before its first write had no journal t
 With real processes, `survivors_give_back_the_outcomes_…` passes, and takes every survivor back without this. **The cost is not
 measured well**: `fine` with timers on three machines took 2.94, 2.04 and 1.90 s before and 2.18, 2.08 and 2.24 s after, in turn, on a
 host with a load of 100. With `RETENTIONS` equal to `ALLOWANCES` in `gate.rs` about as much is passed on as before.
+
+The bound was 1 MiB at first, and on idle cores that test then failed 4 runs of 10. Its dealer records over 1 MB a second, outcomes take
+three roll calls of 300 ms to be known on disk, and its share was 128 KiB. So the bound is now half of what a decree can carry, and in a job
+of up to 16 machines one that has used half of its share hurries the roll calls.
 
 **What is left.** A job of more than 128 machines passes nothing on, and goes back as before. So does one that has just overflowed,
 restored or moved, since `untold` does not say *whose* outcomes are missing.

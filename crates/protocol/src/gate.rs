@@ -22,7 +22,9 @@ use crate::marks::mark;
 /// The allowances of all of a job's machines, in bytes.
 const ALLOWANCES: u64 = 64 << 10;
 /// Likewise, what they may have abroad that is not on disk.
-const RETENTIONS: u64 = 1 << 20;
+const RETENTIONS: u64 = 8 << 20;
+/// Roll calls are hurried when half of a machine's share is used, unless the other half would not last until they end.
+const WORTH_HURRYING: usize = 256 << 10;
 /// In a larger job no outcome travels. A rumour reaches every machine, and costs each something however short it is.
 const MOST_MACHINES: usize = 128;
 /// The two take at most these shares of the memory for logs.
@@ -292,6 +294,11 @@ impl Gate {
             self.urgent.remove(&stream);
         }
         Some((stream, end))
+    }
+
+    /// Whether outcomes must reach the disks soon, if all are to be passed on until then.
+    pub fn is_filling(&self) -> bool {
+        self.retention / 2 >= WORTH_HURRYING && self.own.text.len() > self.retention / 2
     }
 
     /// Whether a rank or the job's end may be waiting for output to be published.

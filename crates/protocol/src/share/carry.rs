@@ -51,7 +51,7 @@ impl Share {
         {
             self.streams.clear(context, host, stream, end);
         }
-        if self.gate.is_awaited() {
+        if self.gate.is_awaited() || self.gate.is_filling() {
             self.roll_call.hurry(context);
         }
         self.count_untold();
