@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::mem;
+use std::mem::{self, MaybeUninit};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
@@ -27,6 +27,18 @@ thread_local! {
 pub(crate) struct Channel<S> {
     pub stream: S,
     tls: Option<Box<Tls>>,
+}
+
+/// Takes the plaintext of [`Channel::decrypt`].
+pub(crate) trait Recipient {
+    /// Where the next bytes belong, as far as that is known. A record that fits is decrypted straight there.
+    fn room(&mut self) -> &mut [MaybeUninit<u8>];
+
+    /// # Safety
+    /// The first `count` bytes of the room must have been initialised.
+    unsafe fn fill(&mut self, count: usize);
+
+    fn take(&mut self, plaintext: &[u8]) -> io::Result<()>;
 }
 
 struct Tls {
@@ -172,17 +184,21 @@ impl<S: AsFd> Channel<S> {
         Ok((count > 0).then_some(0))
     }
 
-    /// For a caller that reads the socket itself, and never uses [`Read`]: passes the plaintext in `received` to `consume`.
-    pub fn decrypt(
-        &mut self,
-        mut received: &mut [u8],
-        mut consume: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let Some(tls) = &mut self.tls else { return consume(received) };
+    /// For a caller that reads the socket itself, and never uses [`Read`]: gives the plaintext in `received` to `recipient`.
+    pub fn decrypt(&mut self, mut received: &mut [u8], recipient: &mut impl Recipient) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else { return recipient.take(received) };
         let Tls { session, incoming: partial, outgoing, .. } = &mut **tls;
-        let mut open = |record: &mut [u8]| match session.absorb(record, &mut [], outgoing)? {
-            Opened::InRecord(range) if !range.is_empty() => consume(&record[range]),
-            _ => Ok(()),
+        let mut open = |record: &mut [u8]| {
+            let room = recipient.room();
+            // SAFETY: the cipher writes the room before anything reads it.
+            let room = unsafe { std::slice::from_raw_parts_mut(room.as_mut_ptr().cast(), room.len()) };
+            match session.absorb(record, room, outgoing)? {
+                // SAFETY: it has written that much.
+                Opened::InRoom(count @ 1..) => unsafe { recipient.fill(count) },
+                Opened::InRecord(range) if !range.is_empty() => recipient.take(&record[range])?,
+                _ => {}
+            }
+            io::Result::Ok(())
         };
         while !received.is_empty() {
             if partial.is_empty()

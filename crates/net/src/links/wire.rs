@@ -2,13 +2,14 @@
 //! the stream. Segments ignore frame boundaries, so acknowledgements keep flowing during the largest frame.
 
 use std::io::{self, ErrorKind, IoSlice, Write};
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
-use crate::channel::Channel;
+use crate::channel::{Channel, Recipient};
 
 /// The segment's length with `PROBE`, as a u32, then the offset received.
 const HEADER_LEN: usize = 12;
@@ -52,7 +53,8 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    /// One system call. Without encryption the rest of a frame in progress lands in place. All else goes through `buffer`.
+    /// One system call. The rest of a frame in progress is read, or decrypted, into its place. All else goes through
+    /// `buffer`.
     pub fn read(
         &mut self,
         channel: &mut Channel<impl AsFd>,
@@ -83,7 +85,7 @@ impl Reader {
         let mut received = buffer.split();
         self.inconclusive = !received.is_empty();
         if channel.is_encrypted() {
-            channel.decrypt(&mut received, |plaintext| self.decode(plaintext, streams, deliver))?;
+            channel.decrypt(&mut received, &mut Decoding { reader: self, streams, deliver })?;
         } else {
             self.decode(received.freeze(), streams, deliver)?;
         }
@@ -118,6 +120,29 @@ impl Reader {
             }
         }
         Ok(())
+    }
+}
+
+struct Decoding<'a, D> {
+    reader: &'a mut Reader,
+    streams: &'a mut Streams,
+    deliver: &'a mut D,
+}
+
+impl<D: FnMut(Bytes)> Recipient for Decoding<'_, D> {
+    fn room(&mut self) -> &mut [MaybeUninit<u8>] {
+        self.streams.inbox.room(self.reader.left)
+    }
+
+    unsafe fn fill(&mut self, count: usize) {
+        self.reader.left -= count;
+        self.reader.inconclusive = false;
+        // SAFETY: the caller's promise.
+        unsafe { self.streams.inbox.fill(count, self.deliver) };
+    }
+
+    fn take(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        self.reader.decode(plaintext, self.streams, self.deliver)
     }
 }
 
