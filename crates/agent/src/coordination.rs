@@ -314,6 +314,11 @@ impl Coordination {
             }
         } else {
             self.pool_seen_at = now;
+            // Nobody tells a machine that it has left, since it is then no member.
+            let (pool, me) = (machine.pool(), machine.spec().id);
+            if pool.members.live.get(&me).is_some_and(|member| member.draining) && pool.is_idle(me) {
+                self.scout.search(pool, pool.view);
+            }
         }
         // A stand-in stays until a machine has been seated since it began, which shows that the roster is alive.
         let relieved =
