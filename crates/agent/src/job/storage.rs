@@ -21,6 +21,9 @@ use crate::data_dir::{pack_records, records_file};
 use crate::log::Log;
 use crate::mailbox::{JobNews, News};
 
+/// So much is unpacked in a few milliseconds, which a rank that stands still should not queue for.
+const SHORT_LOG: u64 = 8 << 20;
+
 /// A checkpoint on its way into memory.
 pub(super) struct Fetch {
     serial: u64,
@@ -145,7 +148,9 @@ impl Job {
         let (serial, sent, runnable) = (fetch.serial, fetch.manifest.sent.clone(), self.runnable.clone());
         std::thread::spawn(move || {
             // At the agent's own priority, a long log would hold up the ranks that are here already.
-            let _ = rustix::process::nice(10);
+            if sent.iter().map(|(_, range)| range.end - range.start).sum::<u64>() > SHORT_LOG {
+                let _ = rustix::process::nice(10);
+            }
             // A moving rank gives up its old process once this succeeds, so an unfit machine must say so now.
             let fit = runnable.map_or(Ok(()), |runnable| runnable.fitness()).map_err(TransferError::Unfit);
             let unpacked = |()| unpack(&arena, &mut logs, &sent, owed.map(File::from)).or(Err(TransferError::Unsound));
