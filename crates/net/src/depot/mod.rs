@@ -296,7 +296,7 @@ impl Shared {
 
     fn drain(&self, pull: &Pull, supply: &mut Supply, file: &File) -> Result<u64, PullError> {
         let quick = pull.urgent || self.hasty.load(Ordering::Relaxed);
-        let polite_until = pace::polite_until(quick, pull.asked.elapsed(), supply.length());
+        let polite_until = pace::polite_until(quick, pull.is_pressed(), pull.asked.elapsed(), supply.length());
         let length = supply.length();
         supply.drain(&pull.name, &mut Sink::new(file, pull.into, length, &self.buffers), polite_until, || {
             // The server gives up on a puller that takes nothing for long.

@@ -10,7 +10,9 @@ use crate::tcp_info::TcpInfo;
 
 /// A transfer lives on idle time for this long after it was asked for, plus its length at `POLITE_RATE`. After that it
 /// competes with the ranks, so that checkpoints are saved on a core that is never idle.
-const POLITE_FOR: Duration = Duration::from_secs(14);
+const POLITE_FOR: Duration = Duration::from_secs(9);
+/// A copy is lacking until a repair ends, and a drain or the next generation may be waiting for it.
+const REPAIR_POLITE_FOR: Duration = Duration::from_secs(4);
 const POLITE_RATE: f64 = 32e6;
 /// A parcel below this size is over in about a millisecond, which is not worth a thread of its own at each end.
 const TRIFLE: u64 = 1 << 20;
@@ -54,8 +56,9 @@ pub(super) fn can_wait(urgent: bool, age: Duration, length: u64) -> bool {
 }
 
 /// Until when a transfer runs at low priority.
-pub(super) fn polite_until(urgent: bool, age: Duration, length: u64) -> Instant {
-    let allowance = POLITE_FOR + Duration::from_secs_f64(length as f64 / POLITE_RATE);
+pub(super) fn polite_until(urgent: bool, repair: bool, age: Duration, length: u64) -> Instant {
+    let allowance =
+        if repair { REPAIR_POLITE_FOR } else { POLITE_FOR } + Duration::from_secs_f64(length as f64 / POLITE_RATE);
     Instant::now() + if can_wait(urgent, age, length) { allowance.saturating_sub(age) } else { Duration::ZERO }
 }
 

@@ -95,7 +95,7 @@ pub(super) fn serve(
 
     let mut checksum = Checksum::new(&order.name);
     let (mut offset, mut buffer) = (0, None);
-    worker::repeat(pace::polite_until(quick, age(), parcel.length), || {
+    worker::repeat(pace::polite_until(quick, parcel.is_stored(), age(), parcel.length), || {
         if offset == parcel.length || parcel.is_withdrawn() {
             return Ok(false);
         }
