@@ -27,6 +27,29 @@ A machine whose processes are only frozen still gets the full 0.8 s (`protocol/s
 Of 23 losses in a long run on one host, detection took 0.40 s at the median and 1.53 s at worst. There was no false alarm in
 that run, or in 30 undisturbed minutes of the main job on 30 real machines and 2 spares (831c16c, 12 generations).
 
+## A job's first half minute
+
+Slow answers make the detector patient, and that faded by 10 ms a second. A job's start is slow everywhere, so losses soon
+after it took up to 3 s to detect. Fading faster would have forgotten the slowness that comes with each checkpoint on a
+crowded host. So one slow spell now halves each second, and only slowness that comes again, 4 to 8 s later or more, is
+remembered as before (`detector/sluggishness.rs`). What that gives up is the protection of the second spell.
+
+A machine that was cut off 6 s after 64 ranks had started, on a crowded host, was given up after 0.32, 0.38 and 0.37 s;
+in runs beside those, without the change, after 1.37, 3.06 and 3.20 s.
+
+One of the simulator's scripts had relied on the slow detection, to cut a machine off before a verdict. Its cut now comes
+0.4 s earlier.
+
+## A kernel that only seemed deaf
+
+A link counted as deaf if segments were out and the last acknowledgement was 80 ms old. On a link that has been idle, that
+is so after every write, until the delayed acknowledgement comes 40 ms later. An agent that merely stood still could
+therefore be given up by the short way, in about a third of its patience. A test on loopback showed the false reading at
+once. Some segment must now have been out for 80 ms (`net/src/links/deafness.rs`).
+
+This fits the two false alarms at the start of 16,000 ranks, when agents stood still for seconds, but that run's logs
+could not prove it. Agents now log their standstills, and seats whether the kernel answered when they gave a machine up.
+
 ## What it risks
 
 A virtual machine that its host does not run for 0.3 s is now given up, where 0.8 s were needed before. The simulator has

@@ -92,7 +92,7 @@ Two full `--protect none` runs took 212.8 and 229.4 s, and goodput is against th
 
 The median is 6% faster, and just outside the baseline's range; one pair of the three went the other way. Some losses took
 over 2 s to detect. They seem to be those of a job's first half minute, when slow answers during the start have made the
-detector patient.
+detector patient. That has been [mended since](detection.md#a-jobs-first-half-minute).
 
 ## Decisions
 

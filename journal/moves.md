@@ -25,7 +25,8 @@ are waiting for them. Once one had halted there, each of the next was in a call 
 computation well before the 16 others on its core. It takes its snapshot at the first call after that, and has fifteen
 sixteenths of the phase to arrive in (`rank/src/lull.rs`). Nothing in this knows the solver: a computation counts as long
 from 16 ms, the bar halves every 0.4 s, and after 2 s any call will do. An agent that may not raise priorities, a rank with
-a core of its own, and an image under 4 MB all move at once, as before.
+a core of its own, and an image under 4 MB all move at once, as before. Ranks whose images come to 8 MB
+or less move [together](scale.md#fewer-decrees).
 
 If a generation is under way, guests wait for it and then have next to no log to bring.
 

@@ -55,7 +55,7 @@ No run isolates these, so their shares are not known. A step of the largest run 
 - **Fork.** I blamed the false alarms at start-up on the links' handshakes, and made those more patient. Sampling
   `/proc/PID/wchan` then showed event loops standing for up to 3.8 s, at 256 machines, on the lock of their own address
   space, which a fork holds. Ranks now start by `clone` with shared memory (`agent/src/child.rs`). The false alarms went
-  from 211 to 2; the cause of those two is not known.
+  from 211 to 2; a likely cause of those two is in [detection](detection.md#a-kernel-that-only-seemed-deaf).
 - **A false alarm bred more.** Each made all agents copy every post twice and link the copysets one by one. Placement now
   changes only the posts that it must.
 
@@ -65,7 +65,8 @@ A node keeps *annals*: the fold, and the last 2,048 to 4,096 decrees. A newcomer
 nothing, and seats delete older batches from etcd. The fold is not stored in etcd, where it would outgrow a site's limit
 on a value. A member that has missed more than its peers remember cannot know what those decrees did to its memory. To
 start over would drop what may be a rank's last copy, so it goes on as if restarted, with its disk. The simulator runs
-1,500 seeds in which agents remember only 12 decrees. No real pool has yet been run to the length at which it trims.
+1,500 seeds in which agents remember only 12 decrees. A system test has a real pool remember 16 (`--keep-decrees`) and trim etcd;
+newcomers then take seats, outlive two of three founders, and restart the ledger after a power cut.
 
 A connection that has been idle for 20 s is closed, which is why a seat's sockets fell.
 
@@ -94,12 +95,65 @@ every 6 s, and since so many at once would destroy some rank by chance, none tak
 - **A thread at each end of every transfer** would have used up the host's 32,768 process ids, by my count. Parcels under
   1 MB no longer get one.
 
+## What a loss costs the fold
+
+A departure, an arrival and the end of an inquest each made every agent run placement over all posts. In one sample from
+the burst at 1,000 machines, that was a quarter to a third of the agents' time. The fold now keeps each machine's *part*
+(`pool/parts.rs`), looks at each machine once, and reads only the posts that need a place or a holder.
+
+`cargo bench -p holdfast-protocol` gives the median microseconds of a decree, here on a busy host; in brackets, before ec8b119.
+
+| Machines; ranks | Loss | End of its inquest | Arrival | Commit |
+| --- | --- | --- | --- | --- |
+| 250; 4,000 | 81 (460) | 55 (310) | 9 (142) | 5 (133) |
+| 1,000; 4,000 | 142 (1,640) | 91 (908) | 29 (498) | 21 (481) |
+| 1,000; 16,000 | 168 (2,005) | 114 (1,416) | 35 (713) | 21 (693) |
+| 1,000; 64,000 | 240 (3,384) | 194 (3,788) | 40 (1,739) | 22 (1,707) |
+| 2,000; 16,000 | 275 (3,797) | 189 (2,340) | 77 (1,355) | 45 (1,250) |
+| 2,000; 32,000 | 286 (4,241) | 205 (3,018) | 78 (1,649) | 44 (1,571) |
+
+I had expected the posts to be the cost. Most of it was building maps of all machines afresh, as the rows for 4,000 ranks
+show. Choosing holders by how little a machine holds would have needed no new index, but would have changed the
+copysets. With the same decisions the simulator could check the rewrite: 10,000 seeds and a run of `waves` gave the same
+marks and the same number of events before and after. `waves` itself is hardly faster, since its nodes share one fold.
+
+## Fewer decrees
+
+Each rank that moved had a decree, proposed by the machine that it left. Now the machine that it comes to proposes, lets in
+8 MB of images at once, and has the first wait up to 30 ms for the rest (`door.rs`). Larger ranks still come one at a time
+and wait for nobody. A machine's first repaired rank likewise waits 80 ms for its others (`share/securing.rs`).
+
+| One run each | Before | After (b139bc7) |
+| --- | --- | --- |
+| 32 real agents: decrees for each loss, commits included | 34 | 20 |
+| From the first to the last of 16 moves, five times, s | 0.40 to 0.45, and once 2.1 | 0.03, and once 1.1 |
+| Stall after detection, one full machine; a burst of 4, s | 0.97; 0.84 | 0.74; 0.90 |
+| `waves 200 30 --together 5 --gap 6000`: `Moved`; `Secured` | 240; 2,178 | 100; 2,147 |
+
+So the wait for repairs shows no gain in `waves`, where only two generations were committed and ranks went alone.
+
+**A spiral.** These changes shifted the simulated run that checks that logs level off, and it failed. No restored rank
+counted as caught up until all did, and only those that did could go alone. With losses closer together than a replay
+was long, nothing was saved, and each replay was longer than the last. Other seeds had done so before, unnoticed. An
+overdue rank now goes alone as soon as it lags nobody (99022c1). Over 18 seeds the largest log fell from 298 to 136 kB.
+
+## The launcher
+
+It has a link to every machine, and takes every rank's events; one turn of an agent sends its events in one write. At 256
+machines it used 1.1 s of a core in a run of 123 s with 22 losses, which was less than the busiest agents, and 1.8% of a
+core while a generation was saved. Most of that is keeping the links, and no rank waits for an event.
+
+Passing events up the roll call's tree was considered and not built. A relay that falls silent would hold up its branch's
+events, which would need numbers and resending; the last events could be overtaken by the job's end; and every machine
+needs a link for its ranks' exits anyway. The launcher would still write a line for each event. In proportion it should
+need 15% of a core at 2,000 machines, which has not been measured.
+
 ## What still grows
 
-- A departure, an arrival and the end of an inquest still make each agent run placement, in a few passes over all posts.
-  In one sample from the burst at 1,000 machines, those passes were a quarter to a third of the agents' time.
-- A loss still makes dozens of decrees, 29 in the simulated run above. Ranks that move together have one each.
+- A departure, an arrival and the end of an inquest cost each agent a look at every machine: 0.3 ms at 2,000.
+- A job's start costs each agent all posts, 35 ms at 16,000 ranks. So do a rescue and a revival.
+- A loss still makes about 20 decrees: verdicts from several seats, testimonies, repairs, and ranks that go alone.
 - With an allreduce, every machine's rumours reached every other, and took about a quarter of the agents' time between
-  the losses at 1,000 machines. Since e1e97b3 so large a job has no rumours; the runs above came before that.
-- The launcher has a link to every machine, and takes every rank's events.
+  the losses at 1,000 machines. Since e1e97b3 so large a job has no rumours.
+- The launcher's links and events, as above.
 - The fold keeps a few hundred bytes for every machine that has departed and every job that has ended.
