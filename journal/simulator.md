@@ -225,10 +225,22 @@ accusation waited for another to judge it. It no longer does, for up to 15 s.
 | All fixes but that last | 0 to 9,999; 196,000 fresh; 10,000 fresh with `--chatty` | 0 |
 | All fixes | 0 to 9,999; 7,500,000 to 7,509,999 | 0 |
 
+## Stalled disks, archives and blackouts
+
+The mix has since gained stalled disks, power cuts to holders as they are taken back, archives (`archive.md`) and machines that are
+short of memory. `--blackout` draws only power cuts to a whole copyset, with other faults around them (`rescue.md`).
+
+| Fresh seeds | Commit | Failed |
+| --- | --- | --- |
+| 100,000 | ddbcc65 | 0 |
+| 20,000 with `--blackout` | 56cb4ab | 0 |
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
   vote. Rebuilt coordinators continue the whole ledger; two that fork it are not simulated.
+- Nothing below the protocol is here: secrets, TLS, the cold start's check of the seats, a site's etcd. A lost packet is only a delay.
+- No seed has produced an archive's draft that does not fit together, so only the archive's own tests refuse one.
 - The toy ranks have no synchronous sends, stderr or aborts.
 - A newcomer folds the whole ledger, and nothing compacts it. At about 20 decrees a loss, joining gets slower for as long
   as the pool lives.
