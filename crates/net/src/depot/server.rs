@@ -1,5 +1,6 @@
 //! The sending end of a transfer.
 
+use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
@@ -122,6 +123,7 @@ pub(super) fn serve(
         } else {
             // A record at a time, so that the hash finds it in the nearest cache.
             for piece in bytes.chunks(if stream.is_encrypted() { PLAINTEXT_MAX } else { STEP }) {
+                prefetch_after(piece);
                 stream.write_all(piece)?;
                 checksum.add(if hashing { piece } else { &[] });
             }
@@ -134,6 +136,16 @@ pub(super) fn serve(
         stream.read_exact(&mut [0])?;
     }
     parcel.vouch(&checksum).map_or(Answer::Missing, Answer::Checksum).write(stream)
+}
+
+/// Starts on each page of the next record, since the processor's own prefetching stops at the end of a page.
+fn prefetch_after(piece: &[u8]) {
+    for line in (0..256).step_by(64) {
+        for page in (0..PLAINTEXT_MAX).step_by(4096) {
+            // SAFETY: a prefetch neither faults nor changes anything, whatever the address.
+            unsafe { _mm_prefetch::<_MM_HINT_T1>(piece.as_ptr_range().end.wrapping_add(page + line).cast()) };
+        }
+    }
 }
 
 /// Sends a part of a file without copying it.
