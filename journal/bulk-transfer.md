@@ -8,7 +8,8 @@ for 16 images of 16 MiB. `crates/net/examples/measure.rs` repeats those of the d
 throwaway C loop. Nothing here was measured on one-core machines, where the network alone is known to cost 7 to 9 ms a MB.
 
 Two of the choices below were reversed after runs on real machines: parcels now bypass the page cache, and polite
-transfers run in the idle class (`goodput.md`).
+transfers run in the idle class (`goodput.md`). The checksum and the mapping were changed later still:
+[see the end](#cutting-a-generations-processor-time).
 
 ## Writing: through the page cache, into recycled files
 
@@ -80,3 +81,61 @@ The guess was that the small window would cost processor time in wake-ups. On on
 1.30 to 1.44 ms a MiB), probably because the bytes stay in the cache; across cores it cost about 0.3. The window grows with
 the round trip beyond 2 ms. A queue on the sender is the kind case, as the kernel limits those itself; a switch's queue
 was not measured. Urgent transfers are not limited, and on a slow path they will delay heartbeats.
+
+## Cutting a generation's processor time
+
+A generation costs the job about as much as the processor time of its transfers, so that was to be halved. **It fell by
+two fifths.** All of this was measured at loads of 20 to 1,800 on 32 cores, which moves processor time too, by a third
+between runs. The effect on goodput was not measured here.
+
+| Both ends together, `measure parcels TLS`, medians of 4 runs taken in turn | ms a MiB |
+| --- | --- |
+| Before (1e3dc82) | 1.91 and 1.96 in two sessions (1.73 to 2.21) |
+| Our own record layer with ring's cipher, a kept mapping, 2 MiB writes (da87352) | 1.28 and 1.35 (1.25 to 1.54) |
+| AWS-LC's cipher, from buffer to buffer | 1.02 to 1.10 (0.97 to 1.23) |
+| Each record hashed while it is in the nearest cache | 1.01 (0.87 to 1.10) |
+| CRC-64 in place of xxh3 (3de0457) | 0.91 to 1.21 in four sessions (0.78 to 1.50) |
+| And the next record's pages prefetched | 0.05 less; better in 11 of 12 pairs |
+
+Some runs of the middle rows had Reno, and those of the fourth the prefetching too.
+
+In the main job on three machines, `perf` gave the transfer threads 1.21, 1.19, 1.08, 1.30 and 1.99 s a machine for a generation before,
+and 0.79, 0.69 and 0.79 s with all of these changes. In the last pair of runs, ranks were saved after 12.5 and 12.4 s, and then after
+7.2, 6.2 and 10.2 s. Builds in between took 0.64 to 0.83 s, but 1.29 and 3.55 s in two runs whose generations may have run together.
+Of what is left, a third is the cipher (with the first touch of the image), a third the kernel's
+copies, zeroing and wake-ups for TCP, and the rest is spread thinly.
+
+- **The cipher was not the cost of TLS.** It took a tenth of the time, and rustls's copies and allocations more than that. So
+  rustls does the handshake and hands over its keys (`records.rs`). The records are standard, key updates included, and a
+  test has them talk to rustls's own. Parcels and links both use them. A round trip of 1 MiB on a link fell from 1.8 to 2.1 ms to
+  1.1 to 1.5 with both ends on one core, where plain TCP takes 0.7 to 0.9.
+- **ring or AWS-LC.** In the cache they take 0.113 and 0.074 ms a MiB. AWS-LC also saves a copy at each end, since ring works
+  only in place. That is a tenth to a fifth of a transfer, for 75 s of processor in a clean build, and a second library: ring stays for
+  the handshake, since rustls picks no default for the etcd client if it has both. The depot's tests pass on an emulated `qemu64`.
+- **The mapping must be kept.** In a throwaway model of the path, `pread` cost 1.00 ms a MiB, a mapping for each image 0.97,
+  and a kept one 0.86. The agent seals the buffer against shrinking, which answers the fear of `SIGBUS` above.
+- **Fewer wake-ups.** In the model, writing 2 MiB from a huge page saved about 0.1 ms a MiB, and being woken only for a whole step
+  (`SO_RCVLOWAT`) 0.05 to 0.1. Leaving out the disk altogether saved 0.24.
+- **CRC-64** takes 0.015 ms a MiB with carry-less multiplication, and xxh3 0.032. The sender's sum might be left out under TLS.
+  It stays, because it alone shows that both holders were sent the same bytes.
+- **Snapshots** are copied with streaming stores, four pages at a time: 0.14 ms a MiB in a C loop, against 0.22 for `memcpy` and 0.17 a page
+  at a time.
+
+No gain could be shown from Reno in place of BBR (0.15 in the model at first, and nothing in the depot), from a smaller
+receive buffer, or from sends of 128 KiB. `MSG_ZEROCOPY` and `vmsplice` were not built: the first copies anyway within one
+host, and with the second the sender cannot tell when its buffer is free.
+
+## Slow saves
+
+The independent check once saw three ranks go 104 s without a save. That run was not reproduced, but the depot had two
+faults that fit it.
+
+- **Giving way had no end, and held up repairs.** A machine that hosted a replay parked a generation's transfers, and those kept
+  all four places in its turnstile, and their pullers' quotas. A repair then waited for the whole replay; a test shows it. Repairs now have
+  places of their own, and a transfer that is 20 s old gives way no more.
+- **Politeness adds up.** On a core that is never idle each transfer takes its whole allowance, and a repair and then a
+  generation took 14 s each; saves of up to 32 s were seen. The allowances are now 4 s and 9 s. Beside 16 spinning threads, 256 MiB
+  took 11.3 s, and 16.8 s before. The 9 s is the old figure scaled by the new cost, and was not tuned.
+
+I first suspected that the disk's scheduler puts the idle class last, for up to 10 s a write. On a busy loop device under
+`mq-deadline`, no such write took over 13 ms.

@@ -223,7 +223,7 @@ work on an idle core slows the busy ones, presumably through shared caches, memo
 about 1 s, and gives part of it back as a later save. The same runs replayed 14 to 16 times faster than real time, where
 the interval had assumed 9.6. Both errors made the interval too short: about 35 s, where 75 s is best. A generation is now
 taken to cost twice our processor time, or the pace that the job is seen to lose if that is more (`protocol/src/cost.rs`),
-and transfers are polite for 14 s.
+and transfers were made polite for 14 s ([now 9 s](bulk-transfer.md#slow-saves)).
 
 Two smaller things were found on the way. A sixth of a generation's processor time went on TLS handshakes, since the
 library's first choice of group was P-384; it is X25519 now. And a window of 1 or 4 MiB in place of 256 KiB saved nothing
@@ -245,7 +245,7 @@ its two holders and its machine went 0.3 s after one another's verdicts. Repairs
 
 ## What to try next
 
-- A generation is the largest cost, and it goes with the processor time of all transfers together. TLS in the kernel, or
-  records that are sealed in place, would save about a third.
+- A generation is the largest cost, and it goes with the processor time of all transfers together. That has
+  [fallen by two fifths](bulk-transfer.md#cutting-a-generations-processor-time); most of the rest is the cipher and the kernel's TCP.
 - Choose guests' hosts by their load, so that a generation during a stall is paid for out of their idle time.
 - On a slow network, [replay without the latency](real-machines.md#why-they-fall-short-the-network).

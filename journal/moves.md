@@ -37,6 +37,14 @@ If a generation is under way, guests wait for it and then have next to no log to
 host, earlier, it took 9.2 to 12.2 s. After each drain the benchmark waits for every rank's next checkpoint, so it takes
 minutes; three runs on 12 machines were cut off at 140 s, and that one after its second drain.
 
+A traced drain of 9.2 s on a loaded host went as follows. The logs, 300 MB, took 0.9 s. The ranks took 6 s, because one is
+invited every 0.3 s and they meet a lull once a step, three at a time. The repairs ran meanwhile, and ended only just in time.
+And the agent then **sat out 2 s**, since nobody tells a machine that has left; it now asks. Repairs are also polite for only 4 s, and
+the last part of a log no longer queues behind the ranks to be unpacked, which took up to 0.28 s.
+
+At 56cb4ab, on four machines and a spare at a load of 65 to 120, three drains took 7.3, 6.3 and 7.0 s, with stalls of 0.82, 0.51
+and 0.63 s; calm steps wavered by 0.2 to 0.4 s. Before these changes single drains took 11.0 s (at a load of over 500) and 9.2 s.
+
 ## What is left
 
 Three or four ranks often meet the same lull, and together overrun it on a slow network. Fewer at a time would cost less,
