@@ -39,6 +39,21 @@ The other runs, which were worse:
 - 256 machines under `nice`, which left them half a core in all: 16 false alarms, stopped.
 - Before any of this, two runs of 1,000 machines were stopped unfinished, one after 1 step in 4 minutes.
 
+At 99022c1 the benchmark ran unattended, with `--work 12000`, on 12 cores that carried a load of 150 and more. One run each:
+
+| Machines | 16 | 64 | 256 |
+| --- | --- | --- | --- |
+| Pool formed; all ranks started, s | 2.2; 0.4 | 2.6; 1.3 | 3.4; 5.1 |
+| Private MB a rank; an agent | 0.51; 14.8 | 0.51; 14.3 | 0.52; 14.8 |
+| Sockets an agent, median; most | 18; 22 | 23; 43 | 26; 61 |
+| Launcher, % of a core | 0.3 | 0.5 | 1.7 |
+| Decrees a second, steady; under losses | 0.06; 3 | 0.06; 13 | 0.04; 11 |
+| Decrees for each loss | 13 | 21 | 26 |
+| Stall after detection, one loss; a burst of 2, 8 and 20, s | 0.3; 0.5 | 1.0; 1.3 | 1.9; 3.9 |
+| False alarms; output | 0; right | 0; right | 0; right |
+
+An agent has 5 threads, and the average was 10 at the busiest moment seen. So 1,000 machines need about 27,000 process ids.
+
 ## Why a step took minutes
 
 No run isolates these, so their shares are not known. A step of the largest run took 3 to 8 s once the losses were over.
@@ -79,6 +94,7 @@ every 6 s, and since so many at once would destroy some rank by chance, none tak
 | Machines | Losses | Commit | Result |
 | --- | --- | --- | --- |
 | 500 | 3,600, 50 at a time | about ef882dd | Completed with no promise broken: 940 simulated seconds, 105,000 decrees, 30 minutes. Only 3,987 moves, since few guests got home between waves. |
+| 1,000 | 40, 20 at a time | 99022c1 | Completed with no promise broken, in 74 s; 10 decrees for each loss. |
 | 2,000 | 200, 100 at a time | c44bf7c | Completed with no promise broken, in 202 s. |
 | 2,000 | 3,600, 200 at a time | c44bf7c | The process went away after 1,200 losses, with no verdict; why is not known. |
 | 2,000 | 3,600, 200 at a time | 831c16c | **Completed with no promise broken:** 249 simulated seconds and 179 million events, in 57 minutes. |
@@ -152,7 +168,7 @@ need 15% of a core at 2,000 machines, which has not been measured.
 
 - A departure, an arrival and the end of an inquest cost each agent a look at every machine: 0.3 ms at 2,000.
 - A job's start costs each agent all posts, 35 ms at 16,000 ranks. So do a rescue and a revival.
-- A loss still makes about 20 decrees: verdicts from several seats, testimonies, repairs, and ranks that go alone.
+- A loss still makes 13 to 26 decrees: verdicts from several seats, testimonies, repairs, and ranks that go alone.
 - With an allreduce, every machine's rumours reached every other, and took about a quarter of the agents' time between
   the losses at 1,000 machines. Since e1e97b3 so large a job has no rumours.
 - The launcher's links and events, as above.
