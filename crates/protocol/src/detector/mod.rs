@@ -64,6 +64,7 @@ struct Watch {
     silence: Millis,
     accused_at: Millis,
     called_deaf: bool,
+    has_answered: bool,
 }
 
 /// A seat's own look at an accused machine.
@@ -134,7 +135,7 @@ impl Detector {
             // A longer silence was a cut or a pause, and says nothing of how busy the machines are.
             let waited = Some(std::mem::take(&mut watch.silence)).filter(|waited| *waited <= 2 * sluggishness::LIMIT);
             self.sluggishness.note(waited.unwrap_or(0));
-            (watch.unanswered_since, watch.called_deaf) = (None, false);
+            (watch.unanswered_since, watch.called_deaf, watch.has_answered) = (None, false, true);
         }
         self.cases.entry(peer).and_modify(|case| case.probed_at = None);
     }
@@ -255,7 +256,10 @@ impl Detector {
         // Its own accusations are for other seats to judge, and they may be unable to.
         let accused = self.watches.values().filter(|watch| (self.patience..ACCUSATION_STANDS).contains(&watch.silence));
         let due_elsewhere = accused.filter_map(|watch| Some(watch.unanswered_since? + self.patience));
-        node.undecided_since = due.chain(due_elsewhere).min().map(|due| due.min(now));
+        // A machine that only the lost ones were watching may be dead too, so a verdict decides nothing until it has answered.
+        let is_untried = |watch: &Watch| !watch.has_answered && watch.silence < ACCUSATION_STANDS;
+        let still_due = node.undecided_since.filter(|_| self.watches.values().any(is_untried));
+        node.undecided_since = due.chain(due_elsewhere).chain(still_due).min().map(|due| due.min(now));
         if self.may_be_cut_off(node, now) {
             self.recess_until = now + RECESS;
         }

@@ -206,7 +206,7 @@ impl Pool {
 
         let enough = members.live.len() >= job.spec.min_machines as usize;
         let started = !job.roster.is_empty() || job.losses > 0;
-        if started && !enough {
+        if !enough {
             job.short_in = Some(self.view);
         }
         // Ranks of an unprotected job cannot move, having no snapshots.
