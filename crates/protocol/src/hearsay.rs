@@ -49,7 +49,7 @@ impl Rumour {
         self.start + self.text.len() as u64
     }
 
-    pub(crate) fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
         let mut rest = Some(&self.text[..]);
         std::iter::from_fn(move || {
             let (entry, after) = postcard::take_from_bytes(rest.filter(|rest| !rest.is_empty())?).expect("it is whole");

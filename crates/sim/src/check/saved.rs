@@ -107,6 +107,10 @@ impl Saved {
                 let has_any = |(.., Piece::Whole(it) | Piece::More(it)): &(_, _, Piece)| it.tip().stamp > 0;
                 self.recorded.extend(pieces.iter().any(has_any).then_some(job));
             }
+            // A machine that is its ranks' only holder sends their outcomes nowhere else.
+            Sight::Said { job, frame: JobFrame::Rumours(rumours), .. } => {
+                self.recorded.extend(rumours.iter().any(|rumour| rumour.entries().next().is_some()).then_some(job));
+            }
             Sight::Died(machine) | Sight::Decreed { decree: &Decree::Lost(machine), .. } => {
                 self.any_died |= matches!(sight, Sight::Died(_)) && self.joined.contains(&machine);
                 self.gone.insert(machine);
