@@ -95,3 +95,4 @@ drains the same state in two ranks, and insists on 10 s.
 | `framing` | A link's frames | 233,380 |
 | `port` | What a stranger or a peer sends to the port | 682,538 |
 | `messages` | Packets, decrees, requests, responses and programs | 11,001,187 |
+| `records` (one minute) | TLS records that are changed, dropped, repeated or cut short after a real handshake | 20,822 |

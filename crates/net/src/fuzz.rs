@@ -1,6 +1,7 @@
 //! What the fuzz targets call. Each function panics if the decoders crash on its input or break a property.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
+use std::mem::MaybeUninit;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
@@ -8,9 +9,10 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use mio::{Events, Poll};
 
-use crate::channel::Channel;
+use crate::channel::{Channel, Recipient};
 use crate::handshake::{self, Author, GREETING_LEN, Greetings, Key, Kind, Note, Position};
 use crate::links::wire::{Flow, Reader, Streams, Writer};
+use crate::records::{OVERHEAD, needed};
 use crate::{LinkEvent, Links};
 
 /// Plays a peer that sends `input` to a listening port and hangs up. The first byte says how far it behaves first:
@@ -108,6 +110,95 @@ pub fn framing(input: &[u8]) {
     assert!(sent == received, "the frames changed on the way");
 }
 
+/// Seals messages under a real session, changes the ciphertext on its way, and has it opened: by a link if the first byte is
+/// even, and else as a depot reads. Exactly the records before the first changed byte may be delivered.
+pub fn records(input: &[u8]) {
+    let Some((&[manner, piece], script)) = input.split_first_chunk() else { return };
+    let step = |&[action, low, high, mask]: &[u8; 4]| (action % 8, usize::from(u16::from_le_bytes([low, high])), mask);
+    let script = || script.as_chunks().0.iter().take(16).map(step);
+    let (mut near, mut far) = secured_pair();
+    let (mut sent, mut genuine) = (Vec::new(), Vec::new());
+    for (_, length, mask) in script().filter(|(action, ..)| *action < 4) {
+        // Zeros at the end of a record must not be taken for padding.
+        let message: Vec<u8> = (sent.len()..).take(length).map(|offset| (offset % 251) as u8 & mask).collect();
+        near.write_all(&message).and_then(|()| near.flush()).unwrap();
+        sent.extend(message);
+        assert_eq!(far.stream.read_to_end(&mut genuine).unwrap_err().kind(), ErrorKind::WouldBlock);
+    }
+    let record_at = |start| (start < genuine.len()).then(|| start..start + needed(&genuine[start..]).unwrap());
+    let sealed: Vec<_> = std::iter::successors(record_at(0), |record| record_at(record.end)).collect();
+
+    let mut forged = genuine.clone();
+    for (action, number, mask) in script().filter(|_| !sealed.is_empty()) {
+        let record = |number: usize| sealed[number % sealed.len()].clone();
+        let (chosen, end) = (record(mask.into()), forged.len());
+        let at = (chosen.start + number % chosen.len()).min(end);
+        match action {
+            4 => forged.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= mask),
+            5 => forged.truncate(at),
+            6 => _ = forged.drain(chosen.start.min(end)..chosen.end.min(end)),
+            7 => _ = forged.splice(chosen.start.min(end)..chosen.start.min(end), genuine[record(number)].to_vec()),
+            _ => {}
+        }
+    }
+    let intact = sealed.iter().take_while(|&record| forged.get(record.clone()) == genuine.get(record.clone()));
+    let expected: usize = intact.map(|record| record.len() - OVERHEAD).sum();
+
+    let (mut opened, room) = (Vec::new(), 1 << (manner / 2 % 16));
+    for arrival in forged.chunks_mut(1 + usize::from(piece).pow(2) + genuine.len() / 2000) {
+        if manner % 2 == 0 {
+            opened.reserve_exact(room);
+            if far.decrypt(arrival, &mut opened).is_err() {
+                break;
+            }
+        } else {
+            near.stream.write_all(arrival).unwrap();
+            let mut buffer = vec![0; room.max(64)];
+            let error = loop {
+                match far.read(&mut buffer) {
+                    Ok(count) => opened.extend(&buffer[..count]),
+                    Err(error) => break error,
+                }
+            };
+            if error.kind() != ErrorKind::WouldBlock {
+                break;
+            }
+        }
+    }
+    assert!(opened == sent[..expected], "{} bytes were delivered, and {expected} were intact", opened.len());
+}
+
+impl Recipient for Vec<u8> {
+    fn room(&mut self) -> &mut [MaybeUninit<u8>] {
+        self.spare_capacity_mut()
+    }
+
+    unsafe fn fill(&mut self, count: usize) {
+        // SAFETY: the caller's promise.
+        unsafe { self.set_len(self.len() + count) }
+    }
+
+    fn take(&mut self, plaintext: &[u8]) -> std::io::Result<()> {
+        self.write_all(plaintext)
+    }
+}
+
+/// Both ends of a connection whose TLS handshake is over. Neither blocks.
+fn secured_pair() -> (Channel<UnixStream>, Channel<UnixStream>) {
+    let greetings = Greetings { dialer: handshake::greeting(), acceptor: handshake::greeting() };
+    let (near, far) = UnixStream::pair().unwrap();
+    let mut ends = [(near, Author::Dialer), (far, Author::Acceptor)].map(|(stream, me)| {
+        stream.set_nonblocking(true).unwrap();
+        let mut end = Channel::plain(stream);
+        end.secure(&Key::new(b"secret"), &greetings, me);
+        end
+    });
+    while ends.iter().any(Channel::is_handshaking) {
+        ends.iter_mut().for_each(|end| assert_eq!(end.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock));
+    }
+    ends.into()
+}
+
 struct Pipe {
     writer: Writer,
     near: Channel<UnixStream>,
@@ -136,6 +227,14 @@ mod tests {
             let input: Vec<u8> = (0..random.usize(..200)).map(|_| random.u8(..=limit)).collect();
             super::port(&input);
             super::framing(&input);
+        }
+    }
+
+    #[test]
+    fn no_record_is_delivered_after_one_that_was_changed_dropped_repeated_or_cut_short() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..500 {
+            super::records(&(0..random.usize(..40)).map(|_| random.u8(..)).collect::<Vec<_>>());
         }
     }
 }
