@@ -254,5 +254,23 @@ which. And it was once given, by hand, an outage for a job that had no minimum o
 | The reinstated holder's script restarts it after 100 ms, not 60 (294dadf) | **No.** The delay was raised after the test had failed, and the test was right: see defect 6. It guards the partial fix, and does not show the defect gone. |
 | That script runs at 0, 60 and 100 ms (d641ee7) | Stricter. Its scenario, seeds and assertions are unchanged. |
 | The checker forgets only a destroyed machine's ranks (55a91db) | Stricter. |
+| The inquest's script cuts the host off at 10.1 s, not 10.5 (85cd755) | Yes for what it guards: it fails without deposits. **But the timing was moved after a failure, and the failing case was dropped.** See below. |
+| The script that takes survivors back gets a small log budget (80f4264) | Yes. It fails if the launcher does not warn. Its old scenario is kept, and now forbids any rollback. |
+| `one_wakes_and_two_restart` demands another mark (80f4264) | Yes. A second run demands the old one, and the test fails if no journal is borrowed. |
+| A crashed rank's script moves into a helper (85a9819) | Yes: the same scenario and assertions. |
+| Liveness excuses a cancel, and a refused restart of a program with choices (3e4bb2c) | Yes, by reading: only the new faults can give either reason. Of 4,000 seeds, 480 have archives; 14 end cancelled and 39 refused, and their final output is not compared. The checker cannot tell a needless refusal from a due one; scripts forbid it only for programs without choices or without output. |
+| The output's checker carries bytes across a restart (3e4bb2c) | Stricter. |
+| Random seeds gain faults, drawn last (0da5c09, 3e4bb2c, 7b99bef, ddbcc65) | Yes. A seed keeps its earlier faults, though a cancel may now come first. The operator discounts only a machine that a new fault has cramped. |
+| One more mark is too rare for random seeds (0da5c09) | Yes. The mark is new, and a script demands it. |
+| "era 2" for "generation 2" (0fd6285) | Yes. |
+| `promised.c` sums other counts, and on 139 ranks too (e85460e) | Yes: six counts for four, with the same least and greatest. |
 
-The other changes to tests up to 9f80402 add cases, move code or fill in a new field.
+The other changes to tests up to 76a0a16 add cases, move code or fill in a new field.
+
+**The old timing of 85cd755** loses the job in 54 of 60 timings at 76a0a16, and no checker objects. In the one that was traced, three
+of five disks are full and the only other holder is struck off. The host goes on alone, publishes, and is destroyed; the reinstatement
+that cues this is the host's own. Nothing was called saved and nothing wrong was published, so no numbered promise is broken, and
+no disk has what the output relied on. But `docs/promises.md` allowed this only "in a pool of fewer than three machines", and could be
+read to count a holder as soon as it rejoined. It now says both exactly. The old timing is back in two scripts: the job must
+complete if the host only loses power, and must stop for no other reason than lost copies if it is destroyed. Whether a job
+should rather pause when full disks leave it one copy is open.
