@@ -235,11 +235,35 @@ short of memory. `--blackout` draws only power cuts to a whole copyset, with oth
 | 100,000 | ddbcc65 | 0 |
 | 20,000 with `--blackout` | 56cb4ab | 0 |
 
+## Which faults are in the mix
+
+| Fault | In the mix? | What is left out, and why | Tested with real processes by |
+| --- | --- | --- | --- |
+| Joins, moves, drains, two jobs, too few machines, no majority, lost seats, a lost launcher | Yes | | |
+| Power cuts; old, empty, corrupt, full and stalled disks; lost copysets; archives | Yes | | |
+| Two-way, one-way and partial cuts, flapping, delay, slow machines, clock jumps | Yes | | |
+| Loss that breaks connections | In part: `Lossy` stalls both ways until a redial | Resending is the links', on sockets, so it is assumed | `frames_survive_connections_that_are_cut_at_any_byte`, `a_link_loses_one_packet_in_fifty` |
+| Old coordinators that go on after a rebuilding, and their followers | Yes: `Fork` runs their agents on a second ledger until they start over | Their ranks stand still, no launcher follows them, and the agent's patrol is imitated | `an_old_majority_that_wakes_after_a_rebuilding_is_fenced_and_joins_as_newcomers` |
+| A cold start from old disks: the pause | **No** | One comparison, between two calls to etcd. A copy of it would only agree with itself | `coordinators_that_come_back_with_old_disks_stand_still_until_rebuilt` |
+| The same, when the seat that knew better is heard too late | Yes: `ForgottenDecrees` | Only its survey crosses, and none of its packets | `a_machine_that_knew_better_but_is_heard_too_late_never_mixes_the_two_ledgers` |
+| An emptied pool | In part: no agent may append a founding, even if asked to | No run empties every disk. What follows is decided by the agent's `init` and by etcd's folders | `an_emptied_pool_never_quietly_becomes_a_second_pool` |
+| Sound and garbled packets from another pool or a non-member | Yes: `Stranger` | Whoever has the secret and names this pool may propose decrees, by design | `garbage_to_every_port_changes_nothing` |
+| No secret, TLS, the modes of files | No | Below the protocol | `a_stranger_can_neither_command_nor_join_a_pool_and_other_users_cannot_read_its_disks` |
+| A site's own etcd | No | The same log to the protocol | `on_a_sites_etcd_the_pool_outlives_all_its_seats_and_a_job_survives_a_loss` |
+
+The four named faults are drawn last. Each has a planted bug, and the protocol itself was also broken by hand:
+
+| Rule removed | Seeds of 600 that failed |
+| --- | --- |
+| A proposed founding is ignored | 30 |
+| Packets of other pools and eras are fenced | 26 |
+| A transfer of decrees repeats the asker's last three | 8 |
+| A later era supersedes an earlier one | 12 |
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
-  vote. Rebuilt coordinators continue the whole ledger; two that fork it are not simulated.
-- Nothing below the protocol is here: secrets, TLS, the cold start's check of the seats, a site's etcd. A lost packet is only a delay.
+  vote. Rebuilt coordinators continue the whole ledger, and two rebuildings never compete.
 - No seed has produced an archive's draft that does not fit together, so only the archive's own tests refuse one.
 - The toy ranks have no synchronous sends, stderr or aborts.
 - A newcomer folds the whole ledger, and nothing compacts it. At about 20 decrees a loss, joining gets slower for as long

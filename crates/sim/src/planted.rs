@@ -41,6 +41,14 @@ pub enum Bug {
     NoPause,
     /// An old disk passes for a current one.
     OldDiskPasses,
+    /// A packet that was on a connection when it broke is not sent again.
+    NoResend,
+    /// Another pool's packets pass for this one's.
+    NoPoolFence,
+    /// A machine that has followed replaced coordinators comes back with their decrees.
+    NoStartOver,
+    /// A survey does not repeat the decrees that the asker has last.
+    NoOverlap,
 }
 
 /// What is sent in place of `packet`, and what its sender hears back at once.

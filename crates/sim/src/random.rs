@@ -94,6 +94,18 @@ impl Scenario {
             scenario.faults.extend(archive_faults(rng, &kinds));
         }
         scenario.cramped = (rng.u32(..12) == 0).then(|| (rng.usize(..machines), pick(rng, &[1 << 20, 3 << 20])));
+        if rng.u32(..16) == 0 {
+            scenario.faults.push((When::At(during(rng)), Fault::Lossy(target(rng), rng.u64(500..9_000))));
+        }
+        if rng.u32(..16) == 0 {
+            scenario.faults.push((When::At(during(rng)), Fault::Stranger(rng.u64(500..20_000))));
+        }
+        if machines > 2 && rng.u32(..24) == 0 {
+            scenario.faults.push((When::At(during(rng)), Fault::Fork(pick(rng, &[100, 400, 3_000]))));
+        }
+        if machines > 2 && rng.u32(..32) == 0 {
+            scenario.faults.push((When::At(during(rng)), Fault::ForgottenDecrees(rng.u64(500..6_000))));
+        }
         scenario
     }
 }

@@ -121,6 +121,14 @@ pub enum Fault {
     Flap(Target, Millis, Millis),
     /// The machine's links take this much longer for a while.
     Slow(Target, Millis, Millis),
+    /// The machine's connections break again and again, and are resumed where they broke.
+    Lossy(Target, Millis),
+    /// A machine of another pool, or of none, sends sound and garbled packets to everybody.
+    Stranger(Millis),
+    /// Most seats are cut off and go on by themselves. The coordinators are rebuilt, and this much later the cut heals.
+    Fork(Millis),
+    /// One seat has decrees that the others have gone on without, as from old disks, and is heard only this much later.
+    ForgottenDecrees(Millis),
     ClockJump(Target, Millis),
     FillDisk(Target, Millis),
     /// No write of records reaches the disk, or is answered, for a while.

@@ -2,7 +2,7 @@
 
 use holdfast_protocol::host::Report;
 use holdfast_protocol::pool::MachineSpec;
-use holdfast_protocol::{Annals, Machine, Millis, Standing, View};
+use holdfast_protocol::{Annals, Machine, MachineId, Millis, Standing, View};
 
 use super::{Local, Node, Role, SiteId, World};
 use crate::check::Sight;
@@ -72,11 +72,16 @@ impl World<'_> {
                 .take(reached)
                 .for_each(|(records, replace, _)| _ = self.write(site, job, records, replace));
         }
+        self.bury(site, node.id);
+    }
+
+    /// Tells the world that the node which has been taken from a site is no more.
+    pub(super) fn bury(&mut self, site: SiteId, id: MachineId) {
         self.sites[site].life += 1;
         self.sites[site].paused_until = 0;
-        self.ledger.silenced.entry(node.id).or_insert(self.now);
-        self.see(Sight::Died(node.id));
-        self.sever(node.id);
+        self.ledger.silenced.entry(id).or_insert(self.now);
+        self.see(Sight::Died(id));
+        self.sever(id);
         self.reconnect();
     }
 

@@ -114,6 +114,10 @@ impl World<'_> {
                 (0..lasting).step_by(2 * period as usize).for_each(|at| self.schedule(at, Event::Cut(cut.clone())));
             }
             Fault::Slow(_, extra, lasting) => self.sites[site].slow = (extra, self.now + lasting),
+            Fault::Lossy(_, lasting) => self.sites[site].lossy_until = self.now + lasting,
+            Fault::Stranger(lasting) => self.admit_stranger(lasting),
+            Fault::Fork(lasting) => self.fork(lasting),
+            Fault::ForgottenDecrees(lasting) => self.forget_decrees(lasting),
             Fault::ClockJump(_, by) => self.sites[site].clock_offset = self.sites[site].clock_offset.wrapping_add(by),
             Fault::FillDisk(_, lasting) => self.sites[site].full_until = self.now + lasting,
             Fault::StallDisk(_, lasting) => self.sites[site].stalled_until = self.now + lasting,
@@ -198,6 +202,9 @@ impl World<'_> {
             }
         }
         self.outcome.usage.push(usage);
+        if self.scenario.machines < LONG_RUN_FROM {
+            self.machines().for_each(|site| self.check_decrees(site));
+        }
         if self.scenario.machines >= LONG_RUN_FROM {
             let (seconds, Outcome { destroyed, events, .. }) = (self.now / 1_000, &self.outcome);
             eprintln!("{seconds} s: {destroyed} destroyed, {} decrees, {events} events", self.ledger.pool.view);
@@ -225,7 +232,7 @@ impl World<'_> {
 fn targets(fault: &Fault) -> Vec<Target> {
     match fault {
         Fault::Destroy(target) | Fault::Corrupt(target) | Fault::Drain(target) => vec![*target],
-        Fault::Fade(target, _) | Fault::StallDisk(target, _) => vec![*target],
+        Fault::Fade(target, _) | Fault::StallDisk(target, _) | Fault::Lossy(target, _) => vec![*target],
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
         Fault::Isolate { targets, .. } => targets.clone(),

@@ -7,7 +7,7 @@ use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Event, Local, Role, SiteId, World};
-use crate::check::Sight;
+use crate::check::{Promise, Sight};
 use crate::host::Folds;
 
 /// An operator rebuilds the coordinators when they have had no majority for this long after the last fault.
@@ -19,13 +19,13 @@ const FOLDS_KEPT: usize = 3_000;
 
 #[derive(Default)]
 pub(super) struct Ledger {
-    decrees: Vec<Decree>,
-    era: Era,
+    pub decrees: Vec<Decree>,
+    pub era: Era,
     pub pool: Pool,
     pub folds: Folds,
     pub voters: Vec<SiteId>,
     /// The leader, and the voters that it can talk to, if they are a majority.
-    in_touch: Vec<SiteId>,
+    pub in_touch: Vec<SiteId>,
     /// The sites that believe themselves to be serving, and in which life.
     serving: Vec<(SiteId, u32)>,
     election_called: bool,
@@ -109,6 +109,9 @@ impl World<'_> {
 
     pub(super) fn append(&mut self, site: SiteId, mut decree: Decree) {
         crate::planted::on_append(self.scenario.bug, &mut decree);
+        if matches!(decree, Decree::Found { .. }) {
+            self.violate(Promise::Fence, "an agent founds a pool without an operator".into());
+        }
         let copies = usize::from(!self.is_flaky()) + usize::from(self.is_flaky());
         for _ in 0..copies {
             let delay = self.up_to(self.scenario.delays.ledger) + if self.is_flaky() { self.up_to(3_000) } else { 1 };
@@ -223,6 +226,23 @@ impl World<'_> {
             Role::Launcher(console) => console.launcher.handle_decrees(from, decrees),
         }
         self.poll_soon(site);
+    }
+
+    /// The last decree that an agent has applied must be the ledger's, and so must its era.
+    pub(super) fn check_decrees(&mut self, site: SiteId) {
+        let Some(Role::Agent(machine)) = self.sites[site].node.as_ref().map(|node| &node.role) else { return };
+        let (view, era) = (machine.pool().view, machine.lineage().era());
+        let is_ours = |last| self.ledger.decrees.get(view as usize - 1) == Some(last);
+        let founding = self
+            .ledger
+            .decrees
+            .iter()
+            .take(machine.lineage().length() as usize)
+            .rev()
+            .find_map(|decree| if let Decree::Found { era, .. } = decree { Some(*era) } else { None });
+        if !machine.excerpt(view).1.last().is_none_or(is_ours) || founding.unwrap_or_default() != era {
+            self.violate(Promise::Fence, format!("site {site} follows another ledger, in view {view} of era {era}"));
+        }
     }
 
     /// The operator's part, where most voters are gone for good.

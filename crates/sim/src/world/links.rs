@@ -7,6 +7,9 @@ use std::collections::VecDeque;
 
 use super::{Event, Local, Role, SiteId, World};
 use crate::check::Sight;
+use crate::planted::Bug;
+
+const BREAKS_ONE_IN: u32 = 30;
 
 #[derive(Default)]
 struct Link {
@@ -86,10 +89,24 @@ impl World<'_> {
         }
         let (packet, echo) = crate::planted::on_send(self.scenario.bug, from, packet);
         echo.into_iter().for_each(|echo| self.enqueue(to, from, true, 0, echo));
-        if let Some(packet) = packet {
+        let is_lost = self.break_connection(site, self.directory[&to]) && self.scenario.bug == Some(Bug::NoResend);
+        if let Some(packet) = packet.filter(|_| !is_lost) {
             let delay = self.link_delay(site, self.directory[&to]);
             self.enqueue(from, to, can_dial, delay, packet);
         }
+    }
+
+    /// Perhaps breaks a lossy connection under a packet. Nothing passes either way until it has been dialled again.
+    fn break_connection(&mut self, from: SiteId, to: SiteId) -> bool {
+        let is_lossy = [from, to].iter().any(|site| self.sites[*site].lossy_until > self.now);
+        let breaks = is_lossy && from != to && self.passes(from, to) && self.rng.u32(..BREAKS_ONE_IN) == 0;
+        if breaks {
+            // A reset is noticed at once, silence only after a second; and dials may be lost too.
+            let lasting = 20 + self.up_to(500) + if self.rng.u32(..4) == 0 { 1_000 } else { 0 };
+            self.mark(from, "a connection breaks");
+            self.cut(Cut { sites: vec![from], others: vec![to], outwards: true, inwards: true, lasting });
+        }
+        breaks
     }
 
     fn enqueue(&mut self, from: MachineId, to: MachineId, can_dial: bool, delay: Millis, packet: Packet) {
@@ -146,6 +163,7 @@ impl World<'_> {
     }
 
     fn receive(&mut self, site: SiteId, mut from: MachineId, mut packet: Packet) {
+        self.intrude(site, &packet);
         if let Frame::Job(job, JobFrame::Stream { stream, epochs, frame: StreamFrame::Data { bytes, .. } }) =
             &packet.frame
         {

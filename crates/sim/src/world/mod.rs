@@ -3,11 +3,13 @@
 mod agent;
 mod archive;
 mod faults;
+mod fork;
 mod launcher;
 mod ledger;
 mod links;
 mod ranks;
 mod storage;
+mod strangers;
 mod trace;
 
 use fastrand::Rng;
@@ -79,6 +81,7 @@ struct Site {
     full_until: Millis,
     stalled_until: Millis,
     paused_until: Millis,
+    lossy_until: Millis,
     /// The extra delay on its links, and until when.
     slow: (Millis, Millis),
     clock_offset: Millis,
@@ -135,6 +138,7 @@ enum Event {
     /// The user resumes the jobs.
     Resume,
     Survey,
+    TendFork,
 }
 
 pub(crate) struct World<'a> {
@@ -153,6 +157,8 @@ pub(crate) struct World<'a> {
     directory: FxHashMap<MachineId, SiteId>,
     links: Links,
     ledger: Ledger,
+    fork: Option<fork::Fork>,
+    stranger: Option<strangers::Stranger>,
     /// What each launcher leaves for one that attaches.
     legacies: BTreeMap<SiteId, launcher::Legacy>,
     /// By launcher.
@@ -177,6 +183,8 @@ impl<'a> World<'a> {
             directory: FxHashMap::default(),
             links: Links::default(),
             ledger: Ledger::default(),
+            fork: None,
+            stranger: None,
             legacies: BTreeMap::new(),
             archives: BTreeMap::new(),
             checkers: Checkers::default(),
@@ -234,6 +242,7 @@ impl<'a> World<'a> {
             Event::Reconnect => self.reconnect(),
             Event::Resume => self.switch_jobs(false),
             Event::Survey => self.survey(),
+            Event::TendFork => self.tend_fork(),
         }
     }
 

@@ -97,3 +97,23 @@ fn an_old_disk_that_answers_is_caught() {
         strike(burst.clone())(Scenario { machines: 9, ..scenario })
     });
 }
+
+#[test]
+fn a_packet_that_is_lost_with_its_connection_is_caught() {
+    assert_caught(Bug::NoResend, &[Promise::Liveness], strike(Fault::Lossy(Target::HostOf(0), 3_000)));
+}
+
+#[test]
+fn obeying_another_pool_is_caught() {
+    assert_caught(Bug::NoPoolFence, &[Promise::Liveness], strike(Fault::Stranger(3_000)));
+}
+
+#[test]
+fn coming_back_with_a_forked_ledger_is_caught() {
+    assert_caught(Bug::NoStartOver, &[Promise::Fence], strike(Fault::Fork(400)));
+}
+
+#[test]
+fn mixing_forgotten_decrees_with_later_ones_is_caught() {
+    assert_caught(Bug::NoOverlap, &[Promise::Fence], strike(Fault::ForgottenDecrees(2_000)));
+}

@@ -15,6 +15,20 @@ const TOO_RARE: [&str; 5] = [
     "output has relied on outcomes that no disk has",
 ];
 
+/// What broken connections, strangers and forked ledgers must come to.
+const INTRUSIONS: [&str; 10] = [
+    "a connection breaks",
+    "a non-member sends on a stream",
+    "a non-member proposes a second pool",
+    "a non-member offers another pool's decrees",
+    "another pool's packet arrives",
+    "another pool's garbled packet is decoded",
+    "a packet from a forked ledger arrives",
+    "an old coordinator starts over",
+    "a seat that knew better is heard too late",
+    "a follower of old coordinators starts over",
+];
+
 /// The names in every call of `mark` under `path`.
 fn marks_in(path: &Path, marks: &mut BTreeSet<String>) {
     if path.is_dir() {
@@ -33,6 +47,9 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
         campaign.failures
     );
     assert!(campaign.marks["a job completes after a restart from its archive"] > 200);
+    for mark in INTRUSIONS {
+        assert!(campaign.marks.contains_key(mark), "no seed reached {mark:?}");
+    }
     let mut marks = BTreeSet::new();
     marks_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../protocol/src"), &mut marks);
     assert!(marks.len() > TOO_RARE.len());

@@ -1,0 +1,203 @@
+//! Machines with decrees that the pool's ledger lacks: coordinators that were taken to be gone for good and went on, or a
+//! seat that is heard only after the others have gone on from old disks.
+//!
+//! To the pool and its checkers their side is destroyed. Its agents run here, but its ranks and disks stand still.
+
+use holdfast_protocol::frame::Packet;
+use holdfast_protocol::pool::Decree;
+use holdfast_protocol::{Era, Kinship, Machine, MachineId, Millis, Standing, View};
+
+use super::{Event, Node, Role, SiteId, World};
+use crate::check::{Promise, Sight};
+use crate::disk::Disk;
+use crate::host::{Body, Request};
+use crate::planted::Bug;
+
+const TURN: Millis = 50;
+/// Once the cut has healed, a machine asks across it in one of so many turns.
+const PATROL_TURNS: u32 = 20;
+/// An agent refuses to rebuild until it has been out of touch for about this long.
+const REBUILD_AFTER: Millis = 3_500;
+/// What has not come back this long after the cut healed is switched off.
+const LINGERS: Millis = 20_000;
+
+struct Exile {
+    site: SiteId,
+    machine: Box<Machine>,
+    body: Body,
+    has_seat: bool,
+}
+
+/// The old coordinators' side.
+pub(super) struct Fork {
+    exiles: Vec<Exile>,
+    era: Era,
+    decrees: Vec<Decree>,
+    /// How many of them the pool's ledger has too.
+    common: View,
+    /// What they have sent across the cut since the ledgers parted.
+    held_up: Vec<(MachineId, MachineId, Packet)>,
+    rebuild_at: Option<Millis>,
+    heals_at: Millis,
+}
+
+impl World<'_> {
+    /// Cuts off a majority of the seats, and perhaps a machine without one.
+    pub(super) fn fork(&mut self, lasting: Millis) {
+        let (majority, running) = (self.ledger.voters.len() / 2 + 1, self.running_machines());
+        let mut sites: Vec<_> = self.ledger.in_touch.iter().copied().take(majority).collect();
+        if self.fork.is_some() || sites.len() < majority || running.len() <= majority {
+            return;
+        }
+        sites.extend(running.iter().find(|site| !self.ledger.voters.contains(site)).filter(|_| self.rng.bool()));
+        self.banish(sites, majority, Some(self.now + REBUILD_AFTER), REBUILD_AFTER + lasting);
+    }
+
+    /// Cuts off one seat, which goes on to learn decrees that the others' disks do not have.
+    pub(super) fn forget_decrees(&mut self, lasting: Millis) {
+        if self.fork.is_none() && self.ledger.in_touch.len() > self.ledger.voters.len() / 2 + 1 {
+            self.banish(vec![self.ledger.in_touch[0]], 1, None, lasting);
+        }
+    }
+
+    /// The first so many `seats` of these sites share a ledger from now on.
+    fn banish(&mut self, sites: Vec<SiteId>, seats: usize, rebuild_at: Option<Millis>, lasting: Millis) {
+        let mut exiles = Vec::new();
+        for (turn, site) in sites.into_iter().enumerate() {
+            let Some(Node { id, role: Role::Agent(mut machine), mut body, .. }) = self.sites[site].node.take() else {
+                unreachable!("only agents have been chosen")
+            };
+            machine.handle_serving(turn < seats, self.clock(site));
+            body.folds = Default::default();
+            exiles.push(Exile { site, machine, body, has_seat: turn < seats });
+            let place = &mut self.sites[site];
+            (place.disk, place.harmed) = (Disk { id: place.disk.id, ..Disk::default() }, true);
+            self.bury(site, id);
+            self.see(Sight::Reverted(site));
+        }
+        let (era, decrees) = (self.ledger.era, self.ledger.decrees.clone());
+        let (common, heals_at) = (decrees.len() as View, self.now + lasting);
+        self.fork = Some(Fork { exiles, era, decrees, common, held_up: Vec::new(), rebuild_at, heals_at });
+        self.schedule(TURN, Event::TendFork);
+    }
+
+    pub(super) fn tend_fork(&mut self) {
+        let Some(mut fork) = self.fork.take().filter(|fork| self.now < fork.heals_at + LINGERS) else { return };
+        self.run_exiles(&mut fork);
+        if self.ledger.era == fork.era && fork.rebuild_at.is_some_and(|at| self.now >= at) {
+            let is_member = |site: &SiteId| {
+                self.sites[*site].node.as_ref().is_some_and(|node| self.ledger.pool.members.is_live(node.id))
+            };
+            if let Some(site) = self.machines().filter(is_member).find(|site| self.is_awake(*site)) {
+                self.mark(site, "the coordinators are rebuilt while the old ones live");
+                self.found_ledger(site);
+            }
+        }
+        if self.now >= fork.heals_at {
+            for (from, to, packet) in std::mem::take(&mut fork.held_up) {
+                let site = self.directory[&to];
+                if self.is_alive(to) && self.knows_better(site, fork.era) {
+                    self.mark(site, "a packet from a forked ledger arrives");
+                    self.tell_agent(site, |machine, now| machine.handle_packet(from, packet, now));
+                }
+            }
+            let exiles = std::mem::take(&mut fork.exiles);
+            fork.exiles = exiles.into_iter().filter_map(|exile| self.patrol(exile, &fork)).collect();
+        }
+        self.schedule(TURN, Event::TendFork);
+        self.fork = Some(fork).filter(|fork| !fork.exiles.is_empty());
+    }
+
+    fn run_exiles(&mut self, fork: &mut Fork) {
+        let mut sent = Vec::new();
+        for Exile { site, machine, body, has_seat } in &mut fork.exiles {
+            let known = machine.lineage().length();
+            if *has_seat {
+                machine.handle_decrees(known, fork.decrees[known as usize..].to_vec());
+            }
+            machine.poll(self.clock(*site), body);
+            for request in body.requests.drain(..) {
+                match request {
+                    Request::Append(decree) => fork.decrees.push(decree),
+                    Request::Send { to, packet, .. } => sent.push((machine.spec().id, to, packet)),
+                    Request::Forget(_) | Request::EndJob(_) => {}
+                }
+            }
+        }
+        for (from, to, packet) in sent {
+            match fork.exiles.iter_mut().find(|exile| exile.machine.spec().id == to) {
+                Some(exile) => exile.machine.handle_packet(from, packet, self.clock(exile.site)),
+                None if packet.view > fork.common => fork.held_up.push((from, to, packet)),
+                None => {}
+            }
+        }
+        fork.exiles.retain(|exile| exile.machine.standing() != Standing::Left);
+        // Coverage counts only what the checkers watch.
+        holdfast_protocol::marks::take();
+    }
+
+    /// Whether an agent is awake there that has heard of the rebuilding. Any other would rightly follow the old side.
+    fn knows_better(&self, site: SiteId, old: Era) -> bool {
+        let role = self.sites[site].node.as_ref().map(|node| &node.role);
+        !self.is_paused(site) && matches!(role, Some(Role::Agent(machine)) if machine.lineage().era() > old)
+    }
+
+    /// What an exile makes of the agent at `other`, and what it must make of it, if their ledgers have parted.
+    fn survey_pool(&mut self, exile: &mut Machine, other: SiteId, fork: &Fork) -> Option<(Kinship, Kinship)> {
+        let alike = fork.decrees.iter().zip(&self.ledger.decrees).take_while(|(a, b)| a == b).count() as View;
+        let (is_rebuilt, bug) = (self.knows_better(other, fork.era), self.scenario.bug);
+        let serves = self.ledger.in_touch.contains(&other);
+        let Role::Agent(agent) = &mut self.sites[other].node.as_mut()?.role else { return None };
+        // A rebuilding that came after all the decrees that the exile knows does not tell the two apart.
+        let is_rebuilt = is_rebuilt && agent.lineage().era_at(exile.lineage().length()) > fork.era;
+        if exile.pool().view <= alike || !(is_rebuilt || serves && agent.pool().view > alike) {
+            return None;
+        }
+        let (mut from, mut decrees) = agent.excerpt(exile.pool().view);
+        if from > exile.pool().view && !is_rebuilt {
+            return None;
+        }
+        if bug == Some(Bug::NoOverlap) {
+            let overlap = (exile.pool().view.saturating_sub(from) as usize).min(decrees.len());
+            (from, decrees) = (from + overlap as View, &decrees[overlap..]);
+        }
+        let kinship = exile.handle_survey(agent.lineage(), from, decrees.to_vec());
+        if !is_rebuilt {
+            return Some((kinship, Kinship::Contradicts));
+        }
+        // It is asked in turn, which `check_decrees` watches.
+        let (from, decrees) = exile.excerpt(agent.pool().view);
+        agent.handle_survey(exile.lineage(), from, decrees.to_vec());
+        Some((kinship, Kinship::Supersedes))
+    }
+
+    /// Perhaps has an exile survey an agent of the pool. Returns the exile unless it has started over.
+    fn patrol(&mut self, mut exile: Exile, fork: &Fork) -> Option<Exile> {
+        let other = self.rng.usize(self.machines());
+        let asks = self.rng.u32(..PATROL_TURNS) == 0;
+        let answer = if asks { self.survey_pool(&mut exile.machine, other, fork) } else { None };
+        let Some((kinship, due)) = answer else { return Some(exile) };
+        if kinship != due {
+            self.violate(Promise::Fence, format!("site {} says {kinship:?} of a ledger that {due:?}", exile.site));
+        }
+        let Exile { site, mut machine, mut body, has_seat } = exile;
+        let mut id = machine.spec().id;
+        if self.scenario.bug != Some(Bug::NoStartOver) {
+            id = self.new_id(site);
+            machine.start_over(id, self.clock(site), &mut body);
+        }
+        body.folds = self.ledger.folds.clone();
+        self.sites[site].node = Some(Node { id, role: Role::Agent(machine), body, poll_at: None, scout_at: 0 });
+        self.trace(site, || format!("STARTS OVER as {id}"));
+        let name = match (kinship, has_seat) {
+            (Kinship::Contradicts, _) => "a seat that knew better is heard too late",
+            (_, true) => "an old coordinator starts over",
+            (_, false) => "a follower of old coordinators starts over",
+        };
+        self.mark(site, name);
+        self.check_decrees(site);
+        self.call_election();
+        self.poll(site);
+        None
+    }
+}
