@@ -1,7 +1,7 @@
-//! A job as the whole pool sees it: where each rank is, under which epoch, and who holds its copies.
+//! A job as the whole pool sees it, and what each of the job's decrees does to that.
 
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,167 +9,12 @@ use super::deposits::Deposits;
 use super::inquest::Inquest;
 use super::rescue::Rescue;
 use super::revival::Revival;
-use super::{Crash, Ending, JobDecree, JobSpec, Members, Posts, Protect};
+use super::{Crash, Ending, JobDecree, JobSpec, Members, Origin, Place, Post, Posts, Protect};
 use crate::hearsay::Hearsay;
 use crate::ids::*;
 
-const SIGKILL: i32 = 9;
 /// What a job may ask of the ledger when all of its ranks are saved alone.
 const DECREES_A_SECOND: u64 = 40;
-
-/// Where a rank is.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Place {
-    /// It can start as soon as a machine can take it.
-    Waiting,
-    On(MachineId),
-    /// Its machine is lost, and its holders have yet to agree on its last outcomes.
-    Lost(MachineId),
-    /// Only a holder that returns can bring it back.
-    Stranded,
-}
-
-/// Why a rank has its present epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Origin {
-    Launch,
-    Failure,
-    Move,
-    Revival,
-}
-
-/// A machine that has, or is getting, a rank's checkpoint and journal. One that has departed stays listed until the
-/// rank is secured again, since until then its disk has the last saved checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Holder {
-    pub machine: MachineId,
-    /// It has the last saved checkpoint or a later one, and the journal from there.
-    pub ready: bool,
-    /// New checkpoints go to it. Otherwise it is on its way out.
-    pub wanted: bool,
-}
-
-/// One rank's standing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Post {
-    pub epoch: Epoch,
-    pub place: Place,
-    pub origin: Origin,
-    /// Where it should be. It moves there once it has caught up.
-    pub home: Option<MachineId>,
-    pub holders: Vec<Holder>,
-    /// Rises whenever `holders` or the epoch changes.
-    pub tenure: u32,
-    /// The generation in the manifest of the last checkpoint that it saved alone.
-    pub saved: Generation,
-    /// The view in which its last process ended. A holder that was given up before then may lack outcomes.
-    pub(crate) current_since: View,
-    /// It has no outcomes from this view on, but those of its present process. Epochs in which it did not start leave
-    /// this as it is.
-    pub(super) ran_until: View,
-    /// It is stranded, and has not started in this epoch.
-    pub(super) unstarted: bool,
-    /// Where its last process crashed, if that began this epoch. That machine remembers the journal.
-    crashed_on: Option<MachineId>,
-    /// Its holders may have borrowed journals in this epoch, so what they have testified to is no longer what they have.
-    pub(super) borrowed: bool,
-    /// It was given its home beyond the machine's slots, so it is the first to leave.
-    pub(super) crowding: bool,
-    crashes: u8,
-    crashed_at: u64,
-}
-
-impl Post {
-    /// Whether exactly the wanted holders have its copies. Only then can a checkpoint be saved.
-    pub fn is_secure(&self) -> bool {
-        self.holders.iter().all(|holder| holder.ready && holder.wanted)
-    }
-
-    /// Whether it is secure with two holders, and neither is where it runs or is to run.
-    pub(super) fn is_well_held(&self) -> bool {
-        let is_elsewhere = |holder| self.place != Place::On(holder) && self.home.is_some_and(|home| home != holder);
-        self.is_secure() && self.holders.len() == 2 && self.wanted_holders().all(is_elsewhere)
-    }
-
-    /// Whether `machine` is to run or to hold it.
-    pub(crate) fn names(&self, machine: MachineId) -> bool {
-        self.place == Place::On(machine) || self.holders.iter().any(|holder| holder.machine == machine)
-    }
-
-    pub fn wanted_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
-        self.holders.iter().filter(|holder| holder.wanted).map(|holder| holder.machine)
-    }
-
-    pub fn live_holders<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = &'a Holder> {
-        self.holders.iter().filter(|holder| members.is_live(holder.machine))
-    }
-
-    /// The live holders that a copy can be had from.
-    pub fn sources<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = MachineId> + 'a {
-        self.live_holders(members).filter(|holder| holder.ready).map(|holder| holder.machine)
-    }
-
-    /// The live machines that have its holders' disks.
-    pub fn heirs(&self, members: &Members) -> BTreeSet<MachineId> {
-        self.holders.iter().filter_map(|holder| members.heir_to_disk(holder.machine)).collect()
-    }
-
-    /// Whether `machine` is one of the holders, or has the disk of one.
-    pub fn is_on_disk_of(&self, machine: MachineId, members: &Members) -> bool {
-        self.holders.iter().any(|holder| members.heir_to_disk(holder.machine) == Some(machine))
-    }
-
-    /// Whether a holder was given up in this epoch, and so has all outcomes of the earlier ones.
-    pub(crate) fn left_current(&self, holder: &Holder, members: &Members) -> bool {
-        holder.ready && members.departed_in(holder.machine) > Some(self.current_since)
-    }
-
-    /// The new id of such a holder, if it has come back alive.
-    pub(super) fn returned_as(&self, holder: &Holder, members: &Members) -> Option<MachineId> {
-        members.heir_to_memory(holder.machine).filter(|_| self.left_current(holder, members))
-    }
-
-    /// What such a holder would be again.
-    pub(super) fn returner(&self, holder: &Holder, members: &Members) -> Option<Holder> {
-        let machine = self.returned_as(holder, members).filter(|_| !self.borrowed)?;
-        Some(Holder { machine, ready: true, wanted: true })
-    }
-
-    /// Whether its last outcomes are not agreed on, or are with nobody who answers roll calls.
-    pub(crate) fn is_in_doubt(&self, members: &Members) -> bool {
-        match self.place {
-            Place::Lost(_) | Place::Stranded => true,
-            Place::Waiting => self.origin != Origin::Launch && self.sources(members).next().is_none(),
-            Place::On(_) => false,
-        }
-    }
-
-    /// The machine whose memory may have the whole journal of a rank that runs nowhere.
-    pub(crate) fn last_host(&self) -> Option<MachineId> {
-        if let Place::Lost(host) = self.place { Some(host) } else { self.crashed_on }
-    }
-
-    /// Whether it is known not to have started in this epoch.
-    pub(super) fn is_idle(&self) -> bool {
-        self.unstarted || self.place == Place::Waiting
-    }
-
-    /// Fences the present process for good.
-    pub(super) fn renew(&mut self, place: Place, origin: Origin, view: View) {
-        (self.current_since, self.borrowed) = (view, false);
-        (self.ran_until, self.unstarted, self.crashed_on) = (view, false, None);
-        self.epoch.0 += 1;
-        self.tenure += 1;
-        (self.place, self.origin) = (place, origin);
-    }
-
-    /// Whether the program itself seems to be at fault. A kill may come from outside, and gets more tries.
-    fn keeps_crashing(&mut self, crash: &Crash) -> bool {
-        self.crashes = if crash.progress > self.crashed_at { 1 } else { self.crashes + 1 };
-        self.crashed_at = self.crashed_at.max(crash.progress);
-        self.crashes >= if crash.signal == SIGKILL { 10 } else { 3 }
-    }
-}
 
 /// A job, running or ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -217,26 +62,9 @@ pub struct Job {
 
 impl Job {
     pub(super) fn new(spec: Arc<JobSpec>) -> Job {
-        let post = Post {
-            epoch: Epoch(0),
-            place: Place::Waiting,
-            origin: Origin::Launch,
-            home: None,
-            holders: Vec::new(),
-            tenure: 0,
-            saved: 0,
-            current_since: 0,
-            ran_until: 0,
-            unstarted: false,
-            crashed_on: None,
-            borrowed: false,
-            crowding: false,
-            crashes: 0,
-            crashed_at: 0,
-        };
         Job {
             launcher: (Epoch(0), spec.submitter),
-            posts: vec![post; spec.size as usize].into(),
+            posts: vec![Post::new(); spec.size as usize].into(),
             spec,
             layout: 0,
             muster: 0,

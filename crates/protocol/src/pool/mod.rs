@@ -11,6 +11,7 @@ mod job;
 mod members;
 mod parts;
 mod placement;
+mod post;
 mod posts;
 mod recollection;
 mod rescue;
@@ -18,8 +19,9 @@ mod revival;
 
 pub use crate::ids::name_ranks;
 pub use decree::*;
-pub use job::{Holder, Job, Origin, Place, Post};
+pub use job::Job;
 pub use members::{Member, Members};
+pub use post::{Holder, Origin, Place, Post};
 pub use posts::Posts;
 pub(crate) use rescue::whole;
 

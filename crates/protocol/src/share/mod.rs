@@ -1,6 +1,7 @@
 //! One machine's share of one job: the ranks that it runs, and those that it holds.
 
 mod account;
+mod arrivals;
 mod carry;
 mod frames;
 mod securing;
@@ -11,16 +12,13 @@ use crate::canvass::Canvass;
 use crate::context::Context;
 use crate::cost::{CostMeter, Reading};
 use crate::door::Door;
-use crate::frame::Handover;
 use crate::gate::Gate;
 use crate::grapevine::Grapevine;
 use crate::hearsay::Rumour;
-use crate::host::{Gauges, JobHost, Report, Start, TransferError};
+use crate::host::{Gauges, JobHost, Report};
 use crate::ids::*;
-use crate::journal::Journal;
 use crate::keep::Keep;
-use crate::manifest::{Manifest, Seed};
-use crate::pool::{Origin, Protect};
+use crate::pool::Protect;
 use crate::roll_call::RollCall;
 use crate::schedule;
 use crate::soundings::files_of;
@@ -261,60 +259,6 @@ impl Share {
         *self = Share { keep: std::mem::take(&mut self.keep), grapevine, frozen: self.frozen, ..Share::default() };
     }
 
-    fn admit(&mut self, context: &mut Context, host: &mut dyn JobHost, rank: Rank, epoch: Epoch, origin: Origin) {
-        match (origin, self.door.admit(rank)) {
-            (Origin::Launch, _) if context.job.spec.seeded => {
-                self.restores.insert(rank, Restore::from_seed(context, host, rank, epoch));
-            }
-            (Origin::Launch, _) => self.start(context, host, rank, None, Handover::default()),
-            (Origin::Move, Some((log, handover))) => self.start(context, host, rank, Some(&log), handover),
-            (origin, _) => {
-                assert_ne!(origin, Origin::Move, "a move is decreed only after this machine has received the rank");
-                host.discard(rank);
-                self.restores.insert(rank, Restore::new(rank, epoch));
-            }
-        }
-    }
-
-    fn start(
-        &mut self,
-        context: &mut Context,
-        host: &mut dyn JobHost,
-        rank: Rank,
-        earlier: Option<&Manifest>,
-        handover: Handover,
-    ) {
-        let Handover { ref manifest, base, journal, .. } = handover;
-        let (post, tip) = (context.post(rank), journal.tip());
-        self.keep.forget(rank);
-        let start = Start {
-            rank,
-            epoch: post.epoch,
-            manifest,
-            earlier,
-            replay: journal.bytes_from(manifest.journal),
-            polled: tip.polled,
-        };
-        if let Err(reason) = host.start(start) {
-            self.restores.insert(rank, Restore::unfit(rank, post.epoch, reason));
-            return;
-        }
-        self.streams.stamp = self.streams.stamp.max(tip.stamp).max(manifest.stamp);
-        self.streams.exposed = self.streams.stamp;
-        self.streams.inherit(tip.depends.max(manifest.relied_on));
-        let mut sent = manifest.sent.clone();
-        for (stream, range) in &mut sent {
-            range.start =
-                earlier.and_then(|earlier| earlier.range_of(*stream)).map_or(range.start, |first| first.start);
-        }
-        self.streams.open_rank(context, host, rank, &sent, &manifest.received);
-        let mut tenant = Tenant::new(context, rank, post.origin, manifest, base, journal);
-        self.with_tenants(context, host, |tenants, context, around| {
-            tenant.follow_layout(context, around);
-            tenants.insert(rank, tenant);
-        });
-    }
-
     /// Hurries out all that `rank` has written to the file service, and says how much that is.
     fn urge_files(&mut self, host: &mut dyn JobHost, rank: Rank) -> Offset {
         let end = self.streams.written(host, files_of(rank));
@@ -374,38 +318,6 @@ impl Share {
             Report::Stored(parcel, result) => self.keep.handle_stored(context, parcel, result),
             Report::Persisted { ticket, done } => self.keep.handle_persisted(context, ticket, done),
             Report::Fetched(rank, result) => self.handle_fetched(context, host, rank, result),
-        }
-    }
-
-    fn handle_fetched(
-        &mut self,
-        context: &mut Context,
-        host: &mut dyn JobHost,
-        rank: Rank,
-        result: Result<(), TransferError>,
-    ) {
-        if self.door.expects(rank) {
-            self.door.handle_fetched(context, host, rank, result);
-        } else if let Some(restore) = self.restores.get_mut(&rank)
-            && let Some((manifest, journal)) = restore.handle_fetched(result, context.now)
-        {
-            self.restores.remove(&rank);
-            if context.is_seed(&manifest) {
-                return self.sow(context, host, rank, manifest, journal);
-            }
-            self.start(context, host, rank, None, Handover { number: 0, base: manifest.clone(), manifest, journal });
-        }
-    }
-
-    /// Starts a rank from the archive. The outcomes that come with it are the first of its journal, and under one stamp,
-    /// so a holder has either all of them or an empty journal.
-    fn sow(&mut self, context: &mut Context, host: &mut dyn JobHost, rank: Rank, base: Manifest, mut journal: Journal) {
-        let Seed { manifest, outcomes, polled } = host.take_seed(rank);
-        let is_empty = journal.end() == 0 && journal.tip().polled == 0;
-        let untold = is_empty && journal.record(self.streams.stamp, &outcomes, polled);
-        self.start(context, host, rank, None, Handover { number: 0, base, manifest, journal });
-        if let Some(tenant) = self.tenants.get_mut(&rank).filter(|_| untold) {
-            tenant.retell_journal(context, &mut self.gate);
         }
     }
 

@@ -7,6 +7,7 @@
 mod inbound;
 mod outbound;
 mod replay_check;
+mod trimming;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -239,13 +240,6 @@ impl Streams {
         }
     }
 
-    /// Lets the sender trim all that has been read. Only a global rollback can do without that.
-    pub fn release_consumed(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
-        if self.inbound.get(&stream).is_some_and(|inbound| inbound.open) && is_between_ranks(stream) {
-            self.announce_saved(context, &[], &[(stream, tapes.consumed(stream, REPORT_EVERY))]);
-        }
-    }
-
     /// Passes a frame through the fence, and acts on it.
     pub fn handle(
         &mut self,
@@ -407,23 +401,6 @@ impl Streams {
         }
     }
 
-    /// What a snapshot that has `sent` this much still owes, counting on `generation` if given. Those stretches are
-    /// kept until [`Streams::unpin`].
-    pub fn pin_owed(
-        &mut self,
-        sent: &[(Stream, Offset)],
-        generation: Option<Generation>,
-    ) -> Vec<(Stream, Range<Offset>)> {
-        let owed = |&(stream, end): &(Stream, Offset)| {
-            let out = self.outbound.get_mut(&stream).expect("a log is reported before a snapshot that has it");
-            let covered = out.cover.filter(|(of, _)| Some(*of) == generation).map_or(0, |(_, offset)| offset);
-            let start = out.start.max(out.saved).max(covered).min(end);
-            out.pinned.get_or_insert(start);
-            (stream, start..end)
-        };
-        sent.iter().map(owed).collect()
-    }
-
     pub fn log_ends(&self, tapes: &mut dyn Tapes, rank: Rank) -> Vec<(Stream, Offset)> {
         let open = self.outbound.range(sent_by(rank)).filter(|(_, out)| out.open);
         open.map(|(stream, _)| (*stream, tapes.log_end(*stream))).collect()
@@ -436,34 +413,5 @@ impl Streams {
     /// How much the ranks here have written, from their start.
     pub fn all_written(&self, tapes: &mut dyn Tapes) -> u64 {
         self.outbound.keys().map(|stream| self.written(tapes, *stream)).sum()
-    }
-
-    pub fn unpin(&mut self, tapes: &mut dyn Tapes, rank: Rank) {
-        for (stream, out) in self.outbound.range_mut(sent_by(rank)) {
-            out.pinned = None;
-            out.trim(tapes, *stream);
-        }
-    }
-
-    /// Tells senders how much of their logs a snapshot will cover if its generation is committed.
-    pub fn announce_cover(&mut self, context: &mut Context, received: &[(Stream, Offset)], generation: Generation) {
-        for &(stream, offset) in received {
-            if let Some(inbound) = self.inbound.get(&stream) {
-                inbound.end.send_back(context, stream, StreamFrame::Cover { generation, offset });
-            }
-        }
-    }
-
-    /// Tells senders that they can trim, and nothing else ever does.
-    pub fn announce_saved(&mut self, context: &mut Context, sent: &[(Stream, Offset)], received: &[(Stream, Offset)]) {
-        for &(stream, offset) in sent {
-            self.outbound(context, stream).replayable = offset;
-        }
-        for &(stream, offset) in received {
-            if let Some(inbound) = self.inbound.get_mut(&stream).filter(|inbound| inbound.saved < offset) {
-                inbound.saved = offset;
-                inbound.end.send_back(context, stream, StreamFrame::Saved(offset));
-            }
-        }
     }
 }

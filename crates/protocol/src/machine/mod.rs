@@ -1,30 +1,25 @@
 //! The protocol of one agent.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod membership;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::annals::Annals;
 use crate::context::Context;
-use crate::detector::{Detector, overlay};
+use crate::detector::Detector;
 use crate::event::{Event, RankEvent};
-use crate::frame::{Frame, JobFrame, Packet};
+use crate::frame::{Frame, Packet};
 use crate::herald::Herald;
-use crate::host::{Host, JobHost, Network, Record, Report};
+use crate::host::{Host, JobHost, Record, Report};
 use crate::ids::*;
 use crate::keep::Keep;
 use crate::lineage::{Kinship, Lineage};
 use crate::manifest::{Holding, Parcel};
 use crate::marks::mark;
-use crate::node::{Node, RECOUNT};
-use crate::pool::{Change, Decree, JobDecree, MachineSpec, Pool};
+use crate::node::Node;
+use crate::pool::{Change, Decree, MachineSpec, Pool};
 use crate::share::Share;
-
-/// A job is revived only when no machine has come or gone for this long, so that the best copies are there to choose.
-const REVIVE_AFTER: Millis = 3_000;
-/// A rescue that has neither succeeded nor failed this long after the wait for copies is given up.
-const RESCUE_WITHIN: Millis = 10_000;
-/// A disk that was full is tried again after the first of these, and twice as late each time that it is soon full again.
-const DISK_RETRY: (Millis, Millis) = (2_000, 60_000);
 
 /// Where a machine stands with its pool.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -393,90 +388,5 @@ impl Machine {
             self.fenced.extend(share.ranks().map(fenced));
         }
         self.with_shares(now, host, |share, context, host| share.evict(context, host));
-    }
-
-    fn tend_membership(&mut self, now: Millis, network: &dyn Network) {
-        let me = self.spec.id;
-        let shaken = std::mem::take(&mut self.shaken);
-        let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
-            if self.standing == Standing::Joining {
-                self.node.outbox.proposals.push(Decree::Join(self.spec.clone()));
-            }
-            return;
-        };
-        if shaken {
-            self.overlay = overlay(me, &self.node.pool.members);
-            self.herald.follow_members(&self.node);
-        }
-        let mut needed = BTreeSet::new();
-        for (id, share) in &self.shares {
-            Context::new(&mut self.node, *id, now).into_iter().for_each(|context| share.needs(&context, &mut needed));
-        }
-        needed.retain(|peer| *peer != me && self.node.pool.members.is_live(*peer));
-        self.detector.watch(&self.node, &self.overlay, &needed);
-        self.detector.tick(&mut self.node, network, now);
-
-        let Node { pool, outbox, serving, .. } = &mut self.node;
-        for (id, event) in self.fenced.drain(..) {
-            outbox.frames.push((pool.jobs[&id].launcher.1, Frame::Job(id, JobFrame::Event(event))));
-        }
-        let has_seat = pool.members.seats.contains(&me);
-
-        self.draining |= member.draining;
-        if member.disk_full {
-            let last = self.disk_retry.filter(|(at, _)| now < at + DISK_RETRY.1);
-            let factor = if self.disk_full_since.is_none() { 2 } else { 1 };
-            self.disk_retry = Some((now, last.map_or(DISK_RETRY.0, |(_, wait)| DISK_RETRY.1.min(factor * wait))));
-        }
-        self.disk_full_since = member.disk_full.then(|| self.disk_full_since.unwrap_or(now));
-        // Its records must be current again, since it may have been excused from roll calls.
-        let has_room = self.disk_full_since.zip(self.disk_retry).is_some_and(|(since, (_, wait))| now >= since + wait)
-            && self.shares.values().all(|share| share.keep.can_write());
-        let wishes = [
-            (*serving && has_seat && !member.seated, Decree::Seated(me)),
-            (self.draining && !member.draining, Decree::Drain(me)),
-            (member.draining && !self.voting && pool.is_idle(me), Decree::Left(me)),
-            (has_room, Decree::DiskFull(me, false)),
-        ];
-        outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));
-        self.tend_stranded_jobs(now);
-        self.count_machines(now);
-    }
-
-    /// Lets jobs that were below their minimum resume, once any accusation has had time to come and be judged.
-    fn count_machines(&mut self, now: Millis) {
-        let (before, watching) = (std::mem::take(&mut self.counting_since), self.node.trusts_seat(now));
-        let Node { pool, outbox, undecided_since, .. } = &mut self.node;
-        for (id, job) in pool.running().filter(|(_, job)| pool.members.live.len() >= job.spec.min_machines as usize) {
-            let Some(short_in) = job.short_in.filter(|_| watching) else { continue };
-            let since = before.get(&(id, short_in)).copied().unwrap_or(now);
-            self.counting_since.insert((id, short_in), since);
-            if now >= since + RECOUNT && undecided_since.is_none() {
-                outbox.proposals.push(Decree::Job(id, JobDecree::Counted { short_in }));
-            }
-        }
-    }
-
-    /// Seats keep the time for jobs that wait for copies, since such a job may have no machine of its own left.
-    fn tend_stranded_jobs(&mut self, now: Millis) {
-        // A seat that has stood still, or whose clock has jumped, begins its wait again.
-        let watching = self.node.trusts_seat(now);
-        let Node { pool, outbox, .. } = &mut self.node;
-        if self.membership_changed.1 != pool.members.live.len() {
-            self.membership_changed = (now, pool.members.live.len());
-        }
-        for (id, job) in pool.running() {
-            if !watching || job.stranded.is_empty() || pool.members.live.len() < job.spec.min_machines as usize {
-                self.stranded_since.remove(&id);
-                continue;
-            }
-            let since = *self.stranded_since.entry(id).or_insert(now);
-            let calm = now >= since.max(self.membership_changed.0) + REVIVE_AFTER;
-            let deadline = since + job.spec.wait_for_copies;
-            if calm || now >= deadline {
-                let remedy = job.remedy(&pool.members, now >= deadline, now >= deadline + RESCUE_WITHIN);
-                outbox.proposals.extend(remedy.map(|decree| Decree::Job(id, decree)));
-            }
-        }
     }
 }
