@@ -1,13 +1,34 @@
 # The path of a message when nothing fails
 
-The launch and 8 B inside a machine meet their targets. `fine`, the clock,
-`heavy`, large messages and messages between machines miss theirs. This says what was measured, what helped, and where the
-rest goes.
+The launch and 8 B inside a machine meet their targets, and 1 MiB inside is about at its own. `fine`, the clock, `heavy` and
+messages between machines miss theirs. This says what was measured, what helped, and where the rest goes.
 
 Figures are from a 32-core Xeon virtual machine unless they say EPYC, with each pool machine a set of namespaces on its own
 cores, and TLS between them. Its host is shared, and stock MPICH itself varies by a fifth from one minute to the next.
 
 ## Where it stands
+
+Commit 66c1eff against 1e3dc82, in turn, on nine cores, so **three machines of three ranks** where the benchmark has eight. The other
+cores were overloaded, and the same computation took from 6.5 to 12.7 ms a step. Each ratio is to the run of the rival next to it; those
+of `fine` are of the time in steps, since stock MPICH once took 3 s to start.
+
+| What | Target | Before | After |
+| --- | --- | --- | --- |
+| `fine`, 600 steps, 2 or 3 checkpoints saved | 1.10 | 1.83, 1.53, 1.68 | **1.63, 1.32, 1.33** |
+| The clock around every exchange | 1.03 | 1.11, 0.99, 0.90 | 1.08, 1.21, 1.04 |
+| `heavy`, 12 steps, none saved | 1.05 | 1.11, 1.03, 1.10 | 0.95, 1.19, 1.11 |
+| Inside a machine, 8 B (medians of three, as below) | 1.0 | 0.91 | 0.93 and 1.04 |
+| Inside, 64 KiB | | 1.25 | 0.85 and 1.08 |
+| Inside, 1 MiB | 1.3 | 1.69 (203 us) | 1.43 (168 us) and 1.11 (163 us) |
+| Between machines, 8 B | 1.5 | 1.73 (9.1 us) | 1.91 (10.7 us) |
+| Between, 1 MiB | 1.3 | 2.06 (1032 us) | 1.69 (847 us) |
+
+The first of each pair inside a machine is from 57bc918; in the second, MPICH had a slow turn. Whole runs cannot resolve the clock or `heavy`
+in such noise. A copy of the solver that subtracts each step's longest computation does better: the clock cost 0.6 ms of a 16 ms
+step, twice (**4%**), and what `heavy` spends outside that computation is 117 and 141 ms a step (once 275) against 126 and 130 before and stock's 52,
+of about 680 in all (**1.10**, unchanged). On loopback, 8 B between machines took 7.5 to 13.3 us before and 7.3 to 12.0 after: no change.
+
+### At full size, before those changes
 
 Commit 6813b13, three runs each, in turn. A simulation under `nice` shared some of the cores during the `fine` runs.
 
@@ -65,6 +86,33 @@ medians of 1,000, two runs each. Stock MPICH took 94. Commit b9ff6b9 has the swi
 
 Keeping the core fails because the ranks that wait are an exchange ahead, and wait for the very rank that is kept out.
 
+**The rank on its core goes first** (304b46f). A trace of every turn showed nearly two packets to each peer for each exchange, and
+33 interrupts a step on each machine. The causes were three:
+
+- At the end of a wait a rank called the agent if *anybody* had left word. Now it calls only if its own notes are unread, and first
+  gives the rank on the agent's core 20 us to hand it over.
+- The agent would not doze while other ranks' notes were unread, so it sent those, and then the last rank's. Now it leaves
+  them unless it was *called*.
+- A doze was cut short for the protocol's next timer. A timer within 4 ms made each handover cost 8 us, not 1.5.
+
+A multigrid cycle of `fine` is eight small exchanges and a reduction, and takes stock MPICH 110 to 125 us. Medians of ours, on loopback:
+
+| | 3 x 3 | 2 x 4 |
+| --- | --- | --- |
+| Before | 739, 820, 921 | 510, 545, 558 |
+| **The rank goes first** | 607, 694, 742 | 403, 432, 529 |
+| That, with whole-program link-time optimisation and one codegen unit | 633, 690, 705 | 404, 415, 423 |
+| **With the inboxes' stash and prefetches** (57bc918), against 545, 657, 660 and 304, 459, 475 just then | 614, 619, 623 | 355, 409, 435 |
+
+Link-time optimisation gains a few percent of a cycle at most, and takes the build from 25 s to three minutes, so it stays off. None of these
+made a difference that two to four runs could show, and none was kept:
+
+- holding other ranks' messages for 10 or 25 us while the rank on the agent's core waits;
+- other ranks calling after 120 us, not 30; spinning for 40 ms, not 2; not yielding in the first 100 us;
+- one more look for packets before a doze; leaving a call standing while the agent polls on a spare core.
+
+Reno in place of the host's BBR shortened a cycle by 5 to 8% in two pairs of runs. That choice is the site's, and is left to it.
+
 Earlier steps still hold: the agent polls for 200 us on a core that is idle (8 B between machines fell from 73 to 15 us on
 the EPYC), asks for a short time slice, and binds the ranks of an exactly full machine. None of this applies when ranks
 outnumber cores, as in the main job.
@@ -85,9 +133,27 @@ A MiB of new shared memory cost 730 us to write, against 155 us to rewrite. Thes
 
 - A log above 512 MiB and 48 times the state **orders a checkpoint** (`schedule.rs`), unless the user has set the interval.
   To judge by its page faults, the ping-pong's log then levels off at 2 to 3 GB, not at an eighth of the memory.
-- A rank that has waited 100 us touches the blocks that will be needed next.
+- A rank that waits touches the blocks that will be needed next.
 - Blocks are freed and taken in chains. Singly, taking them was a quarter of a large write.
 - The mapping is marked sequential, or a process that ends spends 0.4 s a GiB on ranking its pages.
+
+Memory that is being reused is still in no cache. So **stretches of 8 KiB or more are written past the caches**, and read with
+prefetches 2 KiB ahead (`shm/src/copying.rs`). Microseconds for one leg of a ping-pong through a ring of 1 or 2 GiB, without MPI:
+
+| Writer, reader | 4 KiB | 16 KiB | 64 KiB | 1 MiB |
+| --- | --- | --- | --- | --- |
+| `memcpy`, `memcpy` | 1.6 | 5.2 | 17 | 173, 201 |
+| Prefetching for writing, `memcpy` | 1.1 | 5.2 | 19 | 191, 217 |
+| Past the caches, `memcpy` | 1.2 | 3.4 | 11 | 143, 138 |
+| **Past the caches, prefetching** | 1.5 | 3.4 | 11 | 112, 122 |
+| The same on huge pages, whose first touch cost 2,700 us a MiB | | | | 93 |
+
+In the library 4 KiB gained nothing, and the median for 1 MiB fell from 220 to 126 us, where MPICH's is 115. Sixteen pieces in place of
+eight, and prefetching twice as far, changed nothing.
+
+Fresh blocks are now taken and backed by the chain, and a rank warms them after a wait of 25 us. A MiB through fresh pages took 900 us, 790
+with the first, and 640 with both. And an inbox's blocks are kept for inboxes (`shm/src/stash.rs`): logs took them as soon as they were
+freed, so the agent wrote every message to pages that it had not mapped.
 
 Once its measure of the disk included spilled logs, the budget test failed on a loaded host, with 394 MiB for 384: a
 checkpoint took 5 s, and a writer over its budget was slowed only to 128 MB/s. At one and a half budgets it now all but
@@ -114,20 +180,22 @@ rank reads on. That is the protocol a second time, inside the ranks and outside 
 
 ## Where the rest goes
 
-- **`fine`:** an exchange through the agent takes about 55 us: 14 for two `sendmsg`, 8 for two reads, 10 to 20 for handing
-  the core to and fro, and the rest spread thinly over the protocol and TLS. A step has 56 of them and takes stock MPICH 12
-  to 15 ms. So this design ends near 1.25, and only the direct path gets below.
-- **`heavy`:** each of a step's 49 exchanges waits for one thread to carry over a megabyte each way, on the core of a rank
-  that has its own halos to pack. By arithmetic that is 6%. The first snapshot costs 0.2 s. A run long enough to save
-  checkpoints was not made; by arithmetic their transfer needs 7% of the cores, which must come from idle time.
-- **1 MiB inside:** two threads that copy through a warm GiB of blocks take 132 us, so the target is within the design's
-  reach. New peaks of the log, and checkpoints that follow each other on the ranks' two cores, are the suspects for the
-  rest. Chains of blocks came after the quiet runs; under load they gave 257 and 261 us against MPICH's 232 and 248.
+- **`fine`:** with two peers, an undisturbed exchange through the agent takes 30 to 50 us: 10 for two `sendmsg`, 5 for two reads, 4 to
+  12 for handing the core to and fro, 6 for the rank's own turn, and the rest spread thinly over the protocol and TLS. The mean is about 70, since
+  each waits for the slowest of the machines. The four large halos of a step add 1 ms. `--protect none` has most of this too (its cycle took
+  511 and 671 us beside 694 and 766), so it is the hop that costs, and not the log or checkpoints, as had been guessed. This design ends near 1.3, and
+  only the direct path gets below.
+- **`heavy`:** each of a step's 49 exchanges waits for one thread to carry up to a megabyte each way, on the core of a rank
+  that has its own halos to pack. That thread works 55 ms a step, evenly over the copies, the cipher and the kernel. The first snapshot
+  costs 0.2 s. A run long enough to save checkpoints was not repeated.
+- **1 MiB inside:** the median message is within the target. Up to a tenth of them take 1 ms, whenever a slow checkpoint lets
+  the log reach a new peak. That grows rarer as a job runs.
+- **The main job:** in a profile of its first seconds, first touches of the log are 2% of the cores' work and the agent 5%, with no
+  function above a fraction of that. These changes left the agent's share as it was, and no goodput was measured for them.
 - **8 B between machines:** 5 us more than Open MPI, in two agents, with no function above a few percent.
-- **1 MiB between machines**, for both agents together: AES 130 us, copies in user space 200, the kernel's copies and page
+- **1 MiB between machines**, for both agents together, before links had their own record layer: AES 130 us, copies in user space 200, the kernel's copies and page
   clearing 200. With TLS in one thread a side, 1.3 times loopback is out of reach.
-- **Collectives** enter each machine once, which is the least that they can. The tree is binary, so a reduction over
-  hundreds of machines crosses the network more times in a row than its brackets demand.
+- **Collectives** enter each machine once, which is the least that they can.
 
 ## Wrong guesses, and what was not tried
 
@@ -135,6 +203,6 @@ rank reads on. That is the protocol a second time, inside the ranks and outside 
 - That the scheduler keeps a woken agent waiting. 99 wake-ups in 100 took under 55 us, and real-time priority gained nothing.
 - That huge pages would cure the first touch. `MADV_COLLAPSE` cost 342 us a MiB once and 1954 us the next time, probably
   since the host had taken those pages back.
-- That a cleverer copy would help. Non-temporal stores gave 119 us for 132, and prefetching made it worse.
-- Link-time optimisation builds, but was never timed, and is off. A record layer of our own would save rustls's two
-  copies at the receiver, about a tenth of the agents' work, and did not seem worth home-made cryptography.
+- That no cleverer copy would help. A first trial gave 119 us for 132, and the second, above, 122 for 201.
+- Not tried: telling the agent all that a `Waitall` lacks, which would save a handover where a rank has two remote neighbours; and
+  giving a log its own blocks back, so that each process maps fewer.
