@@ -264,8 +264,10 @@ which. And it was once given, by hand, an outage for a job that had no minimum o
 | One more mark is too rare for random seeds (0da5c09) | Yes. The mark is new, and a script demands it. |
 | "era 2" for "generation 2" (0fd6285) | Yes. |
 | `promised.c` sums other counts, and on 139 ranks too (e85460e) | Yes: six counts for four, with the same least and greatest. |
+| The checker of rollbacks sees outcomes in rumours too (1bedaa1) | Yes. The old one was wrong: it took seed 569507's job to have no outcomes, and the trace at 77b7b78 shows its wildcard matches. Their only holder came back with an old disk, and a rank had moved half a second before, so the rollback is the documented one, and was announced. That seed passes at 77b7b78 with this change alone. It has not reached the case since 91a1a8d, and no script does. |
+| Four more random faults; a machine that starts over counts as a harmed disk (015352c) | Yes, by reading: it drops its copies, as documented, and only the new faults do this. Two checks are added. |
 
-The other changes to tests up to 76a0a16 add cases, move code or fill in a new field.
+The other changes to tests up to 015352c add cases, move code or fill in a new field.
 
 **The old timing of 85cd755** loses the job in 54 of 60 timings at 76a0a16, and no checker objects. In the one that was traced, three
 of five disks are full and the only other holder is struck off. The host goes on alone, publishes, and is destroyed; the reinstatement
