@@ -183,23 +183,6 @@ impl Job {
                 self.launcher = (Epoch(epoch.0 + 1), launcher);
                 true
             }
-            JobDecree::Testify { lost, witness, ref testimony, ref rumours } => {
-                if let Some(inquest) = self.inquests.get_mut(&lost) {
-                    inquest.hear(witness, testimony);
-                    self.hear_rumours(rumours);
-                }
-                false
-            }
-            JobDecree::Deposit { holder, ref deposits } => {
-                self.deposits.offer(holder, deposits);
-                false
-            }
-            JobDecree::Canvassed { muster, ref rumours } => {
-                if self.canvass_from.take_if(|from| *from <= muster).is_some() {
-                    self.hear_rumours(rumours);
-                }
-                false
-            }
             JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, view),
             JobDecree::Moved { ref ranks, to } if members.is_live(to) => {
                 let arrive = |post: &mut Post| post.renew(Place::On(to), Origin::Move, view);
@@ -218,13 +201,6 @@ impl Job {
                 // It has not run there, so its holders are as current as they were.
                 post.map(|post| post.renew(Place::Waiting, origin(post), post.current_since)).is_some() || new
             }
-            JobDecree::Commit { generation, layout, image_bytes, ref idlest } => {
-                if layout == self.layout && generation > self.generation {
-                    (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
-                    self.idlest.clone_from(idlest);
-                }
-                false
-            }
             JobDecree::Rescue { layout } if layout == self.layout && self.revival.is_none() => {
                 self.rescue.get_or_insert_with(|| Rescue::new(view, self.roster.clone()));
                 true
@@ -233,25 +209,6 @@ impl Job {
                 self.begin_revival(view);
                 true
             }
-            JobDecree::Inventory { revival, witness, ref claims, ref account } => {
-                self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));
-                self.rescue.iter_mut().for_each(|current| current.hear(revival, witness, claims, account));
-                self.hear_rumours(&account.rumours);
-                false
-            }
-            JobDecree::Recollect { revival, from, ref piece, untold } => {
-                let current = self.rescue.iter_mut().filter(|rescue| rescue.inventories.began == revival);
-                current.for_each(|rescue| rescue.recollection.enter(from, piece, untold));
-                false
-            }
-            JobDecree::Counted { short_in } => {
-                self.short_in = self.short_in.filter(|view| *view != short_in);
-                false
-            }
-            JobDecree::Relied(stamp) => {
-                self.relied_on = self.relied_on.max(stamp);
-                false
-            }
             JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {
                 let ranks = name_ranks(&self.stranded);
                 self.end(Ending::failure(format!(
@@ -259,15 +216,58 @@ impl Job {
                 )));
                 true
             }
-            JobDecree::Switch { switches } if switches == self.switches => {
-                self.switches += 1;
-                false
-            }
             JobDecree::End(ref ending) => {
                 self.end(ending.clone());
                 true
             }
-            _ => false,
+            _ => {
+                self.take_note(decree);
+                false
+            }
+        }
+    }
+
+    /// Applies a decree that leaves the layout as it is.
+    fn take_note(&mut self, decree: &JobDecree) {
+        match *decree {
+            JobDecree::Testify { lost, witness, ref testimony, ref rumours } => {
+                if let Some(inquest) = self.inquests.get_mut(&lost) {
+                    inquest.hear(witness, testimony);
+                    self.hear_rumours(rumours);
+                }
+            }
+            JobDecree::Deposit { holder, ref deposits } => {
+                self.deposits.offer(holder, deposits);
+            }
+            JobDecree::Canvassed { muster, ref rumours } if self.canvass_from.is_some_and(|from| from <= muster) => {
+                self.canvass_from = None;
+                self.hear_rumours(rumours);
+            }
+            JobDecree::Commit { generation, layout, image_bytes, ref idlest }
+                if layout == self.layout && generation > self.generation =>
+            {
+                (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
+                self.idlest.clone_from(idlest);
+            }
+            JobDecree::Inventory { revival, witness, ref claims, ref account } => {
+                self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));
+                self.rescue.iter_mut().for_each(|current| current.hear(revival, witness, claims, account));
+                self.hear_rumours(&account.rumours);
+            }
+            JobDecree::Recollect { revival, from, ref piece, untold } => {
+                let current = self.rescue.iter_mut().filter(|rescue| rescue.inventories.began == revival);
+                current.for_each(|rescue| rescue.recollection.enter(from, piece, untold));
+            }
+            JobDecree::Counted { short_in } => {
+                self.short_in = self.short_in.filter(|view| *view != short_in);
+            }
+            JobDecree::Relied(stamp) => {
+                self.relied_on = self.relied_on.max(stamp);
+            }
+            JobDecree::Switch { switches } if switches == self.switches => {
+                self.switches += 1;
+            }
+            _ => {}
         }
     }
 
