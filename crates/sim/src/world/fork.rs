@@ -62,12 +62,16 @@ impl World<'_> {
 
     /// The first so many `seats` of these sites share a ledger from now on.
     fn banish(&mut self, sites: Vec<SiteId>, seats: usize, rebuild_at: Option<Millis>, lasting: Millis) {
+        // The links among them are not cut, and so lose nothing.
+        let ids: Vec<_> = sites.iter().map(|site| self.node(*site).id).collect();
+        let in_flight: Vec<_> = ids.iter().map(|id| self.take_in_flight(&ids, *id)).collect();
         let mut exiles = Vec::new();
-        for (turn, site) in sites.into_iter().enumerate() {
+        for ((turn, site), packets) in sites.into_iter().enumerate().zip(in_flight) {
             let Some(Node { id, role: Role::Agent(mut machine), mut body, .. }) = self.sites[site].node.take() else {
                 unreachable!("only agents have been chosen")
             };
             machine.handle_serving(turn < seats, self.clock(site));
+            packets.into_iter().for_each(|(from, packet)| machine.handle_packet(from, packet, self.clock(site)));
             body.folds = Default::default();
             exiles.push(Exile { site, machine, body, has_seat: turn < seats });
             let place = &mut self.sites[site];

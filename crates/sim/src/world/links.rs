@@ -124,6 +124,16 @@ impl World<'_> {
         }
     }
 
+    /// Takes all that is on its way to `to` from `senders`.
+    pub(super) fn take_in_flight(&mut self, senders: &[MachineId], to: MachineId) -> Vec<(MachineId, Packet)> {
+        let mut packets = Vec::new();
+        for &from in senders {
+            let queue = self.links.links.get_mut(&(from, to)).map(|link| std::mem::take(&mut link.queue));
+            packets.extend(queue.into_iter().flatten().map(|(_, packet)| (from, packet)));
+        }
+        packets
+    }
+
     /// An id is no more. Some of what it had sent is on the wire already.
     pub(super) fn sever(&mut self, id: MachineId) {
         for (_, link) in self.links.links.iter_mut().filter(|((from, _), _)| *from == id) {
