@@ -85,6 +85,18 @@ took 0.6 to 1.7 s where it takes 0.5 s.
 Ranks left about four a step, so the time follows the step and the number of ranks more than the bytes. A system test
 drains the same state in two ranks, and insists on 10 s.
 
+## A fresh machine, and two cores
+
+At 1e3dc82, in a minimal Debian 12 root with only git, make and Rust 1.95, `make demo` and `make test` installed all else
+that they needed. The demo took 301 s with its build, on twelve busy cores. The tests need user namespaces, which the
+kernel refuses inside a `chroot`, so enter such a root with `pivot_root`.
+
+On two cores there is one lane, and `make test` takes over 70 minutes after compiling. One test had failed by then, with
+ten to go: the drain of 256 MB took 12.1 s, where 10 s are allowed. The ranks had moved after 2.1 s, the machine's copies
+were replaced after 9.2 s, and its agent then idled for 2.9 s before it learnt that it had left. Both later parts have
+since been shortened in the system, and the test is unchanged. At 76a0a16 that drain took 6.3, 5.5 and 9.2 s on two cores
+that other work shared, so its margin there is thin.
+
 ## Fuzzing
 
 `make fuzz`, ten minutes each on one core of a busy host. None crashed.
