@@ -32,6 +32,11 @@ loss. At one loss in 90 s it is 0.76.
 
     holdfast plan --machines 256 --ranks-a-core 16 --state 313M --halo-rate 9M
 
+**Calibrated again** after transfers became hasty (`idle-time.md`), on two short runs of 64 machines, and written down before any
+run on more: goodput **0.78** on 256 machines (charged 0.76), with 8.6 s lost to each loss.
+
+    holdfast plan --machines 256 --ranks-a-core 16 --state 313M --halo-rate 9M --dear-network
+
 ## 2,000 machines, each with 20 GB and 200 MB/s of halos; a loss every 70 s; a rank a core
 
     holdfast plan --machines 2000 --cores 64 --state 19073M --halo-rate 191M --network 25 --notice 30s

@@ -1,22 +1,50 @@
 //! A model of a job under churn. journal/projection.md has its calibration, and what it leaves out.
 //!
-//! Times are in seconds and sizes in bytes. The rates are a core's, measured on 21 one-core machines with TLS.
+//! Times are in seconds and sizes in bytes.
 
-/// A checkpoint takes from the job as long as one pass over the state at this rate.
-const CHECKPOINT_RATE: f64 = 31.2e6;
-/// It is saved this many times as long after its snapshot.
-const SAVING_FACTOR: f64 = 1.48;
+/// What was measured on one kind of machine, with TLS. The rates are a core's.
+#[derive(Clone, Copy)]
+pub struct Calibration {
+    /// A checkpoint takes from the job as long as one pass over the state at this rate.
+    checkpoint_rate: f64,
+    /// It is saved this many times as long after its snapshot.
+    saving_factor: f64,
+    /// A holder serves a restore at this rate.
+    serving_rate: f64,
+    /// A machine takes in the ranks that move to it at this rate.
+    moving_rate: f64,
+    /// Moving guests home and repairing copies take from the job as long as one pass at this rate.
+    aftermath_rate: f64,
+    /// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
+    spread_efficiency: f64,
+    /// The pace of a job that only logs, against that of an unprotected one.
+    logged_pace: f64,
+}
+
+impl Calibration {
+    /// 24 one-core machines on one host, whose network costs little more than a copy.
+    pub const CHEAP_NETWORK: Calibration = Calibration {
+        checkpoint_rate: 126e6,
+        saving_factor: 5.4,
+        serving_rate: 683e6,
+        moving_rate: 47e6,
+        aftermath_rate: 656e6,
+        spread_efficiency: 1.0,
+        logged_pace: 0.98,
+    };
+    /// 64 one-core machines whose network is a tunnel, which costs a core 4 ms a MB at each end.
+    pub const DEAR_NETWORK: Calibration = Calibration {
+        checkpoint_rate: 28.5e6,
+        saving_factor: 1.05,
+        serving_rate: 182e6,
+        moving_rate: 47e6,
+        aftermath_rate: 219e6,
+        spread_efficiency: 0.83,
+        logged_pace: 0.95,
+    };
+}
+
 const DETECTION: f64 = 0.45;
-/// A holder serves a restore at this rate.
-const SERVING_RATE: f64 = 137e6;
-/// A machine takes in the ranks that move to it at this rate.
-const MOVING_RATE: f64 = 47e6;
-/// Moving guests home and repairing copies take from the job as long as one pass at this rate.
-const AFTERMATH_RATE: f64 = 76e6;
-/// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
-const SPREAD_EFFICIENCY: f64 = 0.6;
-/// The pace of a job that only logs, against that of an unprotected one.
-const LOGGED_PACE: f64 = 0.95;
 const HOLDERS: f64 = 2.0;
 /// The share of the time for which there should be a spare.
 const SPARE_CONFIDENCE: f64 = 0.99;
@@ -24,6 +52,7 @@ const SPARE_CONFIDENCE: f64 = 0.99;
 /// A job and its pool. State, halos and network are those of one machine.
 #[derive(Clone, Copy)]
 pub struct Setting {
+    pub calibration: Calibration,
     pub machines: f64,
     pub cores: f64,
     pub ranks_a_core: f64,
@@ -40,28 +69,29 @@ pub struct Setting {
 
 impl Setting {
     pub fn checkpoint_cost(&self) -> f64 {
-        self.state / (self.cores * CHECKPOINT_RATE)
+        self.state / (self.cores * self.calibration.checkpoint_rate)
     }
 
     /// From a snapshot until it is saved. The copies get what the halos leave of the network.
     pub fn saving_time(&self) -> f64 {
-        (SAVING_FACTOR * self.checkpoint_cost()).max(HOLDERS * self.state / (self.network_rate - self.halo_rate))
+        (self.calibration.saving_factor * self.checkpoint_cost())
+            .max(HOLDERS * self.state / (self.network_rate - self.halo_rate))
     }
 
     /// Ranks that own their cores have nothing to gain from more machines, and replay no faster than they ran.
     pub fn replay_speed(&self) -> f64 {
-        let spread = SPREAD_EFFICIENCY * self.ranks_a_core.min(self.machines);
+        let spread = self.calibration.spread_efficiency * self.ranks_a_core.min(self.machines);
         spread.min(self.network_rate / self.halo_rate).max(1.0)
     }
 
     /// Ranks that share cores go to many machines, the rest to one spare.
     fn restore_time(&self) -> f64 {
         let links = if self.ranks_a_core > 1.0 { HOLDERS } else { 1.0 };
-        self.state / (HOLDERS * self.cores * SERVING_RATE).min(links * self.network_rate)
+        self.state / (HOLDERS * self.cores * self.calibration.serving_rate).min(links * self.network_rate)
     }
 
     pub fn drain_time(&self) -> f64 {
-        self.state / (self.cores * MOVING_RATE).min(self.network_rate)
+        self.state / (self.cores * self.calibration.moving_rate).min(self.network_rate)
     }
 
     /// Silent losses a second. A notice that is too short to empty a machine is as good as none.
@@ -70,7 +100,7 @@ impl Setting {
     }
 
     fn aftermath(&self) -> f64 {
-        self.state / (self.cores * AFTERMATH_RATE)
+        self.state / (self.cores * self.calibration.aftermath_rate)
     }
 
     /// The share of the time that drains leave to the job.
@@ -88,7 +118,8 @@ impl Setting {
 
     /// Losses come at Poisson times and their recoveries overlap, so none is under way with chance `exp(-stall * rate)`.
     pub fn goodput(&self, interval: f64) -> f64 {
-        let undisturbed = LOGGED_PACE * (1.0 - self.checkpoint_cost() / interval).max(0.0) * self.undrained();
+        let undisturbed =
+            self.calibration.logged_pace * (1.0 - self.checkpoint_cost() / interval).max(0.0) * self.undrained();
         let implied = |goodput| undisturbed * (-self.stall(interval, goodput) * self.silent_rate()).exp();
         let halve = |(low, high): (f64, f64), _| match (low + high) / 2.0 {
             middle if implied(middle) > middle => (middle, high),
@@ -141,7 +172,8 @@ mod tests {
     use super::*;
 
     const CALIBRATION: Setting = Setting {
-        machines: 21.0,
+        calibration: Calibration::DEAR_NETWORK,
+        machines: 64.0,
         cores: 1.0,
         ranks_a_core: 16.0,
         state: 16.0 * 20.5e6,
@@ -157,7 +189,7 @@ mod tests {
     fn the_model_gives_back_what_it_was_calibrated_on() {
         let it = CALIBRATION;
         let modelled = [it.checkpoint_cost(), it.saving_time(), it.restore_time(), it.replay_speed(), it.aftermath()];
-        for (modelled, measured) in modelled.into_iter().zip([10.5, 15.5, 1.2, 9.6, 4.3]) {
+        for (modelled, measured) in modelled.into_iter().zip([11.5, 12.1, 0.9, 13.3, 1.5]) {
             assert!((modelled / measured - 1.0).abs() < 0.01, "{modelled} for {measured}");
         }
     }
@@ -170,10 +202,11 @@ mod tests {
     #[test]
     fn rare_losses_give_youngs_interval() {
         let calm = Setting { loss_gap: 1e6, ..CALIBRATION };
-        for (goodput, speed) in
-            [(Setting::goodput as fn(&Setting, f64) -> f64, 9.6 / LOGGED_PACE), (Setting::coordinated_goodput, 1.0)]
-        {
-            let young = f64::sqrt(2.0 * 10.5 * 1e6 * speed);
+        for (goodput, speed) in [
+            (Setting::goodput as fn(&Setting, f64) -> f64, 13.3 / calm.calibration.logged_pace),
+            (Setting::coordinated_goodput, 1.0),
+        ] {
+            let young = f64::sqrt(2.0 * 11.5 * 1e6 * speed);
             assert!((calm.best_interval(goodput) / young - 1.0).abs() < 0.02);
         }
     }
@@ -187,6 +220,6 @@ mod tests {
     #[test]
     fn spares_and_bursts_follow_their_distributions() {
         assert_eq!(CALIBRATION.spares(), 7);
-        assert_eq!([2.0, 21.0].map(|burst| CALIBRATION.burst_risk(burst)), [0.0, 1.0]);
+        assert_eq!([2.0, 64.0].map(|burst| CALIBRATION.burst_risk(burst)), [0.0, 1.0]);
     }
 }

@@ -4,12 +4,12 @@ use anyhow::{Result, ensure};
 use clap::value_parser;
 
 use crate::console::{print, table};
-use crate::forecast::Setting;
+use crate::forecast::{Calibration, Setting};
 use crate::units::{parse_duration, parse_size, seconds};
 
 /// Predict a job's goodput, and what it needs, before running it
 ///
-/// This is a model, calibrated on 21 one-core machines. For anything much larger it is a projection.
+/// This is a model, calibrated on up to 64 one-core machines. For anything much larger it is a projection.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  holdfast plan --machines 256 --ranks-a-core 16 --state 313M --halo-rate 9M")]
 pub struct Plan {
@@ -31,6 +31,9 @@ pub struct Plan {
     /// A machine's network, in Gbit/s
     #[arg(long, value_name = "GBIT", default_value_t = 10.0)]
     network: f64,
+    /// The network takes much processor time, as a tunnel in user space does
+    #[arg(long)]
+    dear_network: bool,
     /// The mean time between losses, in the whole pool
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "70s")]
     loss_gap: Duration,
@@ -54,6 +57,7 @@ pub struct Plan {
 impl Plan {
     pub fn run(self) -> Result<()> {
         let setting = Setting {
+            calibration: if self.dear_network { Calibration::DEAR_NETWORK } else { Calibration::CHEAP_NETWORK },
             machines: self.machines.into(),
             cores: self.cores.into(),
             ranks_a_core: self.ranks_a_core.into(),
