@@ -123,11 +123,10 @@ impl Members {
         self.seats.retain(|seat| self.live.contains_key(seat));
         let staying = |seats: &[MachineId]| seats.iter().filter(|seat| !self.live[seat].draining).count();
         while staying(&self.seats) < SEATS {
-            let in_zone = |zone| self.seats.iter().filter(|seat| &self.live[seat].spec.zone == zone).count();
-            let free = self.live.values().filter(|member| !member.draining && !self.seats.contains(&member.spec.id));
-            let Some(chosen) = free.min_by_key(|member| (in_zone(&member.spec.zone), member.order())) else { break };
-            self.seats.push(chosen.spec.id);
+            let Some(chosen) = self.next_for_a_seat() else { break };
+            self.seats.push(chosen);
         }
+        self.spread_seats();
         // Without a seat nobody could join. Those who gave theirs up to drain may well still have their votes.
         if self.seats.is_empty() {
             mark("only draining machines are left to take the seats");
@@ -138,5 +137,53 @@ impl Members {
         if self.seats.iter().any(|seat| self.live[seat].seated && !self.live[seat].draining) {
             self.seats.retain(|seat| !self.live[seat].draining);
         }
+    }
+
+    fn seats_in_zone_of(&self, machine: MachineId) -> usize {
+        self.seats.iter().filter(|seat| self.live[seat].spec.zone == self.live[&machine].spec.zone).count()
+    }
+
+    fn next_for_a_seat(&self) -> Option<MachineId> {
+        let free = self.live.values().filter(|member| !member.draining && !self.seats.contains(&member.spec.id));
+        free.min_by_key(|member| (self.seats_in_zone_of(member.spec.id), member.order())).map(|member| member.spec.id)
+    }
+
+    /// The first to join may have given one zone a majority. Its seats then go to other zones, one at a time and only
+    /// while all have their votes.
+    fn spread_seats(&mut self) {
+        let Some(&giver) = self.seats.iter().max_by_key(|seat| self.seats_in_zone_of(**seat)) else { return };
+        let is_steady = self.seats.iter().all(|seat| self.live[seat].seated && !self.live[seat].draining);
+        if !is_steady || self.live[&giver].spec.zone.is_none() {
+            return;
+        }
+        let is_better = |taker: &MachineId| self.seats_in_zone_of(*taker) + 2 <= self.seats_in_zone_of(giver);
+        if let Some(taker) = self.next_for_a_seat().filter(is_better) {
+            mark("a seat goes to another zone");
+            self.bequeath_seat(giver, taker);
+            self.live.entry(giver).and_modify(|member| member.seated = false);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::ids::*;
+    use crate::pool::{Decree, MachineSpec, Pool};
+
+    #[test]
+    fn no_zone_keeps_a_majority_of_the_seats_for_having_joined_first() {
+        let mut pool = Pool::default();
+        for number in 0..9 {
+            let (id, name, zone) = (MachineId(number + 1), format!("m{number}"), Some(format!("z{}", number / 5)));
+            let zone = if number == 8 { Some("z2".into()) } else { zone };
+            let spec = MachineSpec { id, disk: DiskId(id.0), address: name.clone(), name, zone, ..Default::default() };
+            pool.apply(&Decree::Join(spec.into()));
+        }
+        while let Some(&seat) = pool.members.seats.iter().find(|seat| !pool.members.live[seat].seated) {
+            pool.apply(&Decree::Seated(seat));
+        }
+        let members = &pool.members;
+        assert_eq!(members.seats.iter().map(|seat| members.seats_in_zone_of(*seat)).max(), Some(2));
+        assert_eq!(members.live.values().filter(|member| member.seated).count(), 5);
     }
 }

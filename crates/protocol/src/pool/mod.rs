@@ -104,7 +104,11 @@ impl Pool {
                 self.members.seat_only(founder.id);
             }
             Decree::Join(spec) if self.members.spec(spec.id).is_none() => self.admit(spec, &mut changes),
-            Decree::Seated(machine) => self.update(*machine, |member| member.seated = true),
+            Decree::Seated(machine) => {
+                // It may have had to give the seat to another zone since.
+                let has_seat = self.members.seats.contains(machine);
+                self.update(*machine, |member| member.seated |= has_seat || member.draining)
+            }
             Decree::Drain(machine) => self.update(*machine, |member| member.draining = true),
             Decree::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = *full),
             Decree::Lost(machine) if self.members.is_live(*machine) => self.remove(*machine, true, &mut changes),
