@@ -1,6 +1,6 @@
 //! One agent's seat in the pool's own etcd, from invitation to wiping.
 //!
-//! etcd cannot tell an old disk from a current one, so data is never trusted while a majority lives without it:
+//! etcd cannot tell an old disk from a current one, so an earlier agent's data is never trusted while a majority lives without it:
 //! the seat is wiped and enters again as a learner. Nor is it ever wiped before such a majority has been seen.
 
 mod address;
@@ -35,6 +35,9 @@ const BUSY_PAUSE: Duration = Duration::from_millis(25);
 const WAITING_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Between looks while all is as the roster says. A new roster ends the pause.
 const IDLE_PAUSE: Duration = Duration::from_secs(3);
+/// An etcd that fails under a living agent has a current disk, which may merely be full. Wiping that would leave the pool a
+/// vote short just when others fail too, so it is restarted for this long first.
+const MENDS_WITHIN: Duration = Duration::from_secs(10);
 const EXIT_POLL: Duration = Duration::from_millis(200);
 
 struct Keeper<'a> {
@@ -123,7 +126,9 @@ impl Keeper<'_> {
     async fn hold(&self, mut boot: Boot) {
         let dir = &self.settings.dir;
         let (log, mut tempo) = (self.settings.log(), Tempo::Brisk);
+        let mut failing_since = None;
         loop {
+            let began = Instant::now();
             let exit = match Etcd::start(&self.settings, &self.credentials, &boot, tempo) {
                 Ok(etcd) => tokio::select! {
                     exit = self.run(etcd) => exit,
@@ -138,8 +143,12 @@ impl Keeper<'_> {
             self.worker.set_serving(false);
             let Exit::Failed(why) = exit else { break };
             self.worker.trouble(format!("etcd stopped ({why}); see {}", log.display()));
+            if began.elapsed() > MENDS_WITHIN {
+                failing_since = None;
+            }
             if has_data(dir) {
-                if self.survey_others().await.is_some() {
+                let is_hopeless = failing_since.get_or_insert_with(Instant::now).elapsed() > MENDS_WITHIN;
+                if is_hopeless && self.survey_others().await.is_some() {
                     break;
                 }
                 boot = Boot::Restart;
