@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::parts::{COPIES, Parts, Ties, runs, shift};
+use super::parts::{COPIES, Part, Parts, Ties, runs, shift};
 use super::{Holder, Job, Member, Members, Origin, Place, Post};
 use crate::ids::*;
+use crate::marks::mark;
 
 /// How many strangers are looked at for one from another zone.
 const SHORTLIST: usize = 64;
@@ -19,6 +20,8 @@ const SHORTLIST_WITHOUT_ZONES: usize = 8;
 struct Copysets<'a> {
     members: &'a Members,
     parts: &'a Parts,
+    /// Not all machines that can hold are in one zone.
+    has_zones: bool,
     /// Where they differ from what `parts` has.
     ties: BTreeMap<MachineId, Ties>,
     /// Those that can hold, by number of partners. Machines with ranks come before spares, which are kept free to
@@ -94,7 +97,43 @@ impl Copysets<'_> {
     }
 
     fn kept(&self, post: &Post) -> Vec<MachineId> {
-        post.kept_holders(|holder| self.can_hold(holder))
+        let mut kept = post.kept_holders(|holder| self.can_hold(holder));
+        if self.has_zones && post.abode().is_some_and(|home| self.is_confined(home, &kept)) {
+            kept.truncate(COPIES - 1);
+        }
+        kept
+    }
+
+    /// Whether the loss of one zone would take them all.
+    fn is_confined(&self, home: MachineId, holders: &[MachineId]) -> bool {
+        holders.iter().all(|holder| self.in_same_zone(*holder, home))
+    }
+
+    /// The ranks whose holders were chosen while no other zone could hold, or whose home has since come to be in theirs.
+    fn confined(&self, job: &Job) -> Vec<Rank> {
+        let is_suspect = |(home, part): &(MachineId, &Part)| {
+            part.ties.partners().filter(|partner| self.in_same_zone(*partner, *home)).count() >= COPIES
+        };
+        let suspects = self.has_zones.then(|| self.parts.iter().filter(is_suspect)).into_iter().flatten();
+        let is_confined = |rank: &Rank| {
+            let post = &job.posts[rank.0 as usize];
+            self.kept(post).len() < post.kept_holders(|_| true).len()
+        };
+        suspects.flat_map(|(_, part)| part.residents.iter().copied()).filter(is_confined).collect()
+    }
+
+    /// A copy in another zone is worth waiting for, so a holder there stays while its disk is full and none can replace it.
+    fn keep_outsider(&self, post: &Post, home: MachineId, chosen: &mut Vec<MachineId>) {
+        let is_outsider = |holder: &&Holder| {
+            let member = &self.members.live[&holder.machine];
+            member.disk_full && !member.draining && !self.in_same_zone(holder.machine, home)
+        };
+        let outsider = post.live_holders(self.members).filter(is_outsider).min_by_key(|holder| !holder.ready);
+        if let Some(outsider) = outsider.filter(|_| self.is_confined(home, chosen)) {
+            mark("a full disk stays a holder for its zone's sake");
+            chosen.truncate(COPIES - 1);
+            chosen.push(outsider.machine);
+        }
     }
 
     /// Nothing is saved in so small a pool, but a local copy still lets logs be trimmed. If there is no room for that
@@ -129,7 +168,8 @@ impl Copysets<'_> {
             let ties = self.ties(machine);
             let full = ties.held + ranks > self.share(machine, home);
             let new_partners = set().filter(|other| ties.partners().all(|partner| partner != **other));
-            (!has_copy, same_zone, full, new_partners.count(), ties.held, self.key(machine))
+            let confines = chosen.len() == COPIES - 1 && same_zone == COPIES;
+            (confines, !has_copy, same_zone, full, new_partners.count(), ties.held, self.key(machine))
         };
         candidates.filter(suits).min_by_key(preference)
     }
@@ -145,6 +185,7 @@ impl Copysets<'_> {
             self.hold(holder, ranks.len() as i32);
             self.link(home, &chosen, 1);
         }
+        self.keep_outsider(post, home, &mut chosen);
         Choice { ranks, home, holders: chosen }
     }
 
@@ -196,8 +237,11 @@ impl Job {
 
     /// Reads only the posts that lack a holder.
     fn choices(&self, members: &Members) -> Vec<Choice> {
-        let (parts, forsaken) = (self.posts.parts(), self.forsaken(members));
-        let mut sets = Copysets { members, parts, ties: BTreeMap::new(), by_partners: BTreeSet::new() };
+        let (parts, mut forsaken) = (self.posts.parts(), self.forsaken(members));
+        let mut zones = members.live.values().filter(|member| can_hold(member)).map(|member| &member.spec.zone);
+        let has_zones = zones.next().is_some_and(|first| zones.any(|zone| zone != first));
+        let mut sets = Copysets { members, parts, has_zones, ties: BTreeMap::new(), by_partners: BTreeSet::new() };
+        forsaken.extend(sets.confined(self));
         let with_post = |rank: &Rank| (*rank, &self.posts[rank.0 as usize]);
         let mut needy = runs(forsaken.union(&parts.ill_held).map(with_post));
         needy.retain(|(_, post)| post.needs_holders(&sets.kept(post)));
@@ -243,6 +287,30 @@ mod tests {
 
     use super::*;
     use crate::pool::{Decree, JobSpec, MachineSpec, Pool};
+
+    fn join(pool: &mut Pool, number: u64, zone: &str) {
+        let (id, disk, name, zone) = (MachineId(number), DiskId(number), format!("m{number}"), Some(zone.into()));
+        let hardware = MachineSpec { slots: 1, cores: 1, memory: 1 << 30, zone, ..MachineSpec::default() };
+        pool.apply(&Decree::Join(Arc::new(MachineSpec { id, disk, address: name.clone(), name, ..hardware })));
+    }
+
+    /// Machines 1 to 3 are in zone a.
+    fn every_rank_is_to_be_held_outside_zone_a(pool: &Pool) -> bool {
+        pool.jobs[&JobId(1)].posts.iter().all(|post| post.wanted_holders().any(|holder| holder.0 > 3))
+    }
+
+    #[test]
+    fn a_copy_leaves_its_zone_as_soon_as_there_is_another_and_stays_there_through_full_disks() {
+        let mut pool = Pool::default();
+        (1..=3).for_each(|number| join(&mut pool, number, "a"));
+        pool.apply(&Decree::Submit(Arc::new(JobSpec { size: 3, ..JobSpec::default() })));
+        join(&mut pool, 4, "b");
+        assert!(every_rank_is_to_be_held_outside_zone_a(&pool));
+        for (number, full) in [(4, true), (1, true), (2, true), (3, true), (1, false), (2, false), (3, false)] {
+            pool.apply(&Decree::DiskFull(MachineId(number), full));
+            assert!(every_rank_is_to_be_held_outside_zone_a(&pool), "after machine {number}");
+        }
+    }
 
     #[test]
     fn every_machine_holds_the_same_share_whether_or_not_triples_come_out_even() {
