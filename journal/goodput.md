@@ -53,7 +53,18 @@ profile showed the benchmark's own memory sampling taking most of one machine's 
 
 ## A loss every 15 s
 
-Commit 812fca2, on an otherwise idle EPYC virtual machine, with replacements after 40 s. The runs are short (150 steps),
+Commit e22ec59, on an otherwise idle EPYC virtual machine, with replacements after 40 s and new seeds. Every output was right, the
+events kept the promises, and there was no false alarm. The target is 0.70.
+
+| Steps; timed | Losses | One in | Stall: median, 95th percentile, worst, s | Goodput | Charged |
+| --- | --- | --- | --- | --- | --- |
+| 400; 40 | 25 | 16 s | 2.6, 4.5, 6.2 | **0.804** | 0.701 |
+| 120; 12 | 7 | 19 s | 2.4, 4.9, 4.9 | 0.755 | 0.648 |
+| 120; 12 | 9 | 14 s | 3.0, 4.5, 4.5 | 0.762 | 0.658 |
+
+The first dozen steps need fewer cycles than the rest, so a time that is scaled from them is about 5% too short.
+
+Earlier: commit 812fca2, on the same kind of machine. The runs are short (150 steps),
 and the unprotected time is scaled from 6 steps. Every output was right, and there was no false alarm.
 
 | Seed | Losses | One in | Stall, median and worst, s | Goodput | Charged |
@@ -64,6 +75,22 @@ and the unprotected time is scaled from 6 steps. Every output was right, and the
 
 The target is 0.70. Only one of these had its full share of losses, and none was long enough for a headline. In the first,
 no checkpoint was due before the losses came, so ranks replayed from their start; the first is now taken within 30 s.
+
+## More state, and a rank a core
+
+One short run each at e22ec59, on that EPYC, with a loss due every 70 s. Both outputs were stock MPICH's. The host has too little disk
+for 24 machines of 1 GB, and too few cores for spares of 8, so the pools are smaller and `heavy` has 2 ranks a machine.
+
+| | Seconds; unprotected | Losses | Stalls, s | Goodput | Charged | Where the time went |
+| --- | --- | --- | --- | --- | --- | --- |
+| `main` with 1 GB a machine, 12 machines, 90 steps | 218.4; 166.3 | 1 | 7.0 | 0.76 | 0.53 | Two generations 22 s, the stall 9, moves 5 |
+| `heavy`, 10 machines of 2 cores, 300 steps | 254.6; 113.8 | 3 | median 9.9, worst 22.9 | 0.45 | 0.33 | Stalls 42 s, nine generations 23, the rest 76 |
+
+The unprotected times are scaled from 4 and 10 steps. Against the full runs of stock MPICH, 201.8 and 128.7 s, the two are 0.92 and 0.51.
+Most of `heavy`'s rest is there under `--protect none` too: with 2 ranks a machine, most halos cross the network, and stock MPICH has none.
+
+    bench/run goodput --machines 12 --spares 6 --solver-options "--grid 4800x1600" --steps 90 --timing-steps 4
+    bench/run goodput --profile heavy --cores-each 2 --machines 10 --spares 5 --steps 300 --timing-steps 10
 
 ## The baseline
 
@@ -179,7 +206,19 @@ snapshot to its commit; messages wait for no outcomes and carry no checksums; an
 their own buffer, unless a newer snapshot has overwritten it. Outcomes still go to the holders in the background, since the
 snapshots do not line up and published output must be repeated.
 
-Three runs of 150 steps at 812fca2, on an otherwise idle EPYC virtual machine, with the unprotected time scaled from 6 steps:
+Under the same losses, in turn, at e85460e on an otherwise idle EPYC virtual machine; 240 steps, with the unprotected time scaled from 12.
+Each `global` run lasted long enough to meet a fourth loss, which was a spare's in the last pair. Every output was right.
+
+| Seed | `global`: seconds, goodput | Stalls, s | Generations | `log`: seconds, goodput | Stalls, s | Generations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8000 | 280.5, 0.674 | 19.3, 25.0 | 8 | 223.5, 0.856 | 1.7 | 2 |
+| 8001 | 262.8, 0.717 | 10.9, 18.7, 10.9 | 9 | 220.0, 0.869 | 2.8, 2.3 | 3 |
+| 8025 | 287.5, 0.648 | 10.7, 10.4, 29.1 | 9 | 215.2, 0.854 | 2.8, 2.5, 2.5 | 3 |
+
+`global` took 1.19 to 1.34 times as long. **It wins on memory:** 1.3 GB a machine against 1.8. Between checkpoints and losses its steps were
+faster in two of the three pairs.
+
+Earlier, three runs of 150 steps at 812fca2, on an otherwise idle EPYC virtual machine, with the unprotected time scaled from 6 steps:
 
 | Seed | Losses | Stalls, median and worst, s | Generations | Goodput |
 | --- | --- | --- | --- | --- |
@@ -247,5 +286,4 @@ its two holders and its machine went 0.3 s after one another's verdicts. Repairs
 
 - A generation is the largest cost, and it goes with the processor time of all transfers together. That has
   [fallen by two fifths](bulk-transfer.md#cutting-a-generations-processor-time); most of the rest is the cipher and the kernel's TCP.
-- Choose guests' hosts by their load, so that a generation during a stall is paid for out of their idle time.
-- On a slow network, [replay without the latency](real-machines.md#why-they-fall-short-the-network).
+- On a slow network, [generations that excuse the guests' hosts, and replay without the latency](idle-time.md#what-is-left-for-a-dear-network).

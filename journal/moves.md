@@ -45,6 +45,9 @@ the last part of a log no longer queues behind the ranks to be unpacked, which t
 At 56cb4ab, on four machines and a spare at a load of 65 to 120, three drains took 7.3, 6.3 and 7.0 s, with stalls of 0.82, 0.51
 and 0.63 s; calm steps wavered by 0.2 to 0.4 s. Before these changes single drains took 11.0 s (at a load of over 500) and 9.2 s.
 
+On an idle EPYC at e22ec59 (`bench/run drain --machines 8 --drains 3`, with a checkpoint every 20 s), the median drain took 6.3 s and the
+worst 6.7 s. The stalls were 0.58 and 0.65 s, so **the target of 0.5 s is just missed.**
+
 ## What is left
 
 Three or four ranks often meet the same lull, and together overrun it on a slow network. Fewer at a time would cost less,

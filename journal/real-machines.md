@@ -8,6 +8,20 @@ The machines were virtual, of one AMD core and 4 GB each. `bench/real-pool` runs
 `ocean --profile main --report-every 1` on 1,024 ranks, with default settings, a loss every 70 s on average, and
 replacements after 180 s. The launcher had a machine of its own. A loss was a blackhole rule, a kill and an erased folder.
 
+Commit c37c3b2, seed 8752, 480 steps: **goodput 0.69** (charged 0.66), which is 896.4 s over 1,291.2 s, with **23 losses, one in
+56 s**, and no false alarm. The unprotected time is scaled from the faster of 40 steps before and 40 after (76.6 and 81.2 s), and early
+steps are the cheaper ones. The output equalled that of an earlier full run of `--protect none`, and the events kept the promises.
+
+| Seconds | Detect | Fence | Restore | Replay | Stall |
+| --- | --- | --- | --- | --- | --- |
+| Median | 0.36 | 0.06 | 1.33 | 4.33 | 6.03 |
+| 95th percentile | 0.56 | 0.16 | 2.03 | 11.12 | 12.88 |
+| Worst | 0.81 | 0.19 | 2.05 | 13.90 | 15.66 |
+
+Twelve generations stopped the job for about 12 s each. They came about every 100 s, where 150 s would be best, probably because logs
+were nearing their budget of 1 GB. [The work on idle time](idle-time.md) took a third off the median stall, and **made no difference to
+goodput that these runs can show**. Before it:
+
 Commit aac6efe, seed 24752, 480 steps: **goodput 0.81** (charged 0.76), which is 827.2 s of a full `--protect none` run
 afterwards over 1,020.7 s. The outputs were equal, the events kept the promises, and there was no false alarm. The draw was
 mild, with **9 losses, one in 113 s**. Against 25 unprotected steps beforehand, scaled up, it is 0.74; but the first steps
@@ -38,7 +52,7 @@ Of the 360 s lost, stalls took 155, twelve generations 95, and moves 44.
 `holdfast plan` had [predicted](projection.md) 0.73 at a loss every 70 s. Given the rates that the two runs actually had, and
 not calibrated again, it says 0.79 and 0.68: errors of 0.02 and under 0.01.
 
-**256 machines were not run.** So many could not be had.
+**256 machines were not run.** So many could not be had, at any of a dozen attempts.
 
 ## Why they fall short: the network
 

@@ -135,6 +135,18 @@ was reached, the rarest in 42 seeds. **Four seeds failed.** None published wrong
 | 507131 | Liveness | In a pool of two, both draining, a rank's sound holder is struck off in favour of one whose disk has been full. Both restart with their disks, and the job is given up. Bug 18 is therefore not wholly fixed. | Fixed: a holder with room stays while it drains, and a full one must write before it replaces another. The script failed under 28 of 40 timings |
 | 589087 | Promise 3 | Under `--protect global`, after a power cut, a holder acknowledges a checkpoint but keeps one of an earlier epoch whose *journal* is further on. It must, since it has dropped the outcomes between the two. | Fixed: a restored rank saves nothing until it has replayed its journal, and a holder refuses a checkpoint whose outcomes it lacks. The checker now demands the very checkpoint. 16 of 400 timings of its script failed before. |
 
+Later runs of the same million, each about two minutes on 70 one-core machines. None of the failures published wrong bytes.
+
+| Commit | Failed | Why |
+| --- | --- | --- |
+| 77b7b78 | 3 | Two late pauses, mended by 91a1a8d. And a checker that did not know of outcomes which had only been rumours (1bedaa1). |
+| 1bedaa1 | 0 | |
+| a08ab31, with four more kinds of fault | 2 | The simulator itself dropped packets in the middle of a link (5272108). One machine's 14,286 seeds were lost with it. |
+| 5ba03a6 | **0** | 5,932 simulated hours and 8.5 billion events. 98 marks were reached, the rarest in 41 seeds. |
+
+At 5272108 all five fuzz targets ran for ten minutes each with no crash: 31 million inputs for images, 8.9 million for messages,
+1.3 million for ports, 294,000 for framing and 98,000 for TLS records.
+
 ## Whole copysets, and stricter checkers
 
 The next 100,000 seeds, with bursts aimed at copysets and the narrowed checkers, failed six times. None published wrong bytes.
