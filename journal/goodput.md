@@ -4,6 +4,25 @@ Every rank waits at the next reduction, so the stall per loss decides. A goodput
 
 ## The long run
 
+Commit 750fc1f, default settings, on a shared 32-core Xeon virtual machine: 24 machines of 16 ranks and 6 spares, 2,000 steps. The
+seed, 3042570037, was the first random one to have 25 losses or more. `bench/run goodput --spares 6 --steps 2000 --timing-steps 80`.
+
+**Goodput 0.811** (charged 0.719), against a target of 0.90: 1,352 s over 1,667 s, with 29 losses (one in 57 s), no false alarm, 29 saved
+checkpoints a rank, and flat memory (2.3 GB a machine) and disk.
+
+| Seconds, of the 25 losses that hit ranks | Detect | Fence | Restore | Replay | Stall |
+| --- | --- | --- | --- | --- | --- |
+| Median | 0.35 | 0.02 | 0.31 | 3.78 | 4.35 |
+| 95th percentile | 0.62 | 0.59 | 0.58 | 11.84 | 12.84 |
+| Worst | 1.36 | 1.64 | 1.37 | 13.12 | 17.48 |
+
+**That is a lower goodput than the run below, from a faster run:** 1,667 s for 1,726, with two more losses. Stalls took 101 s for 149, and a
+generation 1.2 s for 2.1; with the moves that makes 150 s, or 9% of the run. But another 164 s are not explained. Quiet steps took 0.755 s,
+as the unprotected ones did then, while the four short unprotected runs now took 0.71, 0.73, 0.97 and 0.68 s a step, and the last counts. Either
+the host drifted or logging has grown dearer. A simulation had one of the two free cores throughout, and builds had the other for six minutes.
+
+## The long run before it
+
 Commit 831c16c, default settings, on a shared 32-core Xeon virtual machine: 24 machines of 16 ranks and 6 spares, 2,000
 steps, seed 2621400563. `bench/run goodput --spares 6 --steps 2000 --timing-steps 60`, with `--expected` from an earlier full
 run of `--protect none`.

@@ -1,39 +1,43 @@
 # A projection to 40 TB
 
 Everything here comes from `holdfast plan` (`crates/cli/src/forecast.rs`). **None of it is a measurement,** apart from the
-calibration and its checks.
+calibrations and their checks.
 
 ## The model
 
-Calibrated on four runs on 21 real one-core machines with TLS, each with 16 ranks of 20.5 MB (`real-machines.md`):
+It has two calibrations, both with TLS on one-core machines of 16 ranks and 328 MB. One number would not do, since a
+checkpoint costs ten times as much on the second kind.
 
-| Measured | Taken to mean |
-| --- | --- |
-| A checkpoint costs the job 10.5 s, and is saved after 15.5 s | 31 MB/s a core; later if two copies do not fit the network |
-| Detection and fencing take 0.45 s | the same at any size |
-| Restoring takes 1.2 s | 137 MB/s a core of each holder, or the network's rate |
-| Replay is 9.6 times real speed | 0.6 of the ranks a core, and 1 if a rank owns its core |
-| Moves take 7 s; with their logs and the repairs they cost about 4.3 s | 47 and 76 MB/s a core |
-| Quiet steps take 5% longer than unprotected ones | the same for any halo rate |
+| Measured | Cheap network: [24 machines on one host](goodput.md) | `--dear-network`: [64 real machines](idle-time.md) behind a tunnel |
+| --- | --- | --- |
+| A checkpoint costs the job; is saved after | 1.2 s; 10 s, with one disk for all | 11.5 s; 12.1 s |
+| Detection and fencing | 0.45 s | 0.45 s |
+| Restoring | 0.31 s | 0.9 s |
+| Replay, over real speed | 16, and 1 if a rank owns its core | 13.3, and likewise |
+| Moves and repairs cost the job | 0.6 s | 1.5 s |
+| The pace of quiet steps, against unprotected ones | 0.98, from an earlier run; the latest gave 0.90 | 0.95, from earlier runs |
 
-Goodput is `0.95 x (1 - cost / interval) x exp(-stall / gap)`, and a stall replays half an interval plus the time to save.
+Goodput is `pace x (1 - cost / interval) x exp(-stall / gap)`, and a stall replays half an interval plus the time to save.
 A notice that is long enough turns a loss into a move and a repair; 10% of losses still come without. *Global* is Daly's
 formula for the same checkpoints and notices, with every rank rolled back, which is kinder than a shared file system.
 
-It leaves out start-up, generations that a loss breaks off or brings forward, and all that grows with the job's size
-(`scale.md`). It takes the rates to grow in proportion to the cores, which nobody has measured. And those machines' network
-is a tunnel that costs a core 4 ms a MB at each end, several times what a network card does, so the rates are gloomy.
+It leaves out start-up, generations that a loss breaks off or a full log brings forward, and all that grows with the job's size
+(`scale.md`). It takes the rates to grow in proportion to the cores, which nobody has measured.
 
-The first calibration, on 12 machines, had no term for logging. It predicted 0.74 for a run on 64 that gave 0.66.
+## How well it has done
 
-**Prediction for the main job,** written before any run of this version on more than 21 machines: with a loss every 70 s,
-goodput **0.73** on 64 machines and on 256 (charged 0.66 and 0.72), at an interval of 2 minutes, with 12.7 s lost to each
-loss. At one loss in 90 s it is 0.76.
+| Calibrated on | Run | Predicted | Measured |
+| --- | --- | --- | --- |
+| 12 real machines, with no term for logging | 64 machines | 0.74 | 0.66 |
+| 21 real machines | 64 machines, a loss in 113 s; in 48 s | 0.79; 0.68 | 0.81; 0.68 |
+| Two short runs on 64 | 64 machines, a loss in 56 s | 0.76 | 0.69 |
+| The long run on one host | That same run | 0.90 | 0.81 |
+| The same | One host, a loss in 16 s | 0.80 | 0.80 |
 
-    holdfast plan --machines 256 --ranks-a-core 16 --state 313M --halo-rate 9M
+All but the first were worked out afterwards, for the rate of losses that came. The aim is an error of 0.03, and **two of the latest three
+miss it.** In both, quiet steps were a tenth slower than the fastest short unprotected run, which the model does not foresee.
 
-**Calibrated again** after transfers became hasty (`idle-time.md`), on two short runs of 64 machines, and written down before any
-run on more: goodput **0.78** on 256 machines (charged 0.76), with 8.6 s lost to each loss.
+**The prediction for 256 machines,** which have not been run: goodput **0.78** (charged 0.76), with 8.6 s lost to each loss.
 
     holdfast plan --machines 256 --ranks-a-core 16 --state 313M --halo-rate 9M --dear-network
 
@@ -43,26 +47,26 @@ run on more: goodput **0.78** on 256 machines (charged 0.76), with 8.6 s lost to
 
 Projected goodput, with that of global rollback in brackets:
 
-| Cores a machine | Gbit/s | No notice | 30 s notice | 120 s notice |
-| --- | --- | --- | --- | --- |
-| 8 | 10, 25 or 100 | 0.18 to 0.19 (0.07) | the same | 0.23 (0.18) |
-| 64 | 10 | 0.40 (0.29) | 0.60 (0.61) | 0.60 (0.61) |
-| 64 | 25 | 0.49 (0.47) | 0.70 (0.72) | 0.70 (0.72) |
-| 64 | 100 | 0.52 (0.50) | 0.70 (0.72) | 0.70 (0.72) |
+| Cores a machine | Gbit/s | No notice | 30 s notice | 120 s notice | With a dear network: no notice; 120 s |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 10 | 0.36 (0.15) | 0.36 (0.15) | 0.39 (0.36) | 0.21 (0.09); 0.29 (0.24) |
+| 8 | 25 or 100 | 0.39 to 0.40 (0.18) | the same | 0.40 (0.37) | 0.23 (0.10); 0.29 (0.25) |
+| 64 | 10 | 0.50 (0.34) | 0.71 (0.71) | 0.71 (0.71) | 0.41 (0.29); 0.62 (0.63) |
+| 64 | 25 | 0.67 (0.63) | 0.83 (0.84) | 0.83 (0.84) | 0.50 (0.47); 0.72 (0.74) |
+| 64 | 100 | 0.73 (0.72) | 0.84 (0.85) | 0.84 (0.85) | 0.54 (0.52); 0.72 (0.75) |
 
-With 8 cores the network does not matter: a checkpoint costs 80 s of processor, and the log would need 82 GB a machine.
-With 64 it costs 10 s, and the log 15 to 21 GB without notice. Either way 7 spares do, and 20 machines lost at once end the
-job with a chance of 0.17%.
+Without notice the log needs 30 GB a machine with 8 cores, and 5 to 15 GB with 64. Either way 7 spares do, and 20 machines lost at once end
+the job with a chance of 0.17%.
 
 **When a rank owns its core, logging gains little over global rollback.** One machine replays at real speed while all
 others wait, which takes as long as if all of them replayed.
 
 ## What would raise it
 
-1. **Several ranks a core,** so that a lost machine's work can be spread. The model gives 0.61 with 4 and 0.72 with 16 (64
-   cores, 25 Gbit/s, no notice), in place of 0.49. It needs no change to the runtime, but smaller tiles have more halo.
-2. **Cheaper copies.** 31 MB/s a core is far below what memory can do. Holders that keep copies in memory, no encryption
-   of bulk data, or a parity block in place of the second copy would shorten the interval, and so the replay.
+1. **Several ranks a core,** so that a lost machine's work can be spread. The model gives 0.82 with 4 and 0.87 with 16 (64
+   cores, 25 Gbit/s, no notice), in place of 0.67. It needs no change to the runtime, but smaller tiles have more halo.
+2. **Fewer bytes.** At 25 Gbit/s two copies take 14 s, which every replay pays for. A parity block in place of the second copy would
+   nearly halve that, but is not what promise 3 says.
 3. **Moves and repairs that cost the job nothing.** With notice these are nearly all of the loss. A holder that takes over
    the ranks it holds has their images already.
 4. **Copying before the halt,** for programs that do not rewrite all of their state at every step.

@@ -49,7 +49,7 @@ kept the promises.
 
 Of the 360 s lost, stalls took 155, twelve generations 95, and moves 44.
 
-`holdfast plan` had [predicted](projection.md) 0.73 at a loss every 70 s. Given the rates that the two runs actually had, and
+`holdfast plan` had then [predicted](projection.md#how-well-it-has-done) 0.73 at a loss every 70 s. Given the rates that the two runs actually had, and
 not calibrated again, it says 0.79 and 0.68: errors of 0.02 and under 0.01.
 
 **256 machines were not run.** So many could not be had, at any of a dozen attempts.

@@ -24,11 +24,11 @@ pub struct Calibration {
 impl Calibration {
     /// 24 one-core machines on one host, whose network costs little more than a copy.
     pub const CHEAP_NETWORK: Calibration = Calibration {
-        checkpoint_rate: 126e6,
-        saving_factor: 5.4,
-        serving_rate: 683e6,
+        checkpoint_rate: 273e6,
+        saving_factor: 8.3,
+        serving_rate: 529e6,
         moving_rate: 47e6,
-        aftermath_rate: 656e6,
+        aftermath_rate: 575e6,
         spread_efficiency: 1.0,
         logged_pace: 0.98,
     };
