@@ -177,6 +177,9 @@ impl Matcher {
         let ticket = self.open(State::Unacknowledged(header.peer, token));
         self.unacknowledged.insert((header.peer, token), ticket);
         self.send(Header { token, ..header }, data);
+        if self.tokens.take_foretold(header.peer, token) {
+            self.handle_signal(header.peer, Signal::Matched, token);
+        }
         ticket
     }
 
@@ -368,6 +371,9 @@ impl Matcher {
             if self.drop_unexpected(peer, token) || self.tokens.withdraw(peer, token) {
                 self.signal(peer, Signal::Withdrawn, token);
             }
+            return;
+        }
+        if matches!(signal, Signal::Matched) && self.tokens.foretell(peer, token) {
             return;
         }
         let ticket = self.unacknowledged.remove(&(peer, token)).expect("a synchronous send is answered once");

@@ -37,11 +37,18 @@ pub struct Tokens {
     last_arrived: BTreeMap<u32, u32>,
     /// Messages that were withdrawn before they arrived, by peer and token.
     withdrawn: BTreeSet<(u32, u32)>,
+    /// Sends that are answered before they are made. A survivor has the answers to all that a replay will send again.
+    foretold: BTreeSet<(u32, u32)>,
 }
 
 impl Tokens {
     pub const fn new() -> Tokens {
-        Tokens { last_sent: BTreeMap::new(), last_arrived: BTreeMap::new(), withdrawn: BTreeSet::new() }
+        Tokens {
+            last_sent: BTreeMap::new(),
+            last_arrived: BTreeMap::new(),
+            withdrawn: BTreeSet::new(),
+            foretold: BTreeSet::new(),
+        }
     }
 
     /// The token of the next synchronous send to `peer`. Never zero.
@@ -49,6 +56,16 @@ impl Tokens {
         let last = self.last_sent.entry(peer).or_default();
         *last = last.wrapping_add(1).max(1);
         *last
+    }
+
+    /// Notes that a send which is yet to be made has been matched. False if it has been made, or was answered before.
+    pub fn foretell(&mut self, peer: u32, token: u32) -> bool {
+        is_ahead(token, self.last_sent.get(&peer)) && self.foretold.insert((peer, token))
+    }
+
+    /// Whether the send that has just been made has had its answer.
+    pub fn take_foretold(&mut self, peer: u32, token: u32) -> bool {
+        self.foretold.remove(&(peer, token))
     }
 
     /// Notes a message's arrival. False if it has been withdrawn, and must be dropped.
@@ -62,7 +79,10 @@ impl Tokens {
 
     /// Withdraws a message that is still on its way. False if it has arrived, or was withdrawn before.
     pub fn withdraw(&mut self, peer: u32, token: u32) -> bool {
-        let ahead = token.wrapping_sub(self.last_arrived.get(&peer).copied().unwrap_or(0)) as i32;
-        ahead > 0 && self.withdrawn.insert((peer, token))
+        is_ahead(token, self.last_arrived.get(&peer)) && self.withdrawn.insert((peer, token))
     }
+}
+
+fn is_ahead(token: u32, last: Option<&u32>) -> bool {
+    token.wrapping_sub(last.copied().unwrap_or(0)) as i32 > 0
 }
