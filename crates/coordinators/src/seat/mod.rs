@@ -48,6 +48,8 @@ struct Keeper<'a> {
     /// The member whose state is in the folder, or was last. It is never started from nothing again.
     member: Cell<Option<MemberId>>,
     founded: Cell<bool>,
+    /// Whether etcd has served since it last failed.
+    has_served: Cell<bool>,
     /// The members of the latest survey.
     acquaintances: RefCell<Vec<Address>>,
 }
@@ -66,6 +68,7 @@ pub(crate) async fn keep(worker: &Worker, settings: Settings, secret: &[u8]) {
         cluster,
         member: Cell::new(None),
         founded: Cell::new(false),
+        has_served: Cell::new(false),
         acquaintances: RefCell::default(),
     };
     loop {
@@ -128,7 +131,6 @@ impl Keeper<'_> {
         let (log, mut tempo) = (self.settings.log(), Tempo::Brisk);
         let mut failing_since = None;
         loop {
-            let began = Instant::now();
             let exit = match Etcd::start(&self.settings, &self.credentials, &boot, tempo) {
                 Ok(etcd) => tokio::select! {
                     exit = self.run(etcd) => exit,
@@ -143,7 +145,7 @@ impl Keeper<'_> {
             self.worker.set_serving(false);
             let Exit::Failed(why) = exit else { break };
             self.worker.trouble(format!("etcd stopped ({why}); see {}", log.display()));
-            if began.elapsed() > MENDS_WITHIN {
+            if self.has_served.take() {
                 failing_since = None;
             }
             if has_data(dir) {
@@ -209,6 +211,7 @@ impl Keeper<'_> {
             let busy = match own {
                 Some(survey) => {
                     self.member.set(Some(survey.witness));
+                    self.has_served.set(true);
                     if self.note(&survey) {
                         began = Instant::now();
                     }
