@@ -63,6 +63,15 @@ fn synchronous_sends_probes_tests_and_cancels_replay_as_they_first_happened() {
 }
 
 #[test]
+fn a_replay_may_be_answered_before_it_has_made_its_synchronous_send() {
+    let mut stage = Stage::new();
+    let program = build(&stage.pool.site, "mpicc.mpich", "tests/programs/early.c", "");
+    let job = stage.lose_machines(8, &program);
+    fs::write(stage.pool.site.path("work/enough"), "").expect("the folder is ours");
+    assert_eq!(stage.finish(job).stdout, "done\n");
+}
+
+#[test]
 fn a_cancelled_synchronous_send_is_either_matched_or_withdrawn() {
     let mut stage = Stage::new();
     let program = build(&stage.pool.site, "mpicc.mpich", "tests/programs/recalls.c", "");
