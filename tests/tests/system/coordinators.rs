@@ -53,6 +53,20 @@ fn until_whole(pool: &Pool) -> Vec<String> {
     pool.until_status("every machine was in the pool and every seat filled", is_whole).coordinators()
 }
 
+/// As [`until_whole`], after seats were restarted. Until they have joined again, the status may list their earlier lives.
+#[track_caller]
+fn until_seated_again(pool: &Pool, restarted: &[&str]) {
+    let is_back = |machine: &&str| {
+        let log = log_of(pool, machine);
+        let this_life = log.rsplit("listening").next().unwrap_or_default();
+        log.matches("listening").count() > 1
+            && this_life.contains("standing=Member")
+            && this_life.contains("serving=true")
+    };
+    wait::until("the restarted seats to join and serve", || restarted.iter().all(is_back));
+    until_whole(pool);
+}
+
 /// Three of the seats, such that every rank has a copy on some other machine.
 fn expendable_majority(trial: &mut Trial) -> Vec<String> {
     let seats = until_whole(&trial.pool);
@@ -157,11 +171,11 @@ fn seats_return_with_an_old_and_an_empty_disk_and_then_carry_the_majority() {
     trial.pool.thaw("m4");
     trial.destroy_and_recover(&["m5"]);
     trial.pool.power_on("m5");
-    until_whole(&trial.pool);
+    until_seated_again(&trial.pool, &["m5"]);
     trial.destroy_and_recover(&["m4"]);
     fs::rename(backup, trial.pool.disk("m4")).unwrap();
     trial.pool.power_on("m4");
-    until_whole(&trial.pool);
+    until_seated_again(&trial.pool, &["m4"]);
     assert!(!log_of(&trial.pool, "m4").contains("resuming"), "the old seat was restarted while a majority lived");
     trial.job.until_all_saved(RANKS);
     trial.destroy_and_recover(&["m1", "m2"]);
@@ -178,8 +192,9 @@ fn rolled_back_seats(lane: &Lane) -> (Pool, Vec<String>, String) {
         assert!(Command::new("cp").arg("-a").arg(pool.disk(seat)).arg(backup(&pool, seat)).status().unwrap().success());
         pool.power_on(seat);
     }
+    until_seated_again(&pool, &names(&seats));
     let witness = pool.add(&trial::hardware(lane, SLOTS));
-    until_whole(&pool);
+    assert_eq!(until_whole(&pool), seats, "{witness} was to have no seat");
     assert_works(lane, &pool);
     pool.destroy(&names(&seats));
     seats.iter().for_each(|seat| fs::rename(backup(&pool, seat), pool.disk(seat)).unwrap());
