@@ -7,6 +7,7 @@ It knows the runtime only from the documents. README.md describes the folder.
 import bisect
 import hashlib
 import json
+import re
 import struct
 import sys
 import zlib
@@ -14,6 +15,8 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 PAUSE_WITHIN = 15
+# "The last second or so" before a loss, in docs/promises.md.
+JUST_BEFORE = 2
 
 
 def lines(path):
@@ -31,6 +34,11 @@ def documented_sum(terms):
     while len(terms) > 1:
         terms = [terms[i] + terms[i + 1] if i + 1 < len(terms) else terms[i] for i in range(0, len(terms), 2)]
     return terms[0]
+
+
+def ranks_named(message):
+    runs = re.findall(r"(\d+)(?:-(\d+))?", message)
+    return [rank for first, last in runs for rank in range(int(first), int(last or first) + 1)]
 
 
 class Record:
@@ -155,6 +163,7 @@ class Check:
     def saved_is_saved(self):
         """Promises 3 and 4, as far as the events tell."""
         home, saved, fence, excused = {}, Counter(), Counter(), set()
+        saved_at, placed_at = Counter(), 0
         killed = set(lines(self.folder / "killed"))
         for event in self.events:
             kind, rank = event["event"], event.get("rank")
@@ -163,8 +172,11 @@ class Check:
             if kind == "lost":
                 excused |= {rank for rank, machine in home.items() if machine == event["machine"]}
             elif kind == "warning" and "every rank goes back" in event["message"]:
-                # The one documented case in which survivors go back. It takes restarts of a machine and its holders.
-                if not self.during("spared", event):
+                # The one documented case in which survivors go back. It takes restarts of a machine and its holders, and
+                # in jobs as small as these a restore or a move around the loss, which came after the named ranks' last saves.
+                self.seen["general rollbacks"] += 1
+                earliest = min(saved_at[rank] for rank in ranks_named(event["message"]))
+                if placed_at > earliest - JUST_BEFORE and not self.during("spared", event):
                     excused |= home.keys()
             elif kind == "accepted":
                 # Events from the time without a launcher are lost, so the ranks of a machine destroyed then may be anywhere.
@@ -175,7 +187,7 @@ class Check:
                     self.complain("3 holders", f"{event} while the rank is on {home.get(rank)}")
                 if event["checkpoint"] < saved[rank]:
                     self.complain("3 numbers", f"{event} follows checkpoint {saved[rank]}")
-                saved[rank] = event["checkpoint"]
+                saved[rank], saved_at[rank] = event["checkpoint"], event["time"]
             elif kind == "restored":
                 if event["checkpoint"] < saved[rank]:
                     self.complain("3 too far back", f"{event}, but {saved[rank]} was saved")
@@ -187,7 +199,7 @@ class Check:
                 if f"{rank} {event['epoch']}" in killed:
                     excused.add(rank)
             if kind in ("replaced", "restored", "moved"):
-                fence[rank] = max(fence[rank], event["epoch"])
+                fence[rank], placed_at = max(fence[rank], event["epoch"]), event["time"]
 
     def no_work_is_repeated_without_cause(self):
         """Promise 3, as the processes themselves tell it."""

@@ -53,6 +53,13 @@ def with_unwatched_survivor(folder):
     with_event(event="restored")(folder)
 
 
+def with_needless_rollback(folder):
+    """Every rank is taken back, long after the last restore or move."""
+    with_event(event="saved")(folder)
+    with_event(event="warning", message="every rank goes back: the holders of rank 1 were lost")(folder)
+    with_event(event="restored")(folder)
+
+
 def with_outage(folder):
     begin = float(next(lines(folder / "tap")).split()[0])
     (folder / "outages").write_text(f"{begin - 16} {begin + 1}\n")
@@ -75,6 +82,7 @@ FORGERIES = [
     ("3 too far back", with_event(event="restored", checkpoint=1)),
     ("3 survivor", with_event(event="restored")),
     ("3 survivor", with_unwatched_survivor),
+    ("3 survivor", with_needless_rollback),
     ("3 rollback", in_file("tap", lambda taps: taps + taps[:1])),
     ("3 unannounced", in_file("tap", lambda taps: taps + [f"1 a 1 {-pid} 0 0" for pid in range(999)])),
     ("3 move", with_process("moved")),
