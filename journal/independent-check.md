@@ -206,6 +206,49 @@ These are all the runs; each cell gives 189a6e0 first. None gave a wrong byte or
 No fault here is aimed at the moments that the three fixes concern. These runs found no harm from them; that they cure anything is shown
 only in the simulator, where their four scripted tests pass at 189a6e0.
 
+## Repeated at c37c3b2, 5ba03a6 and 27e0927
+
+A sixth person, who wrote none of the system, repeated the check after the work on speed, and again after each fix that this led to. No run gave
+a wrong byte or message. **Zones and full disks together showed defects 7 to 10,** of which the last is open.
+
+`docs/promises.md` had come to list when survivors may go back, so one rule is stricter: the launcher's warning excuses them only if a rank was
+restored or moved around the loss. It applies from the second round on, and the first round's events pass it too. The 25th forgery tests it.
+
+**One host,** side by side, at a load of up to 350 on 32 cores. These are all the runs, by seed; those in bold failed.
+
+| Run | c37c3b2 | 5ba03a6 | 27e0927 |
+| --- | --- | --- | --- |
+| random | 226433, 139115 | 311577 | 888915 |
+| aimed | 967515, 431519 | 763674 | 63750 |
+| zones, one disk | 742541, **820306** (defect 7) | 927185, 820306 | 342143, 820306 |
+| restarts, no outcomes | 35210, 498277 | 29572 | 242979 |
+| archives; the job with outcomes was refused each time | 470050, 252347 | 232459 | 96153 |
+| restarts, with outcomes | 134376, 407907 | | |
+| a copyset restarted 15 times | 522196, 773142 | | |
+| zones, `--only fill_every_disk kill_a_zone --times 5` | **160625, 895490** (8); **358153, 753650** (9) | **160625** (7), 895490, 358153, 753650; 759940, 508466, 712154, 6164 | 160625, 895490, 358153, 753650 |
+| the same 12 times, four runs of 160625, to catch defect 7's cause | | **one with 7, one with 10**, two held | |
+
+Survivors went back in 3 of 48 restarts of a copyset under the relay with outcomes, and in 4 of 18 storms. Each time the launcher warned,
+and a rank had been restored or moved around the loss, as the documents allow. So on a crowded pool "nearly always" means about 15 times in 16.
+
+**Real machines,** once, at 5ba03a6 and **not on the two fixes that followed** (a8b4832, 27e0927). There were 17 virtual machines of one core, each with
+a busy loop and no zone, and the launchers on another. The jobs had `--min-machines 12 --wait-for-copies 5m`.
+
+| Job | Ranks | Length | Restored, moved | Histories discarded | Messages compared | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| C witness | 32 | 1,303 s | 194, 131 | 24 | 489,920 | held |
+| Relay | 17 | 1,305 s | 119, 76 | 34 | 22,474 | held |
+| Relay without outcomes | 8 | 1,310 s | 42, 13 | 0 | 14,744 | held |
+| Fortran witness | 8 | 1,299 s | 43, 18 | | 66,880 | held |
+
+Beside them 229 short jobs held. There were 100 `lost` events. Every founder was cut off, killed and erased, and came back under a new name;
+five machines returned with old disks and four with empty ones. There were also four pauses of 30 s, one of them of a whole copyset, cuts of each kind,
+two outages, a drain, and a launcher that was cut off and one that was killed. **Three times a copyset of the relay lost power, and no survivor went back.**
+The whole pool lost power twice, for up to 63 s, which explains the longest time without a save, 78 s. Both kinds of power cut stopped their
+machines at one instant and then dropped what was not synced.
+
+Promised since 831c16c, and not checked here: that a synchronous send can be cancelled, and the limits on rumours at 8 MiB and 128 machines.
+
 ## Defects
 
 1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
@@ -219,11 +262,22 @@ only in the simulator, where their four scripted tests pass at 189a6e0.
    tried again only after two minutes. Fixed in d985492, and seen fixed with the same seed.
 5. **Survivors went back under a program without clocks or wildcards,** when a machine and both holders restarted. A wait that lasted
    250 ms recorded an outcome. Since 0851107 it does so only if a synchronous send or 2 MiB is queued from another peer, a case that this check does not cover. The same seed then held, but the defect had shown in only one of its twelve faults.
-6. **Partly fixed: a job is given up although only one disk was harmed,** if a rank's last holder loses power just as it is
+6. **A job was given up although only one disk was harmed,** if a rank's last holder lost power just as it was
    [reinstated](simulator.md#a-reinstated-holders-disk). The simulator found this, and no run here did. At 831c16c the script for it
    fails with seed 43 once its delay is 60 ms, as it was at first. Nothing wrong is published, but a saved checkpoint is not recovered.
-   d641ee7 changed the system, and at 189a6e0 the script passes at 0, 60 and 100 ms. **Two cases remain open,** known by reading and not
-   tested: the holder's disk cannot be written within 5 s, or the rank had run on with no other holder. `docs/promises.md` names both.
+   d641ee7 changed the system, and at 189a6e0 the script passes at 0, 60 and 100 ms. Two cases remained: the holder's disk could not be
+   written within 5 s, or the rank had run on with no other holder. 0da5c09 fixed both, and has scripts for them. No run here is aimed at them.
+7. **A seat was wiped because its disk was full for two seconds.** Its etcd failed, and its sound data was dropped since a majority still
+   answered. A zone with two more seats was destroyed before it had its vote again, and the job stayed paused, and said so. 09ecedb restarts etcd
+   for 10 s first, but counted from an earlier failure if the seat had served for under 10 s between, and the check failed again. Fixed in 27e0927.
+   The seeds have held once since, which is weak evidence: the defect had shown in two of five runs of its seed.
+8. **A job was lost with one zone.** After every disk had been full, one zone's were tried again first and became both holders of its own
+   ranks, whose checkpoints were called saved. Fixed in 5ba03a6, and not seen since.
+9. **One zone came to have three of the five seats,** as the seats of a lost zone never went back. Its loss paused the job for good. Fixed in 750fc1f,
+   and not seen since.
+10. **Open: a job that is launched while only one zone's disks count as having room is lost with that zone.** One short job was, 1.3 s after its start,
+    at 5ba03a6. Nothing had been saved, so no event names its holders, and no numbered promise was broken. By reading, the fix for defect 8 keeps a holder
+    in another zone only if there is one already, so such a job could also be called saved within one zone.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` was announced just before a job stopped for want of copies. Both were mended in e1e5885.
@@ -266,6 +320,8 @@ which. And it was once given, by hand, an outage for a job that had no minimum o
 | `promised.c` sums other counts, and on 139 ranks too (e85460e) | Yes: six counts for four, with the same least and greatest. |
 | The checker of rollbacks sees outcomes in rumours too (1bedaa1) | Yes. The old one was wrong: it took seed 569507's job to have no outcomes, and the trace at 77b7b78 shows its wildcard matches. Their only holder came back with an old disk, and a rank had moved half a second before, so the rollback is the documented one, and was announced. That seed passes at 77b7b78 with this change alone. It has not reached the case since 91a1a8d, and no script does. |
 | Four more random faults; a machine that starts over counts as a harmed disk (015352c) | Yes, by reading: it drops its copies, as documented, and only the new faults do this. Two checks are added. |
+| Packets in flight between exiled machines are delivered (5272108) | Yes, and the simulator was wrong: it dropped bytes from the middle of a link that was not cut. Both seeds stop at that gap before the change and pass after it. No checker changed, and of 5,000 seeds the same number catch the planted `no-start-over` (165) and `no-overlap` (47). |
+| Two tests of coordinators wait until restarted seats serve (2e1d8e0) | Yes, by their logs, and both were wrong. One destroyed two of four voters about 0.2 s after the fifth seat was switched on. In the other the witness had taken a seat. Faults and assertions stay, and one is added. |
 
 The other changes to tests up to 015352c add cases, move code or fill in a new field.
 
