@@ -122,17 +122,21 @@ impl Copysets<'_> {
         suspects.flat_map(|(_, part)| part.residents.iter().copied()).filter(is_confined).collect()
     }
 
-    /// A copy in another zone is worth waiting for, so a holder there stays while its disk is full and none can replace it.
+    /// A copy in another zone is worth waiting for, so a full disk there is a holder while none with room can be.
     fn keep_outsider(&self, post: &Post, home: MachineId, chosen: &mut Vec<MachineId>) {
-        let is_outsider = |holder: &&Holder| {
-            let member = &self.members.live[&holder.machine];
-            member.disk_full && !member.draining && !self.in_same_zone(holder.machine, home)
+        if !self.is_confined(home, chosen) {
+            return;
+        }
+        let is_outsider = |machine: &MachineId| {
+            let member = &self.members.live[machine];
+            member.disk_full && !member.draining && !self.in_same_zone(*machine, home)
         };
-        let outsider = post.live_holders(self.members).filter(is_outsider).min_by_key(|holder| !holder.ready);
-        if let Some(outsider) = outsider.filter(|_| self.is_confined(home, chosen)) {
+        let holders = post.sources(self.members).chain(post.live_holders(self.members).map(|holder| holder.machine));
+        let strangers = self.members.live.keys().copied().filter(|machine| post.host() != Some(*machine));
+        if let Some(outsider) = holders.chain(strangers).find(is_outsider) {
             mark("a full disk stays a holder for its zone's sake");
             chosen.truncate(COPIES - 1);
-            chosen.push(outsider.machine);
+            chosen.push(outsider);
         }
     }
 
@@ -310,6 +314,16 @@ mod tests {
             pool.apply(&Decree::DiskFull(MachineId(number), full));
             assert!(every_rank_is_to_be_held_outside_zone_a(&pool), "after machine {number}");
         }
+    }
+
+    #[test]
+    fn a_job_that_starts_while_the_other_zones_are_full_is_held_there_all_the_same() {
+        let mut pool = Pool::default();
+        (1..=3).for_each(|number| join(&mut pool, number, "a"));
+        join(&mut pool, 4, "b");
+        pool.apply(&Decree::DiskFull(MachineId(4), true));
+        pool.apply(&Decree::Submit(Arc::new(JobSpec { size: 3, ..JobSpec::default() })));
+        assert!(every_rank_is_to_be_held_outside_zone_a(&pool));
     }
 
     #[test]
