@@ -209,7 +209,7 @@ only in the simulator, where their four scripted tests pass at 189a6e0.
 ## Repeated at c37c3b2, 5ba03a6 and 27e0927
 
 A sixth person, who wrote none of the system, repeated the check after the work on speed, and again after each fix that this led to. No run gave
-a wrong byte or message. **Zones and full disks together showed defects 7 to 10,** of which the last is open.
+a wrong byte or message. **Zones and full disks together showed defects 7 to 10,** of which the last was fixed [afterwards](#repeated-at-ff7d25f).
 
 `docs/promises.md` had come to list when survivors may go back, so one rule is stricter: the launcher's warning excuses them only if a rank was
 restored or moved around the loss. It applies from the second round on, and the first round's events pass it too. The 25th forgery tests it.
@@ -249,6 +249,13 @@ machines at one instant and then dropped what was not synced.
 
 Promised since 831c16c, and not checked here: that a synchronous send can be cancelled, and the limits on rumours at 8 MiB and 128 machines.
 
+## Repeated at ff7d25f
+
+A seventh person, who wrote none of the system, made these four runs and no others after the fix for defect 10, side by side on one host. **All held:**
+random (seed 36095, with all 25 forgeries noticed), aimed (463862), and zones with `--only fill_every_disk kill_a_zone --times 5` (36399, and 160625 again).
+So did their 550 short jobs. The random run met an outer time limit in its last second, so its verdicts were printed but its exit code is unknown.
+In the aimed run survivors went back once, with the warning, as the rule allows. Archives, the other variants and real machines were not repeated.
+
 ## Defects
 
 1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
@@ -275,9 +282,10 @@ Promised since 831c16c, and not checked here: that a synchronous send can be can
    ranks, whose checkpoints were called saved. Fixed in 5ba03a6, and not seen since.
 9. **One zone came to have three of the five seats,** as the seats of a lost zone never went back. Its loss paused the job for good. Fixed in 750fc1f,
    and not seen since.
-10. **Open: a job that is launched while only one zone's disks count as having room is lost with that zone.** One short job was, 1.3 s after its start,
-    at 5ba03a6. Nothing had been saved, so no event names its holders, and no numbered promise was broken. By reading, the fix for defect 8 keeps a holder
-    in another zone only if there is one already, so such a job could also be called saved within one zone.
+10. **A job that was launched while only one zone's disks counted as having room was lost with that zone.** One short job was, 1.3 s after its start,
+    at 5ba03a6. Nothing had been saved, so no event names its holders, and no numbered promise was broken. By reading, the fix for defect 8 kept a holder
+    in another zone only if there was one already, so such a job could also be called saved within one zone. Fixed in ff7d25f, which has a unit test for it.
+    Two runs have held since, which is weak evidence: the defect had shown only once, in a longer run.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` was announced just before a job stopped for want of copies. Both were mended in e1e5885.
@@ -322,6 +330,7 @@ which. And it was once given, by hand, an outage for a job that had no minimum o
 | Four more random faults; a machine that starts over counts as a harmed disk (015352c) | Yes, by reading: it drops its copies, as documented, and only the new faults do this. Two checks are added. |
 | Packets in flight between exiled machines are delivered (5272108) | Yes, and the simulator was wrong: it dropped bytes from the middle of a link that was not cut. Both seeds stop at that gap before the change and pass after it. No checker changed, and of 5,000 seeds the same number catch the planted `no-start-over` (165) and `no-overlap` (47). |
 | Two tests of coordinators wait until restarted seats serve (2e1d8e0) | Yes, by their logs, and both were wrong. One destroyed two of four voters about 0.2 s after the fifth seat was switched on. In the other the witness had taken a seat. Faults and assertions stay, and one is added. |
+| The warning excuses a general rollback only around a restore or a move (ee59efe) | Stricter: it only adds a condition to an excuse. On 20,000 random lists of events the new rule made every complaint that the old one did, and more on 150. A needless rollback passes the old rule and fails the new. |
 
 The other changes to tests up to 015352c add cases, move code or fill in a new field.
 
