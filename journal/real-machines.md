@@ -54,6 +54,8 @@ not calibrated again, it says 0.79 and 0.68: errors of 0.02 and under 0.01.
 
 **256 machines were not run.** So many could not be had, at any of a dozen attempts.
 
+**No false alarm** came in 30 undisturbed minutes on 45 machines and 2 spares at 5ba03a6, in which 12 generations were saved.
+
 ## Why they fall short: the network
 
 A bare TCP stream between two of them carries 50 to 120 MB/s, and costs a core 4 to 5 ms a MB to receive and 2 to 5 to send,

@@ -98,6 +98,7 @@ every 6 s, and since so many at once would destroy some rank by chance, none tak
 | 2,000 | 200, 100 at a time | c44bf7c | Completed with no promise broken, in 202 s. |
 | 2,000 | 3,600, 200 at a time | c44bf7c | The process went away after 1,200 losses, with no verdict; why is not known. |
 | 2,000 | 3,600, 200 at a time | 831c16c | **Completed with no promise broken:** 249 simulated seconds and 179 million events, in 57 minutes. |
+| 2,000 | 3,600, 200 at a time | 5272108 | **The same,** after the fold was rewritten: 248 simulated seconds and 177 million events, in 65 minutes. |
 
 ## What grew with the job, at first
 
