@@ -140,6 +140,16 @@ The median is 6% faster, and just outside the baseline's range; one pair of the 
 over 2 s to detect. They seem to be those of a job's first half minute, when slow answers during the start have made the
 detector patient. That has been [mended since](detection.md#a-jobs-first-half-minute).
 
+Last, against bf3ba02, likewise: 180 steps and three losses, with the unprotected time scaled from 8 steps each time. Every output was right.
+
+| Seed | f22e52a: seconds, goodput | Stall, median and worst | bf3ba02: seconds, goodput | Stall, median and worst |
+| --- | --- | --- | --- | --- |
+| 9045 | 196.8, 0.725 | 4.1, 5.2 s | 185.8, 0.837 | 2.2, 3.6 s |
+| 9076 | 198.2, 0.764 | 9.7, 11.0 s | 178.2, 0.849 | 5.4, 6.7 s |
+| 9090 | 156.9, 0.846 | 3.4, 3.8 s | 164.9, 0.793 | 1.9, 4.6 s |
+
+The median stall is 0.55 of the baseline's in every pair. The time is 0.94, 0.90 and 1.05 of it, on a host whose own speed moved by 19%.
+
 ## Decisions
 
 ### Neighbours' checkpoints cover the owed log

@@ -8,6 +8,26 @@ cores, and TLS between them. Its host is shared, and stock MPICH itself varies b
 
 ## Where it stands
 
+Commit bf3ba02 at full size on an EPYC, three runs each, in turn with the rival. The host was taking time from the cores during `fine`.
+
+| What | Target | Ours | Rival | Ratio of medians |
+| --- | --- | --- | --- | --- |
+| `fine`, 3 x 8 ranks, 800 steps, 5 checkpoints saved | 1.10 | 19.9, 20.2, 21.8 s | 12.4, 11.7, 11.8 s | **1.72** |
+| The clock around every exchange | 1.03 | the same | untimed 19.3, 18.7, 19.7 s | **1.04** |
+| `heavy`, 3 x 8, 80 steps, 1 saved | 1.05 | 55.3, 55.2, 52.6 s | 44.8, 50.8, 45.2 s | **1.22** |
+| Inside a machine, 8 B, after 16 GiB; 13 to 15 saved | 1.0 | 0.23, 0.24, 0.28 us | 0.20, 0.20, 0.62 us | **1.16** |
+| Inside, 64 KiB | | 8.0, 7.5, 7.4 us | 10.9, 10.9, 20.0 us | 0.69 |
+| Inside, 1 MiB | 1.3 | 108, 114, 125 us | 107, 107, 237 us | 1.07 |
+| Between machines, 8 B; 8 or 9 saved | 1.5 | 14.1, 15.7, 15.9 us | 10.5, 10.9, 11.1 (9.1) us | 1.43 (**1.72**) |
+| Between, 64 KiB | | 160, 245, 237 us | 68, 69, 71 (57) us | 3.45 (4.17) |
+| Between, 1 MiB | 1.3 | 919, 1,042, 1,119 us | 516, 625, 603 (307) us | **1.73** (3.40) |
+| `run -n 8` of an empty program | 0.5 s | 0.11, 0.12, 0.12 s | | met |
+
+So **`fine`'s gain on three ranks a machine, below, did not carry over to eight.** 64 KiB between machines was 1.34 on the Xeon before the
+latest changes, and has not been looked into.
+
+### The latest changes, on small machines
+
 Commit 66c1eff against 1e3dc82, in turn, on nine cores, so **three machines of three ranks** where the benchmark has eight. The other
 cores were overloaded, and the same computation took from 6.5 to 12.7 ms a step. Each ratio is to the run of the rival next to it; those
 of `fine` are of the time in steps, since stock MPICH once took 3 s to start.

@@ -20,7 +20,12 @@ steps are the cheaper ones. The output equalled that of an earlier full run of `
 
 Twelve generations stopped the job for about 12 s each. They came about every 100 s, where 150 s would be best, probably because logs
 were nearing their budget of 1 GB. [The work on idle time](idle-time.md) took a third off the median stall, and **made no difference to
-goodput that these runs can show**. Before it:
+goodput that the long runs can show**.
+
+Short runs in turn do show one: 50 steps with the same two losses and the same output took 165.8, 144.1 and 132.9 s at 1e3dc82, and 135.8, 122.1 and
+122.0 s at 5ba03a6, or 0.82 to 0.92 of the time. Most of that is one generation for two, which a long run would not save in that proportion.
+
+The earlier long runs:
 
 Commit aac6efe, seed 24752, 480 steps: **goodput 0.81** (charged 0.76), which is 827.2 s of a full `--protect none` run
 afterwards over 1,020.7 s. The outputs were equal, the events kept the promises, and there was no false alarm. The draw was

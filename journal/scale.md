@@ -3,13 +3,27 @@
 `bench/run scale` runs real agents, etcd and `ocean` ranks (16 a machine, images of 0.5 MB) on loopback, with TLS and with
 disks in memory. A loss stops every process of a machine, so that nobody is told.
 
-**Reached:** 1,000 machines start 16,000 ranks in 35 s, lose one machine and then 20 at once, and end with stock MPICH's
-bytes. That was one run, with two false alarms while the ranks started. Those left the benchmark waiting for 16,000
-`started` events, a mistake that has been mended since. So the machines were stopped by hand in the same way, the times
-are read from the events, the bytes were compared by hand, and memory, sockets and decrees were not measured.
+**Reached:** 1,000 machines start 16,000 ranks in 9.4 s, lose two machines singly and then 20 at once, and end with stock MPICH's bytes.
+One run each at bf3ba02, on an otherwise idle 32-core EPYC virtual machine. `--patience` was 3, 3, 8 and 15 s, and detection took that long.
+
+| Machines | 16 | 64 | 256 | 1,000 |
+| --- | --- | --- | --- | --- |
+| Pool formed; all ranks started, s | 2.1; 0.2 | 2.0; 0.4 | 2.3; 1.8 | 3.3; 9.4 |
+| Private MB a rank; an agent | 0.51; 14 | 0.51; 15 | 0.51; 15 | 0.51; 21 |
+| Sockets an agent, median; most | 17; 21 | 25; 46 | 28; 60 | 30; 88 |
+| Idle agent, % of a core, median; most | 0.5; 1.2 | 0.5; 1.1 | 0.5; 1.5 | 0.5; 1.1 |
+| Launcher, % of a core | 0.3 | 0.6 | 2.1 | 6.7 |
+| Decrees a second, steady; under losses | 0.07; 3 | 0.06; 8 | 0.06; none | 0.05; 8 |
+| Stall after detection, one loss; a burst, s | 0.18; 0.22 | 0.19; 0.41 | 0.42; none | 1.9; 3.8 |
+| False alarms; output | 0; right | 0; right | cut off | 0; right |
+
+The first three shared a limit of 480 s, which came before the burst at 256 machines had been timed. Its logs were not kept, so a hang is not ruled out.
 
 ![The figures against the number of machines](scale.svg)
 
+## Earlier runs
+
+The largest was driven by hand, after two false alarms had left the benchmark waiting.
 One run each, on a Xeon that other work kept busy; it took a third of the host during the largest run. So the times say
 little about real machines. `--patience` was raised from its 0.8 s, and detection took about that long. The founders and
 the launcher have an eighth of the cores to themselves, since etcd kept losing its leader among the crowd. In brackets are
