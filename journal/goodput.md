@@ -21,6 +21,10 @@ generation 1.2 s for 2.1; with the moves that makes 150 s, or 9% of the run. But
 as the unprotected ones did then, while the four short unprotected runs now took 0.71, 0.73, 0.97 and 0.68 s a step, and the last counts. Either
 the host drifted or logging has grown dearer. A simulation had one of the two free cores throughout, and builds had the other for six minutes.
 
+It was probably drift. Afterwards, in turn and without losses, 80 steps took 59.8, 57.3 and 55.8 s under `--protect none`, and 58.2, 57.8 and
+60.3 s protected, with one generation: 1.016 times as long. That does not rule out a cost that builds up over a long run. Only full-length
+unprotected runs on a steady host can settle it.
+
 ## The long run before it
 
 Commit 831c16c, default settings, on a shared 32-core Xeon virtual machine: 24 machines of 16 ranks and 6 spares, 2,000

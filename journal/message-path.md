@@ -1,7 +1,7 @@
 # The path of a message when nothing fails
 
-The launch and 8 B inside a machine meet their targets, and 1 MiB inside is about at its own. `fine`, the clock, `heavy` and
-messages between machines miss theirs. This says what was measured, what helped, and where the rest goes.
+The launch, 1 MiB inside a machine and 8 B over a bridge meet their targets. `fine`, the clock, `heavy`, 8 B inside and
+1 MiB between machines miss theirs. This says what was measured, what helped, and where the rest goes.
 
 Figures are from a 32-core Xeon virtual machine unless they say EPYC, with each pool machine a set of namespaces on its own
 cores, and TLS between them. Its host is shared, and stock MPICH itself varies by a fifth from one minute to the next.
