@@ -120,3 +120,10 @@ finishes early and one that makes no MPI call for seconds. Their output was the 
 arrived whole, without faults. That and reading the code found four faults, all mended: `nftw` missed what lay in
 subfolders; clocks in OpenMP's `single` did not replay; nor did `sysinfo`, `mktemp` and their kin; and ranks of a named
 pool did not get the launcher's stack limit.
+
+## An answer before its send
+
+To let a synchronous send be cancelled, a rank now serves answers whenever it waits (da616f4). We took it that an answer always follows its
+send. In a replay it need not: a survivor resends all of its answers at once, and a rank that waited for another lost one read one too early
+and crashed, each time. Serving only the peers that owe an answer would have broken cancelling again, so an early answer is kept until its send
+is made (a8b4832). `tests/programs/early.c` fails without that.
