@@ -13,7 +13,7 @@ use std::sync::Arc;
 use crate::data_dir::DataDir;
 use crate::history::History;
 use crate::installation::Installation;
-use crate::mailbox::{News, Post};
+use crate::mailbox::{Mailbox, News};
 use crate::{Config, Store};
 
 /// A machine restarts the seat on its disk after finding no living pool for this long. By then a living pool that it
@@ -35,7 +35,7 @@ struct Opener {
     listen: SocketAddr,
     host: String,
     secret: Vec<u8>,
-    post: Post,
+    mailbox: Mailbox,
 }
 
 impl Opener {
@@ -56,8 +56,8 @@ impl Opener {
             Store::Site(endpoints) => Backend::Site { endpoints, prefix: format!("holdfast/{era}") },
             Store::Embedded(socket) => Backend::Embedded { socket },
         };
-        let post = self.post.clone();
-        Ledger::start(backend, Box::new(move |event| post.send(News::Ledger(era, event))))
+        let mailbox = self.mailbox.clone();
+        Ledger::start(backend, Box::new(move |event| mailbox.send(News::Ledger(era, event))))
     }
 
     fn remove_seats_but(&self, era: Era) {
@@ -103,7 +103,7 @@ impl Coordination {
         listen: SocketAddr,
         data: &DataDir,
         installation: &Installation,
-        post: &Post,
+        mailbox: &Mailbox,
     ) -> Coordination {
         let history = History::open(&data.path, machine);
         let (era, spec) = (machine.lineage().era(), machine.spec());
@@ -114,11 +114,11 @@ impl Coordination {
             listen,
             host: seat(spec).host,
             secret: config.secret.clone(),
-            post: post.clone(),
+            mailbox: mailbox.clone(),
         };
         let others = config.join.iter().filter(|address| **address != spec.address).cloned().collect();
-        let post = post.clone();
-        let on_answer = move |address: &str, answer| post.send(News::Surveyed(address.into(), answer));
+        let mailbox = mailbox.clone();
+        let on_answer = move |address: &str, answer| mailbox.send(News::Surveyed(address.into(), answer));
         Coordination {
             ledger: opener.open(era),
             era,

@@ -28,7 +28,7 @@ use crate::host::RealHost;
 use crate::installation::Installation;
 use crate::janitor::Janitor;
 use crate::job::{ProcessToken, parse_parcel};
-use crate::mailbox::{News, Post};
+use crate::mailbox::{Mailbox, News};
 use crate::services::Services;
 use crate::spawner::Spawner;
 use crate::staging::Stockkeeper;
@@ -90,7 +90,7 @@ fn address_towards(pool: &[String], bound: SocketAddr) -> Option<String> {
 }
 
 fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> MachineSpec {
-    let own_name = || format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), bound.port());
+    let own_name = || format!("{}:{}", crate::host_name(), bound.port());
     let address = if bound.ip().is_unspecified() {
         address_towards(&config.join, bound).unwrap_or_else(own_name)
     } else {
@@ -161,12 +161,12 @@ impl Agent {
         signal_hook::flag::register(signal_hook::consts::SIGTERM, terminated.clone())?;
 
         let poll = Poll::new()?;
-        let (post, news) = Post::new(mio::Waker::new(poll.registry(), WAKE)?);
+        let (mailbox, news) = Mailbox::new(mio::Waker::new(poll.registry(), WAKE)?);
         let doorbell =
             rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
         poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
         let vigil = Vigil::new(&doorbell)?;
-        let (for_depot, for_scribe) = (post.clone(), post.clone());
+        let (for_depot, for_scribe) = (mailbox.clone(), mailbox.clone());
         let depot =
             Depot::open(data.path.join("parcels"), &config.secret, move |pulled| for_depot.send(News::Pulled(pulled)));
         let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
@@ -176,10 +176,10 @@ impl Agent {
         config.decrees_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         load_copies(&mut machine, &data, &depot);
 
-        let stockkeeper = Stockkeeper::start(data.path.join("staged"), &config.secret, post.clone());
+        let stockkeeper = Stockkeeper::start(data.path.join("staged"), &config.secret, mailbox.clone());
         let host = RealHost {
             transport: Transport::new(Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?),
-            coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &post),
+            coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox),
             jobs: BTreeMap::new(),
             binding: Binding::new(spec.cores),
             crowding: Crowding::new(Instant::now()),
@@ -195,8 +195,8 @@ impl Agent {
                 scribe: Scribe::new(&data.path, move |synced| for_scribe.send(News::Synced(synced))),
                 syncing: Default::default(),
                 janitor: Janitor::start(data.path.join("scratch")),
-                spawner: Spawner::start(installation, stockkeeper.stock.clone(), niceness, post.clone()),
-                post,
+                spawner: Spawner::start(installation, stockkeeper.stock.clone(), niceness, mailbox.clone()),
+                mailbox,
                 dying: Default::default(),
                 serials: Default::default(),
             }),

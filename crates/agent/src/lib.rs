@@ -92,6 +92,11 @@ pub enum Error {
     System(#[from] io::Error),
 }
 
+/// What this computer calls itself.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
 /// Runs an agent until it has drained. It must be called on a thread that lives as long as the process.
 pub fn run(config: Config) -> Result<(), Error> {
     event_loop::Agent::start(config)?.run()

@@ -18,6 +18,7 @@ pub(crate) enum JobNews {
     Unpacked(u64, Vec<(Stream, Log)>, Result<(), TransferError>),
 }
 
+/// What other threads have done.
 pub(crate) enum News {
     Ledger(Era, holdfast_coordinators::Event),
     Surveyed(String, Result<Survey, holdfast_wire::Error>),
@@ -27,16 +28,17 @@ pub(crate) enum News {
     Job(JobId, JobNews),
 }
 
+/// Where they leave it, which wakes the loop.
 #[derive(Clone)]
-pub(crate) struct Post {
+pub(crate) struct Mailbox {
     sender: Sender<News>,
     waker: Arc<mio::Waker>,
 }
 
-impl Post {
-    pub fn new(waker: mio::Waker) -> (Post, Receiver<News>) {
+impl Mailbox {
+    pub fn new(waker: mio::Waker) -> (Mailbox, Receiver<News>) {
         let (sender, receiver) = channel();
-        (Post { sender, waker: Arc::new(waker) }, receiver)
+        (Mailbox { sender, waker: Arc::new(waker) }, receiver)
     }
 
     /// Does nothing once the event loop has ended.

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use crate::child::Dying;
 use crate::janitor::Janitor;
-use crate::mailbox::Post;
+use crate::mailbox::Mailbox;
 use crate::spawner::Spawner;
 
 pub(crate) struct Services {
@@ -26,7 +26,7 @@ pub(crate) struct Services {
     pub syncing: RefCell<VecDeque<JobId>>,
     pub spawner: Spawner,
     pub janitor: Janitor,
-    pub post: Post,
+    pub mailbox: Mailbox,
     /// Killed processes that have not gone yet.
     pub dying: RefCell<Vec<Dying>>,
     pub serials: Cell<u64>,

@@ -15,7 +15,7 @@ use std::sync::mpsc::{Sender, channel};
 
 use crate::child::{Child, Invocation};
 use crate::installation::Installation;
-use crate::mailbox::{JobNews, News, Post};
+use crate::mailbox::{JobNews, Mailbox, News};
 use crate::runnable::Runnable;
 use crate::staging::Stock;
 
@@ -44,13 +44,13 @@ pub(crate) struct Spawner {
 
 impl Spawner {
     /// Ranks run with `niceness`. The thread must last, since they are killed when it ends.
-    pub fn start(installation: Installation, stock: Arc<Stock>, niceness: i32, post: Post) -> Spawner {
+    pub fn start(installation: Installation, stock: Arc<Stock>, niceness: i32, mailbox: Mailbox) -> Spawner {
         let (sender, receiver) = channel::<Spawn>();
         let spawner = Spawner { queue: sender, installation: Arc::new(installation.clone()), stock };
         std::thread::spawn(move || {
             for spawn in receiver {
                 let (job, serial) = (spawn.job, spawn.serial);
-                post.send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, niceness))));
+                mailbox.send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, niceness))));
             }
         });
         spawner

@@ -14,7 +14,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use crate::mailbox::{News, Post};
+use crate::mailbox::{Mailbox, News};
 
 const ASKING_TIME: Duration = Duration::from_secs(5);
 /// How long to look for a machine that has a file.
@@ -47,7 +47,7 @@ pub(crate) struct Stockkeeper {
 }
 
 impl Stockkeeper {
-    pub fn start(folder: PathBuf, secret: &[u8], post: Post) -> Stockkeeper {
+    pub fn start(folder: PathBuf, secret: &[u8], mailbox: Mailbox) -> Stockkeeper {
         let stock =
             Arc::new(Stock { folder, secret: secret.into(), peers: Mutex::default(), fetching: Mutex::new(()) });
         let ((chores, due), kept) = (channel(), stock.clone());
@@ -57,7 +57,7 @@ impl Stockkeeper {
                     Chore::Answer(id, staging) => {
                         let response =
                             kept.answer(staging).unwrap_or_else(|error| Response::Refused(error.to_string()));
-                        post.send(News::Answered(id, response));
+                        mailbox.send(News::Answered(id, response));
                     }
                     Chore::Tidy(jobs) => kept.tidy(&jobs),
                 }

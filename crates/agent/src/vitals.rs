@@ -1,7 +1,7 @@
 //! The figures behind the metrics, `top` and `doctor`.
 
 use holdfast_protocol::host::Processes;
-use holdfast_protocol::pool::Place;
+use holdfast_protocol::pool::{COPIES, Place};
 use holdfast_protocol::{Machine, Millis};
 use holdfast_wire::Vitals;
 
@@ -23,7 +23,7 @@ pub(crate) fn vitals(machine: &Machine, host: &mut RealHost, now: Millis) -> Vit
         is_draining: member.is_some_and(|member| member.draining),
         ranks: own().count() as u32,
         copies: posts().filter(|post| post.sources(members).any(|holder| holder == me)).count() as u32,
-        ranks_short_of_copies: own().filter(|post| post.sources(members).count() < 2).count() as u32,
+        ranks_short_of_copies: own().filter(|post| post.sources(members).count() < COPIES).count() as u32,
         log_bytes: gauges.iter().map(|gauges| gauges.log_bytes).sum(),
         log_budget: gauges.iter().map(|gauges| gauges.log_budget).sum(),
         disk_free: rustix::fs::statvfs(&host.services.scratch).map_or(0, |disk| disk.f_bavail * disk.f_frsize),

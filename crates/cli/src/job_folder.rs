@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use holdfast_agent::host_name;
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{JobId, Lane, MachineId};
 use rustix::fs::{FlockOperation, fcntl_lock};
@@ -29,10 +30,6 @@ pub fn root() -> Result<PathBuf> {
     let state = || variable("XDG_STATE_HOME").or_else(|| Some(std::env::home_dir()?.join(".local/state")));
     let root = variable("HOLDFAST_STATE_DIR").or_else(|| Some(state()?.join("holdfast")));
     root.context("there is no home folder for the job's records; set HOLDFAST_STATE_DIR")
-}
-
-fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 impl JobFolder {

@@ -8,7 +8,7 @@ use clap::value_parser;
 use holdfast_launcher::Task;
 use holdfast_platform::{Level, Processor};
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::{JobSpec, MAX_RANKS, Protect};
+use holdfast_protocol::pool::{COPIES, JobSpec, MAX_RANKS, Protect};
 use holdfast_wire::{Program, random_id};
 
 use crate::console::say;
@@ -20,7 +20,7 @@ use crate::units::{count, parse_duration, parse_size};
 use crate::wiring::Wiring;
 
 /// A rank's machine and its two holders.
-pub const MACHINES_TO_SAVE: usize = 3;
+pub const MACHINES_TO_SAVE: usize = 1 + COPIES;
 
 #[derive(clap::Args, Clone)]
 pub struct JobOptions {

@@ -72,7 +72,7 @@ impl Output {
             let path = folder.spool(lane);
             let opened = Spool::open(&path, shown.then_some(outlet), incomplete.clone());
             let (spool, lengths) = opened.with_context(|| format!("cannot use {}", path.display()))?;
-            let stream = |rank| Stream { from: Rank(rank), to: Rank::LAUNCHER, lane };
+            let stream = |rank| Stream::to_launcher(Rank(rank), lane);
             published.extend(lengths.into_iter().map(|(rank, length)| (stream(rank), length)));
             anyhow::Ok(Box::new(spool))
         };

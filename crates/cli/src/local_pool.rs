@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_coordinators::{Backend, EmbeddedStore, Event, Ledger, Seat};
 use holdfast_protocol::Annals;
-use holdfast_protocol::pool::{Decree, Pool};
+use holdfast_protocol::pool::{Decree, Pool, SEATS};
 use holdfast_wire::{Request, request};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 
@@ -20,7 +20,6 @@ use crate::contact::{Contact, TIMEOUT};
 use crate::wiring::{self, Wiring};
 
 const STARTING_TIME: Duration = Duration::from_secs(60);
-const SEATS: usize = 5;
 
 /// One agent's share of the computer.
 #[derive(Clone, Copy)]

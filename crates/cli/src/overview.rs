@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::pool::{Job, Place, name_ranks};
-use holdfast_protocol::{JobId, MachineId, Rank};
+use holdfast_protocol::pool::{Job, Place};
+use holdfast_protocol::{JobId, MachineId, Rank, name_ranks};
 use holdfast_wire::Program;
 use serde::Serialize;
 

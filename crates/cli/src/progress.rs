@@ -8,8 +8,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use holdfast_launcher::event::{Event, Record, unix_time};
-use holdfast_protocol::Rank;
-use holdfast_protocol::pool::name_ranks;
+use holdfast_protocol::{Rank, name_ranks};
 use indicatif::DecimalBytes;
 
 use crate::console::{self, say};

@@ -26,7 +26,7 @@ use std::ops::Range;
 use std::os::fd::{BorrowedFd, RawFd};
 
 use holdfast_image_format::addresses::RESERVED;
-use holdfast_image_format::kernel::RESTORE_FAILED;
+pub use holdfast_image_format::kernel::RESTORE_FAILED;
 use holdfast_image_format::syscall;
 
 use crate::attributes::Attributes;

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::Sender;
 
 use holdfast_protocol::event::{self as protocol, RankEvent};
-use holdfast_protocol::pool::{Members, name_ranks};
-use holdfast_protocol::{Epoch, Launcher, MachineId, Rank, View};
+use holdfast_protocol::pool::Members;
+use holdfast_protocol::{Epoch, Launcher, MachineId, Rank, View, name_ranks};
 
 use crate::event::{Event, Record};
 
 pub(crate) struct Chronicle {
     records: Sender<Record>,
-    /// The view that `live` and `places` are of, once the job is this launcher's.
+    /// The view that `live` is of, once the job is this launcher's.
     view: Option<View>,
     live: BTreeSet<MachineId>,
 }

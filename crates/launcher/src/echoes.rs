@@ -11,7 +11,6 @@ use holdfast_files::Touch;
 use holdfast_protocol::{Lane, Offset, Rank, Stream};
 
 use crate::crossings::Crossings;
-use crate::transcript;
 
 /// The file that exists beside a job's diary while published output has yet to be written again. Only the launcher that
 /// restarted the job knows how much, so no other may take over.
@@ -87,7 +86,7 @@ impl Echoes {
 
     /// Fails if a new request has overtaken one of another rank's that the files already show.
     pub fn check_order(&mut self, touch: &Touch) -> Result<(), String> {
-        let is_pending = |rank, end| self.resumes(transcript::requests(rank)).is_some_and(|at| at < end);
+        let is_pending = |rank, end| self.resumes(Stream::file_requests(Rank(rank))).is_some_and(|at| at < end);
         let verdict = if self.is_empty() { Ok(()) } else { self.crossings.check(touch, is_pending) };
         verdict.inspect_err(|reason| self.refused = Some(reason.clone()))
     }
@@ -95,7 +94,7 @@ impl Echoes {
     /// Fails if a rank has ended its streams short of what is published.
     pub fn check_ends(&self, from: Rank, ends: &[(Lane, Offset)]) -> Result<(), String> {
         for lane in [Lane::Stdout, Lane::Files] {
-            let stream = Stream { from, to: Rank::LAUNCHER, lane };
+            let stream = Stream::to_launcher(from, lane);
             let end = ends.iter().find(|(of, _)| *of == lane).map_or(0, |(_, end)| *end);
             if self.awaited.get(&stream).is_some_and(|(at, expected)| end < at + expected.len() as u64) {
                 return Err(differs(stream));
@@ -110,7 +109,7 @@ mod tests {
     use super::*;
 
     fn stdout(rank: u32) -> Stream {
-        Stream { from: Rank(rank), to: Rank::LAUNCHER, lane: Lane::Stdout }
+        Stream::to_launcher(Rank(rank), Lane::Stdout)
     }
 
     fn awaiting(text: &'static str) -> Echoes {

@@ -102,7 +102,7 @@ impl Legacy {
         let mut order = Ok(());
         let found = transcript::read(&folder, &wanted, |touch, end| {
             if !same_order && order.is_ok() {
-                let resumes = index.resumes.get(&transcript::requests(touch.rank)).copied().unwrap_or(0);
+                let resumes = index.resumes.get(&Stream::file_requests(Rank(touch.rank))).copied().unwrap_or(0);
                 order = self.echoes.recall(&touch, Some(end).filter(|end| *end > resumes));
             }
         });
@@ -110,7 +110,7 @@ impl Legacy {
         order.map_err(TakeoverError::Files)?;
         let mut lengths = BTreeMap::new();
         for Chunk { rank, bytes } in printed {
-            let stream = Stream { from: Rank(rank), to: Rank::LAUNCHER, lane: Lane::Stdout };
+            let stream = Stream::to_launcher(Rank(rank), Lane::Stdout);
             let length = lengths.entry(rank).or_insert(0);
             if let Some(range) = wanted.get(&stream) {
                 transcript::overlay(found.entry(stream).or_default(), range, *length, &bytes);
@@ -142,7 +142,7 @@ mod tests {
     use super::*;
     use crate::diary::Diary;
 
-    const REQUESTS: Stream = Stream { from: Rank(0), to: Rank::LAUNCHER, lane: Lane::Files };
+    const REQUESTS: Stream = Stream::to_launcher(Rank(0), Lane::Files);
     const CREATE_FOR_WRITING: u32 = 0o101;
 
     fn append(bytes: &[u8]) -> Vec<u8> {

@@ -39,7 +39,7 @@ impl Printer {
                 if let Err(error) = sink.publish(&chunks) {
                     return session.post(Mail::CannotPrint(error));
                 }
-                let stream = |chunk: &Chunk| Stream { from: Rank(chunk.rank), to: Rank::LAUNCHER, lane };
+                let stream = |chunk: &Chunk| Stream::to_launcher(Rank(chunk.rank), lane);
                 session.post(Mail::Printed(chunks.iter().map(|it| (stream(it), it.bytes.len() as u64)).collect()));
             }
         });

@@ -26,7 +26,7 @@ use crate::legacy::Legacy;
 use crate::mailbox::{Mail, Remote};
 use crate::printer::{Printer, Sink};
 use crate::tapes::MemoryTapes;
-use crate::transcript::{self, Transcript, requests};
+use crate::transcript::{self, Transcript};
 
 const WAKER: Token = Token(0);
 /// The shell's code for a process that wrote to a closed pipe.
@@ -391,7 +391,7 @@ impl Session {
                 }
                 Action::Touched(touch) => {
                     self.echoes.check_order(&touch).unwrap_or_else(|reason| self.end(Ending::failure(reason)));
-                    let end = self.tapes.published(requests(touch.rank));
+                    let end = self.tapes.published(Stream::file_requests(Rank(touch.rank)));
                     self.transcribe(|transcript| transcript.note_touch(touch, end));
                 }
                 Action::Flush { rank } => self.launcher.flush(Rank(rank)),
@@ -415,7 +415,7 @@ impl Session {
         {
             return self.end(Ending::failure(reason));
         }
-        let published = |from, lane| self.tapes.published(Stream { from, to: Rank::LAUNCHER, lane });
+        let published = |from, lane| self.tapes.published(Stream::to_launcher(from, lane));
         for (&rank, exit) in &self.exits.unpublished {
             for &(lane, end) in &exit.ends {
                 let lines = match lane {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use holdfast_files::Touch;
-use holdfast_protocol::{Lane, Offset, Rank, Stream};
+use holdfast_protocol::{Offset, Rank, Stream};
 use holdfast_wire::encode;
 use serde::{Deserialize, Serialize};
 
@@ -21,11 +21,6 @@ enum Entry<'a> {
     Passage(Stream, Offset, &'a [u8]),
     /// With how far the rank's requests had come.
     Touch(Touch, Offset),
-}
-
-/// The stream of a rank's file requests.
-pub(crate) fn requests(rank: u32) -> Stream {
-    Stream { from: Rank(rank), to: Rank::LAUNCHER, lane: Lane::Files }
 }
 
 pub(crate) struct Transcript {
@@ -91,7 +86,7 @@ impl Transcript {
 pub(crate) fn prune(folder: &Path, resumes: &BTreeMap<Stream, Offset>) {
     let is_past = |entry: Entry| match entry {
         Entry::Passage(stream, start, bytes) => Some(&(start + bytes.len() as u64)) <= resumes.get(&stream),
-        Entry::Touch(touch, end) => Some(&end) <= resumes.get(&requests(touch.rank)),
+        Entry::Touch(touch, end) => Some(&end) <= resumes.get(&Stream::file_requests(Rank(touch.rank))),
     };
     let mut segments = segments(folder);
     segments.pop_last();
@@ -137,7 +132,7 @@ mod tests {
     #[test]
     fn what_an_archived_generation_needs_survives_pruning_and_a_change_of_launcher() {
         let folder = tempfile::tempdir().unwrap();
-        let stream = Stream { from: Rank::LAUNCHER, to: Rank(0), lane: Lane::Files };
+        let stream = Stream { from: Rank::LAUNCHER, to: Rank(0), lane: holdfast_protocol::Lane::Files };
         for (start, text) in [(0, "old"), (3, "needed, stale"), (11, "fresh"), (16, "!")] {
             Transcript::new(folder.path().into()).note(stream, start, text.as_bytes()).unwrap();
         }

@@ -71,6 +71,18 @@ pub struct Stream {
     pub lane: Lane,
 }
 
+impl Stream {
+    /// One of the streams on which a rank's output, file requests and exit reach the launcher.
+    pub const fn to_launcher(from: Rank, lane: Lane) -> Stream {
+        Stream { from, to: Rank::LAUNCHER, lane }
+    }
+
+    /// A rank's requests to the file service.
+    pub const fn file_requests(from: Rank) -> Stream {
+        Stream::to_launcher(from, Lane::Files)
+    }
+}
+
 /// A count of bytes from the start of a stream or journal.
 pub type Offset = u64;
 

@@ -13,10 +13,6 @@ use crate::streams::Streams;
 /// A machine says nothing while the rank replays, and is asked again.
 const RETRY: Millis = 50;
 
-pub(crate) fn files_of(rank: Rank) -> Stream {
-    Stream { from: rank, to: Rank::LAUNCHER, lane: Lane::Files }
-}
-
 struct Sounding {
     serial: u64,
     ask_at: Millis,
@@ -55,7 +51,7 @@ impl Soundings {
 
     pub fn next_complete(&mut self, streams: &Streams) -> Option<Rank> {
         let is_complete = |rank: &Rank, sounding: &mut Sounding| {
-            sounding.end.is_some_and(|(_, end)| streams.delivered(files_of(*rank)) >= end)
+            sounding.end.is_some_and(|(_, end)| streams.delivered(Stream::file_requests(*rank)) >= end)
         };
         self.open.extract_if(.., is_complete).next().map(|(rank, _)| rank)
     }

@@ -1,7 +1,7 @@
 //! The runtime inside a rank's process: streams to other ranks, recorded choices, and safe points.
 //!
 //! Whatever is built on these functions alone is deterministic, and so survives a restore without knowing of it.
-//! One thread calls them at a time.
+//! One thread calls them at a time. A snapshot may be taken in any that sends, waits or chooses.
 
 mod exec;
 mod heap;
@@ -94,13 +94,6 @@ pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
         return None;
     }
     enter().choose(wanted, block)
-}
-
-/// Lets a checkpoint be taken here. All of the functions above do too.
-pub fn safe_point() {
-    if under_agent() {
-        enter().safe_point();
-    }
 }
 
 /// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 254, is checked on replay.

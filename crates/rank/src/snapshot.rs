@@ -1,6 +1,6 @@
 //! Safe points: where the rank reads its mail, is captured, and wakes up restored.
 
-use holdfast_image::{Capture, Exclusions, capture};
+use holdfast_image::{Capture, Exclusions, RESTORE_FAILED, capture};
 use holdfast_shm::{Arena, Mail, Note, descriptors};
 use std::time::Duration;
 
@@ -89,7 +89,7 @@ impl Runtime {
     fn rejoin(&mut self) {
         let link = Link::open(None).unwrap_or_else(|problem| {
             eprintln!("holdfast: {problem}");
-            exit(125)
+            exit(RESTORE_FAILED)
         });
         // The old link's mapping and descriptors belonged to the captured process; the new one has their numbers.
         std::mem::forget(std::mem::replace(&mut self.link, link));

@@ -1,5 +1,6 @@
 //! One rank's process: its own tapes, its pipes, and how it ends.
 
+use holdfast_image_format::kernel::RESTORE_FAILED;
 use holdfast_protocol::host::Exit;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::Crash;
@@ -18,8 +19,6 @@ use crate::services::Services;
 /// How much of the end of stderr is kept, to show with a crash.
 const LAST_WORDS: usize = 2048;
 const LAST_LINES: usize = 10;
-/// The exit code of `holdfast-restore` when it gives up.
-const RESTORE_FAILED: i32 = 125;
 
 /// Which process's pipes or exit an event of the poll is about.
 #[derive(Clone, Copy)]

@@ -27,10 +27,6 @@ const AGENTS_LANES: [Lane; 3] = [Lane::Stdout, Lane::Stderr, Lane::Exit];
 /// One read empties a pipe of the usual size.
 const PIPE: usize = 64 << 10;
 
-fn to_launcher(from: Rank, lane: Lane) -> Stream {
-    Stream { from, to: Rank::LAUNCHER, lane }
-}
-
 fn sent(from: Rank, port: Port) -> Stream {
     Stream { from, to: Rank(port.peer), lane: port.lane }
 }
@@ -180,7 +176,8 @@ impl Job {
             Ok(exit) => {
                 process.state = State::Exited;
                 // A replay may print more or less on stderr, and must still end with the same record.
-                let end = |lane| Some((lane, ends.iter().find(|(stream, _)| *stream == to_launcher(rank, lane))?.1));
+                let end =
+                    |lane| Some((lane, ends.iter().find(|(stream, _)| *stream == Stream::to_launcher(rank, lane))?.1));
                 let exit = Exit { ends: [Lane::Stdout, Lane::Files].into_iter().filter_map(end).collect(), ..exit };
                 self.write_for(rank, Lane::Exit, &encode(&exit));
                 self.reports.push_back(Report::Exited { rank, aborted: exit.abort.is_some() });
@@ -194,7 +191,7 @@ impl Job {
     }
 
     fn write_for(&mut self, rank: Rank, lane: Lane, bytes: &[u8]) {
-        let (arena, stream) = (made(&self.arena), to_launcher(rank, lane));
+        let (arena, stream) = (made(&self.arena), Stream::to_launcher(rank, lane));
         self.logs.entry(stream).or_insert_with(|| Log::new(Cursor::new_tape(arena, 0))).append(arena, bytes);
         self.reports.push_back(Report::Wrote(stream));
     }

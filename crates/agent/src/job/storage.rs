@@ -143,7 +143,8 @@ impl Job {
                 return self.fail_fetch(rank, TransferError::Unfit(format!("it has no room for logs: {error}")));
             }
         };
-        let (job, post, fetch) = (self.id, self.services.post.clone(), self.fetches.get_mut(&rank).expect("under way"));
+        let (job, mailbox, fetch) =
+            (self.id, self.services.mailbox.clone(), self.fetches.get_mut(&rank).expect("under way"));
         let mut logs = std::mem::take(&mut fetch.earlier);
         let (serial, sent, runnable) = (fetch.serial, fetch.manifest.sent.clone(), self.runnable.clone());
         std::thread::spawn(move || {
@@ -155,7 +156,7 @@ impl Job {
             let fit = runnable.map_or(Ok(()), |runnable| runnable.fitness()).map_err(TransferError::Unfit);
             let unpacked = |()| unpack(&arena, &mut logs, &sent, owed.map(File::from)).or(Err(TransferError::Unsound));
             let result = fit.and_then(unpacked);
-            post.send(News::Job(job, JobNews::Unpacked(serial, logs, result)))
+            mailbox.send(News::Job(job, JobNews::Unpacked(serial, logs, result)))
         });
     }
 
@@ -256,7 +257,7 @@ impl Storage for Job {
 
     fn fetch_seed(&mut self, rank: Rank) {
         self.discard(rank);
-        let (job, post, serial) = (self.id, self.services.post.clone(), self.services.serial());
+        let (job, mailbox, serial) = (self.id, self.services.mailbox.clone(), self.services.serial());
         let (manifest, earlier) = Default::default();
         self.fetches.insert(rank, Fetch { serial, manifest, seed: None, image: None, logs: None, earlier });
         let terms = self.runnable.as_ref().and_then(|runnable| runnable.program.archive.clone());
@@ -265,7 +266,7 @@ impl Storage for Job {
                 || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into());
             let unpacked = terms.and_then(|terms| Some(Archive(terms.folder).unpack(terms.seed?, rank, create)));
             let result = unpacked.unwrap_or_else(|| Err(io::Error::other("the job names none")));
-            post.send(News::Job(job, JobNews::Unarchived(serial, result)))
+            mailbox.send(News::Job(job, JobNews::Unarchived(serial, result)))
         });
     }
 

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::RangedU64ValueParser;
-use holdfast_agent::{Config, Store};
+use holdfast_agent::{Config, Store, host_name};
 use holdfast_protocol::DECREES_KEPT;
 use rustix::process::{Signal, getpid, kill_process};
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -105,7 +105,6 @@ impl Agent {
             None if self.etcd.is_empty() => Store::Seats,
             None => Store::Site(self.etcd),
         };
-        let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         Ok(holdfast_agent::run(Config {
             name: self.name.unwrap_or_else(host_name),
             listen: self.listen,

@@ -6,8 +6,7 @@ mod story;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use holdfast_protocol::Rank;
-use holdfast_protocol::pool::name_ranks;
+use holdfast_protocol::{Rank, name_ranks};
 use indicatif::DecimalBytes;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use plotters::style::RGBColor;

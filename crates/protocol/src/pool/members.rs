@@ -8,7 +8,8 @@ use super::MachineSpec;
 use crate::ids::*;
 use crate::marks::mark;
 
-const SEATS: usize = 5;
+/// How many coordinators a pool has, if it has the machines.
+pub const SEATS: usize = 5;
 
 /// A live machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,10 +17,10 @@ mod recollection;
 mod rescue;
 mod revival;
 
-pub use crate::ids::name_ranks;
 pub use decree::*;
 pub use job::Job;
-pub use members::{Member, Members};
+pub use members::{Member, Members, SEATS};
+pub use parts::COPIES;
 pub use post::{Holder, Origin, Place, Post};
 pub use posts::Posts;
 pub(crate) use rescue::whole;

@@ -9,7 +9,7 @@ use super::{Place, Post};
 use crate::ids::*;
 
 /// How many other machines should hold a rank.
-pub(super) const COPIES: usize = 2;
+pub const COPIES: usize = 2;
 
 /// A machine's share in the copysets.
 #[derive(Clone, Debug, Default, PartialEq)]

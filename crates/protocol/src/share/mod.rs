@@ -21,7 +21,6 @@ use crate::keep::Keep;
 use crate::pool::Protect;
 use crate::roll_call::RollCall;
 use crate::schedule;
-use crate::soundings::files_of;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
 use securing::Securing;
@@ -261,8 +260,8 @@ impl Share {
 
     /// Hurries out all that `rank` has written to the file service, and says how much that is.
     fn urge_files(&mut self, host: &mut dyn JobHost, rank: Rank) -> Offset {
-        let end = self.streams.written(host, files_of(rank));
-        self.gate.urge(files_of(rank), end);
+        let end = self.streams.written(host, Stream::file_requests(rank));
+        self.gate.urge(Stream::file_requests(rank), end);
         end
     }
 
@@ -293,7 +292,7 @@ impl Share {
                 }
             }
             Report::AwaitsReply(rank, sequel) => {
-                if !self.streams.clear_sequel(context, host, files_of(rank), sequel) {
+                if !self.streams.clear_sequel(context, host, Stream::file_requests(rank), sequel) {
                     self.urge_files(host, rank);
                 }
             }
