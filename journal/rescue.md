@@ -28,8 +28,24 @@ A rescue (`pool/rescue.rs`) restores the lost ranks alone if one of these holds 
   The machine on which it crashed counts as its own.
 - **A disk is whole up to where the survivors' rumours begin.** See below.
 
-If none holds, the job waits for whoever has not returned, up to `--wait-for-copies`, since they may bring more. Only then
-does every rank go back, with a warning.
+If none holds, the job waits for whoever has not returned, up to `--wait-for-copies`, since they may bring more. Then it
+halts.
+
+## Halting
+
+At first every rank then went back, with a warning. That was an exception to promise 3, and not a rare one: 3 of 48 real restarts
+of a copyset on a crowded pool.
+
+| Option | Verdict |
+| --- | --- |
+| End the job | Keeps the promise, and deletes checkpoints from which the job could finish. |
+| Pause, with the launcher waiting | A batch script would hang until its allocation ran out. |
+| **Stand still in the pool, while the launcher exits with the command that goes on** | Chosen. It is a pause and an `attach`, which both existed. |
+
+The fold ignores `Revive` while any rank is placed on a live machine, unless it has the user's consent: for good from `run --go-back`,
+or for one halt from `attach --go-back`. The rescue stays open meanwhile, and a halted job never gives up waiting for copies.
+The simulated user consents in advance in two seeds of five, and otherwise up to two minutes after the launcher has left. The checker
+refuses a survivor's rollback without a consent, or a second one on the same consent.
 
 ## What I had wrong
 

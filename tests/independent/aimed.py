@@ -70,7 +70,7 @@ class Aimed(Faults):
             for event in self.job.events():
                 if event["time"] > since and event["event"] in kinds:
                     return event
-            assert self.job.launcher.poll() is None, f"the job ended with {self.job.launcher.returncode}"
+            assert self.job.runs(), f"the job ended with {self.job.launcher.returncode}"
             time.sleep(0.005)
         assert patience < PATIENCE, f"the job hangs: no {kinds} since {since}"
 

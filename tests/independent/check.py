@@ -165,6 +165,7 @@ class Check:
         home, saved, fence, excused = {}, Counter(), Counter(), set()
         saved_at, placed_at = Counter(), 0
         killed = set(lines(self.folder / "killed"))
+        consents = [float(line) for line in lines(self.folder / "consents")]
         for event in self.events:
             kind, rank = event["event"], event.get("rank")
             if kind in ("saved", "moved", "restored", "caught_up") and event["epoch"] < fence[rank]:
@@ -172,11 +173,12 @@ class Check:
             if kind == "lost":
                 excused |= {rank for rank, machine in home.items() if machine == event["machine"]}
             elif kind == "warning" and "every rank goes back" in event["message"]:
-                # The one documented case in which survivors go back. It takes restarts of a machine and its holders, and
+                # Each takes its user's consent, after a halt. A halt takes restarts of a machine and its holders, and
                 # in jobs as small as these a restore or a move around the loss, which came after the named ranks' last saves.
                 self.seen["general rollbacks"] += 1
                 earliest = min(saved_at[rank] for rank in ranks_named(event["message"]))
-                if placed_at > earliest - JUST_BEFORE and not self.during("spared", event):
+                consented = consents and consents.pop(0) < event["time"]
+                if consented and placed_at > earliest - JUST_BEFORE and not self.during("spared", event):
                     excused |= home.keys()
             elif kind == "accepted":
                 # Events from the time without a launcher are lost, so the ranks of a machine destroyed then may be anywhere.

@@ -22,6 +22,7 @@ from pool import LAUNCHER, Pool
 HERE = Path(__file__).resolve().parent
 # A job that takes no checkpoint for this long after a fault has ended is hanging.
 PATIENCE = 90
+HALTED = 69
 MACHINES, AIMED_MACHINES, MINIMUM = 7, 9, 5
 
 
@@ -51,13 +52,24 @@ class Job:
         self.launcher.wait()
         self.launch("attach", "--events", "events", "--pool", self.pool, number)
 
+    def runs(self):
+        """If the job has halted, its user notes that and lets it go back."""
+        if self.launcher.poll() == HALTED:
+            print(f"{self.folder} has halted, and is told to go back", flush=True)
+            with open(self.folder / "consents", "a") as file:
+                print(time.time(), file=file)
+            self.launch("attach", "--go-back", "--events", "events", "--pool", self.pool, self.events()[0]["job"])
+        return self.launcher.poll() is None
+
     def saved_twice_since(self, moment):
-        assert self.launcher.poll() is None, f"{self.folder} ended with {self.launcher.returncode}"
+        assert self.runs(), f"{self.folder} ended with {self.launcher.returncode}"
         saves = [event["rank"] for event in self.events() if event["event"] == "saved" and event["time"] > moment]
         return all(saves.count(rank) >= 2 for rank in range(self.ranks))
 
     def finish(self, patience=PATIENCE):
-        (self.folder / "code").write_text(f"{self.launcher.wait(patience)}\n")
+        while self.launcher.wait(patience) == HALTED:
+            self.runs()
+        (self.folder / "code").write_text(f"{self.launcher.returncode}\n")
 
     def undisturbed(self):
         again = Job(self.folder.with_suffix(".undisturbed"), self.ranks, self.program, self.arguments)
@@ -98,6 +110,7 @@ def short_jobs(folder, addresses, options):
         job = Job(folder / f"short{len(jobs)}", 4, options.programs / "witness", [1, 1])
         if options.aimed:
             job.program = HERE / "wrapper.sh"
+        job.pool = addresses
         job.start(["--pool", addresses, "--checkpoint-every", "1s"], 60, options.pause)
         job.finish()
         if job.events():

@@ -89,7 +89,7 @@ impl Site {
         let stem = self.next_stem(verb);
         let mut command = self.command(&self.desk, &programs::shipped("holdfast"));
         command.arg(verb);
-        if verb == "run" || verb == "restart" {
+        if ["run", "restart", "attach"].contains(&verb) {
             command.arg("--events").arg(stem.with_extension("events"));
         }
         Job::start(command.args(arguments.split_whitespace()), &stem)

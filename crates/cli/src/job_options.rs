@@ -45,6 +45,9 @@ pub struct JobOptions {
     /// How long to wait for a machine to return when it has the last copy of a rank
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "45s")]
     wait_for_copies: Duration,
+    /// If lost ranks cannot replay alone, take the survivors back to their saved checkpoints too, instead of halting
+    #[arg(long)]
+    go_back: bool,
     /// The most that libraries may use of a processor: sse2, sse4, avx, avx2 or avx512. Newcomers need as much
     #[arg(long, value_name = "LEVEL", default_value = "avx2")]
     cpu_features: Level,
@@ -89,6 +92,7 @@ impl JobOptions {
             min_machines: self.min_machines,
             checkpoint_every: self.checkpoint_every.map(|interval| interval.as_millis() as u64),
             wait_for_copies: self.wait_for_copies.as_millis() as u64,
+            go_back: self.go_back,
             seeded: false,
             program: holdfast_wire::encode(&program).into(),
         })

@@ -112,6 +112,7 @@ impl Launch {
             progress.continue_from(&folder.events(), append_to(&folder.events())?);
         }
         let (owns_pool, diary) = (folder.is_none(), folder.as_ref().map(JobFolder::diary));
+        let pool = addresses.join(",");
         let settings =
             Settings { addresses, secret, annals, task, owns_pool, diary, rank_command, stdout, stderr, records };
         let session = Session::new(settings)?;
@@ -130,6 +131,13 @@ impl Launch {
                 let cancel = job.map_or("jobs".into(), |job| format!("cancel {job}"));
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
             }
+            Parting::Halted(job, reason) => {
+                say(format!(
+                    "job {job} has halted: {reason}. It stays in the pool until it is cancelled. To take every rank back \
+                     to its saved checkpoint and go on, run `holdfast attach --pool {pool} --go-back {job}`"
+                ));
+                Ok(HALTED)
+            }
             Parting::Outdated => {
                 say(
                     "the coordinators have gone on without the last news that this launcher had; go on with `holdfast attach`",
@@ -146,6 +154,8 @@ impl Launch {
 
 /// `EX_TEMPFAIL`: a script must not take the job to be done.
 const TAKEN_OVER: i32 = 75;
+/// `EX_UNAVAILABLE`: the job has not ended, and a plain `attach` would not get it any further.
+const HALTED: i32 = 69;
 
 /// A code that is not 0 must not become 0 by losing its upper bits.
 pub fn exit_code(code: i32) -> ExitCode {

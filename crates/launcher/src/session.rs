@@ -37,7 +37,14 @@ pub enum Task {
     /// A new job. Its `submitter` must be a fresh id, and becomes the session's.
     Submit(JobSpec),
     /// A job that had another launcher.
-    Attach(JobId, Legacy),
+    Attach {
+        /// Its number.
+        job: JobId,
+        /// What that launcher has left.
+        legacy: Legacy,
+        /// The user agrees that survivors go back, once, if the job is halted for want of that.
+        go_back: bool,
+    },
     /// A new job that goes on from another's archive and output, after [`Legacy::rewind`].
     Restart(JobSpec, Legacy),
 }
@@ -76,6 +83,8 @@ pub enum Parting {
     Ended(Ending),
     /// It was asked to [`Remote::leave`], perhaps before the pool had the job.
     Left(Option<JobId>),
+    /// The job stands still for this reason, until its user lets the survivors go back or cancels it.
+    Halted(JobId, String),
     /// Another launcher has taken the job over.
     Superseded(JobId),
     /// The coordinators were rebuilt, or restarted from old disks, without the last decrees that this launcher knew;
@@ -142,6 +151,7 @@ impl Session {
     /// Nothing is sent before [`Session::run`].
     pub fn new(settings: Settings) -> io::Result<Session> {
         let poll = Poll::new()?;
+        let consents = matches!(settings.task, Task::Attach { go_back: true, .. });
         let (me, wanted, errand, legacy) = match settings.task {
             Task::Submit(spec) => (spec.submitter, None, Errand::Submit(spec), Legacy::default()),
             Task::Restart(spec, legacy) => {
@@ -149,7 +159,7 @@ impl Session {
                 let (sent, received) = (legacy.tapes.log_ranges(), legacy.tapes.all_published().map(resumes).collect());
                 (spec.submitter, None, Errand::Restart { spec, sent, received }, legacy)
             }
-            Task::Attach(job, legacy) => {
+            Task::Attach { job, legacy, .. } => {
                 let (sent, received) = (legacy.tapes.log_ranges(), legacy.tapes.all_published().collect());
                 let errand = Errand::Attach { job, sent, received, relied_on: legacy.relied_on };
                 (MachineId(random_id()), Some(job), errand, legacy)
@@ -171,6 +181,10 @@ impl Session {
             files.tell_touches();
         }
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
+        let mut launcher = Launcher::new(me, errand, settings.annals, 0);
+        if consents {
+            launcher.consent_to_go_back();
+        }
         Ok(Session {
             me,
             wanted,
@@ -179,7 +193,7 @@ impl Session {
             uplink: Uplink(Transport::new(links)),
             scout,
             mail,
-            launcher: Launcher::new(me, errand, settings.annals, 0),
+            launcher,
             tapes: legacy.tapes,
             stdout: Printer::start(Lane::Stdout, settings.stdout, remote.clone()),
             stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
@@ -216,6 +230,7 @@ impl Session {
             }
             self.wait(&mut events, due)?;
         };
+        self.chronicle.follow(&mut self.launcher);
         for mut printer in [self.stdout, self.stderr] {
             if matches!(parting, Parting::Ended(_)) {
                 printer.lines.finish_all();
@@ -242,6 +257,13 @@ impl Session {
             Some(Parting::Superseded(id))
         } else if self.outdated {
             Some(Parting::Outdated)
+        } else if let Some((id, reason)) = id.zip(self.launcher.why_halted()) {
+            // Nobody can attach to a pool that ends with this session.
+            let advice = "run the job again with `--go-back`, which lets survivors go back to their saved checkpoints";
+            Some(match self.owns_pool {
+                true => Parting::Ended(Ending::failure(format!("{reason}; {advice}"))),
+                false => Parting::Halted(id, reason),
+            })
         } else {
             self.leaving.then(|| Parting::Left(job.map(|(id, _)| id)))
         }

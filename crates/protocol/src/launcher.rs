@@ -49,6 +49,8 @@ pub struct Launcher {
     ending: Option<Ending>,
     /// The job has gone back beyond what its output relied on.
     disowned: bool,
+    /// The user has agreed that survivors go back once, and they have yet to.
+    consents: bool,
     pause: Option<String>,
     passed_over: BTreeSet<MachineId>,
     /// The machines whose disks have been said to be full.
@@ -75,6 +77,7 @@ impl Launcher {
             news: News::default(),
             ending: None,
             disowned: false,
+            consents: false,
             pause: None,
             passed_over: BTreeSet::new(),
             full: BTreeSet::new(),
@@ -112,6 +115,17 @@ impl Launcher {
     pub fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         self.next_tick = 0;
+    }
+
+    /// The user agrees that survivors go back, the next time that the job is halted for want of that.
+    pub fn consent_to_go_back(&mut self) {
+        self.consents = true;
+    }
+
+    /// Why the job is halted, once that has been told and if this launcher has nothing more to ask of the pool.
+    pub fn why_halted(&self) -> Option<String> {
+        let (_, job) = self.job().filter(|_| !self.consents && self.ending.is_none())?;
+        job.why_halted().filter(|_| self.pause == job.pause(&self.node.pool.members))
     }
 
     /// Decrees from an agent, which are taken only if they continue this launcher's.
@@ -216,6 +230,7 @@ impl Launcher {
         if let Some(cause) = context.job.cause_of_rollback(view) {
             mark("survivors go back");
             self.news.rolled_back(cause, now);
+            self.consents = false;
         }
         // If every disk that is left is an old one, only the launcher can know.
         if context.job.has_voided(self.streams.relied_on) {
@@ -250,6 +265,8 @@ impl Launcher {
         let needs_disks = |job: &&Job| !job.stranded.is_empty() || job.inventory_of(me).is_some();
         let untold = job.filter(needs_disks).filter(|job| job.relied_on < self.streams.relied_on);
         let relied = untold.map(|_| JobDecree::Relied(self.streams.relied_on));
+        let halt = job.and_then(Job::halted_in).filter(|_| self.consents);
+        let request = ending.map(JobDecree::End).or(relied).or(halt.map(|halted_in| JobDecree::GoBack { halted_in }));
         let wish = match (&self.errand, self.job) {
             (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {
                 Some(Decree::Submit(Arc::new(JobSpec { submitter: me, ..spec.clone() })))
@@ -258,7 +275,7 @@ impl Launcher {
                 let epoch = pool.jobs.get(job).map(|job| job.launcher.0);
                 epoch.map(|epoch| Decree::Job(*job, JobDecree::Attach { launcher: me, epoch }))
             }
-            (_, id) => id.zip(ending.map(JobDecree::End).or(relied)).map(|(id, decree)| Decree::Job(id, decree)),
+            (_, id) => id.zip(request).map(|(id, decree)| Decree::Job(id, decree)),
         };
         let pause = match self.node.lacks_majority(now) {
             true => Some("no majority of the coordinators can be reached".into()),

@@ -148,6 +148,11 @@ pub enum Fault {
 }
 
 impl Scenario {
+    /// Whether the user lets survivors go back in advance, as in two seeds of five. Otherwise a job must halt first.
+    pub fn consents_in_advance(&self) -> bool {
+        self.seed % 5 < 2
+    }
+
     /// One job of `ranks` ranks that lasts about ten seconds, and no faults.
     pub fn plain(seed: u64, machines: usize, ranks: u32) -> Scenario {
         let program = Program {

@@ -1,6 +1,7 @@
 //! What the solver's exact sums and fixed pattern would hide: the order of reductions, and choices made at run time.
 
 use holdfast_testbed::cores::Lane;
+use holdfast_testbed::event::Kind;
 use holdfast_testbed::programs;
 
 use crate::copies::copyset;
@@ -61,4 +62,36 @@ fn survivors_give_back_the_outcomes_that_an_owner_and_both_holders_lost_with_the
     victims.iter().for_each(|victim| pool.power_on(victim));
     let expected: String = (1..=GAMES).map(|game| format!("game {game}: 0 disputes\n")).collect();
     assert_eq!(judge(job.finish(), &expected, &pool).restorations().count(), 3 * RANKS / MACHINES);
+}
+
+#[test]
+fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_to() {
+    const RANKS: usize = 16;
+    const GAMES: usize = 200;
+    let lane = Lane::take();
+    let mut pool = pool(&lane, MACHINES, hardware(&lane, 2));
+    let tickets = programs::compile("tests/programs/tickets.c", &pool.site.path("work"));
+    // With so little memory, survivors keep hardly any of the dealer's outcomes.
+    let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 1s --log-budget 64K {tickets} {GAMES}"));
+    job.until_all_saved(RANKS);
+    job.until_printed(10);
+    let (rank, victims) = copyset(&pool, &mut job);
+    pool.power_off(&victims.each_ref().map(String::as_str));
+    job.until_events("all three given up", |history| history.lost().count() == 3);
+    victims.iter().for_each(|victim| pool.power_on(victim));
+
+    // Attaching again changes nothing.
+    let mut stdout = String::new();
+    for halted in [job.finish(), pool.holdfast("attach", "1").finish()] {
+        let verdict = halted.stderr.lines().last().unwrap();
+        assert_eq!(halted.code, Some(69), "{}", halted.stderr);
+        assert!(verdict.contains(&format!("of ranks {rank}")) && verdict.ends_with("--go-back 1`"), "{verdict}");
+        assert_eq!(halted.history.restorations().count(), 0);
+        assert!(!halted.history.kinds().any(|kind| matches!(kind, Kind::Finished { .. })));
+        stdout += &halted.stdout;
+    }
+    let rest = pool.holdfast("attach", "--go-back 1").finish().succeeded();
+    assert_eq!(rest.history.restorations().count(), RANKS);
+    let expected: String = (1..=GAMES).map(|game| format!("game {game}: 0 disputes\n")).collect();
+    assert_eq!(stdout + &rest.stdout, expected);
 }

@@ -28,6 +28,9 @@ pub struct Takeover {
 pub struct Attach {
     #[command(flatten)]
     takeover: Takeover,
+    /// Let a job that has halted for lost ranks go on: every rank goes back to its saved checkpoint, this once
+    #[arg(long)]
+    go_back: bool,
     /// The job's number [default: the latest job]
     job: Option<u32>,
 }
@@ -60,6 +63,7 @@ impl Attach {
         }
         let mut legacy = Legacy::read(&diary, self.takeover.force).with_context(|| cannot(id))?;
         output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
-        Launch { contact, annals: sight.annals(), task: Task::Attach(id, legacy), output, progress }.run()
+        let task = Task::Attach { job: id, legacy, go_back: self.go_back };
+        Launch { contact, annals: sight.annals(), task, output, progress }.run()
     }
 }

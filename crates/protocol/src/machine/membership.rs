@@ -95,9 +95,14 @@ impl Machine {
                 self.stranded_since.remove(&id);
                 continue;
             }
-            let since = *self.stranded_since.entry(id).or_insert(now);
-            let calm = now >= since.max(self.membership_changed.0) + REVIVE_AFTER;
-            let deadline = since + job.spec.wait_for_copies;
+            let since = self.stranded_since.entry(id).or_insert(now);
+            // A halted job is never overdue, whichever machines come and go. Its wait begins again with the user's word.
+            let is_halted = job.halted_in().is_some();
+            if is_halted {
+                *since = now.saturating_sub(REVIVE_AFTER).max(*since);
+            }
+            let calm = now >= self.membership_changed.0.max(*since) + REVIVE_AFTER;
+            let deadline = if is_halted { now + 1 } else { *since + job.spec.wait_for_copies };
             if calm || now >= deadline {
                 let remedy = job.remedy(&pool.members, now >= deadline, now >= deadline + RESCUE_WITHIN);
                 outbox.proposals.extend(remedy.map(|decree| Decree::Job(id, decree)));

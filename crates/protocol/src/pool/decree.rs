@@ -48,6 +48,8 @@ pub struct JobSpec {
     pub checkpoint_every: Option<Millis>,
     /// How long to wait for a machine to return when it has the last copy of a rank.
     pub wait_for_copies: Millis,
+    /// The user consents in advance that survivors go back, whenever nothing else will do.
+    pub go_back: bool,
     /// Its ranks begin from an archive, not from the program's start.
     pub seeded: bool,
     /// What to run, which only agents look into.
@@ -215,9 +217,17 @@ pub enum JobDecree {
     Rescue {
         layout: View,
     },
-    /// Take every rank back to what the disks have.
+    /// Take every rank back to what the disks have, unless that takes a consent which the job does not have.
     Revive {
         layout: View,
+    },
+    /// Only a revival would help, and there are survivors. The job stands still until its user decides.
+    Halt {
+        layout: View,
+    },
+    /// The user consents that the survivors of this halt go back.
+    GoBack {
+        halted_in: View,
     },
     Inventory {
         revival: View,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::deposits::Deposits;
 use super::inquest::Inquest;
-use super::rescue::Rescue;
+use super::rescue::{Halt, Rescue};
 use super::revival::Revival;
 use super::{Crash, Ending, JobDecree, JobSpec, Members, Origin, Place, Post, Posts, Protect};
 use crate::hearsay::Hearsay;
@@ -56,6 +56,8 @@ pub struct Job {
     pub(super) deposits: Deposits,
     pub(super) rescue: Option<Rescue>,
     pub(super) revival: Option<Revival>,
+    /// It lasts while ranks are stranded, and until a revival begins.
+    pub(super) halt: Option<Halt>,
     /// The stamps whose outcomes revivals have discarded.
     pub(super) void: Vec<Range<Stamp>>,
 }
@@ -85,6 +87,7 @@ impl Job {
             deposits: Deposits::default(),
             rescue: None,
             revival: None,
+            halt: None,
             void: Vec::new(),
         }
     }
@@ -132,6 +135,8 @@ impl Job {
             Some("the job is suspended until `holdfast resume`".into())
         } else if alive < minimum as usize {
             Some(format!("only {alive} machines are alive, and the job needs {minimum}"))
+        } else if let Some(reason) = self.why_halted() {
+            Some(format!("{reason}. Only `--go-back` takes the survivors back to their saved checkpoints"))
         } else if !self.stranded.is_empty() {
             Some(format!("waiting for a machine with a copy of {} to return", name_ranks(&self.stranded)))
         } else if self.short_in.is_some() {
@@ -145,7 +150,7 @@ impl Job {
 
     pub(super) fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
-        (self.posts, self.roster, self.stranded) = Default::default();
+        (self.posts, self.roster, self.stranded, self.halt) = Default::default();
         (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
     }
 
@@ -205,9 +210,13 @@ impl Job {
                 self.rescue.get_or_insert_with(|| Rescue::new(view, self.roster.clone()));
                 true
             }
-            JobDecree::Revive { layout } if layout == self.layout && self.revival.is_none() => {
+            JobDecree::Revive { layout } if layout == self.layout && self.revival.is_none() && self.may_go_back() => {
                 self.begin_revival(view);
                 true
+            }
+            JobDecree::Halt { layout } if layout == self.layout && self.revival.is_none() && !self.may_go_back() => {
+                self.halt.get_or_insert(Halt::Since(view));
+                false
             }
             JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {
                 let ranks = name_ranks(&self.stranded);
@@ -257,6 +266,9 @@ impl Job {
             JobDecree::Recollect { revival, from, ref piece, untold } => {
                 let current = self.rescue.iter_mut().filter(|rescue| rescue.inventories.began == revival);
                 current.for_each(|rescue| rescue.recollection.enter(from, piece, untold));
+            }
+            JobDecree::GoBack { halted_in } if self.halted_in() == Some(halted_in) => {
+                self.halt = Some(Halt::Consented);
             }
             JobDecree::Counted { short_in } => {
                 self.short_in = self.short_in.filter(|view| *view != short_in);

@@ -209,6 +209,7 @@ impl Pool {
         changed |= job.conclude_rescue(id, members, view, changes) | job.conclude_revival(id, members, view, changes);
         job.stranded.sort();
         changed |= job.stranded != was_stranded;
+        job.halt.take_if(|_| job.stranded.is_empty());
 
         let enough = members.live.len() >= job.spec.min_machines as usize;
         let started = !job.roster.is_empty() || job.losses > 0;

@@ -9,6 +9,8 @@
 //! - a disk that is whole up to the latest of those outcomes that no survivor has heard as a rumour.
 //!
 //! All such ranks are brought back at once or not at all, since their journals must fit together.
+//!
+//! Without a proof the job *halts*: it stands still with all that it has, and survivors go back only if the user says so.
 
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +18,7 @@ use std::ops::Range;
 
 use super::recollection::Recollection;
 use super::revival::{Offers, Revival};
-use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place};
+use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place, Protect};
 use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::marks::mark;
@@ -64,6 +66,13 @@ pub(crate) fn whole(began: View) -> Stamp {
     first_stamp(began) - 1
 }
 
+/// Where a job stands whose stranded ranks cannot be brought back alone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Halt {
+    Since(View),
+    Consented,
+}
+
 enum Prospect {
     /// Journals are to be cut below this stamp.
     Ready(Offers, Stamp),
@@ -71,20 +80,46 @@ enum Prospect {
 }
 
 impl Job {
-    /// What to do about stranded ranks, with the copies that are there now. Survivors go back only as a last resort: when
-    /// all that could return has, or after `wait_for_copies`; or when a rescue is `stuck` for even longer.
+    /// What to do about stranded ranks, with the copies that are there now. A rescue is given up when all that could
+    /// return has, or after `wait_for_copies`; or when it is `stuck` for even longer.
     pub(crate) fn remedy(&self, members: &Members, overdue: bool, stuck: bool) -> Option<JobDecree> {
         let layout = self.layout;
         let is_back = |machine| members.heir_to_disk(machine).is_some();
         let all_are_back = self.stranded.iter().map(|rank| &self.posts[rank.0 as usize]).all(|post| {
             post.holders.iter().all(|holder| is_back(holder.machine)) && post.last_host().is_none_or(is_back)
         });
+        let last_resort = match self.may_go_back() {
+            true => Some(JobDecree::Revive { layout }),
+            false => self.halt.is_none().then_some(JobDecree::Halt { layout }),
+        };
         match &self.rescue {
             _ if !self.can_revive(members) => overdue.then_some(JobDecree::GiveUp { layout }),
-            _ if stuck || !self.has_survivors() => Some(JobDecree::Revive { layout }),
+            _ if stuck || !self.has_survivors() || self.halt == Some(Halt::Consented) => last_resort,
             None => Some(JobDecree::Rescue { layout }),
-            Some(rescue) => (rescue.falls_short && (all_are_back || overdue)).then_some(JobDecree::Revive { layout }),
+            Some(rescue) => last_resort.filter(|_| rescue.falls_short && (all_are_back || overdue)),
         }
+    }
+
+    /// Whether a revival would take back no survivor, or the user has agreed to it.
+    pub(super) fn may_go_back(&self) -> bool {
+        let has_consent = self.spec.go_back || self.spec.protect == Protect::Global;
+        has_consent || self.halt == Some(Halt::Consented) || !self.has_survivors()
+    }
+
+    /// The view since which the job has waited for its user's word.
+    pub(crate) fn halted_in(&self) -> Option<View> {
+        if let Some(Halt::Since(view)) = self.halt { Some(view) } else { None }
+    }
+
+    /// Why it does, with the lost ranks.
+    pub(crate) fn why_halted(&self) -> Option<String> {
+        self.halted_in().map(|_| {
+            format!(
+                "the machine and both holders of {} were lost together, and the copies that are left may lack clock \
+                 readings or other outcomes that surviving ranks have acted on",
+                name_ranks(&self.stranded)
+            )
+        })
     }
 
     pub(super) fn has_survivors(&self) -> bool {

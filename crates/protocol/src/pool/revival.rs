@@ -52,7 +52,7 @@ fn could_improve(lender: &Claim, usable: &[(MachineId, Claim)]) -> bool {
 impl Job {
     pub(super) fn begin_revival(&mut self, view: View) {
         let is_news = self.has_survivors() && self.spec.protect == Protect::Log;
-        (self.inquests, self.rescue) = Default::default();
+        (self.inquests, self.rescue, self.halt) = Default::default();
         self.posts.iter_mut().for_each(|post| (post.unstarted, post.place) = (post.is_idle(), Place::Stranded));
         self.revival = Some(Revival::new(view, if is_news { self.stranded.clone() } else { Vec::new() }));
     }

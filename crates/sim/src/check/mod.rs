@@ -136,6 +136,8 @@ pub(crate) enum Sight<'a> {
     },
     /// The job's launcher is gone.
     Detached(JobId),
+    /// The user lets the job's survivors go back, once.
+    Consented(JobId),
     Decreed {
         view: View,
         decree: &'a Decree,

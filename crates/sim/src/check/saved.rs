@@ -1,4 +1,5 @@
-//! Promise 3: *saved* means durable on two other machines; no rank goes back past that, and no survivor goes back at all.
+//! Promise 3: *saved* means durable on two other machines; no rank goes back past that, and no survivor goes back
+//! unless the user has said so.
 
 use holdfast_protocol::event::{Event, RankEvent};
 use holdfast_protocol::frame::{HostFrame, JobFrame};
@@ -31,6 +32,15 @@ struct Story {
     durable: Vec<((Epoch, CheckpointId), SiteId, u64)>,
 }
 
+/// What the user has said about survivors going back.
+#[derive(Clone, Copy)]
+enum Consent {
+    Always,
+    Once,
+    /// It has been used, for the processes that were started before this view.
+    Spent(View),
+}
+
 #[derive(Default)]
 pub(super) struct Saved {
     ranks: FxHashMap<(JobId, Rank), Story>,
@@ -43,6 +53,7 @@ pub(super) struct Saved {
     /// Survivors may go back only for outcomes that were made, and that died with some agent's memory.
     recorded: FxHashSet<JobId>,
     any_died: bool,
+    consents: FxHashMap<JobId, Consent>,
     /// The jobs in which any loss takes every rank back, and all that were submitted.
     global: FxHashSet<JobId>,
     submitters: Vec<MachineId>,
@@ -118,6 +129,7 @@ impl Saved {
             Sight::Decreed { view, decree: Decree::Job(job, JobDecree::Revive { .. }) } => {
                 _ = self.revived.insert(*job, view)
             }
+            Sight::Consented(job) => _ = self.consents.insert(job, Consent::Once),
             // A newcomer at a machine's address declares it lost.
             Sight::Decreed { decree: Decree::Join(spec) | Decree::Found { founder: spec, .. }, .. }
                 if self.joined.insert(spec.id) =>
@@ -126,7 +138,9 @@ impl Saved {
             }
             Sight::Decreed { decree: Decree::Submit(spec), .. } if !self.submitters.contains(&spec.submitter) => {
                 self.submitters.push(spec.submitter);
-                self.global.extend((spec.protect == Protect::Global).then_some(JobId(self.submitters.len() as u32)));
+                let job = JobId(self.submitters.len() as u32);
+                self.global.extend((spec.protect == Protect::Global).then_some(job));
+                self.consents.extend(spec.go_back.then_some((job, Consent::Always)));
             }
             _ => {}
         }
@@ -155,9 +169,17 @@ impl Saved {
         let newest = &mut self.ranks.entry((job, rank)).or_default().newest;
         if let Some(old) = newest.as_ref().filter(|old| old.epoch.0 + 1 == new.epoch.0 && progress < old.progress) {
             let revived = self.revived.get(&job).is_some_and(|view| *view > old.view);
-            let all_lost = self.global.contains(&job) || revived && self.any_died && self.recorded.contains(&job);
-            if !old.killed && !self.gone.contains(&old.machine) && !all_lost {
-                return Err(format!("job {job} rank {rank} survived at {}, but goes back to {progress}", old.progress));
+            if !old.killed && !self.gone.contains(&old.machine) && !self.global.contains(&job) {
+                let consented = match self.consents.get(&job).copied() {
+                    Some(Consent::Always) => true,
+                    Some(Consent::Once) => self.consents.insert(job, Consent::Spent(new.view)).is_some(),
+                    Some(Consent::Spent(view)) => old.view < view,
+                    None => false,
+                };
+                if !(consented && revived && self.any_died && self.recorded.contains(&job)) {
+                    let was = old.progress;
+                    return Err(format!("job {job} rank {rank} survived at {was}, but goes back to {progress}"));
+                }
             }
         }
         if newest.as_ref().is_none_or(|old| old.epoch < new.epoch) {

@@ -43,6 +43,8 @@ pub(super) struct Legacy {
     published: BTreeMap<Stream, Vec<u8>>,
     /// The job has ended, and is to be restarted from its archive.
     has_stopped: bool,
+    /// The job has halted, and the next launcher comes with the user's consent.
+    go_back: bool,
 }
 
 impl Legacy {
@@ -66,7 +68,7 @@ impl Console {
         let mut published = std::mem::take(&mut self.published);
         published.retain(|stream, _| stream.lane != Lane::Exit);
         self.echoes.iter().for_each(|(stream, bytes)| published.entry(*stream).or_default().extend(bytes));
-        Legacy { job, relied_on: self.launcher.relied_on(), logs, published, has_stopped }
+        Legacy { job, relied_on: self.launcher.relied_on(), logs, published, has_stopped, go_back: false }
     }
 
     /// Takes the echo off the front of what has arrived. Nothing is new once that has differed.
@@ -109,11 +111,13 @@ impl World<'_> {
             min_machines: plan.min_machines,
             checkpoint_every: plan.checkpoint_every,
             wait_for_copies: WAIT_FOR_COPIES,
+            go_back: self.scenario.consents_in_advance(),
             seeded: false,
             program: Bytes::from(vec![site as u8]),
         };
         let (mut errand, mut job, mut predecessor) = (Errand::Submit(spec.clone()), None, None);
         let (mut memory, mut published, mut echoes) = (Memory::default(), BTreeMap::new(), BTreeMap::new());
+        let go_back = self.legacies.get(&site).is_some_and(|legacy| legacy.go_back);
         if let Some(mut legacy) = self.legacies.remove(&site) {
             let archive = self.archives.entry(site).or_default();
             if let Some(whole) = archive.generations.last().filter(|_| legacy.has_stopped) {
@@ -133,7 +137,11 @@ impl World<'_> {
             }
             published = legacy.published;
         }
-        let launcher = Launcher::new(id, errand, Default::default(), self.clock(site));
+        let mut launcher = Launcher::new(id, errand, Default::default(), self.clock(site));
+        if let Some(job) = job.filter(|_| go_back) {
+            launcher.consent_to_go_back();
+            self.see(Sight::Consented(job));
+        }
         let role = Role::Launcher(Box::new(Console {
             launcher,
             job,
@@ -166,6 +174,19 @@ impl World<'_> {
         self.see(Sight::Detached(job));
         self.halt(site);
         self.schedule(after, Event::Launch(site));
+    }
+
+    /// The launcher leaves, and after a while the user attaches another with `--go-back`.
+    fn leave_halted_job(&mut self, site: SiteId) {
+        self.mark(site, "a launcher leaves a halted job");
+        let longest = if self.up_to(9) == 0 { 2 * WAIT_FOR_COPIES } else { 5_000 };
+        let delay = self.up_to(longest);
+        self.replace_launcher(site, delay);
+        match self.legacies.get_mut(&site) {
+            Some(legacy) => legacy.go_back = true,
+            // No other launcher can attach yet, so the user restarts the job from its archive once more.
+            None => self.cancel(site),
+        }
     }
 
     pub(super) fn cancel(&mut self, site: SiteId) {
@@ -233,6 +254,8 @@ impl World<'_> {
                 self.outcome.endings.push(ending);
             }
             self.halt(site);
+        } else if self.console(site).launcher.why_halted().is_some() {
+            self.leave_halted_job(site);
         }
     }
 

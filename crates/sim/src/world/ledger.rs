@@ -300,6 +300,8 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Relied(_) => "decree Relied",
             JobDecree::Counted { .. } => "decree Counted",
             JobDecree::Revive { .. } => "decree Revive",
+            JobDecree::Halt { .. } => "decree Halt",
+            JobDecree::GoBack { .. } => "decree GoBack",
             JobDecree::Inventory { .. } => "decree Inventory",
             JobDecree::Recollect { .. } => "decree Recollect",
             JobDecree::GiveUp { .. } => "decree GiveUp",

@@ -1,6 +1,6 @@
 //! A rank's machine and both of its holders go at once and come back. The other ranks must stay as they are.
 
-use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Target, Target::*, When, When::At, run_seeds};
+use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Target, Target::*, When, When::At, run, run_seeds};
 
 use crate::THREADS;
 
@@ -29,7 +29,7 @@ fn complete(scenario: impl Fn(u64) -> Scenario + Sync) -> Campaign {
 
 fn assert_nobody_else_goes_back(scenario: impl Fn(u64) -> Scenario + Sync, mark: &str) {
     let marks = complete(scenario).marks;
-    assert_eq!(marks.get("decree Revive"), None);
+    assert_eq!((marks.get("decree Revive"), marks.get("decree Halt")), (None, None));
     assert!(marks.contains_key(mark), "no timing came to: {mark}");
 }
 
@@ -95,12 +95,54 @@ fn all_restart_under_a_program_that_records_all_the_time() {
     assert_nobody_else_goes_back(scenario, COMPLETED);
 }
 
+/// With so little memory, hardly an outcome is passed on.
+fn lose_outcomes(seed: u64) -> Scenario {
+    Scenario { log_budget: 1_000, ..burst(seed, |_, target| reboot(target)) }
+}
+
 #[test]
 fn the_launcher_says_so_if_outcomes_are_gone_and_survivors_must_go_back() {
-    // With so little memory, hardly an outcome is passed on.
-    let marks = complete(|seed| Scenario { log_budget: 1_000, ..burst(seed, |_, target| reboot(target)) }).marks;
+    let marks = complete(lose_outcomes).marks;
     assert!(marks["decree Revive"] > TIMINGS / 2);
     assert_eq!(marks["survivors go back"], marks["decree Revive"]);
+}
+
+#[test]
+fn a_job_halts_first_unless_its_user_has_consented_in_advance() {
+    for seed in 0..TIMINGS / 3 {
+        let scenario = lose_outcomes(seed);
+        let marks = run(&scenario, false).marks;
+        let must_halt = marks.contains_key("survivors go back") && !scenario.consents_in_advance();
+        assert_eq!(marks.contains_key("a launcher leaves a halted job"), must_halt, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_halted_job_outlasts_another_absence_of_its_last_copies() {
+    let halted = When::After { mark: "decree Halt", count: 1, delay: 0 };
+    let scenario = |seed| {
+        // One machine stays away, so the job halts only when its wait for copies is over.
+        let first = burst(seed, |turn, target| if turn == 0 { Destroy(target) } else { reboot(target) });
+        let again = Burst((5..11).map(|machine| reboot(Any(machine))).collect());
+        Scenario { log_budget: 1_000, calm_at: 90_000, ..first }.with(halted, again)
+    };
+    assert!(complete(scenario).marks["decree Halt"] > TIMINGS / 4);
+}
+
+#[test]
+fn a_power_cut_to_the_whole_pool_needs_no_consent_though_machines_go_and_return_apart() {
+    let marks = complete(|seed| {
+        let mut scenario = Scenario::plain(seed, 9, 6 + seed as u32 % 7);
+        // Machines are counted among those that still run.
+        for turn in 0..9 {
+            let cut = Restart(Any((seed * turn) as usize), DiskFate::Same, 4_000 + seed * turn * 977 % 9_000);
+            scenario = scenario.with(At(5_000 + turn * seed * 4), cut);
+        }
+        scenario
+    })
+    .marks;
+    assert_eq!((marks.get("decree Halt"), marks.get("survivors go back")), (None, None));
+    assert!(marks["decree Revive"] > TIMINGS / 2);
 }
 
 #[test]
