@@ -63,7 +63,9 @@ impl<'a> Context<'a> {
     }
 
     pub fn propose_disk_full(&mut self) {
-        self.outbox.proposals.push(Decree::DiskFull(self.me, true));
+        if !self.members.has_full_disk(self.me) {
+            self.outbox.proposals.push(Decree::DiskFull(self.me, true));
+        }
     }
 
     pub fn propose_failure(&mut self, reason: String) {

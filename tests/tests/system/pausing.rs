@@ -1,11 +1,13 @@
-//! Short of machines or of a majority, the job stands still, says why, and goes on by itself.
+//! Short of machines, of disk space or of a majority, the job stands still, says why, and goes on by itself.
 
+use std::fs::{self, File};
+use std::path::Path;
 use std::time::Duration;
 
 use holdfast_testbed::process::Signal;
 use holdfast_testbed::wait;
 
-use crate::trial::{MACHINES, OFTEN, Trial};
+use crate::trial::{MACHINES, OFTEN, RANKS, Trial};
 
 /// Waits for the pause, insists that it holds, and returns its reason.
 #[track_caller]
@@ -34,6 +36,32 @@ fn below_its_minimum_of_machines_a_job_waits_for_a_newcomer() {
     let status = trial.pool.status().expect("the pool answers");
     assert!(status.jobs[0].state == "paused" && status.jobs[0].reason.is_some(), "{status:?}");
     trial.add_machine();
+    resume_and_finish(trial);
+}
+
+/// Leaves too little for an image, but enough for the coordinators.
+fn fill(disk: &Path) {
+    let mut ballast = File::options().append(true).create(true).open(disk.join("ballast")).unwrap();
+    std::io::copy(&mut std::io::repeat(0), &mut ballast).expect_err("the disk is finite");
+    ballast.set_len(ballast.metadata().unwrap().len().saturating_sub(4 << 20)).unwrap();
+}
+
+#[test]
+fn with_room_on_one_disk_a_job_waits_and_outlives_that_machine() {
+    let options = format!("{OFTEN} --wait-for-copies 5s");
+    let mut trial = Trial::started_on(4, &options, |hardware| hardware.disk_size = Some(512 << 20)).once_saved();
+    let victim = trial.machine_of(40);
+    let full: Vec<_> = trial.pool.machines().into_iter().filter(|machine| *machine != victim).collect();
+    let names_all = |reason: &str| reason.contains(&format!("the disks of {} are full", full.join(", ")));
+    // Whatever an agent frees is taken at once.
+    trial.job.until_events("it paused for room", |history| {
+        full.iter().for_each(|machine| fill(&trial.pool.disk(machine)));
+        history.pause().is_some_and(names_all)
+    });
+    trial.pool.until_status("status says why", |status| status.jobs[0].reason.as_deref().is_some_and(names_all));
+    trial.pool.destroy(&[&victim]);
+    trial.job.until_events("its ranks restored", |history| history.restorations().count() >= RANKS / 4);
+    full.iter().for_each(|machine| fs::remove_file(trial.pool.disk(machine).join("ballast")).unwrap());
     resume_and_finish(trial);
 }
 

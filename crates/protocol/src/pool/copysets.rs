@@ -140,6 +140,23 @@ impl Copysets<'_> {
         }
     }
 
+    /// Too few other disks have room in a pool that is large enough. There are two holders all the same, so that no copy
+    /// is struck off while it is the only one off the rank's machine, be that its host or the home that it moves to.
+    fn make_up_numbers(&self, post: &Post, home: MachineId, chosen: &mut Vec<MachineId>) {
+        let lacks_room = self.members.lacks_room();
+        let preference = |&machine: &MachineId| {
+            let is_own = machine == home || post.host() == Some(machine);
+            let listed = post.holders.iter().find(|holder| holder.machine == machine);
+            // While the job goes on its own machines will do. While it waits, it is for a disk elsewhere.
+            let is_unfit = if lacks_room { is_own } else { !self.can_hold(machine) };
+            (is_unfit, listed.is_none_or(|holder| !holder.ready), listed.is_none(), machine != home)
+        };
+        while chosen.len() < COPIES {
+            let others = self.members.staying().map(|member| member.spec.id).filter(|it| !chosen.contains(it));
+            chosen.push(others.min_by_key(preference).expect("three machines stay"));
+        }
+    }
+
     /// Nothing is saved in so small a pool, but a local copy still lets logs be trimmed. If there is no room for that
     /// either, the present holders stay, above all one that has room though it drains: only its disk is sure to have all
     /// that has been relied on.
@@ -182,7 +199,10 @@ impl Copysets<'_> {
         let (home, mut chosen) = (post.abode().expect("it runs"), self.kept(post));
         while chosen.len() < COPIES {
             let Some(holder) = self.best_addition(post, home, &chosen, ranks.len() as u32) else {
-                self.make_do(post, home, &mut chosen);
+                match self.members.can_protect() {
+                    true => self.make_up_numbers(post, home, &mut chosen),
+                    false => self.make_do(post, home, &mut chosen),
+                }
                 break;
             };
             chosen.push(holder);

@@ -76,7 +76,18 @@ impl Inquest {
             let has_last = all_are_back || heard_in.is_some() && heard_in < members.departed_in(holder.machine);
             (has_cut && has_last).then_some(returner).inspect(|_| mark("a holder that was given up is reinstated"))
         };
-        Some(post.holders.iter().filter_map(reinstate).collect::<Vec<_>>()).filter(|holders| !holders.is_empty())
+        let (mut holders, mut absent) = (Vec::new(), Vec::new());
+        for holder in post.holders.iter().filter(|holder| holder.ready) {
+            match reinstate(holder) {
+                Some(returner) => holders.push(returner),
+                None => absent.push(Holder { wanted: false, ..*holder }),
+            }
+        }
+        // For want of room it was held by its own machine. That one's return must not cost it its only other copy.
+        if !holders.is_empty() && post.holders.iter().any(|holder| post.place == Place::Lost(holder.machine)) {
+            holders.extend(absent);
+        }
+        Some(holders).filter(|holders| !holders.is_empty())
     }
 
     fn find(&self, lost: MachineId, job: &Job, members: &Members, heard_in: Option<View>) -> Finding {
@@ -164,7 +175,7 @@ impl Job {
         let rumour = self.hearsay.take(lost).unwrap_or_default().only(is_last);
         for (rank, holders) in ranks.into_iter().zip(holders) {
             let post = &mut self.posts[rank.0 as usize];
-            for holder in holders.iter().filter(|holder| !post.holders.contains(holder)) {
+            for holder in holders.iter().filter(|holder| holder.wanted && !post.holders.contains(holder)) {
                 let void = heard[&holder.machine].batch > last;
                 self.deposits.accept((rank, post.epoch), holder, void, &rumour, view);
             }

@@ -126,6 +126,12 @@ impl Job {
         self.posts.unplaced().any(|(_, post)| post.is_in_doubt(members))
     }
 
+    /// Whether full disks would leave what the job does next on one machine alone. Its ranks then stand still and no
+    /// roll call is answered, so nothing is published or sealed that the copies which exist could not repeat.
+    pub(crate) fn awaits_room(&self, members: &Members) -> bool {
+        self.spec.protect != Protect::None && members.lacks_room()
+    }
+
     /// Why the job must stand still, as far as the ledger knows.
     pub fn pause(&self, members: &Members) -> Option<String> {
         let (alive, minimum) = (members.live.len(), self.spec.min_machines);
@@ -139,6 +145,9 @@ impl Job {
             Some(format!("{reason}. Only `--go-back` takes the survivors back to their saved checkpoints"))
         } else if !self.stranded.is_empty() {
             Some(format!("waiting for a machine with a copy of {} to return", name_ranks(&self.stranded)))
+        } else if self.awaits_room(members) {
+            let full = members.name_full_disks();
+            Some(format!("the disks of {full} are full, and the job needs room on two machines; free some or add one"))
         } else if self.short_in.is_some() {
             Some("enough machines have come, and the pool is making sure that all are alive".into())
         } else if self.posts.unplaced().any(|(_, post)| post.place == Place::Waiting) {

@@ -10,6 +10,8 @@ use crate::marks::mark;
 
 /// How many coordinators a pool has, if it has the machines.
 pub const SEATS: usize = 5;
+/// A message names no more machines than this.
+const NAMED: usize = 8;
 
 /// A live machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +50,32 @@ impl Members {
     /// Whether it is live and has said that its disk is full.
     pub fn has_full_disk(&self, machine: MachineId) -> bool {
         self.live.get(&machine).is_some_and(|member| member.disk_full)
+    }
+
+    /// The machines that are not draining.
+    pub(super) fn staying(&self) -> impl Iterator<Item = &Member> {
+        self.live.values().filter(|member| !member.draining)
+    }
+
+    /// Whether the pool is large enough for a job to outlive any one loss.
+    pub(super) fn can_protect(&self) -> bool {
+        self.staying().nth(2).is_some()
+    }
+
+    /// Whether it is, but fewer than two of its disks have room.
+    pub(super) fn lacks_room(&self) -> bool {
+        self.can_protect() && self.staying().filter(|member| !member.disk_full).nth(1).is_none()
+    }
+
+    /// The first few machines whose disks are full, for the user.
+    pub(super) fn name_full_disks(&self) -> String {
+        let mut full: Vec<_> = self.staying().filter(|member| member.disk_full).collect();
+        full.sort_by_key(|member| member.order());
+        let names: Vec<_> = full.iter().take(NAMED).map(|member| member.spec.name.as_str()).collect();
+        match full.len() - names.len() {
+            0 => names.join(", "),
+            more => format!("{} and {more} more", names.join(", ")),
+        }
     }
 
     /// Whether it has left or been given up. That id never comes back.

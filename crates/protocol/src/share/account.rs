@@ -59,6 +59,7 @@ impl Share {
         // A full disk is being replaced as a holder, which may itself need roll calls.
         let written = self.keep.is_durable(ticket) || member.disk_full && self.keep.is_dispensable(context);
         if !written
+            || context.job.awaits_room(context.members)
             || self.has_unwritable(context)
             || !self.gate.has_passed(barrier)
             || !self.roll_call.has_heard_children()

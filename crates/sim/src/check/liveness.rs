@@ -1,5 +1,6 @@
 //! Once faults stop, every job ends; and it fails only if it is unprotected, could never run, or has a rank that
-//! has lost all of its copies. The user may cancel it, and a restart from its archive may be refused if it has choices to make.
+//! has lost all of its copies, which one loss cannot do in a pool of three. The user may cancel it, and a restart from
+//! its archive may be refused if it has choices to make.
 
 use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{Decree, Protect};
@@ -24,7 +25,9 @@ impl Liveness {
             Sight::Ran { job, .. } => _ = self.started.insert(job),
             Sight::Killed { job, .. } => _ = self.killed.insert(job),
             Sight::Died(_) | Sight::Decreed { decree: Decree::Lost(_), .. } => self.any_machine_gone = true,
-            Sight::Ended { job, plan, ending, copies_remain, fit_machine, harmed_disks } if ending.code != 0 => {
+            Sight::Ended { job, plan, ending, copies_remain, fit_machine, harmed_disks, single_loss }
+                if ending.code != 0 =>
+            {
                 let reason = ending.reason.as_deref().unwrap_or_default();
                 let unprotected =
                     plan.protect == Protect::None && (self.any_machine_gone || self.killed.contains(&job));
@@ -32,7 +35,7 @@ impl Liveness {
                     ["older than its output", "older than its last saved"].iter().any(|it| reason.contains(it));
                 let lost =
                     reason.contains("every sound copy") && !copies_remain || too_old && self.unsound.contains(&job);
-                let burst = lost && harmed_disks > 0;
+                let burst = lost && harmed_disks > 0 && !single_loss;
                 let never_could = reason.contains("no machine can run") && !fit_machine && !self.started.contains(&job);
                 let has_choices = plan.program.clock_rate + plan.program.wildcard_rate > 0;
                 let stopped = reason == CANCELLED || reason == NOT_REPEATED && has_choices;

@@ -161,6 +161,8 @@ pub(crate) enum Sight<'a> {
         /// Some member of the pool can run the program.
         fit_machine: bool,
         harmed_disks: usize,
+        /// Only one machine was ever harmed or given up, and the pool had three or more until then.
+        single_loss: bool,
     },
     Survey {
         overdue: bool,

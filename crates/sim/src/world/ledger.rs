@@ -35,6 +35,8 @@ pub(super) struct Ledger {
     pub silenced: FxHashMap<MachineId, Millis>,
     /// Machines whose last write did not fit on their disk.
     pub overflowed: FxHashSet<MachineId>,
+    /// A job has begun on fewer than three machines, or run on so few before any was given up.
+    was_small: bool,
     /// Where each rank last ran.
     pub hosts: FxHashMap<(JobId, Rank), MachineId>,
 }
@@ -163,9 +165,18 @@ impl World<'_> {
             if let Some(ending) = state.ending.clone() {
                 let plan = &self.scenario.jobs[state.spec.program[0] as usize];
                 let harmed_disks = self.sites.iter().filter(|site| site.harmed).count();
+                let single_loss = self.has_had_single_loss();
                 let is_fit = |id| self.scenario.unfit != Some(self.directory[id] - self.machines().start);
                 let fit_machine = self.ledger.pool.members.live.keys().any(is_fit);
-                self.see(Sight::Ended { job, plan, ending: &ending, copies_remain, fit_machine, harmed_disks });
+                self.see(Sight::Ended {
+                    job,
+                    plan,
+                    ending: &ending,
+                    copies_remain,
+                    fit_machine,
+                    harmed_disks,
+                    single_loss,
+                });
             } else if self.tracing && state.layout == view {
                 let posts = state.ranks().map(|(rank, post)| {
                     let flags = |set: bool, letter| if set { letter } else { "" };
@@ -181,6 +192,7 @@ impl World<'_> {
                 posts.collect::<Vec<_>>().into_iter().for_each(|post| self.trace(site, || post));
             }
         }
+        self.check_protection(&decree);
         self.mark(site, name_decree(&decree));
         self.ledger.decrees.push(decree);
         for voter in self.ledger.in_touch.clone() {
@@ -190,6 +202,29 @@ impl World<'_> {
         if seats != self.ledger.pool.members.seats {
             self.call_election();
         }
+    }
+
+    /// In a pool of three, no rank's copies may be struck off for one on its own machine, however full the disks are.
+    fn check_protection(&mut self, decree: &Decree) {
+        let Ledger { pool, given_up, was_small, .. } = &mut self.ledger;
+        let is_small = pool.members.live.values().filter(|member| !member.draining).nth(2).is_none();
+        let is_before_loss = given_up.is_empty() || matches!(decree, Decree::Submit(_));
+        *was_small |= is_small && is_before_loss && pool.running().next().is_some();
+        let Decree::Job(id, JobDecree::Secured(_)) = decree else { return };
+        let Some(job) = pool.jobs.get(id).filter(|job| !is_small && job.ending.is_none()) else { return };
+        let is_alone = |rank: &&Rank| {
+            let post = &job.posts[rank.0 as usize];
+            post.holders.iter().all(|holder| post.place == Place::On(holder.machine))
+        };
+        if let Some(&rank) = job.posts.changed().iter().find(is_alone) {
+            self.violate(Promise::Liveness, format!("job {id} rank {rank} is left with no copy off its own machine"));
+        }
+    }
+
+    fn has_had_single_loss(&self) -> bool {
+        let harmed = self.machines().filter(|site| self.sites[*site].harmed);
+        let struck: FxHashSet<_> = self.ledger.given_up.keys().map(|id| self.directory[id]).chain(harmed).collect();
+        struck.len() <= 1 && !self.ledger.was_small
     }
 
     /// Whether a rank has a holder in the pool whose disk has come to no harm, and which was not

@@ -246,8 +246,9 @@ fn the_only_holder_left_is_reinstated_with_a_stalled_disk_and_loses_power() {
 }
 
 /// All other disks are full, so the rank has one holder beside its own machine, and none to turn to. That holder stands
-/// still from 10 s on, and the machine is cut off at `cut_at`. Once a holder is reinstated, it and the machine are struck.
-fn lose_the_only_holder(seed: u64, cut_at: u64, strike_host: fn(Target) -> Fault) -> Scenario {
+/// still from 10 s on, and the machine is cut off at 10.5 s, mostly after the verdict on the holder. Once a holder is
+/// reinstated, it and the machine are struck.
+fn lose_the_only_holder(seed: u64, strike_host: fn(Target) -> Fault) -> Scenario {
     const BACK: &str = "a holder that was given up is reinstated";
     let (host, holder) = (Any(0), Any(1));
     let cut = |other| CutLink { ends: (host, Any(other)), both_ways: false, lasting: 6_000 };
@@ -256,7 +257,7 @@ fn lose_the_only_holder(seed: u64, cut_at: u64, strike_host: fn(Target) -> Fault
         .with(At(5_000 + 7 * seed), StallDisk(holder, 6_000))
         .with(At(6_000), Suspend(20_000))
         .with(At(10_000), Pause(holder, 6_500))
-        .with(At(cut_at), Burst((1..5).map(cut).collect()))
+        .with(At(10_500), Burst((1..5).map(cut).collect()))
         .with(When::After { mark: BACK, count: 1, delay: 0 }, Burst(vec![strike_host(host), reboot(holder)]));
     // There is no allowance for rumours, and so no later batch that withdraws a warning.
     (scenario.delays.link, scenario.log_budget) = (30, 8);
@@ -265,26 +266,16 @@ fn lose_the_only_holder(seed: u64, cut_at: u64, strike_host: fn(Target) -> Fault
     scenario
 }
 
-/// The cut comes before even the quickest verdict on the holder, which takes 0.4 s. The machine goes on with roll calls and
-/// publishes, but cannot have the holder struck off, since it reaches no seat.
-#[test]
-fn an_inquest_reinstates_a_holder_that_has_missed_roll_calls_and_then_loses_power() {
-    let marks = complete(|seed| lose_the_only_holder(seed, 10_100, Destroy)).marks;
-    assert!(marks["a disk is completed from the ledger"] > TIMINGS / 2);
-}
-
-/// The cut mostly comes after that verdict, so the machine goes on with no disk but its own.
 #[test]
 fn a_machine_that_was_left_as_its_own_only_holder_is_reinstated_and_loses_power() {
-    complete(|seed| lose_the_only_holder(seed, 10_500, reboot));
+    complete(|seed| lose_the_only_holder(seed, reboot));
 }
 
-/// The holder's copy is then older than what has been published. The checkers allow no other reason to stop.
+/// Nothing may have been published meanwhile that the holder's copy cannot repeat.
 #[test]
-fn the_job_stops_and_is_not_wrong_if_that_machine_is_destroyed() {
-    let campaign = run_seeds(0..TIMINGS, THREADS, |seed| lose_the_only_holder(seed, 10_500, Destroy));
-    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
-    assert!(campaign.marks["a job fails"] > TIMINGS / 2);
+fn the_job_outlives_that_machine_if_it_is_destroyed() {
+    let marks = complete(|seed| lose_the_only_holder(seed, Destroy)).marks;
+    assert!(marks["a disk is completed from the ledger"] > TIMINGS / 2);
 }
 
 /// Both holders are given up, the rank crashes, and then its machine stands still for so long.
