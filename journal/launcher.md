@@ -20,7 +20,7 @@ afterwards, so a kill in between doubled up to 4 KiB in silence.
 | Making a write and its record one step | Why not, or why |
 | --- | --- |
 | `splice`, with its offset in the mapped cursor | One system call, but each line takes one of a pipe's 16 slots. A reader that waits for the exit before it reads would hang after 16 lines. Not built. |
-| **A child that shares memory and descriptors does both** (`cli/src/shelter.rs`) | Chosen. A kill of the launcher or its group misses it, and it holds the folder's lock until it is done. It writes only while there is room, so it does not linger. It costs a `clone` for each batch. |
+| **A child that shares memory and descriptors does both** (`cli/src/spool/shelter.rs`) | Chosen. A kill of the launcher or its group misses it, and it holds the folder's lock until it is done. It writes only while there is room, so it does not linger. It costs a `clone` for each batch. |
 
 A kill of the whole cgroup takes the child too. So each write is announced in the cursor first, and `attach` names the
 bytes of one that was never confirmed.

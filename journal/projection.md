@@ -1,6 +1,6 @@
 # A projection to 40 TB
 
-Everything here comes from `holdfast plan` (`crates/cli/src/forecast.rs`). **None of it is a measurement,** apart from the
+Everything here comes from `holdfast plan` (`crates/cli/src/commands/plan/forecast.rs`). **None of it is a measurement,** apart from the
 calibrations and their checks.
 
 ## The model

@@ -13,11 +13,11 @@ use holdfast_wire::{Program, random_id};
 
 use crate::console::say;
 use crate::launch::{Launch, Output};
-use crate::local_pool::{LocalPool, Shape};
+use crate::local::pool::{LocalPool, Shape};
+use crate::local::wiring::Wiring;
 use crate::program;
 use crate::progress::Progress;
 use crate::units::{count, parse_duration, parse_size};
-use crate::wiring::Wiring;
 
 /// A rank's machine and its two holders.
 pub const MACHINES_TO_SAVE: usize = 1 + COPIES;
@@ -96,6 +96,16 @@ impl JobOptions {
             seeded: false,
             program: holdfast_wire::encode(&program).into(),
         })
+    }
+
+    /// Asks for a local pool in which machines can be lost: of `usual` machines, unless the user has said how many.
+    pub fn spread_for_losses(&mut self, usual: u32) -> Result<()> {
+        let machines = *self.machines.get_or_insert(usual);
+        ensure!(
+            machines as usize >= MACHINES_TO_SAVE,
+            "no rank outlives its machine in a pool of {machines}; give --machines {MACHINES_TO_SAVE} or more"
+        );
+        Ok(())
     }
 
     /// Starts a local pool, and readies the job for it.

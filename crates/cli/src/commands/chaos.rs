@@ -1,13 +1,13 @@
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use crate::console::{Outlet, say};
 use crate::job_options::JobOptions;
 use crate::launch::{Output, Telling};
-use crate::mischief::{Fault, Mischief};
+use crate::local::mischief::{Fault, Mischief};
+use crate::local::wiring::Wiring;
 use crate::units::parse_duration;
-use crate::wiring::Wiring;
 
 /// Two more than a checkpoint needs, so that one can be saved while a machine is away.
 const MACHINES: u32 = 5;
@@ -42,8 +42,7 @@ pub struct Chaos {
 
 impl Chaos {
     pub fn run(mut self) -> Result<i32> {
-        let machines = *self.job.machines.get_or_insert(MACHINES);
-        ensure!(machines >= 3, "no rank outlives its machine in a pool of {machines}; give --machines 3 or more");
+        self.job.spread_for_losses(MACHINES)?;
         let (program, progress) = (self.job.program()?, self.telling.progress()?);
         let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
         let output = Output::direct(Outlet::Stdout, Outlet::Stderr);

@@ -15,7 +15,7 @@ use crate::detach::{self, Side};
 use crate::job_folder::JobFolder;
 use crate::job_options::{JobOptions, MACHINES_TO_SAVE};
 use crate::launch::{Launch, Output, Telling, exit_code};
-use crate::stage::stage;
+use crate::staging::stage;
 use crate::units::parse_duration;
 
 /// A pool that has had no newcomer for this long is taken to be complete.

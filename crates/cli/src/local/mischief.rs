@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use holdfast_launcher::event::{Event, Record};
 
-use crate::local_pool::{Disk, LocalPool};
+use super::pool::{Disk, LocalPool};
+use super::wiring::Damage;
 use crate::tally::Tally;
-use crate::wiring::Damage;
 
 /// How long to wait for the pool to notice a fault. A machine that holds nothing may be missed only slowly.
 const NOTICING_TIME: Duration = Duration::from_secs(30);

@@ -1,3 +1,6 @@
+mod metrics;
+mod notices;
+
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,9 +12,8 @@ use rustix::process::{Signal, getpid, kill_process};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use self::notices::Cloud;
 use crate::contact::Token;
-use crate::metrics;
-use crate::notices::{self, Cloud};
 use crate::units::{parse_duration, parse_size};
 
 /// Make this machine part of a pool
@@ -26,7 +28,7 @@ pub struct Agent {
     /// What the machine is called in events and in `status` [default: its host name]
     #[arg(long)]
     name: Option<String>,
-    /// The address to listen on; the nine ports above it may be used too
+    /// The address to listen on; a coordinator uses the two ports above it too
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
     /// The address by which others reach this machine [default: --listen; for 0.0.0.0, its address towards --join]
@@ -52,10 +54,10 @@ pub struct Agent {
     /// The store of a local pool
     #[arg(long, hide = true, conflicts_with = "etcd")]
     embedded_store: Option<PathBuf>,
-    /// Memory for each job's message logs, such as 2G
+    /// Memory for each job's message logs, such as 2G [default: a quarter of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_budget: Option<u64>,
-    /// How long another machine may be silent before it is given up
+    /// How long another machine may be silent before it is given up [default: 800ms]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     patience: Option<Duration>,
     /// How many of the ledger's last entries to remember; a machine that misses more goes on as if restarted

@@ -1,10 +1,12 @@
+mod forecast;
+
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
 
+use self::forecast::{Calibration, Setting};
 use crate::console::{print, table};
-use crate::forecast::{Calibration, Setting};
 use crate::units::{parse_duration, parse_size, seconds};
 
 /// Predict a job's goodput, and what it needs, before running it

@@ -3,6 +3,8 @@
 //! Output counts as published once it is here. So a job goes on when its terminal has gone, and a later launcher knows
 //! both what to ask the ranks for and what to print.
 
+mod shelter;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
@@ -16,8 +18,8 @@ use holdfast_launcher::{Chunk, Sink};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
+use self::shelter::sheltered;
 use crate::console::{Outlet, say};
-use crate::shelter::sheltered;
 
 /// A pipe takes this much whole or not at all.
 const PIPE_BUF: usize = 4096;

@@ -16,8 +16,8 @@ use holdfast_protocol::pool::{Decree, Pool, SEATS};
 use holdfast_wire::{Request, request};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 
+use super::wiring::{self, Wiring};
 use crate::contact::{Contact, TIMEOUT};
-use crate::wiring::{self, Wiring};
 
 const STARTING_TIME: Duration = Duration::from_secs(60);
 

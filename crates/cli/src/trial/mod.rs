@@ -1,5 +1,7 @@
 //! Runs a program undisturbed and under faults, each time in a fresh copy of its directory, and judges the results.
 
+mod outputs;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -10,10 +12,10 @@ use holdfast_wire::Program;
 use indicatif::HumanBytes;
 use tempfile::TempDir;
 
+use self::outputs::{ByRank, Outputs, Product};
 use crate::job_options::JobOptions;
 use crate::launch::Output;
-use crate::mischief::{Fault, Mischief};
-use crate::outputs::{ByRank, Outputs, Product};
+use crate::local::mischief::{Fault, Mischief};
 use crate::progress::Progress;
 use crate::units::{count, seconds};
 
@@ -34,7 +36,7 @@ pub struct Trial {
     program: Program,
     pub folder: TempDir,
     /// Every run has this same directory, beside the original, so that relative paths out of it still lead somewhere.
-    stage: TempDir,
+    workplace: TempDir,
 }
 
 /// One run.
@@ -42,7 +44,7 @@ struct Attempt {
     outputs: Outputs,
     code: i32,
     took: Duration,
-    mischief: Harm,
+    harm: Harm,
 }
 
 #[derive(Default)]
@@ -55,8 +57,7 @@ struct Harm {
 
 impl Trial {
     pub fn new(mut job: JobOptions, program: Program) -> Result<Trial> {
-        let machines = *job.machines.get_or_insert(MACHINES);
-        ensure!(machines >= 3, "no rank outlives its machine in a pool of {machines}; give --machines 3 or more");
+        job.spread_for_losses(MACHINES)?;
         let (directory, mut size) = (&program.directory, 0);
         for file in walkdir::WalkDir::new(directory).into_iter().flatten() {
             size += file.metadata().map_or(0, |metadata| metadata.len());
@@ -71,7 +72,7 @@ impl Trial {
             let made = directory.parent().and_then(|parent| TempDir::with_prefix_in(prefix, parent).ok());
             made.map_or_else(|| TempDir::with_prefix(prefix), Ok).context("cannot make a folder for the runs")
         };
-        Ok(Trial { folder: beside("holdfast-check-")?, stage: beside(".holdfast-check-")?, job, program })
+        Ok(Trial { folder: beside("holdfast-check-")?, workplace: beside(".holdfast-check-")?, job, program })
     }
 
     /// `say` is told of each step.
@@ -85,7 +86,7 @@ impl Trial {
         self.job.checkpoint_every.get_or_insert((calm.took / 10).max(Duration::from_millis(200)));
         say(&format!("that took {}; running it again while machines are lost", seconds(calm.took.as_secs_f64())));
         let rough = self.attempt("disturbed", true)?;
-        let Harm { losses, restored, from_checkpoints, warnings } = &rough.mischief;
+        let Harm { losses, restored, from_checkpoints, warnings } = &rough.harm;
         if rough.code != 0 {
             let why = format!("under faults the job fails with code {}, for the reason above", rough.code);
             return Ok(Verdict::Unsafe(why));
@@ -120,13 +121,13 @@ impl Trial {
     }
 
     fn attempt(&self, name: &str, disturbed: bool) -> Result<Attempt> {
-        let (outputs, stage) = (Outputs(self.folder.path().join(name)), self.stage.path());
+        let (outputs, workplace) = (Outputs(self.folder.path().join(name)), self.workplace.path());
         let sink = |lane| fs::create_dir_all(outputs.0.join(lane)).map(|()| ByRank(outputs.0.join(lane)));
-        copy(&self.program.directory, stage)?;
+        copy(&self.program.directory, workplace)?;
         // Input from a file can be read again. From anything else it cannot, and the runs will differ.
         rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(0)).ok();
-        let mut program = Program { directory: stage.into(), ..self.program.clone() };
-        program.environment.insert("PWD".into(), stage.into());
+        let mut program = Program { directory: workplace.into(), ..self.program.clone() };
+        program.environment.insert("PWD".into(), workplace.into());
         let progress =
             Progress::new(vec![fs::File::create(self.folder.path().join(name).with_extension("events"))?], true);
         let output = Output::direct(sink("stdout")?, sink("stderr")?);
@@ -146,8 +147,8 @@ impl Trial {
         let took = began.elapsed();
         drop(pool);
         ensure!(code != 128 + libc::SIGINT && code != 128 + libc::SIGTERM, "the check was interrupted");
-        fs::rename(stage, outputs.0.join("files"))?;
-        Ok(Attempt { outputs, code, took, mischief: harm })
+        fs::rename(workplace, outputs.0.join("files"))?;
+        Ok(Attempt { outputs, code, took, harm })
     }
 
     /// Each rank goes back to a checkpoint once, with half an interval of work to replay.

@@ -1,0 +1,5 @@
+//! A pool on this computer, for a job that names none, and the harm that `chaos` and `check` do to it.
+
+pub mod mischief;
+pub mod pool;
+pub mod wiring;
