@@ -12,17 +12,17 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use crate::kernel::interpose;
 use crate::{Kind, from_program};
 
-/// The state of the generator that stands in before attaching, or 0.
-static STAND_IN: AtomicU64 = AtomicU64::new(0);
+/// The state of the generator that is used before attaching, or 0.
+static DERIVED: AtomicU64 = AtomicU64::new(0);
 
 /// Until the process attaches, its random bytes will follow from `seed`, so that they replay without a record.
 pub(crate) fn derive_from(seed: impl Hash) {
-    STAND_IN.store(mix(seed) | 1, Relaxed);
+    DERIVED.store(mix(seed) | 1, Relaxed);
 }
 
 /// A forked child must not repeat its parent's bytes.
 pub(crate) extern "C" fn stop_deriving() {
-    STAND_IN.store(0, Relaxed);
+    DERIVED.store(0, Relaxed);
 }
 
 /// A hash that is the same in every process.
@@ -33,13 +33,13 @@ pub(crate) fn mix(value: impl Hash) -> u64 {
 }
 
 fn is_ours() -> bool {
-    from_program() || (!under_agent() && STAND_IN.load(Relaxed) != 0)
+    from_program() || (!under_agent() && DERIVED.load(Relaxed) != 0)
 }
 
 pub(crate) fn fill(into: &mut [u8]) {
     if !under_agent() {
         for word in into.chunks_mut(8) {
-            word.copy_from_slice(&mix(STAND_IN.fetch_add(2, Relaxed)).to_le_bytes()[..word.len()]);
+            word.copy_from_slice(&mix(DERIVED.fetch_add(2, Relaxed)).to_le_bytes()[..word.len()]);
         }
         return;
     }

@@ -127,12 +127,14 @@ pub(crate) fn overlay(found: &mut Vec<u8>, range: &Range<Offset>, start: Offset,
 
 #[cfg(test)]
 mod tests {
+    use holdfast_protocol::Lane;
+
     use super::*;
 
     #[test]
     fn what_an_archived_generation_needs_survives_pruning_and_a_change_of_launcher() {
         let folder = tempfile::tempdir().unwrap();
-        let stream = Stream { from: Rank::LAUNCHER, to: Rank(0), lane: holdfast_protocol::Lane::Files };
+        let stream = Stream { from: Rank::LAUNCHER, to: Rank(0), lane: Lane::Files };
         for (start, text) in [(0, "old"), (3, "needed, stale"), (11, "fresh"), (16, "!")] {
             Transcript::new(folder.path().into()).note(stream, start, text.as_bytes()).unwrap();
         }

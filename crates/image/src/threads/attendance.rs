@@ -23,26 +23,26 @@ pub enum Stage {
     Gone,
 }
 
-pub struct Seat {
-    /// The round, then the stage. The round keeps a signal that comes too late from claiming another's seat.
+pub struct Entry {
+    /// The round, then the stage. The round keeps a signal that comes too late from claiming another's entry.
     state: AtomicU32,
     tid: AtomicI32,
     resume: [AtomicU64; 3],
 }
 
-pub struct Roster {
+pub struct Attendance {
     /// Counts snapshots. Stopped threads wait for it to change.
     round: AtomicU32,
     count: AtomicUsize,
     main: AtomicUsize,
-    seats: [Seat; THREADS_MAX],
+    entries: [Entry; THREADS_MAX],
 }
 
-pub static ROSTER: Roster = Roster {
+pub static ATTENDANCE: Attendance = Attendance {
     round: AtomicU32::new(0),
     count: AtomicUsize::new(0),
     main: AtomicUsize::new(0),
-    seats: [const { Seat { state: AtomicU32::new(0), tid: AtomicI32::new(0), resume: [const { AtomicU64::new(0) }; 3] } };
+    entries: [const { Entry { state: AtomicU32::new(0), tid: AtomicI32::new(0), resume: [const { AtomicU64::new(0) }; 3] } };
         THREADS_MAX],
 };
 
@@ -51,21 +51,21 @@ fn state(round: u32, stage: Stage) -> u32 {
 }
 
 fn this_round(stage: Stage) -> u32 {
-    state(ROSTER.round.load(SeqCst), stage)
+    state(ATTENDANCE.round.load(SeqCst), stage)
 }
 
-impl Roster {
-    /// Empties the roster but for the capturing thread, whose seat it returns.
-    pub fn begin_round(&self, tid: i32) -> &Seat {
+impl Attendance {
+    /// Empties the attendance but for the capturing thread, whose entry it returns.
+    pub fn begin_round(&self, tid: i32) -> &Entry {
         self.count.store(0, SeqCst);
         self.add(tid);
-        &self.seats[0]
+        &self.entries[0]
     }
 
     pub fn end_round(&self) {
-        // Whoever has been asked in a round that failed must have sat down, or never will, before seats are reused.
-        for seat in self.present().skip(1).filter(|seat| !seat.withdraw()) {
-            while seat.state.load(SeqCst) == this_round(Stage::Stopping) {
+        // Whoever has been asked in a round that failed must have signed in, or never will, before entries are reused.
+        for entry in self.present().skip(1).filter(|entry| !entry.withdraw()) {
+            while entry.state.load(SeqCst) == this_round(Stage::Stopping) {
                 rustix::thread::sched_yield();
             }
         }
@@ -79,35 +79,37 @@ impl Roster {
         }
     }
 
-    /// Gives a thread a seat. Returns the index and round with which to claim it.
+    /// Gives a thread an entry. Returns the index and round with which to claim it.
     pub fn add(&self, tid: i32) -> Option<(u32, u32)> {
         let index = self.count.load(SeqCst);
-        let seat = self.seats.get(index)?;
-        seat.tid.store(tid, SeqCst);
-        seat.state.store(this_round(Stage::Asked), SeqCst);
+        let entry = self.entries.get(index)?;
+        entry.tid.store(tid, SeqCst);
+        entry.state.store(this_round(Stage::Asked), SeqCst);
         self.count.store(index + 1, SeqCst);
         Some((index as u32, self.round.load(SeqCst)))
     }
 
-    pub fn claim(&self, index: u32, round: u32) -> Option<&Seat> {
+    pub fn claim(&self, index: u32, round: u32) -> Option<&Entry> {
         let (asked, stopping) = (state(round, Stage::Asked), state(round, Stage::Stopping));
-        self.seats
+        self.entries
             .get(index as usize)
-            .filter(|seat| seat.state.compare_exchange(asked, stopping, SeqCst, SeqCst).is_ok())
+            .filter(|entry| entry.state.compare_exchange(asked, stopping, SeqCst, SeqCst).is_ok())
     }
 
-    /// The seats of threads that have not ended.
-    pub fn present(&self) -> impl Iterator<Item = &Seat> {
-        self.seats[..self.count.load(SeqCst)].iter().filter(|seat| seat.state.load(SeqCst) != this_round(Stage::Gone))
+    /// The entries of threads that have not ended.
+    pub fn present(&self) -> impl Iterator<Item = &Entry> {
+        self.entries[..self.count.load(SeqCst)]
+            .iter()
+            .filter(|entry| entry.state.load(SeqCst) != this_round(Stage::Gone))
     }
 
-    /// The main thread's seat, once all have stopped.
-    pub fn main(&self) -> &Seat {
-        &self.seats[self.main.load(SeqCst)]
+    /// The main thread's entry, once all have stopped.
+    pub fn main(&self) -> &Entry {
+        &self.entries[self.main.load(SeqCst)]
     }
 }
 
-impl Seat {
+impl Entry {
     /// The thread's id when it was asked to stop.
     pub fn tid(&self) -> i32 {
         self.tid.load(SeqCst)
@@ -122,7 +124,9 @@ impl Seat {
         let words = [resume.stack_pointer, resume.instruction_pointer, resume.thread_pointer];
         self.resume.iter().zip(words).for_each(|(word, value)| word.store(value, SeqCst));
         if is_main {
-            ROSTER.main.store(ROSTER.seats.element_offset(self).expect("every seat is in the roster"), SeqCst);
+            ATTENDANCE
+                .main
+                .store(ATTENDANCE.entries.element_offset(self).expect("every entry is in the attendance"), SeqCst);
         }
         self.advance(Stage::Stopped);
     }
@@ -137,7 +141,7 @@ impl Seat {
         self.state.compare_exchange(this_round(Stage::Asked), this_round(Stage::Gone), SeqCst, SeqCst).is_ok()
     }
 
-    /// Waits once, for at most `limit`, and says whether the seat is then at `stage`.
+    /// Waits once, for at most `limit`, and says whether the entry is then at `stage`.
     pub fn wait_for(&self, stage: Stage, limit: Duration) -> bool {
         let seen = self.state.load(SeqCst);
         if seen != this_round(stage) {

@@ -3,10 +3,11 @@
 //! Each is sent a signal, marks its place inside the handler, and waits there. The restorer resumes the main thread,
 //! which starts a new thread at every other mark. All wait again until the capturing thread lets them go.
 
+mod attendance;
 mod frame;
 mod interrupted;
+mod mask;
 mod own_state;
-mod roster;
 mod tids;
 
 use std::ffi::c_void;
@@ -16,8 +17,9 @@ use std::time::Duration;
 use holdfast_image_format::{Resume, syscall};
 use rustix::io::Errno;
 
-use self::own_state::{OwnState, SignalMask};
-use self::roster::{ROSTER, Seat, Stage};
+use self::attendance::{ATTENDANCE, Entry, Stage};
+use self::mask::SignalMask;
+use self::own_state::OwnState;
 use crate::attributes::Action;
 use crate::error::{Context, Failure};
 use crate::{context, give_up, procfs};
@@ -39,7 +41,7 @@ pub enum Woke<T> {
 
 /// While this lives, no other thread runs and this one takes no signals.
 pub struct Standstill {
-    own_seat: &'static Seat,
+    own: &'static Entry,
     _mask: SignalMask,
 }
 
@@ -47,17 +49,17 @@ impl Standstill {
     pub fn begin() -> Result<Standstill, Failure> {
         let _mask = SignalMask::block_all();
         interrupted::wait_until_all_have_left();
-        let standstill = Standstill { own_seat: ROSTER.begin_round(rustix::thread::gettid().as_raw_pid()), _mask };
+        let standstill = Standstill { own: ATTENDANCE.begin_round(rustix::thread::gettid().as_raw_pid()), _mask };
         // A thread may start another before it stops, and a listing may skip one while others end.
-        while thread_count()? != ROSTER.present().count() {
+        while thread_count()? != ATTENDANCE.present().count() {
             install_handler();
             let mut asked = Ok(());
             procfs::each_number(c"/proc/self/task", |tid| asked = asked.and_then(|()| ask_to_stop(tid)))
                 .to("list threads")?;
             asked?;
-            ROSTER
+            ATTENDANCE
                 .present()
-                .filter(|seat| !std::ptr::eq(*seat, standstill.own_seat))
+                .filter(|entry| !std::ptr::eq(*entry, standstill.own))
                 .try_for_each(wait_until_stopped)?;
         }
         Ok(standstill)
@@ -66,10 +68,10 @@ impl Standstill {
     /// Runs `body` with the place where the main thread would resume. In a restored process, returns instead once
     /// every thread is back.
     pub fn while_marked<T>(&self, mut body: impl FnMut(Resume) -> T) -> Woke<T> {
-        let woke = take_seat(self.own_seat, || body(ROSTER.main().resume()));
+        let woke = attend(self.own, || body(ATTENDANCE.main().resume()));
         if let Woke::Restored = woke {
-            for seat in ROSTER.present() {
-                while !seat.wait_for(Stage::Revived, PATIENCE) {}
+            for entry in ATTENDANCE.present() {
+                while !entry.wait_for(Stage::Revived, PATIENCE) {}
             }
         }
         woke
@@ -78,7 +80,7 @@ impl Standstill {
 
 impl Drop for Standstill {
     fn drop(&mut self) {
-        ROSTER.end_round();
+        ATTENDANCE.end_round();
     }
 }
 
@@ -106,17 +108,17 @@ struct Request {
     errno: i32,
     code: i32,
     sender: [i32; 3],
-    seat: u32,
+    entry: u32,
     round: u32,
     unused: [u64; 12],
 }
 
 fn ask_to_stop(tid: i32) -> Result<(), Failure> {
-    if ROSTER.present().any(|seat| seat.tid() == tid) {
+    if ATTENDANCE.present().any(|entry| entry.tid() == tid) {
         return Ok(());
     }
-    let (seat, round) = ROSTER.add(tid).ok_or(Errno::NOBUFS).to("stop so many threads")?;
-    let request = Request { signal: STOP_SIGNAL, code: libc::SI_QUEUE, seat, round, ..Request::default() };
+    let (entry, round) = ATTENDANCE.add(tid).ok_or(Errno::NOBUFS).to("stop so many threads")?;
+    let request = Request { signal: STOP_SIGNAL, code: libc::SI_QUEUE, entry, round, ..Request::default() };
     let pid = rustix::process::getpid().as_raw_pid();
     // SAFETY: the kernel reads one `siginfo_t`.
     match unsafe { syscall!(libc::SYS_rt_tgsigqueueinfo, pid, tid, STOP_SIGNAL, &raw const request) } {
@@ -125,29 +127,29 @@ fn ask_to_stop(tid: i32) -> Result<(), Failure> {
     }
 }
 
-fn wait_until_stopped(seat: &Seat) -> Result<(), Failure> {
+fn wait_until_stopped(entry: &Entry) -> Result<(), Failure> {
     let pid = rustix::process::getpid().as_raw_pid();
     for _ in 0..PATIENCE.div_duration_f64(RECHECK) as u32 {
-        if seat.wait_for(Stage::Stopped, RECHECK) {
+        if entry.wait_for(Stage::Stopped, RECHECK) {
             return Ok(());
         }
         // SAFETY: signal 0 is only a question.
-        if unsafe { syscall!(libc::SYS_tgkill, pid, seat.tid(), 0) }.is_err() {
-            seat.advance(Stage::Gone);
+        if unsafe { syscall!(libc::SYS_tgkill, pid, entry.tid(), 0) }.is_err() {
+            entry.advance(Stage::Gone);
             return Ok(());
         }
     }
-    if seat.withdraw() {
-        return Err(Failure::StubbornThread { tid: seat.tid() });
+    if entry.withdraw() {
+        return Err(Failure::StubbornThread { tid: entry.tid() });
     }
-    wait_until_stopped(seat)
+    wait_until_stopped(entry)
 }
 
 /// # Safety
 /// Only the kernel may call this, as a handler with `SA_SIGINFO`.
 unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interrupted: *mut libc::ucontext_t) {
     // SAFETY: the kernel passes a whole `siginfo_t`.
-    let Request { code, seat, round, .. } = unsafe { request.read() };
+    let Request { code, entry, round, .. } = unsafe { request.read() };
     if code != libc::SI_QUEUE {
         let handler = GLIBC_HANDLER.load(SeqCst);
         if handler > libc::SIG_IGN {
@@ -159,11 +161,11 @@ unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interr
     }
     let in_handler = interrupted::InHandler::enter();
     let layout = frame::Layout::of_this_processor();
-    let woke = ROSTER.claim(seat, round).map(|seat| take_seat(seat, || ROSTER.wait_for_end_of(round)));
+    let woke = ATTENDANCE.claim(entry, round).map(|entry| attend(entry, || ATTENDANCE.wait_for_end_of(round)));
     // SAFETY: this is the context that the kernel gave to this handler, which holds nothing that needs dropping.
     unsafe {
         if let Some(Woke::Restored) = woke {
-            ROSTER.wait_for_end_of(round);
+            ATTENDANCE.wait_for_end_of(round);
             drop(in_handler);
             interrupted::begin_again(interrupted);
             frame::return_on_this_processor(interrupted, layout);
@@ -173,21 +175,21 @@ unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interr
 }
 
 /// Marks the calling thread's place and runs `body`.
-fn take_seat<T>(seat: &Seat, mut body: impl FnMut() -> T) -> Woke<T> {
+fn attend<T>(entry: &Entry, mut body: impl FnMut() -> T) -> Woke<T> {
     let state = OwnState::save();
     let is_main = rustix::thread::gettid() == rustix::process::getpid();
     let stayed = context::mark(|resume| {
-        seat.stop_at(resume, is_main);
+        entry.stop_at(resume, is_main);
         body()
     });
     stayed.map(Woke::Here).unwrap_or_else(|| {
         if is_main {
             tids::forget_all();
-            let others = ROSTER.present().filter(|other| !std::ptr::eq(*other, seat));
-            others.map(Seat::resume).try_for_each(start_thread).unwrap_or_else(|failure| give_up(failure));
+            let others = ATTENDANCE.present().filter(|other| !std::ptr::eq(*other, entry));
+            others.map(Entry::resume).try_for_each(start_thread).unwrap_or_else(|failure| give_up(failure));
         }
         state.restore().unwrap_or_else(|failure| give_up(failure));
-        seat.advance(Stage::Revived);
+        entry.advance(Stage::Revived);
         Woke::Restored
     })
 }

@@ -13,28 +13,6 @@ unsafe extern "C" {
     safe static __rseq_size: u32;
 }
 
-/// Puts the thread's signal mask back when it is dropped.
-pub struct SignalMask(u64);
-
-impl SignalMask {
-    pub fn block_all() -> SignalMask {
-        SignalMask(swap_mask(u64::MAX))
-    }
-}
-
-impl Drop for SignalMask {
-    fn drop(&mut self) {
-        swap_mask(self.0);
-    }
-}
-
-pub fn swap_mask(mask: u64) -> u64 {
-    let mut old = 0;
-    // SAFETY: both sets are eight bytes long.
-    let _ = unsafe { syscall!(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &raw const mask, &raw mut old, 8) };
-    old
-}
-
 pub struct OwnState {
     name: [u8; 16],
     /// Where glibc caches the thread's id. The kernel clears it when the thread ends, which is how a join returns.

@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use holdfast_image_format::syscall;
 use libc::{cpu_set_t, pthread_attr_t, pthread_t};
 
-use super::roster::THREADS_MAX;
+use super::attendance::THREADS_MAX;
+use super::mask::SignalMask;
 use crate::context::thread_pointer;
 
 /// A thread whose cached id is not the kernel's.
@@ -140,7 +141,7 @@ unsafe extern "C" fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthr
         let Some(tid) = real_tid(thread).filter(|_| thread == thread_pointer()) else {
             return glibc(thread, attributes);
         };
-        let _no_snapshot_meanwhile = super::own_state::SignalMask::block_all();
+        let _no_snapshot_meanwhile = SignalMask::block_all();
         let cached = cache(thread).swap(tid, SeqCst);
         let result = glibc(thread, attributes);
         cache(thread).store(cached, SeqCst);
