@@ -1,6 +1,6 @@
 //! Links the restorer without a C library, at an address that no image uses.
 
-#[allow(dead_code)]
+#[expect(dead_code, reason = "only the restorer's own address is needed")]
 #[path = "../image-format/src/addresses.rs"]
 mod addresses;
 

@@ -14,10 +14,10 @@ pub struct Event {
     pub kind: Kind,
 }
 
-/// The events of the interface, under their names there.
+/// The events of `docs/events.md`, under their names there.
 #[derive(Clone, Debug, Deserialize, PartialEq)]
 #[serde(tag = "event", rename_all = "snake_case")]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "docs/events.md describes them")]
 pub enum Kind {
     Started(Incarnation),
     Saved {
@@ -61,14 +61,14 @@ pub enum Kind {
     Finished {
         exit_code: i32,
     },
-    /// The interface may grow.
+    /// Later versions may add events.
     #[serde(other)]
     Other,
 }
 
 /// One process of a rank.
 #[derive(Clone, Debug, Deserialize, PartialEq)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "docs/events.md describes them")]
 pub struct Incarnation {
     pub rank: u32,
     pub epoch: u64,

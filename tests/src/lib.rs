@@ -6,8 +6,6 @@
 //!
 //! This is a harness: whatever goes wrong is a panic that says what was expected.
 
-#![warn(missing_docs)]
-
 pub mod cores;
 pub mod event;
 pub mod host;

@@ -17,7 +17,7 @@ use crate::promises::Harm;
 use crate::site::Site;
 use crate::{network, programs, wait};
 
-/// Every agent's first port. It may use the nine above too.
+/// Every agent's first port. It may use the two above too.
 pub const PORT: u16 = 7400;
 
 /// What a machine is made of.
@@ -33,7 +33,7 @@ pub struct Hardware {
 
 /// What `holdfast status --json` prints.
 #[derive(Debug, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub struct Status {
     pub machines: Vec<MachineStatus>,
     pub jobs: Vec<JobStatus>,
@@ -44,7 +44,7 @@ pub struct Status {
 
 /// A live machine in [`Status`].
 #[derive(Debug, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub struct MachineStatus {
     pub name: String,
     pub address: String,
@@ -54,7 +54,7 @@ pub struct MachineStatus {
 
 /// A job in [`Status`].
 #[derive(Debug, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub struct JobStatus {
     pub state: String,
     pub reason: Option<String>,
@@ -214,7 +214,10 @@ impl Pool {
         let mut command = self.site.command(&self.site.desk, "timeout");
         command.args(["30", &programs::shipped("holdfast"), "status", "--json", "--pool", &self.contacts()]);
         let output = command.output().expect("util-linux is installed");
-        output.status.success().then(|| serde_json::from_slice(&output.stdout).expect("status follows the interface"))
+        output
+            .status
+            .success()
+            .then(|| serde_json::from_slice(&output.stdout).expect("status is as docs/events.md says"))
     }
 
     /// Waits until the status shows `what`, and returns it.

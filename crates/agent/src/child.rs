@@ -15,9 +15,11 @@ const STACK: usize = 256 << 10;
 
 /// What to run.
 pub struct Invocation {
+    /// The program, which is sought on the `PATH` if it has no slash.
     pub path: PathBuf,
     /// The first is the program's name.
     pub arguments: Vec<OsString>,
+    /// All of it: nothing is inherited.
     pub environment: Vec<(OsString, OsString)>,
 }
 

@@ -12,8 +12,11 @@ use crate::child::Invocation;
 /// Where the parts of Holdfast are on this machine.
 #[derive(Clone)]
 pub struct Installation {
+    /// The folder that goes first on a rank's library path.
     pub libraries: PathBuf,
+    /// The library that is preloaded into each rank.
     pub mpi: PathBuf,
+    /// `holdfast-restore`.
     pub restorer: PathBuf,
     /// Ours if there is one, and otherwise whichever is on the path.
     pub etcd: PathBuf,

@@ -45,17 +45,23 @@ pub enum Store {
 /// How an agent is set up.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
+    /// What events and `status` call the machine. A data folder belongs to one name.
     pub name: String,
+    /// As `HOST:PORT`; port 0 picks a free one.
     pub listen: String,
     /// The address by which others reach it, if that is not `listen`.
     pub advertise: Option<String>,
     /// Addresses of any agents of the pool.
     pub join: Vec<String>,
+    /// The only folder that it writes to.
     pub data_dir: PathBuf,
     /// By default, one for each core.
     pub slots: Option<u32>,
+    /// Machines of one zone may fail together.
     pub zone: Option<String>,
+    /// The pool's. If it is empty, the agent listens only on loopback.
     pub secret: Vec<u8>,
+    /// Where the ledger is.
     pub store: Store,
     /// Memory for each job's logs; by default a quarter of the machine's.
     pub log_budget: Option<u64>,
@@ -67,11 +73,13 @@ pub struct Config {
     pub plain_bulk: bool,
     /// By default, those that the agent may run on.
     pub cores: Option<u32>,
+    /// In bytes; by default the machine's.
     pub memory: Option<u64>,
 }
 
 /// Why an agent cannot run.
 #[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what it means")]
 pub enum Error {
     #[error("cannot listen on {0}: the port is in use; stop what has it, or give another --listen")]
     PortInUse(String),

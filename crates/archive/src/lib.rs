@@ -8,7 +8,6 @@
 //!
 //! All that touches files blocks, and belongs on a thread of its own.
 #![forbid(unsafe_code)]
-#![warn(missing_docs)]
 
 mod draft;
 mod entry;

@@ -5,7 +5,6 @@
 //! Only seats read and append; the other agents hear from them.
 //!
 //! A [`Ledger`] works on a thread of its own, which it starts only once the agent needs a seat. No call blocks.
-#![warn(missing_docs)]
 
 mod batch;
 mod embedded;

@@ -9,7 +9,6 @@
 //! the service flushes the owner's stream before anybody else's request on that file. Every other writer knows that
 //! it shares the file, and *settles* its writes with a round trip before it next sends a message.
 #![forbid(unsafe_code)]
-#![warn(missing_docs)]
 
 pub mod client;
 mod service;

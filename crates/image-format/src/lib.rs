@@ -5,7 +5,6 @@
 //! (threads, signal handlers, limits) lies in that memory, and the process puts it back by itself.
 
 #![no_std]
-#![warn(missing_docs)]
 
 pub mod addresses;
 mod decode;

@@ -58,7 +58,7 @@ impl<'a> Buffer<'a> {
             // A file that was only truncated to its size has nothing to map yet, and may be far larger than the image.
             let filled = status.st_blocks as u64 * 512 >= size;
             let populate = if filled { MapFlags::POPULATE } else { MapFlags::empty() };
-            // SAFETY: as above.
+            // SAFETY: the window is ours, and this part of it is not mapped yet.
             unsafe {
                 rustix::mm::mmap(address, length, access, flags | populate, file, window.mapped)
                     .to("map the image's buffer")?;

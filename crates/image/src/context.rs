@@ -34,6 +34,9 @@ pub fn thread_pointer() -> u64 {
 
 /// Pushes all that the ABI has a callee preserve, the floating-point modes and flags among them, and calls `enter`.
 /// Returns true if it was resumed, and false if `enter` returned.
+///
+/// # Safety
+/// It returns a second time, so whoever resumes it must have put back the stack as `enter` found it.
 #[unsafe(naked)]
 unsafe extern "C" fn push_registers_and_call(
     body: &mut &mut dyn FnMut(Resume),

@@ -6,8 +6,6 @@
 //! Other threads are stopped wherever they happen to be, perhaps holding a lock. So nothing here allocates or takes a
 //! lock while they stand still, and system calls are made directly.
 
-#![warn(missing_docs)]
-
 mod attributes;
 mod buffer;
 mod context;

@@ -33,11 +33,11 @@ unsafe fn filled<T>(into: *mut T, size: usize, live: impl FnOnce() -> c_int) -> 
         unsafe { into.cast::<u8>().write_bytes(0, size) };
         let result = live();
         let result = if result < 0 { -last_error().raw_os_error() } else { result };
-        // SAFETY: as above.
+        // SAFETY: the caller gave the room, and all of it has just been written.
         [&result.to_le_bytes()[..], unsafe { std::slice::from_raw_parts(into.cast(), size) }].concat()
     });
     let (result, contents) = bytes.split_first_chunk().expect("it was recorded so");
-    // SAFETY: as above.
+    // SAFETY: no more is written than the caller gave room for.
     unsafe { into.cast::<u8>().copy_from(contents.as_ptr(), contents.len().min(size)) };
     let result = c_int::from_le_bytes(*result);
     returned(usize::try_from(result).map_err(|_| rustix::io::Errno::from_raw_os_error(-result))) as c_int

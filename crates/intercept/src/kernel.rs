@@ -62,6 +62,8 @@ pub(crate) use hidden;
 /// Exports each function under libc's name. In its body, which may do all that the C function may, `$real` is libc's.
 macro_rules! interpose {
     ($(fn $name:ident($($argument:ident: $type:ty),*) -> $result:ty = |$real:pat_param| $body:expr;)*) => {$(
+        /// # Safety
+        /// As for libc's.
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name($($argument: $type),*) -> $result {
             // SAFETY: the hidden function has this name and so this type, and the caller keeps its contract.
@@ -98,7 +100,7 @@ unsafe impl Plain for libc::rusage {}
 unsafe impl Plain for libc::utsname {}
 // SAFETY: integers, with the gaps between them declared as fields.
 unsafe impl Plain for libc::stat {}
-// SAFETY: as above.
+// SAFETY: integers, with the gaps between them declared as fields.
 unsafe impl Plain for libc::statx {}
-// SAFETY: as above.
+// SAFETY: integers, with the gaps between them declared as fields.
 unsafe impl Plain for libc::statfs {}

@@ -6,6 +6,8 @@ use std::ops::Range;
 
 /// Calls `test` with each object's base and headers until it holds, and says whether it did.
 fn any_object(mut test: &mut dyn FnMut(u64, &[Elf64_Phdr]) -> bool) -> bool {
+    /// # Safety
+    /// `object` must be as the loader gives it, and `test` must point to the closure.
     unsafe extern "C" fn visit(object: *mut dl_phdr_info, _: usize, test: *mut c_void) -> c_int {
         // SAFETY: the loader describes an object that is mapped, and passes on the pointer given below.
         unsafe {

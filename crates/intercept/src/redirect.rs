@@ -22,6 +22,8 @@ type Replacement = unsafe extern "C" fn(usize, usize, usize, usize, usize, usize
 /// A replacement that is `$body`, a `Result<usize>`, with its arguments bound to the patterns.
 macro_rules! replacement {
     (|$($argument:pat_param),*| $body:expr) => {{
+        /// # Safety
+        /// As for the function that it replaces.
         unsafe extern "C" fn replacement(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize, g: usize) -> isize {
             let [$($argument,)* ..] = [a, b, c, d, e, f, g];
             // SAFETY: the caller keeps the contract of the function that this replaces.
@@ -53,13 +55,13 @@ fn or_null(result: rustix::io::Result<usize>) -> rustix::io::Result<usize> {
 }
 
 /// libc's names, and what each becomes. Names of one function, such as `open` and `open64`, are listed once.
+type Table = Vec<(&'static [&'static CStr], Replacement)>;
+
+/// The calls on an open file.
 #[rustfmt::skip]
-fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
+fn on_descriptors() -> Table {
     use libc::*;
     vec![
-        (&[c"open", c"__open_nocancel"], same!(SYS_open)),
-        (&[c"openat"], same!(SYS_openat)),
-        (&[c"creat"], same!(SYS_creat)),
         (&[c"close", c"__close_nocancel"], same!(SYS_close)),
         (&[c"close_range"], same!(SYS_close_range)),
         (&[c"read", c"__read_nocancel"], same!(SYS_read)),
@@ -84,13 +86,31 @@ fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
         (&[c"flock"], same!(SYS_flock)),
         (&[c"fsync"], same!(SYS_fsync)),
         (&[c"fdatasync"], same!(SYS_fdatasync)),
-        (&[c"truncate"], same!(SYS_truncate)),
         (&[c"ftruncate"], same!(SYS_ftruncate)),
         (&[c"fallocate"], same!(SYS_fallocate)),
         (&[c"posix_fallocate", c"posix_fallocate64"], replacement!(|fd, at, length| {
             call(SYS_fallocate, [fd, 0, at, length]).or_else(|error| Ok(error.raw_os_error() as usize))
         })),
         (&[c"getdents64"], same!(SYS_getdents64)),
+        (&[c"fstat"], same!(SYS_fstat)),
+        (&[c"fstatfs"], same!(SYS_fstatfs)),
+        (&[c"fchmod"], same!(SYS_fchmod)),
+        (&[c"fchown"], same!(SYS_fchown)),
+        (&[c"futimens"], replacement!(|fd, times| call(SYS_utimensat, [fd, 0, times]))),
+        (&[c"futimes"], replacement!(|fd, times| set_times(fd, 0, times, 0))),
+        (&[c"fchdir"], same!(SYS_fchdir)),
+    ]
+}
+
+/// The calls that may take or give a path.
+#[rustfmt::skip]
+fn on_names() -> Table {
+    use libc::*;
+    vec![
+        (&[c"open", c"__open_nocancel"], same!(SYS_open)),
+        (&[c"openat"], same!(SYS_openat)),
+        (&[c"creat"], same!(SYS_creat)),
+        (&[c"truncate"], same!(SYS_truncate)),
         (&[c"fstatat"], same!(SYS_newfstatat)),
         // What programs built before glibc 2.33 call for `stat` and its kin.
         (&[c"__xstat"], replacement!(|_, path, into| call(SYS_stat, [path, into]))),
@@ -99,10 +119,8 @@ fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
         (&[c"__fxstatat"], replacement!(|_, fd, path, into, flags| call(SYS_newfstatat, [fd, path, into, flags]))),
         (&[c"stat"], same!(SYS_stat)),
         (&[c"lstat"], same!(SYS_lstat)),
-        (&[c"fstat"], same!(SYS_fstat)),
         (&[c"statx"], same!(SYS_statx)),
         (&[c"statfs"], same!(SYS_statfs)),
-        (&[c"fstatfs"], same!(SYS_fstatfs)),
         (&[c"access"], same!(SYS_access)),
         (&[c"faccessat"], replacement!(|fd, path, mode, flags| {
             call(if flags as c_int == 0 { SYS_faccessat } else { SYS_faccessat2 }, [fd, path, mode, flags])
@@ -123,23 +141,18 @@ fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
         (&[c"symlink"], same!(SYS_symlink)),
         (&[c"symlinkat"], same!(SYS_symlinkat)),
         (&[c"chmod"], same!(SYS_chmod)),
-        (&[c"fchmod"], same!(SYS_fchmod)),
         (&[c"fchmodat"], same!(SYS_fchmodat)),
         (&[c"chown"], same!(SYS_chown)),
         (&[c"lchown"], same!(SYS_lchown)),
-        (&[c"fchown"], same!(SYS_fchown)),
         (&[c"fchownat"], same!(SYS_fchownat)),
         (&[c"utime"], same!(SYS_utime)),
         (&[c"utimes"], same!(SYS_utimes)),
         (&[c"utimensat"], same!(SYS_utimensat)),
-        (&[c"futimens"], replacement!(|fd, times| call(SYS_utimensat, [fd, 0, times]))),
-        (&[c"futimes"], replacement!(|fd, times| set_times(fd, 0, times, 0))),
         (&[c"lutimes"], replacement!(|path, times| set_times(CWD, path, times, AT_SYMLINK_NOFOLLOW))),
         (&[c"listxattr"], same!(SYS_listxattr)),
         (&[c"getxattr"], same!(SYS_getxattr)),
         (&[c"setxattr"], same!(SYS_setxattr)),
         (&[c"chdir"], same!(SYS_chdir)),
-        (&[c"fchdir"], same!(SYS_fchdir)),
         (&[c"getcwd"], replacement!(|into, size| or_null(working_folder(into, size)))),
         // libc would make these names from an address and the time.
         (&[c"mkstemp"], replacement!(|name| make_temporary(name, 0, Some(0)))),
@@ -147,6 +160,14 @@ fn replacements() -> Vec<(&'static [&'static CStr], Replacement)> {
         (&[c"mkstemps"], replacement!(|name, suffix| make_temporary(name, suffix, Some(0)))),
         (&[c"mkostemps"], replacement!(|name, suffix, flags| make_temporary(name, suffix, Some(flags)))),
         (&[c"mkdtemp"], replacement!(|name| or_null(make_temporary(name, 0, None).map(|_| name)))),
+    ]
+}
+
+/// The calls about this process, and the one that can be any.
+#[rustfmt::skip]
+fn on_processes() -> Table {
+    use libc::*;
+    vec![
         (&[c"_exit"], same!(SYS_exit_group)),
         (&[c"uname"], same!(SYS_uname)),
         (&[c"kill"], same!(SYS_kill)),
@@ -165,7 +186,7 @@ pub(crate) fn install() -> Result<(), String> {
     // SAFETY: this finds a library that is loaded, and runs nothing.
     let library = unsafe { libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD) };
     let mut jumps = Vec::new();
-    for (names, replacement) in replacements() {
+    for (names, replacement) in [on_descriptors(), on_names(), on_processes()].concat() {
         for name in names {
             // SAFETY: the handle and the name are valid.
             match unsafe { libc::dlsym(library, name.as_ptr()) } as usize {

@@ -17,7 +17,7 @@ pub struct Record {
 /// What can happen to a job. `docs/events.md` describes each field.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "docs/events.md describes them")]
 pub enum Event {
     /// The pool has the job, or has given it to this launcher.
     Accepted {

@@ -18,7 +18,7 @@ use crate::transcript;
 
 /// Why a job cannot be taken over.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "each message says what it means")]
 pub enum TakeoverError {
     #[error("cannot read {}: {}", .0.display(), .1)]
     Unreadable(PathBuf, io::Error),

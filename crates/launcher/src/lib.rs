@@ -3,7 +3,6 @@
 //! A [`Session`] drives the protocol's launcher on one thread. Whatever could be slow, such as a pipe to a pager, is
 //! written by a [`Sink`] on a thread of its own, and holds back only the ranks that print.
 #![forbid(unsafe_code)]
-#![warn(missing_docs)]
 
 mod archivist;
 mod chronicle;

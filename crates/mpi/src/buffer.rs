@@ -51,7 +51,7 @@ impl Buffer {
     }
 
     /// The caller must drop the slice before it takes another of the same bytes.
-    #[allow(clippy::mut_from_ref)]
+    #[expect(clippy::mut_from_ref, reason = "the bytes are the program's, and no part of `self`")]
     #[inline]
     fn memory(&self, offset: isize, length: usize) -> &mut [u8] {
         if length == 0 {

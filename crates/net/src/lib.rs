@@ -9,8 +9,6 @@
 //! The handshake proves that both ends know the pool's secret. Unless that is empty, TLS protects all that follows;
 //! [`Depot::set_encryption`] exempts parcels.
 
-#![warn(missing_docs)]
-
 mod channel;
 mod client;
 mod depot;

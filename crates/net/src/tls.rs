@@ -30,7 +30,7 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 
 // rustls prefers its other provider for post-quantum key exchange. But with both in a program, no default is chosen
 // for the etcd client.
-#[allow(deprecated)]
+#[allow(deprecated, reason = "the ring provider, as above")]
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
     // Every parcel has a handshake of its own, and the default group takes twenty times as long.

@@ -5,8 +5,6 @@
 //! [`Fingerprint`] of the program. Ranks start in an environment that holds libraries to that level, and a machine that
 //! does not meet the needs takes none.
 
-#![warn(missing_docs)]
-
 mod environment;
 mod fingerprint;
 mod needs;

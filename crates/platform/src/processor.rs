@@ -45,7 +45,7 @@ impl FromStr for Level {
 
 /// Who made a processor. Some libraries pick code by it, and the approximate reciprocals differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[expect(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub enum Vendor {
     Intel,
     Amd,

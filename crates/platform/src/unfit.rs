@@ -7,7 +7,7 @@ use crate::{Level, Vendor};
 
 /// Why a machine is passed over. Each reads on from "machine m7 is passed over: ".
 #[derive(Debug, thiserror::Error)]
-#[expect(missing_docs)]
+#[expect(missing_docs, reason = "each message says what it means")]
 pub enum Unfit {
     #[error("its processor has {has}, and the job was started with {needs}")]
     Features { has: Level, needs: Level },

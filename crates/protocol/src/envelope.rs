@@ -3,11 +3,14 @@
 /// What precedes each message's payload.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Envelope {
+    /// Keeps apart the messages of different communicators, and of their collectives.
     pub context: u32,
+    /// The sender's rank in that communicator.
     pub source: i32,
     pub tag: i32,
     /// Not zero if the sender waits for an acknowledgement.
     pub token: u32,
+    /// Of the payload, in bytes.
     pub length: u64,
 }
 

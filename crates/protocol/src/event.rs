@@ -14,6 +14,7 @@ pub enum RankEvent {
         checkpoint: CheckpointId,
         holders: Vec<MachineId>,
         image_bytes: u64,
+        /// All that the rank had sent, from its start.
         logged_bytes: u64,
         /// How long ago its snapshot was taken.
         age: Millis,
@@ -24,10 +25,12 @@ pub enum RankEvent {
         pid: u32,
         checkpoint: CheckpointId,
     },
+    /// Its replay is over.
     CaughtUp,
     Moved {
         pid: u32,
     },
+    /// Its own agent has ended it, on learning that the pool gave the machine up.
     Fenced,
     Warning(String),
 }
@@ -43,6 +46,7 @@ pub enum Event {
     },
     Lost(MachineId),
     DiskFull(MachineId),
+    /// The machine cannot run the program, for this reason.
     PassedOver(MachineId, String),
     /// Survivors go back too, since outcomes of these ranks that they may depend on are gone.
     RolledBack(Vec<Rank>),

@@ -67,68 +67,43 @@ pub enum Frame {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum JobFrame {
     /// The epochs are those of the stream's sender and receiver.
-    Stream {
-        stream: Stream,
-        epochs: (Epoch, Epoch),
-        frame: StreamFrame,
-    },
+    Stream { stream: Stream, epochs: (Epoch, Epoch), frame: StreamFrame },
     /// From the machine that runs the rank, or is to.
-    FromHost {
-        rank: Rank,
-        epoch: Epoch,
-        frame: HostFrame,
-    },
+    FromHost { rank: Rank, epoch: Epoch, frame: HostFrame },
     /// To that machine.
-    ToHost {
-        rank: Rank,
-        epoch: Epoch,
-        frame: Reply,
-    },
+    ToHost { rank: Rank, epoch: Epoch, frame: Reply },
+    /// To each of a machine's holders: what its copies of the journals lack.
     Outcomes {
         batch: Batch,
         /// Later outcomes will be stamped no earlier than this.
         stamp: Stamp,
+        /// All who were sent this batch, so that an inquest can tell whether one missed it.
         recipients: Vec<MachineId>,
         /// Others may have heard of outcomes that the holders have not.
         warning: bool,
         pieces: Vec<(Rank, Epoch, Piece)>,
     },
+    /// The holder has that batch, if only in memory.
     OutcomesHeld(Batch),
     /// Outcomes that the next frames may depend on.
     Rumours(Vec<Rumour>),
     /// What else they may depend on is stamped below this.
     Untold(Stamp),
     /// Up the tree after a loss: what has been heard from the lost machines.
-    Canvassed {
-        muster: View,
-        rumours: Vec<Rumour>,
-    },
+    Canvassed { muster: View, rumours: Vec<Rumour> },
     /// Between the holders of a rank that a revival finds stranded: a journal that is whole below `settled`.
-    Lend {
-        revival: View,
-        rank: Rank,
-        settled: Stamp,
-        journal: Journal,
-    },
+    Lend { revival: View, rank: Rank, settled: Stamp, journal: Journal },
+    /// Down the tree.
     Call(Call),
-    Answer {
-        number: Stamp,
-        tally: Tally,
-    },
+    /// Up the tree, to the call of this number.
+    Answer { number: Stamp, tally: Tally },
     /// From the launcher to a rank's machine: how much has it written to the file service? Asked until it is answered.
-    Sound {
-        rank: Rank,
-        epoch: Epoch,
-        serial: u64,
-    },
-    Sounded {
-        rank: Rank,
-        epoch: Epoch,
-        serial: u64,
-        end: Offset,
-    },
+    Sound { rank: Rank, epoch: Epoch, serial: u64 },
+    /// The answer.
+    Sounded { rank: Rank, epoch: Epoch, serial: u64, end: Offset },
     /// Up the tree: somebody waits for roll calls.
     Hurry,
+    /// To the launcher.
     Event(Event),
 }
 
@@ -146,12 +121,7 @@ pub enum StreamFrame {
     /// From the sender: this stream exists.
     Ask,
     /// From the receiver, once for each pair of epochs. Bytes before `from` are duplicates, and must match `digests`.
-    Resume {
-        from: Offset,
-        saved: Offset,
-        credit: Offset,
-        digests: Vec<Digest>,
-    },
+    Resume { from: Offset, saved: Offset, credit: Offset, digests: Vec<Digest> },
     /// From the sender: it knows now how far it has to come to catch up.
     Resumed,
     /// `replayable` is where the sender's saved checkpoint stands; digests before that are of no use.
@@ -164,12 +134,10 @@ pub enum StreamFrame {
         depends: Stamp,
         replayable: Offset,
     },
+    /// From the receiver: the sender may go on up to this offset.
     Credit(Offset),
     /// If this generation is committed, the receiver will never need what comes before `offset`.
-    Cover {
-        generation: Generation,
-        offset: Offset,
-    },
+    Cover { generation: Generation, offset: Offset },
     /// The receiver will never need what comes before this.
     Saved(Offset),
 }
@@ -181,25 +149,19 @@ pub enum HostFrame {
     Offer(Parcel),
     /// Get the parcels from `source`, and make them and the manifest durable. With a generation, the checkpoint may be
     /// used only once that is committed.
-    Seal {
-        number: u32,
-        manifest: Box<Manifest>,
-        source: MachineId,
-        generation: Option<Generation>,
-    },
+    Seal { number: u32, manifest: Box<Manifest>, source: MachineId, generation: Option<Generation> },
     /// What do you have of this rank?
     Query,
     /// The rank wants to move here. This is its log so far; say when you have that, and have time for the rest.
-    Knock {
-        number: u32,
-        log: Box<Manifest>,
-    },
+    Knock { number: u32, log: Box<Manifest> },
+    /// The rank has halted, and this is the rest of it.
     Handover(Box<Handover>),
 }
 
 /// A rank as its next machine needs it. The default is one that has not started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
+    /// Comes back in [`Reply::Received`].
     pub number: u32,
     /// Its logs go on from those of the knock.
     pub manifest: Manifest,
@@ -211,8 +173,11 @@ pub struct Handover {
 /// The answers to [`HostFrame`]s.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
+    /// To the seal of this number. Unless `done`, it has failed.
     Sealed { number: u32, done: bool },
+    /// To a query: the holder's checkpoint and journal, if they are sound.
     Estate(Option<Box<(Manifest, Journal)>>),
+    /// To the knock or handover of this number. Unless `done`, it has failed.
     Received { number: u32, done: bool },
 }
 
@@ -239,6 +204,7 @@ pub struct Call {
     /// At the last two calls, no rank was replaying.
     pub all_caught_up: bool,
     pub order: Option<Order>,
+    /// The time between generations, as the chair has last worked it out.
     pub interval: Millis,
     /// Transfers are to take what they need, and not to wait for idle time.
     pub haste: bool,
@@ -249,6 +215,7 @@ pub struct Call {
 pub struct Tally {
     /// One more than the latest stamp of any outcome.
     pub outcomes_below: Stamp,
+    /// A rank has yet to catch up.
     pub replaying: bool,
     /// A rank is being restored, is starting or is moving.
     pub unsettled: bool,
@@ -260,11 +227,14 @@ pub struct Tally {
     pub unsealed: bool,
     /// A log is filling, or a snapshot is left over from a generation that a loss broke off.
     pub wants_generation: bool,
+    /// Somebody waits for the next call.
     pub hurry: bool,
     /// What the last checkpoint cost a core.
     pub cost: Millis,
+    /// The size of a rank's image.
     pub image_bytes: u64,
     pub ranks_a_core: u32,
+    /// The last generation held the job up although it gave way.
     pub wants_haste: bool,
     /// While a generation is packed: the machines with the most idle time, the idlest first, and that in percent.
     pub idlest: Vec<(u8, MachineId)>,

@@ -19,6 +19,7 @@ pub struct Entry<'a> {
     pub start: Offset,
     #[serde(with = "serde_bytes", borrow)]
     pub bytes: &'a [u8],
+    /// As [`Mark::polled`](crate::journal::Mark::polled).
     pub polled: u64,
 }
 
@@ -36,7 +37,9 @@ pub struct Rumour {
     pub kept: Offset,
     /// The entries before this are at the holders, if only in memory.
     pub held: Offset,
+    /// Where `text` begins, in all that the origin has let travel.
     pub start: Offset,
+    /// Encoded [`Entry`]s.
     #[serde(with = "serde_bytes")]
     pub text: Vec<u8>,
     /// No entry has a later stamp.
@@ -49,6 +52,7 @@ impl Rumour {
         self.start + self.text.len() as u64
     }
 
+    /// Reads the text, which must consist of whole entries.
     pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
         let mut rest = Some(&self.text[..]);
         std::iter::from_fn(move || {

@@ -61,6 +61,7 @@ pub struct Start<'a> {
     pub earlier: Option<&'a Manifest>,
     /// The outcomes after the manifest's.
     pub replay: &'a [u8],
+    /// As [`Mark::polled`](crate::journal::Mark::polled).
     pub polled: u64,
 }
 
@@ -107,15 +108,20 @@ pub struct Record {
     /// Its place in the file. After one that was not written, the rest do not count.
     pub line: usize,
     pub rank: Rank,
+    /// What the records so far lack of it.
     pub journal: Option<Piece>,
+    /// None if they have not changed.
     pub checkpoints: Option<Box<Checkpoints>>,
+    /// The journal has every outcome stamped below this.
     pub settled: Stamp,
+    /// Outcomes stamped below this are known to have been relied on.
     pub relied_on: Stamp,
 }
 
 /// A holder's checkpoints of one rank.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoints {
+    /// What a restore would be given.
     pub usable: Manifest,
     /// Becomes the usable one when its generation is committed.
     pub provisional: Option<(Generation, Manifest)>,

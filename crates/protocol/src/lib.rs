@@ -3,6 +3,8 @@
 //! An agent drives a [`Machine`], and a launcher a [`Launcher`], through the traits in [`host`]. The simulator drives
 //! the same code. ARCHITECTURE.md follows a message, a checkpoint and a recovery through the modules.
 
+#![expect(missing_docs, reason = "most fields are named for their types, and only the others have comments")]
+
 pub mod envelope;
 pub mod event;
 pub mod frame;

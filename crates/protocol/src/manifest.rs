@@ -11,6 +11,7 @@ use crate::journal::Journal;
 pub struct Parcel {
     pub rank: Rank,
     pub epoch: Epoch,
+    /// Counts within the epoch.
     pub serial: u32,
 }
 
@@ -19,8 +20,11 @@ pub struct Parcel {
 pub struct Snapshot {
     /// None if the rank has exited. It still owes its log then.
     pub image_bytes: Option<u64>,
+    /// How far it had written each stream.
     pub sent: Vec<(Stream, Offset)>,
+    /// How far it had read each.
     pub received: Vec<(Stream, Offset)>,
+    /// Where its journal ended.
     pub journal: Offset,
     /// How many choices it had made. Holders may keep this checkpoint while an earlier one is replayed, which must then
     /// make the same.
@@ -39,6 +43,7 @@ pub struct Manifest {
     pub generation: Generation,
     /// The outcomes that it depends on, of any rank, are stamped below this.
     pub relied_on: Stamp,
+    /// None at the program's start, and once the rank has exited.
     pub image: Option<Parcel>,
     pub exited: bool,
     /// Holds the bytes of `sent`, unless there are none.
@@ -46,7 +51,9 @@ pub struct Manifest {
     /// For each stream, from where its receiver is safe to where the image has written. The rank will never send these
     /// bytes again, so its checkpoint is worthless without them.
     pub sent: Vec<(Stream, Range<Offset>)>,
+    /// How far the image has read each stream.
     pub received: Vec<(Stream, Offset)>,
+    /// Where in the journal a replay begins.
     pub journal: Offset,
 }
 
@@ -79,5 +86,6 @@ pub struct Seed {
     pub manifest: Manifest,
     /// What the other ranks' seeds may depend on.
     pub outcomes: Vec<u8>,
+    /// As [`Mark::polled`](crate::journal::Mark::polled).
     pub polled: u64,
 }

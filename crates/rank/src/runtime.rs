@@ -16,7 +16,9 @@ use crate::{exec, hooks};
 /// This process's place in its job.
 #[derive(Clone, Copy, Debug)]
 pub struct World {
+    /// In `MPI_COMM_WORLD`.
     pub rank: u32,
+    /// How many ranks the job has.
     pub size: u32,
 }
 

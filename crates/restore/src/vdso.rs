@@ -85,7 +85,7 @@ fn imitate(image: &Image, region: Region) -> Result<(), Errno> {
             *entry = [0xb8, low, high, 0, 0, 0x0f, 0x05, 0xc3];
         }
     }
-    // SAFETY: as above.
+    // SAFETY: the region was mapped here, and `pages` is not used again.
     unsafe { syscall!(libc::SYS_mprotect, start, length, region.protection) }.map(drop)
 }
 

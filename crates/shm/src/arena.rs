@@ -127,7 +127,7 @@ pub struct Berth {
     pub core: AtomicU32,
     /// For how many microseconds something else had its core while it spun. The agent takes the count.
     pub displaced: AtomicU32,
-    /// Every choice before this one was made; those without a record came out empty.
+    /// Every choice before this one was made; those without a record came out as usual.
     pub polled: AtomicU64,
     /// The process that took the berth.
     pub pid: AtomicU32,

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering::*, fence};
 /// How closely the agent is watching its ranks' notes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Attention {
+    /// It is at work, or looking for some.
     Awake,
     /// It must be rung for.
     Asleep,

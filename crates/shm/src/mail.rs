@@ -26,17 +26,24 @@ pub mod descriptors {
 /// A stream as one of its ends sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Port {
+    /// The rank at the other end, or the launcher.
     pub peer: u32,
+    /// Which of the streams between the two.
     pub lane: Lane,
 }
 
 /// Everything that a new or restored process needs to find its place.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ticket {
+    /// In `MPI_COMM_WORLD`.
     pub rank: u32,
+    /// How many ranks the job has.
     pub size: u32,
+    /// This process's place in the arena.
     pub berth: BerthId,
+    /// Where it reads [`Mail`].
     pub mail: Cursor,
+    /// Where it writes [`Note`]s.
     pub notes: Cursor,
     /// Where to record outcomes; nowhere in an unprotected job.
     pub journal: Option<Cursor>,
@@ -44,10 +51,11 @@ pub struct Ticket {
     pub replay: Cursor,
     /// Where they are in the journal, which begins anew when a job is restarted from an archive.
     pub replay_at: Offset,
-    /// Choices before this one that have no record came out empty.
+    /// Choices before this one that have no record came out as usual.
     pub polled: u64,
     /// The job's start in Unix seconds, which `MPI_Wtime` counts from.
     pub launched: f64,
+    /// A folder for this process alone, which the agent deletes after it.
     pub scratch: PathBuf,
 }
 
@@ -68,8 +76,11 @@ impl Ticket {
 pub struct Bequest {
     /// With its cursors moved on.
     pub ticket: Ticket,
+    /// Where it writes on each stream that it has opened.
     pub logs: Vec<(Port, Cursor)>,
+    /// Where it reads on each.
     pub sources: Vec<(Port, Cursor)>,
+    /// The agent has asked for one, and will not ask again.
     pub snapshot_wanted: bool,
     /// Whatever else the new program must be told.
     pub luggage: Vec<u8>,
@@ -104,13 +115,13 @@ pub enum Mail {
 
 /// From a rank to the agent.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub enum Note {
     /// The process runs, for the first time or restored.
-    Running {
-        pid: u32,
-    },
+    Running { pid: u32 },
     /// The head of the log for a port that had none.
     Opened(Port, Cursor),
+    /// A log that the agent watches has grown.
     Wrote(Port),
     /// The reader has come as far as the agent asked.
     Consumed(Port),
@@ -129,12 +140,12 @@ pub enum Note {
         /// Processor time that the snapshot took.
         micros: u64,
     },
+    /// The process has state that no image can hold. The text says which.
     CannotSnapshot(String),
+    /// `MPI_Finalize` has completed, so an exit is a normal end.
     Finalized,
-    Abort {
-        code: i32,
-        message: String,
-    },
+    /// The process is about to exit, and the job must end with it.
+    Abort { code: i32, message: String },
 }
 
 impl Cursor {

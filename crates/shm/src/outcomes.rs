@@ -13,7 +13,9 @@ use std::sync::atomic::Ordering::SeqCst;
 pub struct OutcomeHeader {
     /// How many choices and outcomes the rank had made before this one.
     pub index: u64,
+    /// What was recorded, which a replay must ask for again.
     pub kind: u8,
+    /// Of the bytes that follow.
     pub length: u32,
 }
 
@@ -39,7 +41,7 @@ impl OutcomeHeader {
 }
 
 /// Moves a rank's records from before `round`, which the arena has just begun, into `journal`. Returns the index below
-/// which every choice without a record came out empty.
+/// which every choice without a record came out as usual.
 pub fn collect_outcomes(arena: &Arena, berth: &Berth, head: &mut Cursor, round: u32, journal: &mut Vec<u8>) -> u64 {
     let mut polled = berth.polled.load(SeqCst);
     let mut taken = *head;

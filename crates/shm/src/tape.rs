@@ -44,7 +44,9 @@ pub(crate) struct TapeHeader {
 /// A place on a tape. The block of every offset up to and including the end exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
+    /// Which tape.
     pub tape: TapeId,
+    /// From the start of the stream, however much has been trimmed.
     pub offset: Offset,
     block: u32,
 }

@@ -3,6 +3,8 @@
 //! A seed gives a [`Scenario`]: machines, jobs and faults. [`run`] plays it, and the checkers in `check` watch. The same
 //! seed and commit give the same run.
 
+#![expect(missing_docs, reason = "most fields are named for their types, and only the others have comments")]
+
 mod campaign;
 mod check;
 mod disk;

@@ -34,6 +34,7 @@ pub struct Scenario {
     pub calm_at: Millis,
     /// By when every job must be over.
     pub deadline: Millis,
+    /// A mistake that is planted, to show that some checker finds it.
     pub bug: Option<Bug>,
 }
 
@@ -75,7 +76,9 @@ pub enum Target {
     Any(usize),
     /// The next from there that runs a rank, and without which every rank still has a copy on a running machine.
     Dispensable(usize),
+    /// The machine that runs this rank.
     HostOf(u32),
+    /// One of this rank's holders, by its place in the list.
     HolderOf(u32, usize),
     /// The machine that reached the fault's mark.
     Marked,
@@ -98,6 +101,7 @@ pub enum Fault {
     Destroy(Target),
     /// The machine loses power, and comes back.
     Restart(Target, DiskFate, Millis),
+    /// Every machine loses power, and comes back with its disk.
     PowerCut(Millis),
     /// Most seats stand still.
     PauseSeats(Millis),
@@ -129,6 +133,7 @@ pub enum Fault {
     Fork(Millis),
     /// One seat has decrees that the others have gone on without, as from old disks, and is heard only this much later.
     ForgottenDecrees(Millis),
+    /// The machine's clock leaps this far ahead.
     ClockJump(Target, Millis),
     FillDisk(Target, Millis),
     /// No write of records reaches the disk, or is answered, for a while.

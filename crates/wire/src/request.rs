@@ -12,8 +12,11 @@ use crate::{Staging, decode, encode};
 /// What a command, or an agent outside the pool, may ask.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// What the agent knows of the ledger, from a little before this index on.
-    Survey { from: View },
+    /// What the agent knows of the ledger.
+    Survey {
+        /// The answer begins a little before this index.
+        from: View,
+    },
     /// Begin a new pool here, unless this agent knows of one.
     Found,
     /// Begin new coordinators here with all that this agent knows, unless it is in touch with a majority of the old.
@@ -55,8 +58,9 @@ impl Survey {
     }
 }
 
-/// One machine's figures, and the pool's as it knows them. The help texts of the metrics say what each means.
+/// One machine's figures, and the pool's as it knows them.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the metrics' help texts describe them")]
 pub struct Vitals {
     pub version: String,
     pub view: View,
@@ -95,6 +99,7 @@ pub enum Response {
 
 /// Why a request had no useful answer.
 #[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what it means")]
 pub enum Error {
     #[error(transparent)]
     Ask(#[from] AskError),

@@ -17,7 +17,7 @@ use crate::wire::{self, Request};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Doubt {
     /// Can be repeated once the file is cut back to `size`.
-    #[allow(missing_docs)]
+    #[expect(missing_docs, reason = "the names say it all")]
     Append { path: PathBuf, size: u64 },
     /// Only the user can tell. The text reads "rank 0 was renaming a to b".
     Unrepeatable(String),

@@ -25,13 +25,13 @@ const NOTICES_MAX: usize = 100;
 #[derive(Debug, PartialEq)]
 pub enum Action {
     /// Append `bytes` to the stream of replies to `rank`.
-    #[allow(missing_docs)]
+    #[expect(missing_docs, reason = "the names say it all")]
     Reply { rank: u32, bytes: Vec<u8> },
     /// Feed everything that `rank` has ever written up to now, and then call [`FileService::flushed`].
-    #[allow(missing_docs)]
+    #[expect(missing_docs, reason = "the names say it all")]
     Flush { rank: u32 },
     /// Call [`FileService::start_script`] with the job's command as it is for `rank`.
-    #[allow(missing_docs)]
+    #[expect(missing_docs, reason = "the names say it all")]
     StartScript { rank: u32 },
     /// Tell the user.
     Notice(String),

@@ -23,7 +23,7 @@ pub type Timestamp = (i64, i64);
 
 /// The fields of `struct stat`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "stat(2) describes them")]
 pub struct Status {
     pub id: FileId,
     pub mode: u32,
@@ -46,7 +46,7 @@ impl Status {
 
 /// Something a rank asks of the launcher. Paths are absolute; flags and modes are Linux's.
 #[derive(Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "named as in the system calls")]
 pub enum Request<'a> {
     /// Answered by a [`View`] with up to `prefetch` bytes from the start.
     Open {
@@ -162,7 +162,7 @@ pub enum Request<'a> {
 
 /// A file by name or by handle.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub enum Target<'a> {
     Path { path: &'a [u8], follow: bool },
     Open(Handle),
@@ -181,7 +181,7 @@ pub type Reply = Result<Answer, i32>;
 
 /// What a request that succeeded gives.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "each request says which answers it")]
 pub enum Answer {
     Done,
     View(View),
@@ -219,7 +219,7 @@ pub struct Entry {
 
 /// The room on a file system, in the terms of `struct statfs`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "statfs(2) describes them")]
 pub struct Space {
     pub block_size: u64,
     pub blocks: u64,

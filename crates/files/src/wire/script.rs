@@ -11,7 +11,7 @@ pub const SOCKET_VARIABLE: &str = "HOLDFAST_SCRIPT_SOCKET";
 
 /// What a rank asks of its script. All but the first are passed on to the stand-in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub enum Cue {
     Start,
     /// The next bytes of an [`Origin::Pipe`].
@@ -33,7 +33,7 @@ pub type Transfer = Result<ByteBuf, i32>;
 
 /// How far a cue took the script, and what it printed meanwhile.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub struct Progress {
     pub reached: Reached,
     pub stdout: ByteBuf,
@@ -42,7 +42,7 @@ pub struct Progress {
 
 /// Where a script stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub enum Reached {
     Program(Box<Invocation>, Setting),
     Transferred(Transfer),
@@ -82,7 +82,7 @@ pub struct Setting {
 
 /// What one of the program's descriptors is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub enum Origin {
     /// The rank's own stdin, stdout or stderr.
     Standard(i32),
@@ -102,7 +102,7 @@ pub enum Origin {
 
 /// The first thing that a stand-in says.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub struct Greeting {
     pub invocation: Invocation,
     pub folder: ByteBuf,
@@ -112,7 +112,7 @@ pub struct Greeting {
 
 /// A descriptor as the stand-in found it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub struct Inherited {
     pub number: i32,
     pub id: FileId,

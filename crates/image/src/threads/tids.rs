@@ -95,6 +95,8 @@ fn error_number(result: Result<u64, holdfast_image_format::kernel::Errno>) -> c_
     result.err().map_or(0, |errno| errno.0)
 }
 
+/// # Safety
+/// As for libc's.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
     // SAFETY: the caller keeps to the C function's contract.
@@ -106,6 +108,8 @@ unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
     }
 }
 
+/// # Safety
+/// As for libc's.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_setaffinity_np(thread: pthread_t, size: usize, set: *const cpu_set_t) -> c_int {
     type Function = extern "C" fn(pthread_t, usize, *const cpu_set_t) -> c_int;
@@ -118,6 +122,8 @@ unsafe extern "C" fn pthread_setaffinity_np(thread: pthread_t, size: usize, set:
     }
 }
 
+/// # Safety
+/// As for libc's.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_getaffinity_np(thread: pthread_t, size: usize, set: *mut cpu_set_t) -> c_int {
     type Function = extern "C" fn(pthread_t, usize, *mut cpu_set_t) -> c_int;
@@ -132,6 +138,9 @@ unsafe extern "C" fn pthread_getaffinity_np(thread: pthread_t, size: usize, set:
 }
 
 /// Run-time systems ask this of their own thread, to find its stack; glibc adds the affinity, by the cached id.
+///
+/// # Safety
+/// As for libc's.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthread_attr_t) -> c_int {
     // SAFETY: the caller keeps to the C function's contract. A thread's own cache can be changed for a moment, since
@@ -153,6 +162,9 @@ type Routine = unsafe extern "C-unwind" fn(*mut c_void) -> *mut c_void;
 
 /// The kernel may give a new thread the id that a restored one has cached, and each would then take the other's locks
 /// for its own. So in a restored process a new thread checks its id first.
+///
+/// # Safety
+/// As for libc's.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_create(
     thread: *mut pthread_t,
@@ -183,6 +195,9 @@ struct Start {
 }
 
 /// Jumps to the routine, so that `pthread_exit` and cancellation have no Rust frame to unwind.
+///
+/// # Safety
+/// `start` must be a boxed [`Start`], which this takes.
 #[unsafe(naked)]
 unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
     std::arch::naked_asm!("push rax", "call {}", "pop rcx", "mov rdi, rdx", "jmp rax", sym avoid_cached_ids)

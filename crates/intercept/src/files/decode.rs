@@ -181,43 +181,56 @@ unsafe fn on_name<'a>(number: c_long, arguments: Arguments) -> Option<Call<'a>> 
     Some(Call::OnName(name, operation))
 }
 
-// Each function below is unsafe because `address` must hold what it is taken for.
-
+/// # Safety
+/// `address` must have room for `length` bytes, for as long as `'a`.
 unsafe fn bytes<'a>(address: usize, length: usize) -> &'a mut [u8] {
-    // SAFETY: see above.
+    // SAFETY: the caller says so.
     if length == 0 { &mut [] } else { unsafe { std::slice::from_raw_parts_mut(address as *mut u8, length) } }
 }
 
+/// # Safety
+/// `address` must hold `length` bytes, for as long as `'a`.
 unsafe fn view<'a>(address: usize, length: usize) -> &'a [u8] {
-    // SAFETY: see above.
+    // SAFETY: the caller says so.
     if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(address as *const u8, length) } }
 }
 
+/// # Safety
+/// `address` must hold `count` of `iovec`, while the iterator lasts.
 unsafe fn list(address: usize, count: usize) -> impl Iterator<Item = libc::iovec> {
-    // SAFETY: see above.
+    // SAFETY: the caller says so.
     (0..count as c_int).map(move |index| unsafe { (address as *const libc::iovec).add(index as usize).read() })
 }
 
+/// # Safety
+/// `address` must have room for a `stat`, for as long as `'a`.
 unsafe fn stat<'a>(address: usize) -> StatusInto<'a> {
-    // SAFETY: see above.
+    // SAFETY: the caller says so.
     StatusInto::Stat(unsafe { &mut *(address as *mut libc::stat) })
 }
 
+/// # Safety
+/// `address` must have room for a `statx`, for as long as `'a`.
 unsafe fn statx<'a>(address: usize) -> StatusInto<'a> {
-    // SAFETY: see above.
+    // SAFETY: the caller says so.
     StatusInto::Statx(unsafe { &mut *(address as *mut libc::statx) })
 }
 
 const NOW: [Timestamp; 2] = [(0, libc::UTIME_NOW); 2];
 
 /// Two pairs of seconds and a fraction in units of `nanoseconds`, or none for now.
+///
+/// # Safety
+/// `address` must be null or hold two such pairs.
 unsafe fn times(address: usize, nanoseconds: i64) -> [Timestamp; 2] {
-    // SAFETY: see above.
+    // SAFETY: the caller says so.
     let given = unsafe { (address as *const [[i64; 2]; 2]).as_ref() };
     given.map_or(NOW, |pairs| pairs.map(|[seconds, fraction]| (seconds, fraction.saturating_mul(nanoseconds))))
 }
 
+/// # Safety
+/// `address` must be null or hold a `utimbuf`.
 unsafe fn whole_seconds(address: usize) -> [Timestamp; 2] {
-    // SAFETY: see above.
+    // SAFETY: the caller says so.
     unsafe { (address as *const [i64; 2]).as_ref() }.map_or(NOW, |pair| pair.map(|seconds| (seconds, 0)))
 }

@@ -201,14 +201,14 @@ impl Generalised for Callbacks {
     }
 
     fn free(&self) -> i32 {
-        // SAFETY: as above.
+        // SAFETY: the program registered the function with this state.
         self.code(|code| unsafe { (self.free)(self.state, code) })
     }
 
     fn cancel(&self, complete: bool) -> i32 {
         let logical = i32::from(complete);
         let complete = if self.fortran.get() { &raw const logical as usize } else { complete.into() };
-        // SAFETY: as above.
+        // SAFETY: the program registered the function with this state.
         self.code(|code| unsafe { (self.cancel)(self.state, complete, code) })
     }
 

@@ -30,7 +30,7 @@ pub fn raise(call: &str, comm: i32, error: Error) -> i32 {
         // SAFETY: the program registered the function as a communicator's error handler.
         Reaction::Call(handler, None) => unsafe { handler(&mut handle, &mut code) },
         Reaction::Call(handler, Some(proxy)) => {
-            // SAFETY: as above, through the C++ library.
+            // SAFETY: the C++ library gave this proxy for the handlers that it registers.
             unsafe { proxy(0, &mut handle, &mut code, handler) };
             // That library would call the handler again for any code that came back.
             return 0;

@@ -4,8 +4,7 @@
 //! [`call`]: holdfast_mpi_bindings::call
 //! [`collective`]: holdfast_mpi_bindings::collective
 
-// The standard fixes the parameters.
-#![allow(clippy::too_many_arguments)]
+#![expect(clippy::too_many_arguments, reason = "the standard fixes the parameters")]
 
 mod arguments;
 mod attributes;

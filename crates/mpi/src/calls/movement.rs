@@ -217,7 +217,7 @@ macro_rules! movements {
     ($($name:ident = $algorithm:ident(
         $send:path [$($s:ident: $s_type:ty),*], $receive:path [$($r:ident: $r_type:ty),*] $(, $root:ident)?
     );)*) => {$(
-        #[allow(non_snake_case)]
+        #[allow(non_snake_case, reason = "named as the MPI call is")]
         mod $name {
             use super::{Spec::*, *};
 

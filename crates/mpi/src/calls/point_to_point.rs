@@ -65,7 +65,7 @@ impl Outgoing {
 macro_rules! send_mode {
     ($mode:ident: $($blocking:ident),+; $($immediate:ident),+; $($persistent:ident),+) => {$(
         mod $blocking {
-            #![allow(non_snake_case)]
+            #![allow(non_snake_case, reason = "named as the MPI call is")]
             use super::*;
 
             #[call($blocking)]
@@ -131,7 +131,7 @@ fn incoming(buffer: Address, count: impl Count, datatype: i32, from: i32, tag: i
 macro_rules! ends_in_receive {
     ($blocking:ident, $immediate:ident = |$($argument:ident: $type:ty),*; $comm:ident| $body:expr) => {
         mod $blocking {
-            #![allow(non_snake_case)]
+            #![allow(non_snake_case, reason = "named as the MPI call is")]
             use super::*;
 
             #[call($blocking)]

@@ -75,7 +75,7 @@ impl Terms {
 
 macro_rules! reductions {
     ($($name:ident = $algorithm:ident($count:ident: $type:ty $(, $root:ident)?);)*) => {$(
-        #[allow(non_snake_case)]
+        #[allow(non_snake_case, reason = "named as the MPI call is")]
         mod $name {
             use super::*;
 

@@ -24,7 +24,9 @@ use crate::share::Share;
 /// Where a machine stands with its pool.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Standing {
+    /// It is proposing to join.
     Joining,
+    /// The fold has it as live.
     Member,
     /// The pool has given it up. It has ended its ranks, and should [`Machine::rejoin`].
     Evicted,
@@ -91,14 +93,17 @@ impl Machine {
         self.shares.insert(job, Share::with_keep(Keep::load(records, parcels)));
     }
 
+    /// What it tells the pool of itself, under its present id.
     pub fn spec(&self) -> &MachineSpec {
         &self.spec
     }
 
+    /// As of the last [`Machine::poll`].
     pub fn standing(&self) -> Standing {
         self.standing
     }
 
+    /// The fold of the decrees that it has applied.
     pub fn pool(&self) -> &Pool {
         &self.node.pool
     }
@@ -155,6 +160,7 @@ impl Machine {
         self.standing == Standing::Joining || self.node.is_adrift(now)
     }
 
+    /// Whether it has had no news of a majority for so long that its ranks must stand still.
     pub fn lacks_majority(&self, now: Millis) -> bool {
         self.node.lacks_majority(now)
     }
@@ -183,6 +189,7 @@ impl Machine {
         self.node.excerpt(known)
     }
 
+    /// Of all decrees that have arrived, applied or not.
     pub fn lineage(&self) -> &Lineage {
         &self.node.lineage
     }
@@ -228,6 +235,7 @@ impl Machine {
         self.detector.refused(peer, now);
     }
 
+    /// A packet from another node. One from a machine that has departed is dropped.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
         self.detector.heard(from);
         if self.node.pool.members.has_departed(from) {
@@ -243,6 +251,7 @@ impl Machine {
         }
     }
 
+    /// Something that the driver has seen happen in a job.
     pub fn handle_report(&mut self, job: JobId, report: Report, now: Millis, host: &mut dyn Host) {
         self.with_share(job, now, host, |share, context, host| share.handle_report(context, host, report));
     }

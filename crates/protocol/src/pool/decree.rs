@@ -16,10 +16,14 @@ pub struct MachineSpec {
     /// The id that this agent's process first had. While it is the same, what the agent held in memory is still there.
     pub process: MachineId,
     pub name: String,
+    /// As `HOST:PORT`, for other machines.
     pub address: String,
+    /// Machines of one zone may fail together.
     pub zone: Option<String>,
+    /// How many ranks it takes while the pool has room.
     pub slots: u32,
     pub cores: u32,
+    /// In bytes.
     pub memory: u64,
     /// Its kind of processor, which only launchers look into.
     pub processor: bytes::Bytes,
@@ -42,9 +46,11 @@ pub enum Protect {
 pub struct JobSpec {
     /// The launcher that submitted it; this also tells a second entry of the same decree.
     pub submitter: MachineId,
+    /// How many ranks.
     pub size: u32,
     pub protect: Protect,
     pub min_machines: u32,
+    /// None leaves it to the schedule.
     pub checkpoint_every: Option<Millis>,
     /// How long to wait for a machine to return when it has the last copy of a rank.
     pub wait_for_copies: Millis,
@@ -60,6 +66,7 @@ pub struct JobSpec {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Testimony {
     pub batch: Batch,
+    /// All who were sent that batch.
     pub recipients: Vec<MachineId>,
     /// The machine may have let out outcomes that its holders do not have.
     pub warning: bool,
@@ -125,6 +132,7 @@ pub struct Crash {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ending {
     pub code: i32,
+    /// For the user. None if all ranks ended by themselves.
     pub reason: Option<String>,
 }
 
@@ -143,11 +151,15 @@ pub enum Decree {
         era: Era,
         founder: Arc<MachineSpec>,
     },
+    /// Whichever live machine has the same disk or address is thereby lost.
     Join(Arc<MachineSpec>),
     /// The machine's seat has a vote.
     Seated(MachineId),
+    /// The machine is to give up its ranks, copies and seat.
     Drain(MachineId),
+    /// Whether the machine's disk is full.
     DiskFull(MachineId, bool),
+    /// The machine is given up, and that id is fenced for good.
     Lost(MachineId),
     /// A drained machine goes.
     Left(MachineId),
@@ -159,10 +171,8 @@ pub enum Decree {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum JobDecree {
     /// Another launcher takes over from the one of this epoch.
-    Attach {
-        launcher: MachineId,
-        epoch: Epoch,
-    },
+    Attach { launcher: MachineId, epoch: Epoch },
+    /// A holder's word at the inquest on a lost machine.
     Testify {
         lost: MachineId,
         witness: MachineId,
@@ -171,40 +181,20 @@ pub enum JobDecree {
         rumours: Vec<Rumour>,
     },
     /// Comes before the holder is reinstated.
-    Deposit {
-        holder: MachineId,
-        deposits: Vec<Deposit>,
-    },
+    Deposit { holder: MachineId, deposits: Vec<Deposit> },
     /// All that the machines of this muster have heard from those that were lost before it.
-    Canvassed {
-        muster: View,
-        rumours: Vec<Rumour>,
-    },
+    Canvassed { muster: View, rumours: Vec<Rumour> },
     /// The rank's process died, and all of its outcomes are at its holders.
-    Crashed {
-        rank: Rank,
-        epoch: Epoch,
-        crash: Crash,
-    },
+    Crashed { rank: Rank, epoch: Epoch, crash: Crash },
     /// These ranks stand still, and `to` has all that they need to go on from there.
-    Moved {
-        ranks: Vec<(Rank, Epoch)>,
-        to: MachineId,
-    },
+    Moved { ranks: Vec<(Rank, Epoch)>, to: MachineId },
     /// Every wanted holder of these ranks, as of the given tenures, has checkpoint and journal.
     /// The generation is that of a checkpoint that is thereby saved alone, or else 0.
     Secured(Vec<(Rank, u32, Generation)>),
     /// No holder could give the rank's new machine a sound copy.
-    Unrestorable {
-        rank: Rank,
-        epoch: Epoch,
-    },
+    Unrestorable { rank: Rank, epoch: Epoch },
     /// The machine cannot run the program, and has not started the given rank.
-    Unfit {
-        machine: MachineId,
-        rank: Option<(Rank, Epoch)>,
-        reason: String,
-    },
+    Unfit { machine: MachineId, rank: Option<(Rank, Epoch)>, reason: String },
     /// Every rank's checkpoint of this generation is at its holders, so together they are saved.
     Commit {
         generation: Generation,
@@ -214,47 +204,25 @@ pub enum JobDecree {
         idlest: Vec<MachineId>,
     },
     /// Find out whether the stranded ranks alone can go back to what their holders have returned with.
-    Rescue {
-        layout: View,
-    },
+    Rescue { layout: View },
     /// Take every rank back to what the disks have, unless that takes a consent which the job does not have.
-    Revive {
-        layout: View,
-    },
+    Revive { layout: View },
     /// Only a revival would help, and there are survivors. The job stands still until its user decides.
-    Halt {
-        layout: View,
-    },
+    Halt { layout: View },
     /// The user consents that the survivors of this halt go back.
-    GoBack {
-        halted_in: View,
-    },
-    Inventory {
-        revival: View,
-        witness: MachineId,
-        claims: Vec<Claim>,
-        account: Account,
-    },
+    GoBack { halted_in: View },
+    /// What a machine has and depends on, for the revival or rescue that began in that view.
+    Inventory { revival: View, witness: MachineId, claims: Vec<Claim>, account: Account },
     /// For a rescue: the next piece of a rumour, from the machine that has heard most, and its `untold` by now.
-    Recollect {
-        revival: View,
-        from: Offset,
-        piece: Rumour,
-        untold: Stamp,
-    },
+    Recollect { revival: View, from: Offset, piece: Rumour, untold: Stamp },
     /// The launcher's output has relied on outcomes stamped below this, so a disk that has fewer is not current.
     Relied(Stamp),
     /// The copies that stranded ranks need have not come back.
-    GiveUp {
-        layout: View,
-    },
+    GiveUp { layout: View },
     /// The job has had its minimum of machines again for long enough that a death would have been noticed.
-    Counted {
-        short_in: View,
-    },
+    Counted { short_in: View },
+    /// The first of these counts.
     End(Ending),
     /// The user suspends a job that runs, or resumes one that is suspended, having seen so many switches.
-    Switch {
-        switches: u32,
-    },
+    Switch { switches: u32 },
 }

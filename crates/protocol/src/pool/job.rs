@@ -20,6 +20,7 @@ const DECREES_A_SECOND: u64 = 40;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
     pub spec: Arc<JobSpec>,
+    /// The present one, whose epoch rises at each attach.
     pub launcher: (Epoch, MachineId),
     /// By rank; empty once the job has ended.
     pub posts: Posts,
@@ -40,6 +41,7 @@ pub struct Job {
     /// The last view in which it was below its minimum, until the machines have been counted again: one may have died
     /// unnoticed as another came.
     pub(crate) short_in: Option<View>,
+    /// How many machines have been lost with some of its ranks.
     pub losses: u32,
     /// How often the user has suspended or resumed it.
     pub switches: u32,
@@ -92,10 +94,12 @@ impl Job {
         }
     }
 
+    /// Every rank with its post, in rising order.
     pub fn ranks(&self) -> impl Iterator<Item = (Rank, &Post)> {
         (0..).map(Rank).zip(&self.posts)
     }
 
+    /// None for the launcher, and once the job has ended.
     pub fn post(&self, rank: Rank) -> Option<&Post> {
         self.posts.get(rank.0 as usize)
     }
@@ -117,6 +121,7 @@ impl Job {
         self.void.len()
     }
 
+    /// Whether the user has suspended it, and not resumed it.
     pub fn is_suspended(&self) -> bool {
         self.switches % 2 == 1
     }

@@ -40,29 +40,15 @@ pub const MAX_RANKS: u32 = 1 << 20;
 pub enum Change {
     /// Nothing has changed but [`Posts::changed`], whose ranks have been secured or, if so said, have `moved`. Most
     /// decrees are such, and they cost next to nothing on a machine that has no dealings with those ranks.
-    Minor {
-        moved: bool,
-    },
-    Departed {
-        machine: MachineId,
-        lost: bool,
-    },
+    Minor { moved: bool },
+    /// The machine has been given up if `lost`, and has otherwise left.
+    Departed { machine: MachineId, lost: bool },
     /// Batches from the lost machine after `last` do not count.
-    InquestConcluded {
-        job: JobId,
-        lost: MachineId,
-        last: Batch,
-    },
+    InquestConcluded { job: JobId, lost: MachineId, last: Batch },
     /// These outcomes of a lost machine count too, whether or not its holders have them.
-    Recalled {
-        job: JobId,
-        rumour: Rumour,
-    },
+    Recalled { job: JobId, rumour: Rumour },
     /// Of the ranks that this decree has revived, outcomes stamped `below` or later do not count.
-    Revived {
-        job: JobId,
-        below: Stamp,
-    },
+    Revived { job: JobId, below: Stamp },
 }
 
 const IGNORED: [Change; 1] = [Change::Minor { moved: false }];
@@ -72,6 +58,7 @@ const IGNORED: [Change; 1] = [Change::Minor { moved: false }];
 pub struct Pool {
     pub view: View,
     pub members: Members,
+    /// Those that have ended too.
     pub jobs: BTreeMap<JobId, Job>,
 }
 

@@ -23,9 +23,13 @@ pub enum Place {
 /// Why a rank has its present epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Origin {
+    /// It has not run before.
     Launch,
+    /// Its process crashed, or was lost with its machine.
     Failure,
+    /// It was handed over alive.
     Move,
+    /// A revival or a rescue has brought it back from the disks.
     Revival,
 }
 
@@ -108,10 +112,12 @@ impl Post {
         self.place == Place::On(machine) || self.holders.iter().any(|holder| holder.machine == machine)
     }
 
+    /// The machines that new checkpoints go to.
     pub fn wanted_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
         self.holders.iter().filter(|holder| holder.wanted).map(|holder| holder.machine)
     }
 
+    /// Those that have not departed, ready or not.
     pub fn live_holders<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = &'a Holder> {
         self.holders.iter().filter(|holder| members.is_live(holder.machine))
     }

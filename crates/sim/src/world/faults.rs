@@ -95,13 +95,8 @@ impl World<'_> {
                 self.cut(Cut { sites, others: Vec::new(), outwards, inwards, lasting });
             }
             Fault::CutLink { both_ways, lasting, .. } if sites[0] != sites[1] => {
-                self.cut(Cut {
-                    sites: vec![site],
-                    others: vec![sites[1]],
-                    outwards: true,
-                    inwards: both_ways,
-                    lasting,
-                });
+                let (sites, others) = (vec![site], vec![sites[1]]);
+                self.cut(Cut { sites, others, outwards: true, inwards: both_ways, lasting });
             }
             Fault::CutLink { .. } => {}
             Fault::Fade(_, lasting) => {
