@@ -2,8 +2,7 @@
 
 use holdfast_rank::Envelope;
 
-/// Keeps the traffic of one communicator apart from all other. It fills the envelope's `context` and `source`; the
-/// sender is known from the port.
+/// Keeps the traffic of one communicator apart from all other.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Context(pub u64);
 
@@ -44,12 +43,11 @@ impl Header {
     }
 
     pub fn envelope(&self) -> Envelope {
-        let (context, source) = (self.context.0 as u32, (self.context.0 >> 32) as i32);
-        Envelope { context, source, tag: self.tag, token: self.token, length: self.bytes as u64 }
+        Envelope { context: self.context.0, tag: self.tag, token: self.token, length: self.bytes as u64 }
     }
 
     pub fn of(peer: u32, envelope: Envelope) -> Header {
-        let context = Context(u64::from(envelope.source as u32) << 32 | u64::from(envelope.context));
+        let context = Context(envelope.context);
         Header { context, peer, tag: envelope.tag, bytes: envelope.length as usize, token: envelope.token }
     }
 }

@@ -22,7 +22,7 @@ impl Signal {
     /// The token goes in the tag, since an envelope with a token asks for an answer, as only a recall does.
     pub fn envelope(self, token: u32) -> Envelope {
         let asks = if matches!(self, Signal::Recall) { token } else { 0 };
-        Envelope { context: self as u32, tag: token as i32, token: asks, ..Envelope::default() }
+        Envelope { context: self as u64, tag: token as i32, token: asks, ..Envelope::default() }
     }
 
     /// The signal and its token.

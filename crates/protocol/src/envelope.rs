@@ -4,9 +4,7 @@
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Envelope {
     /// Keeps apart the messages of different communicators, and of their collectives.
-    pub context: u32,
-    /// The sender's rank in that communicator.
-    pub source: i32,
+    pub context: u64,
     pub tag: i32,
     /// Not zero if the sender waits for an acknowledgement.
     pub token: u32,
@@ -24,8 +22,7 @@ impl Envelope {
         let mut bytes = [0; Self::SIZE];
         bytes[0..8].copy_from_slice(&sequence.to_le_bytes());
         bytes[8..16].copy_from_slice(&self.length.to_le_bytes());
-        bytes[16..20].copy_from_slice(&self.context.to_le_bytes());
-        bytes[20..24].copy_from_slice(&self.source.to_le_bytes());
+        bytes[16..24].copy_from_slice(&self.context.to_le_bytes());
         bytes[24..28].copy_from_slice(&self.tag.to_le_bytes());
         bytes[28..32].copy_from_slice(&self.token.to_le_bytes());
         bytes
@@ -36,7 +33,6 @@ impl Envelope {
     pub fn decode(bytes: &[u8; Self::SIZE]) -> (u64, Envelope) {
         let word = |at: usize| u32::from_le_bytes([bytes[at], bytes[at + 1], bytes[at + 2], bytes[at + 3]]);
         let long = |at: usize| u64::from(word(at)) | u64::from(word(at + 4)) << 32;
-        let (source, tag) = (word(20) as i32, word(24) as i32);
-        (long(0), Envelope { context: word(16), source, tag, token: word(28), length: long(8) })
+        (long(0), Envelope { context: long(16), tag: word(24) as i32, token: word(28), length: long(8) })
     }
 }

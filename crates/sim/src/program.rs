@@ -253,7 +253,8 @@ impl Toy {
         }
         traffic.messages += 1;
         let (sequence, length) = (traffic.messages, 8 + self.dice(5) % (self.program.padding + 1));
-        let envelope = Envelope { source: self.rank.0 as i32, tag: self.round as i32, length, ..Envelope::default() };
+        let envelope =
+            Envelope { context: u64::from(self.rank.0) << 32, tag: self.round as i32, length, ..Envelope::default() };
         self.write(runtime, to, Lane::Data, &envelope.encode(sequence));
         (Stage::Send(peers, Some(length)), self.dice(6).is_multiple_of(16).then_some(Yield::Computing(2)))
     }

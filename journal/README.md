@@ -1,0 +1,44 @@
+# The journal
+
+One note for each decision: the problem, the options with their numbers, what was chosen, and the wrong guesses.
+A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are now.
+
+**The protocol**
+
+- [Who decides where ranks go](no-leader.md)
+- [How nondeterministic outcomes are logged](logging.md)
+- [Causal recording of outcomes](causal-logging.md)
+- [How soon a silent machine is given up](detection.md)
+- [Moving ranks home after a replay](moves.md)
+- [When a machine and both of its holders come back](rescue.md)
+- [Outliving a zone](zones.md)
+- [Coordinators](coordinators.md)
+- [The archive](archive.md)
+
+**Inside a rank**
+
+- [The MPI library](mpi.md)
+- [The checkpointer](checkpointer.md)
+- [Files, clocks and seeds](files.md)
+- [Mixed machines](mixed-machines.md)
+
+**Between machines, and at the launcher**
+
+- [Links between agents](links.md)
+- [Moving and storing parcels](bulk-transfer.md)
+- [The path of a message when nothing fails](message-path.md)
+- [What idle time is good for](idle-time.md)
+- [The launcher and the command](launcher.md)
+
+**How it is checked**
+
+- [The simulator](simulator.md)
+- [The solver and the testbed](testbed.md)
+- [The independent check](independent-check.md)
+
+**What was measured**
+
+- [Goodput: what a loss costs, and what was done about it](goodput.md)
+- [Real machines](real-machines.md)
+- [Scale on one host](scale.md)
+- [A projection to 40 TB](projection.md)
