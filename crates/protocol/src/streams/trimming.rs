@@ -43,7 +43,7 @@ impl Streams {
         }
     }
 
-    /// Tells senders that they can trim, and nothing else ever does.
+    /// Tells senders that they can trim. No other frame does, but a `Resume` that repeats it.
     pub fn announce_saved(&mut self, context: &mut Context, sent: &[(Stream, Offset)], received: &[(Stream, Offset)]) {
         for &(stream, offset) in sent {
             self.outbound(context, stream).replayable = offset;

@@ -28,7 +28,7 @@ pub(crate) type SiteId = usize;
 pub(crate) const CANCELLED: &str = "the user has cancelled it";
 pub(crate) const NOT_REPEATED: &str = "a rank does not repeat what has been published";
 
-/// What a run must keep to. The first six are the design's promises, in its order.
+/// What a run must keep to. The first six are those of docs/promises.md, in its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     Output,
