@@ -6,6 +6,7 @@
 mod address;
 mod cluster;
 mod credentials;
+mod mending;
 mod plan;
 mod process;
 mod steward;
@@ -24,6 +25,7 @@ use crate::worker::Worker;
 use address::Address;
 use cluster::{Cluster, Member, MemberId, Survey};
 use credentials::Credentials;
+use mending::{Mending, has_room};
 use process::{Boot, Etcd, Exit};
 pub(crate) use process::{Settings, has_data, wipe};
 use steward::Steward;
@@ -35,9 +37,6 @@ const BUSY_PAUSE: Duration = Duration::from_millis(25);
 const WAITING_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Between looks while all is as the roster says. A new roster ends the pause.
 const IDLE_PAUSE: Duration = Duration::from_secs(3);
-/// An etcd that fails under a living agent has a current disk, which may merely be full. Wiping that would leave the pool a
-/// vote short just when others fail too, so it is restarted for this long first.
-const MENDS_WITHIN: Duration = Duration::from_secs(10);
 const EXIT_POLL: Duration = Duration::from_millis(200);
 
 struct Keeper<'a> {
@@ -129,7 +128,7 @@ impl Keeper<'_> {
     async fn hold(&self, mut boot: Boot) {
         let dir = &self.settings.dir;
         let (log, mut tempo) = (self.settings.log(), Tempo::Brisk);
-        let mut failing_since = None;
+        let mut mending = Mending::default();
         loop {
             let exit = match Etcd::start(&self.settings, &self.credentials, &boot, tempo) {
                 Ok(etcd) => tokio::select! {
@@ -145,11 +144,8 @@ impl Keeper<'_> {
             self.worker.set_serving(false);
             let Exit::Failed(why) = exit else { break };
             self.worker.trouble(format!("etcd stopped ({why}); see {}", log.display()));
-            if self.has_served.take() {
-                failing_since = None;
-            }
+            let is_hopeless = mending.is_hopeless(Instant::now(), self.has_served.take(), has_room(dir));
             if has_data(dir) {
-                let is_hopeless = failing_since.get_or_insert_with(Instant::now).elapsed() > MENDS_WITHIN;
                 if is_hopeless && self.survey_others().await.is_some() {
                     break;
                 }

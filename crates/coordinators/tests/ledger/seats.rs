@@ -90,9 +90,11 @@ fn a_seat_that_returns_with_an_empty_disk_enters_as_a_new_member() {
 fn a_killed_etcd_is_replaced_under_its_living_agent() {
     for seats in [1, 3] {
         let machines = pool(seats);
+        let member = machines[0].member_id();
         machines[0].signal_etcd(libc::SIGKILL);
         wait_until("the loss is reported", || machines[0].has_trouble("etcd stopped"));
         assert_one_log(&machines);
+        assert_eq!(machines[0].member_id(), member, "its seat was wiped");
     }
 }
 

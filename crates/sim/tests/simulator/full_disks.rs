@@ -1,6 +1,6 @@
 //! Full disks may cost time, never the job.
 
-use holdfast_sim::{Campaign, Fault::*, Scenario, Target::*, When::At, run, run_seeds};
+use holdfast_sim::{Campaign, Fault::*, JobPlan, Scenario, Target::*, When::At, run, run_seeds};
 
 use crate::THREADS;
 
@@ -50,4 +50,20 @@ fn a_job_that_waits_for_room_names_the_disks_and_publishes_nothing_until_a_machi
     assert!(!late.is_empty() && late.iter().all(|line| !line.contains("Answer") && !line.contains("TELLS")));
     assert!(lines.any(|line| line.contains("TELLS Resumed")));
     assert!(lines.any(|line| line.contains("ENDS Ending { code: 0")));
+}
+
+#[test]
+fn a_job_that_starts_while_only_one_zone_has_room_outlives_that_zone() {
+    let scenario = |seed: u64| {
+        let (zone, others): (Vec<_>, Vec<_>) = (0..9).partition(|turn| turn % 3 == seed as usize % 3);
+        let mut scenario = Scenario { zones: 3, slots: 2, calm_at: 30_000, ..Scenario::plain(seed, 9, 9) }
+            .with(At(2_500), Burst(others.into_iter().map(|turn| FillDisk(Any(turn), 20_000)).collect()))
+            .with(At(6_500 + 50 * seed), Burst(zone.into_iter().map(|turn| Destroy(Any(turn))).collect()));
+        // The first job has found the disks to be full by then.
+        scenario.jobs.push(JobPlan { at: 6_000, ..scenario.jobs[0].clone() });
+        scenario
+    };
+    let marks = complete(scenario).marks;
+    assert_eq!(marks.get("a job fails"), None);
+    assert_eq!(marks.get("a full disk stays a holder for its zone's sake"), Some(&TIMINGS));
 }
