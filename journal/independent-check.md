@@ -278,6 +278,7 @@ In the aimed run survivors went back once, with the warning, as the rule allows.
    answered. A zone with two more seats was destroyed before it had its vote again, and the job stayed paused, and said so. 09ecedb restarts etcd
    for 10 s first, but counted from an earlier failure if the seat had served for under 10 s between, and the check failed again. Fixed in 27e0927.
    The seeds have held once since, which is weak evidence: the defect had shown in two of five runs of its seed.
+   It now has [tests that fail without the fix](zones.md#tests-that-fail-without-the-fixes), which proved incomplete for a disk that stays full.
 8. **A job was lost with one zone.** After every disk had been full, one zone's were tried again first and became both holders of its own
    ranks, whose checkpoints were called saved. Fixed in 5ba03a6, and not seen since.
 9. **One zone came to have three of the five seats,** as the seats of a lost zone never went back. Its loss paused the job for good. Fixed in 750fc1f,
@@ -286,6 +287,7 @@ In the aimed run survivors went back once, with the warning, as the rule allows.
     at 5ba03a6. Nothing had been saved, so no event names its holders, and no numbered promise was broken. By reading, the fix for defect 8 kept a holder
     in another zone only if there was one already, so such a job could also be called saved within one zone. Fixed in ff7d25f, which has a unit test for it.
     Two runs have held since, which is weak evidence: the defect had shown only once, in a longer run.
+    A [script](zones.md#tests-that-fail-without-the-fixes) now shows it in 60 of 60 timings without the fix, and in none with it.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` was announced just before a job stopped for want of copies. Both were mended in e1e5885.
@@ -338,6 +340,5 @@ The other changes to tests up to 015352c add cases, move code or fill in a new f
 of five disks are full and the only other holder is struck off. The host goes on alone, publishes, and is destroyed; the reinstatement
 that cues this is the host's own. Nothing was called saved and nothing wrong was published, so no numbered promise is broken, and
 no disk has what the output relied on. But `docs/promises.md` allowed this only "in a pool of fewer than three machines", and could be
-read to count a holder as soon as it rejoined. It now says both exactly. The old timing is back in two scripts: the job must
-complete if the host only loses power, and must stop for no other reason than lost copies if it is destroyed. Whether a job
-should rather pause when full disks leave it one copy is open.
+read to count a holder as soon as it rejoined. It now says both exactly. The old timing came back in two scripts, of which one
+expected the job to stop. Since 5c3fefe [the job pauses instead](full-disks.md), both demand that it completes, and the script with the moved timing is gone.

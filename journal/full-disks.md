@@ -1,0 +1,34 @@
+# Full disks
+
+**The problem.** When no other disk had room, a rank's own machine became its only holder, and the full ones were struck off. The job went on
+and published, so the loss of that one machine ended it. A script of the simulator showed this in 54 of 60 timings, and
+[no checker objected](independent-check.md#changed-tests).
+
+| Option | Verdict |
+| --- | --- |
+| Pause unless three disks have room | Not built. A pool of three would stop for one full disk, though a rank's own disk and one other outlive any one loss. |
+| Pause only if some rank has no other disk with room | Not built. It differs from the next only when the one disk with room is a spare's, and each restore could change the answer. |
+| Pause unless two disks have room | Chosen (5c3fefe). It is a fact about the pool, and fits in the message. |
+
+Stopping the ranks is not enough. Three more things make the rule hold:
+
+- **No roll call is answered** during the pause. Otherwise output that was waiting would be published, and the disk of a holder that has just
+  been lost would come to count as old.
+- **A rank always wants two holders**, full or not. A full one must write before any other is struck off, so the copies that exist stay.
+  It also has the journal in memory, from which a rank can be restored. A guest whose host and home are the only two with room is held by both,
+  since it is about to move from one to the other.
+- **An inquest that reinstates a rank's own machine keeps the other holder's disk listed.**
+
+A pool with fewer than three machines that are not draining goes on as before.
+
+## What I had wrong
+
+- That the first two would do. The script still lost 27 of 60 jobs. The holder had missed one batch, so only the host was reinstated, and
+  the holder's disk was forgotten although it had all that had been published.
+- That a pool had been small only if it was so before its first loss. The narrowed checker then blamed five seeds in 20,000, each a pool
+  of one whose machine had restarted before the job.
+
+## What remains
+
+A machine cannot tell that an image would fit except by trying, so a disk with room for outcomes alone ends the pause at each try.
+The simulator's full disks refuse every write, so only the test with real processes has such a disk.
