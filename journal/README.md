@@ -12,6 +12,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Moving ranks home after a replay](moves.md)
 - [When a machine and both of its holders come back](rescue.md)
 - [Outliving a zone](zones.md)
+- [Full disks](full-disks.md)
 - [Coordinators](coordinators.md)
 - [The archive](archive.md)
 
