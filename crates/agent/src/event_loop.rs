@@ -296,6 +296,7 @@ impl Agent {
             Request::Survey { from } => Response::Survey(self.host.coordination.survey(&self.machine, from, now)),
             Request::Found => self.host.coordination.found(&mut self.machine, now),
             Request::Rebuild => self.host.coordination.rebuild(&mut self.machine, now),
+            Request::Consult(address) => self.host.coordination.consult(&self.machine, address),
             Request::Vitals => Response::Vitals(vitals(&self.machine, &mut self.host, now)),
             Request::Staging(_) => unreachable!("answered off the event loop"),
             Request::Propose(decree) => {

@@ -94,7 +94,7 @@ impl Contact {
         for (address, answer) in self.survey_all() {
             match answer {
                 Ok(survey) if survey.in_touch && !survey.decrees.is_empty() => return Ok((address, survey)),
-                Ok(survey) if best.as_ref().is_some_and(|(_, best)| standing(best) >= standing(&survey)) => {}
+                Ok(survey) if best.as_ref().is_some_and(|(_, best)| best.standing() >= survey.standing()) => {}
                 Ok(survey) => best = Some((address, survey)),
                 Err(error) => failures.push((address, error.to_string())),
             }
@@ -130,11 +130,6 @@ impl Contact {
         sight.learn(survey);
         sight
     }
-}
-
-/// Orders agents by how much they know, and then by whether they can say what is wrong.
-pub fn standing(survey: &Survey) -> (u32, View, bool) {
-    (survey.lineage.era().number, survey.lineage.length(), survey.complaint.is_some())
 }
 
 impl Sight {

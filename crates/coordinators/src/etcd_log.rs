@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use etcd_client::{Client, Compare, CompareOp, EventType, GetOptions, KeyValue, Txn, TxnOp, WatchOptions};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use holdfast_protocol::seating::audit;
 use tokio::time::sleep;
 
 use crate::batch;
@@ -102,9 +103,7 @@ impl<'a> EtcdLog<'a> {
         batches.sort_by_key(KeyValue::create_revision);
         let counts = batches.iter().map(|stored| Some(batch::unpack(stored.value())?.len() as u64));
         let length = first + counts.sum::<Option<u64>>().ok_or(Failure::Malformed)?;
-        if length < known {
-            // Seats that know less would go on appending until the count looked right, so the verdict is stored.
-            let verdict = format!("they hold {length} entries of the {known} that the pool has seen");
+        if let Err(verdict) = audit(length, known) {
             kv.put(self.behind.as_str(), verdict.as_str(), None).await?;
             return Err(Failure::Behind(verdict));
         }

@@ -14,6 +14,8 @@ pub mod journal;
 pub mod manifest;
 pub mod marks;
 pub mod pool;
+pub mod seating;
+pub mod survey;
 
 mod annals;
 mod canvass;

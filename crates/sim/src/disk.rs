@@ -2,7 +2,7 @@
 
 use holdfast_protocol::host::Record;
 use holdfast_protocol::manifest::Parcel;
-use holdfast_protocol::{DiskId, JobId};
+use holdfast_protocol::{Annals, DiskId, JobId, View};
 use std::collections::BTreeMap;
 
 use crate::host::Blob;
@@ -21,6 +21,10 @@ pub(crate) struct Disk {
     pub folders: BTreeMap<JobId, Folder>,
     /// It has a coordinator's data, and that is current.
     pub has_seat: bool,
+    /// The length of that coordinator's log, if the disk has gone back and nothing shows it.
+    pub old_log: Option<View>,
+    /// The agent's copy of the ledger.
+    pub history: Option<Annals>,
 }
 
 impl Disk {

@@ -19,6 +19,9 @@ struct Arguments {
     /// Draws only power cuts to a rank's machine and both of its holders, with other faults around them.
     #[arg(long, global = true, conflicts_with = "chatty")]
     blackout: bool,
+    /// Draws only runs in which the ledger's store goes back, is emptied or is out, among other faults.
+    #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout"])]
+    stores: bool,
 }
 
 #[derive(Subcommand)]
@@ -59,10 +62,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, bug, chatty, blackout } = Arguments::parse();
+    let Arguments { command, bug, chatty, blackout, stores } = Arguments::parse();
     let draw = match (chatty, blackout) {
         (true, _) => Scenario::chatty,
         (_, true) => Scenario::blackout,
+        _ if stores => Scenario::stores,
         _ => Scenario::random,
     };
     let began = Instant::now();

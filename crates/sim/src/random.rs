@@ -106,8 +106,35 @@ impl Scenario {
         if machines > 2 && rng.u32(..32) == 0 {
             scenario.faults.push((When::At(during(rng)), Fault::ForgottenDecrees(rng.u64(500..6_000))));
         }
+        if !scenario.faults.iter().any(|(_, fault)| is_fork(fault)) && rng.u32(..12) == 0 {
+            scenario.strike_store(rng);
+        }
         scenario
     }
+
+    /// As [`Scenario::random`], but always with a store, and faults for that.
+    pub fn stores(seed: u64) -> Scenario {
+        let mut scenario = Scenario::random(seed);
+        scenario.faults.retain(|(_, fault)| !is_fork(fault));
+        if scenario.store.is_none() {
+            scenario.strike_store(&mut Rng::with_seed(seed ^ 0x5704_e500));
+        }
+        scenario
+    }
+
+    fn strike_store(&mut self, rng: &mut Rng) {
+        let (store, job) = (pick(rng, &[Store::Seats, Store::Seats, Store::Site]), &self.jobs[0]);
+        self.store = Some(store);
+        for _ in 0..pick(rng, &[1, 1, 2]) {
+            let at = job.at + 1_000 + rng.u64(..job.program.pace * u64::from(job.program.rounds));
+            self.faults.push((When::At(at), ledger_fault(rng, store)));
+        }
+    }
+}
+
+/// These found their own eras, and so do not go with a store.
+fn is_fork(fault: &Fault) -> bool {
+    matches!(fault, Fault::Fork(_) | Fault::ForgottenDecrees(_))
 }
 
 impl Scenario {
@@ -241,6 +268,20 @@ fn copyset_faults(rng: &mut Rng, at: Millis) -> Vec<(When, Fault)> {
     rng.shuffle(&mut faults);
     let later = faults.split_off(rng.usize(1..=3));
     vec![(When::At(at), Fault::Burst(faults)), (When::At(at + rng.u64(..2_500)), Fault::Burst(later))]
+}
+
+/// Strikes the ledger's store, or all who know the way to it.
+fn ledger_fault(rng: &mut Rng, store: Store) -> Fault {
+    let lasting = pick(rng, &[100, 100, 1_000, 4_000]);
+    match rng.u32(..if store == Store::Site { 14 } else { 8 }) {
+        0..=4 => {
+            let (old_seats, old_others) = (pick(rng, &[100, 100, 70, 70]), pick(rng, &[0, 0, 70, 100]));
+            Fault::ColdStart { old_seats, old_others, lasting }
+        }
+        5 | 6 => Fault::EmptyPool { only_seats: rng.bool(), lasting },
+        7..=10 => Fault::DestroySeats,
+        _ => Fault::StoreOutage(pick(rng, &[300, 4_000, 20_000])),
+    }
 }
 
 /// Stops a job that has an archive, and strikes the one that goes on from there.

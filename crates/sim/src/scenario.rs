@@ -2,6 +2,7 @@
 
 use holdfast_protocol::Millis;
 use holdfast_protocol::pool::Protect;
+pub use holdfast_protocol::seating::Store;
 
 use crate::planted::Bug;
 use crate::program::Program;
@@ -23,6 +24,9 @@ pub struct Scenario {
     pub log_budget: u64,
     /// If set, agents remember only so many decrees, and those that ask around may be given annals.
     pub decrees_kept: Option<usize>,
+    /// If set, agents keep the ledger on their disks, and decide as real ones do when to restart, found or rebuild the
+    /// coordinators, whose log is kept there. Otherwise a seat votes whenever it is on, and a rebuilding loses nothing.
+    pub store: Option<Store>,
     pub delays: Delays,
     /// How often, in a hundred, an append is dropped, is doubled or is late, and a snapshot or a transfer fails.
     pub flakiness: u32,
@@ -133,6 +137,22 @@ pub enum Fault {
     Fork(Millis),
     /// One seat has decrees that the others have gone on without, as from old disks, and is heard only this much later.
     ForgottenDecrees(Millis),
+    /// Every machine loses power, and the ledger's store goes back some seconds, with so many in a hundred of the seats'
+    /// disks and of the others. This and the next three need a [`Scenario::store`].
+    ColdStart {
+        old_seats: u32,
+        old_others: u32,
+        lasting: Millis,
+    },
+    /// The seats, or all machines, restart with empty disks.
+    EmptyPool {
+        only_seats: bool,
+        lasting: Millis,
+    },
+    /// All seats are destroyed at once.
+    DestroySeats,
+    /// A site's etcd does not answer.
+    StoreOutage(Millis),
     /// The machine's clock leaps this far ahead.
     ClockJump(Target, Millis),
     FillDisk(Target, Millis),
@@ -185,6 +205,7 @@ impl Scenario {
             patience: 1_000,
             log_budget: 1 << 30,
             decrees_kept: None,
+            store: None,
             delays: Delays { link: 2, ledger: 10, disk: 10, transfer: 50 },
             flakiness: 0,
             jobs: vec![job],

@@ -6,8 +6,9 @@ mod scout;
 mod staging;
 mod transport;
 
+pub use holdfast_protocol::survey::Survey;
 pub use program::{ArchiveTerms, Program};
-pub use request::{Error, Request, Response, Survey, Vitals, request, survey};
+pub use request::{Error, Request, Response, Vitals, request, survey};
 pub use scout::Scout;
 pub use staging::{PIECE, StagedFile, Staging};
 pub use transport::{Incoming, Transport};

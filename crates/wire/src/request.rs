@@ -1,10 +1,10 @@
 //! Questions to whichever agent is at an address.
 
 use holdfast_net::{AskError, ask};
-use holdfast_protocol::pool::{Decree, Pool};
-use holdfast_protocol::{Annals, Lineage, View};
+use holdfast_protocol::View;
+use holdfast_protocol::pool::Decree;
+use holdfast_protocol::survey::Survey;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{Staging, decode, encode};
@@ -27,35 +27,8 @@ pub enum Request {
     Vitals,
     /// Store or serve a piece of a staged program.
     Staging(Staging),
-}
-
-/// One agent's knowledge.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Survey {
-    /// The machine's.
-    pub name: String,
-    /// Which ledger it follows, and how far.
-    pub lineage: Lineage,
-    /// The index of the first of `decrees`.
-    pub from: View,
-    /// Its latest, in order.
-    pub decrees: Vec<Decree>,
-    /// The fold up to the end of `decrees`, for an asker that knew nothing or less than `from`.
-    pub pool: Option<Arc<Pool>>,
-    /// Whether it has had news of a majority of the coordinators in the last seconds.
-    pub in_touch: bool,
-    /// Whether it holds a seat that is in touch with a majority, and so speaks for the ledger.
-    pub serving: bool,
-    /// What last went wrong with its seat or its search for the pool.
-    pub complaint: Option<String>,
-}
-
-impl Survey {
-    /// None unless the asker was sent the fold.
-    pub fn annals(&self) -> Option<Annals> {
-        let pool = self.pool.clone()?;
-        Some(Annals { lineage: self.lineage.up_to(pool.view), pool, recent: self.decrees.clone() })
-    }
+    /// Survey the agent at this address, which knows more.
+    Consult(String),
 }
 
 /// One machine's figures, and the pool's as it knows them.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crate::{Error, Survey, survey};
+use crate::{Error, Request, Survey, request, survey};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(150);
@@ -62,6 +62,12 @@ impl Scout {
         };
         self.ask(address.clone(), from);
         self.next += PAUSE_A_MACHINE * known.len() as u32;
+    }
+
+    /// Has the agent at `address` survey the one at `own`.
+    pub fn introduce(&self, address: &str, own: &str) {
+        let (address, secret, consult) = (address.to_owned(), self.secret.clone(), Request::Consult(own.into()));
+        std::thread::spawn(move || request(&address, &secret, &consult, TIMEOUT));
     }
 
     /// Asks one address now.

@@ -1,12 +1,14 @@
 //! The coordinators are lost, come back with the wrong disks, and are rebuilt.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::network;
 use holdfast_testbed::pool::{Hardware, PORT, Pool, Status, address_of};
+use holdfast_testbed::process::Signal;
 use holdfast_testbed::site::Site;
 use holdfast_testbed::wait;
 
@@ -17,6 +19,8 @@ const SLOTS: usize = 4;
 /// Enough steps to outlast one fault, and to outlast five.
 const SHORT: usize = 1000;
 const LONG: usize = 3000;
+/// What a disk has of the ledger.
+const COORDINATION: [&str; 2] = ["seats", "history"];
 
 fn names(machines: &[String]) -> Vec<&str> {
     machines.iter().map(String::as_str).collect()
@@ -231,6 +235,57 @@ fn coordinators_that_come_back_with_old_disks_stand_still_until_rebuilt() {
     assert_works(&lane, &pool);
 }
 
+/// A job stands still, with its pool off and the seats' part of five disks `replaced`. The copies of its ranks are current.
+/// The sixth machine joined after the backups were made, and no seat is started with its address.
+fn restarted_with_a_witness_that_no_seat_knows(replaced: impl Fn(&Path, &Path)) -> Trial {
+    let mut trial = running_on(5, SHORT);
+    let seats = until_whole(&trial.pool);
+    let backup = |pool: &Pool, seat: &str| pool.site.path("tmp").join(seat);
+    for seat in &seats {
+        trial.pool.freeze(seat);
+        let (disk, backup) = (trial.pool.disk(seat), backup(&trial.pool, seat));
+        fs::create_dir(&backup).unwrap();
+        let parts = COORDINATION.map(|part| disk.join(part));
+        assert!(Command::new("cp").arg("-a").args(parts).arg(backup).status().unwrap().success());
+        trial.pool.thaw(seat);
+    }
+    let witness = trial.pool.add(&trial::hardware(&trial.lane, SLOTS));
+    let seats_now = until_whole(&trial.pool);
+    assert_eq!(seats_now, seats, "{witness} was to have no seat");
+    trial.pool.power_off(&names(&seats));
+    until_paused(&mut trial);
+    trial.pool.power_off(&[&witness]);
+    for seat in &seats {
+        let (disk, backup) = (trial.pool.disk(seat), backup(&trial.pool, seat));
+        assert!(Command::new("rm").arg("-r").args(COORDINATION.map(|it| disk.join(it))).status().unwrap().success());
+        COORDINATION.iter().for_each(|part| replaced(&backup.join(part), &disk.join(part)));
+    }
+    // A machine is given the addresses of the first that are on.
+    seats[..3].iter().chain([&witness]).chain(&seats[3..]).for_each(|machine| trial.pool.power_on(machine));
+    trial
+}
+
+#[test]
+fn a_job_waits_out_a_cold_start_from_old_seats_that_never_knew_the_witness() {
+    let mut trial = restarted_with_a_witness_that_no_seat_knows(|old, place| fs::rename(old, place).unwrap());
+    let pool = &trial.pool;
+    wait::until("a seat to object", || pool.machines().iter().any(|seat| log_of(pool, seat).contains("are behind")));
+    assert!(trial.job.history().pause().is_some() && !pool.status().expect("the agents answer").majority);
+    pool.holdfast("rebuild", "").finish().succeeded();
+    trial.finish();
+}
+
+#[test]
+fn emptied_seats_are_found_by_a_survivor_and_found_no_second_pool_under_its_job() {
+    let trial = restarted_with_a_witness_that_no_seat_knows(|_, _| {});
+    let pool = &trial.pool;
+    wait::until("the emptied machines to hear of the pool", || pool.status().is_some());
+    assert_eq!(pool.holdfast("init", "").finish().code, Some(1));
+    assert!(!pool.machines().iter().any(|machine| runs_etcd(pool, machine)));
+    pool.holdfast("rebuild", "").finish().succeeded();
+    trial.finish();
+}
+
 #[test]
 fn with_most_seats_gone_for_good_one_command_lets_the_job_go_on() {
     let mut trial = running_on(7, SHORT);
@@ -316,6 +371,31 @@ fn on_a_sites_etcd_the_pool_outlives_all_its_seats_and_a_job_survives_a_loss() {
     let victim = trial.machine_of(0);
     trial.destroy_and_recover(&[&victim]);
     trial.finish();
+}
+
+#[test]
+fn a_job_waits_out_an_outage_of_a_sites_etcd_and_then_the_loss_of_every_seat() {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    let url = format!("http://{}:2379", network::address(0));
+    let mut etcd = site.command(&site.desk, "etcd");
+    etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url, "--data-dir"]).arg(site.path("tmp/etcd"));
+    let etcd = site.start("etcd", &mut etcd);
+    let agent_options = format!("--slots {SLOTS} --etcd {url}");
+    let pool = Pool::found(site, &vec![Hardware { agent_options, ..trial::hardware(&lane, 0) }; 7]);
+    let mut trial = launch(lane, pool, SHORT);
+    let seats = until_whole(&trial.pool);
+
+    etcd.process().signal(Signal::STOP);
+    until_paused(&mut trial);
+    etcd.process().signal(Signal::CONT);
+    trial.job.until_events("it resumed", |history| history.pause().is_none());
+    assert_eq!(trial.job.history().restorations().count(), 0);
+
+    trial.pool.power_off(&names(&seats));
+    until_whole(&trial.pool);
+    seats.iter().for_each(|seat| trial.pool.power_on(seat));
+    assert!(trial.finish().restorations().count() > 0, "the job ended before the seats were lost");
 }
 
 #[test]

@@ -1,7 +1,8 @@
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_protocol::pool::Pool;
+use holdfast_protocol::survey::{Answer, choose_founder};
 use holdfast_wire::{Request, request};
 
 use crate::console::say;
@@ -31,8 +32,11 @@ impl Init {
             }
             std::thread::sleep(Duration::from_millis(100));
         }
-        let founders = founders(&contact)?;
-        let founder = founders.first().context("the agents have stopped answering; look at their logs")?;
+        let founders = answers(&contact);
+        let first = choose_founder(&founders).map_err(|(address, _)| {
+            anyhow!("the agent at {address} is in a pool already; new machines join that with `holdfast agent --join`")
+        })?;
+        let (founder, _) = first.context("the agents have stopped answering; look at their logs")?;
         request(founder, &contact.secret, &Request::Found, TIMEOUT)
             .with_context(|| format!("the agent at {founder} founded no pool"))?;
 
@@ -51,22 +55,12 @@ impl Init {
 }
 
 /// The agents that answer, in the order given, so that two of these commands at once pick the same one.
-fn founders(contact: &Contact) -> Result<Vec<String>> {
-    let mut answered = Vec::new();
-    for (address, answer) in contact.survey_all() {
-        match answer {
-            Ok(survey) if !survey.decrees.is_empty() => {
-                bail!(
-                    "the agent at {address} is in a pool already; new machines join that with `holdfast agent --join`"
-                )
-            }
-            Ok(_) => answered.push(address),
-            Err(_) => {}
-        }
-    }
-    answered.sort_by_key(|address| contact.addresses.iter().position(|given| given == address));
-    answered.dedup();
-    Ok(answered)
+fn answers(contact: &Contact) -> Vec<Answer> {
+    let mut answers: Vec<_> =
+        contact.survey_all().filter_map(|(address, answer)| Some((address, answer.ok()?))).collect();
+    answers.sort_by_key(|(address, _)| contact.addresses.iter().position(|given| given == address));
+    answers.dedup_by(|(one, _), (other, _)| one == other);
+    answers
 }
 
 pub(super) fn is_seated(Pool { members, .. }: &Pool) -> bool {

@@ -1,11 +1,12 @@
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use holdfast_protocol::survey::{Survey, choose_rebuilder};
 use holdfast_wire::{Request, request, survey};
 
 use super::init::is_seated;
 use crate::console::say;
-use crate::contact::{PoolOptions, TIMEOUT, standing};
+use crate::contact::{PoolOptions, TIMEOUT};
 use crate::units::count;
 
 const REBUILDING_TIME: Duration = Duration::from_secs(120);
@@ -30,15 +31,9 @@ impl Rebuild {
         let answers =
             everyone.survey_all_from(known.pool.view).filter_map(|(address, answer)| Some((address, answer.ok()?)));
         let answers: Vec<_> = answers.filter(|(_, it)| it.lineage.era().pool == known.lineage.era().pool).collect();
-        for (_, survey) in &answers {
-            let name = &survey.name;
-            ensure!(
-                !survey.in_touch,
-                "{name} is in touch with a majority of the coordinators, so they need no rebuilding"
-            );
-        }
-        // Ties go by address, so that two of these commands at once pick the same founder.
-        let best = answers.iter().max_by_key(|(address, survey)| (standing(survey), address));
+        let best = choose_rebuilder(&answers).map_err(|(_, Survey { name, .. })| {
+            anyhow!("{name} is in touch with a majority of the coordinators, so they need no rebuilding")
+        })?;
         let (founder, _) = best.context("the agents have stopped answering; look at their logs")?;
         request(founder, &everyone.secret, &Request::Rebuild, TIMEOUT)
             .with_context(|| format!("the agent at {founder} rebuilt nothing"))?;

@@ -118,7 +118,8 @@ impl Detector {
     /// Watches the overlay, the machines that jobs need, and a seat's fellows from now on.
     pub fn watch(&mut self, node: &Node, overlay: &[MachineId], needed: &BTreeSet<MachineId>) {
         let seats = &node.pool.members.seats;
-        let fellows: Vec<_> = seats.iter().filter(|seat| **seat != node.me && seats.contains(&node.me)).collect();
+        let sits = node.serving || seats.contains(&node.me);
+        let fellows: Vec<_> = seats.iter().filter(|seat| **seat != node.me && sits).collect();
         self.watches.retain(|peer, _| overlay.contains(peer) || needed.contains(peer) || fellows.contains(&peer));
         for peer in overlay.iter().chain(needed).chain(fellows.iter().copied()) {
             let watch = self.watches.entry(*peer).or_default();
@@ -143,7 +144,10 @@ impl Detector {
     /// Nobody of that id is at the peer's address, so there is no use in waiting.
     pub fn refused(&mut self, peer: MachineId, now: Millis) {
         let long_ago = Some(now.saturating_sub(self.patience.max(SLUGGISH_FACTOR * self.sluggishness.get())));
-        self.watches.entry(peer).and_modify(|watch| watch.unanswered_since = long_ago);
+        // The silence must still grow while refusals keep coming, or seats that all refuse would never be given up.
+        self.watches
+            .entry(peer)
+            .and_modify(|watch| watch.unanswered_since = watch.unanswered_since.or(long_ago).min(long_ago));
         self.cases.entry(peer).and_modify(|case| case.probed_at = long_ago);
     }
 
@@ -254,7 +258,9 @@ impl Detector {
         let probes = self.cases.values().filter_map(|case| case.probed_at).chain(self.dropped.values().map(|it| it.0));
         let due = probes.map(|at| at + self.patience / 2);
         // Its own accusations are for other seats to judge, and they may be unable to.
-        let accused = self.watches.values().filter(|watch| (self.patience..ACCUSATION_STANDS).contains(&watch.silence));
+        // A stand-in is sent no accusations, and is there because those seats may all be dead.
+        let stands = if members.seats.contains(&node.me) { ACCUSATION_STANDS } else { Millis::MAX };
+        let accused = self.watches.values().filter(|watch| (self.patience..stands).contains(&watch.silence));
         let due_elsewhere = accused.filter_map(|watch| Some(watch.unanswered_since? + self.patience));
         // A machine that only the lost ones were watching may be dead too, so a verdict decides nothing until it has answered.
         let is_untried = |watch: &Watch| !watch.has_answered && watch.silence < ACCUSATION_STANDS;

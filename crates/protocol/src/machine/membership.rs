@@ -26,6 +26,8 @@ impl Machine {
         let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
             if self.standing == Standing::Joining {
                 self.node.outbox.proposals.push(Decree::Join(self.spec.clone()));
+                // It has resumed the ledger, and vouches for nothing until the members that it will watch have answered.
+                self.node.undecided_since = self.node.serving.then_some(0);
             }
             return;
         };

@@ -159,8 +159,10 @@ impl Members {
         // Without a seat nobody could join. Those who gave theirs up to drain may well still have their votes.
         if self.seats.is_empty() {
             mark("only draining machines are left to take the seats");
-            self.seats
-                .extend(self.live.values().filter(|member| member.seated).map(|member| member.spec.id).take(SEATS));
+            // A stand-in at a site's store may be left, which has never had one.
+            let any_seated = self.live.values().any(|member| member.seated);
+            let heirs = self.live.values().filter(|member| member.seated || !any_seated);
+            self.seats.extend(heirs.map(|member| member.spec.id).take(SEATS));
         }
         // A draining seat keeps its vote until another has one.
         if self.seats.iter().any(|seat| self.live[seat].seated && !self.live[seat].draining) {

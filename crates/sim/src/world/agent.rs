@@ -43,6 +43,7 @@ impl World<'_> {
         for (job, folder) in &self.sites[site].disk.folders {
             machine.load(*job, folder.records.clone(), folder.parcels.keys().copied().collect());
         }
+        self.open_office(site, &mut machine);
         let body = Body {
             programs: scenario.jobs.iter().map(|job| job.program).collect(),
             log_budget: scenario.log_budget,
@@ -63,6 +64,10 @@ impl World<'_> {
 
     /// Ends a node's life. Of the writes that it had not seen through, some may have reached the disk.
     pub(super) fn halt(&mut self, site: SiteId) {
+        // The copy of the ledger is written at once, unless it has just been.
+        if self.sites[site].office.take().is_some() && self.rng.u32(..8) > 0 {
+            self.store_history(site);
+        }
         let Some(node) = self.sites[site].node.take() else { return };
         for (job, wing) in node.body.wings {
             let is_stalled = self.sites[site].stalled_until > self.now;
@@ -123,7 +128,9 @@ impl World<'_> {
             self.contribute(site);
         }
         self.poll_after(site, (next.saturating_sub(now) * 100).div_ceil(self.sites[site].clock_rate).max(1));
-        if adrift {
+        if self.sites[site].office.is_some() {
+            self.tend_office(site);
+        } else if adrift {
             self.scout(site);
         }
         match standing {
@@ -143,7 +150,9 @@ impl World<'_> {
         if now >= node.scout_at {
             node.scout_at = now + SCOUT_EVERY;
             let known = node.role.view();
-            if let Some(news) = self.ask_around(site, known) {
+            if self.sites[site].office.is_some() {
+                self.search(site);
+            } else if let Some(news) = self.ask_around(site, known) {
                 let delay = 2 * self.up_to(self.scenario.delays.link);
                 self.schedule_at(site, delay, news);
             }
@@ -172,12 +181,16 @@ impl World<'_> {
         self.tell_agent(site, |machine, _| machine.rejoin(id));
     }
 
-    /// Does what the node has asked for since it was at `view_before`.
-    fn carry_out(&mut self, site: SiteId, view_before: View) {
+    pub(super) fn take_marks(&mut self, site: SiteId) {
         for name in holdfast_protocol::marks::take() {
             self.trace(site, || format!("  [{name}]"));
             self.mark(site, name);
         }
+    }
+
+    /// Does what the node has asked for since it was at `view_before`.
+    fn carry_out(&mut self, site: SiteId, view_before: View) {
+        self.take_marks(site);
         let (id, mut requests) = (self.node(site).id, std::mem::take(&mut self.node(site).body.requests));
         for request in requests.drain(..) {
             match request {

@@ -88,7 +88,7 @@ impl World<'_> {
             }
             Fault::PauseSeats(lasting) => {
                 let voters = self.ledger.voters.clone();
-                voters.iter().skip((voters.len() - 1) / 2).for_each(|voter| self.pause(*voter, lasting));
+                voters.iter().skip(voters.len().saturating_sub(1) / 2).for_each(|voter| self.pause(*voter, lasting));
             }
             Fault::Pause(_, lasting) => self.pause(site, lasting),
             Fault::Isolate { outwards, inwards, lasting, .. } => {
@@ -113,6 +113,19 @@ impl World<'_> {
             Fault::Stranger(lasting) => self.admit_stranger(lasting),
             Fault::Fork(lasting) => self.fork(lasting),
             Fault::ForgottenDecrees(lasting) => self.forget_decrees(lasting),
+            Fault::ColdStart { old_seats, old_others, lasting } => self.cold_start(old_seats, old_others, lasting),
+            Fault::EmptyPool { only_seats, lasting } => {
+                self.mark(site, if only_seats { "every seat's disk is emptied" } else { "every disk is emptied" });
+                for site in if only_seats { self.running_seats() } else { self.running_machines() } {
+                    self.restart(site, DiskFate::Empty, lasting);
+                }
+            }
+            Fault::DestroySeats => {
+                self.running_seats()
+                    .into_iter()
+                    .for_each(|seat| self.inflict(Fault::Destroy(Target::Marked), vec![seat]));
+            }
+            Fault::StoreOutage(lasting) => self.interrupt_store(lasting),
             Fault::ClockJump(_, by) => self.sites[site].clock_offset = self.sites[site].clock_offset.wrapping_add(by),
             Fault::FillDisk(_, lasting) => self.sites[site].full_until = self.now + lasting,
             Fault::StallDisk(_, lasting) => self.sites[site].stalled_until = self.now + lasting,
@@ -153,14 +166,14 @@ impl World<'_> {
         }
     }
 
-    fn restart(&mut self, site: SiteId, fate: DiskFate, after: Millis) {
+    pub(super) fn restart(&mut self, site: SiteId, fate: DiskFate, after: Millis) {
         self.halt(site);
         let place = &mut self.sites[site];
         match fate {
             DiskFate::Same => {}
             DiskFate::Old => {
-                let folders = self.rng.choice(&place.backups).map(|old| old.folders.clone()).unwrap_or_default();
-                place.disk = Disk { id: place.disk.id, folders, has_seat: false };
+                let old = self.rng.choice(&place.backups).cloned().unwrap_or_default();
+                place.disk = Disk { id: place.disk.id, has_seat: false, old_log: None, ..old };
             }
             DiskFate::Empty => place.disk = Disk { id: DiskId(self.rng.u64(..)), ..Disk::default() },
         }
@@ -168,16 +181,20 @@ impl World<'_> {
             place.harmed = true;
             self.see(Sight::Reverted(site));
         }
+        self.sites[site].boots_at = self.now + after;
         self.schedule(after, Event::Boot(site));
     }
 
     /// Once a second: measures what is held, keeps old disks, and after the faults does an operator's work.
     pub(super) fn survey(&mut self) {
         self.schedule(1_000, Event::Survey);
-        let is_old = |fault: &Fault| matches!(fault, Fault::Restart(_, DiskFate::Old, _) | Fault::Burst(_));
+        let is_old = |fault: &Fault| {
+            matches!(fault, Fault::Restart(_, DiskFate::Old, _) | Fault::Burst(_) | Fault::ColdStart { .. })
+        };
         let keeps_backups = self.scenario.faults.iter().any(|(_, fault)| is_old(fault));
         let mut usage = Usage::default();
         for site in self.machines() {
+            self.store_history(site);
             let place = &mut self.sites[site];
             let Some(node) = &place.node else { continue };
             usage.log_bytes += node.body.wings.values().map(|wing| wing.memory.log_bytes()).sum::<u64>();
@@ -205,6 +222,9 @@ impl World<'_> {
             eprintln!("{seconds} s: {destroyed} destroyed, {} decrees, {events} events", self.ledger.pool.view);
         }
         self.see(Sight::Survey { overdue: self.now > self.scenario.deadline });
+        if self.scenario.store.is_some() {
+            self.revive_pool_if_need_be();
+        }
         if self.now >= self.scenario.calm_at {
             self.switch_jobs(false);
             self.add_machine_if_need_be();

@@ -6,9 +6,11 @@ use holdfast_protocol::pool::{Change, Decree, Job, JobDecree, Place, Pool};
 use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::cold_start::Doubt;
 use super::{Event, Local, Role, SiteId, World};
 use crate::check::{Promise, Sight};
 use crate::host::Folds;
+use crate::scenario::Store;
 
 /// An operator rebuilds the coordinators when they have had no majority for this long after the last fault.
 const REBUILD_AFTER: Millis = 45_000;
@@ -29,7 +31,10 @@ pub(super) struct Ledger {
     /// The sites that believe themselves to be serving, and in which life.
     serving: Vec<(SiteId, u32)>,
     election_called: bool,
-    majority_at: Millis,
+    pub majority_at: Millis,
+    pub doubt: Doubt,
+    /// Until when a site's etcd does not answer.
+    pub out_until: Millis,
     /// When machines were declared lost; and when they died, if that was earlier.
     given_up: FxHashMap<MachineId, Millis>,
     pub silenced: FxHashMap<MachineId, Millis>,
@@ -43,17 +48,20 @@ pub(super) struct Ledger {
 
 impl World<'_> {
     pub(super) fn found_ledger(&mut self, site: SiteId) {
-        self.ledger.voters = vec![site];
-        self.sites[site].disk.has_seat = true;
-        self.call_election();
-        let Role::Agent(machine) = &self.node(site).role else { unreachable!("launchers found nothing") };
-        let founder = machine.spec().clone().into();
+        self.seat_founder(site);
+        let founder = self.machine(site).spec().clone().into();
         self.ledger.era = self.ledger.era.next(self.rng.u64(..));
         self.enter(site, Decree::Found { era: self.ledger.era, founder });
     }
 
+    pub(super) fn seat_founder(&mut self, site: SiteId) {
+        (self.ledger.voters, self.ledger.doubt) = (vec![site], Doubt::None);
+        self.give_vote(site);
+        self.call_election();
+    }
+
     fn majority(&self, voters: &[SiteId]) -> Vec<SiteId> {
-        let up = || voters.iter().copied().filter(|voter| self.sites[*voter].disk.has_seat);
+        let up = || voters.iter().copied().filter(|voter| self.has_vote(*voter));
         let followers = |leader| up().filter(|voter| self.can_converse(leader, *voter)).collect::<Vec<_>>();
         up().map(followers).find(|group| 2 * group.len() > voters.len()).unwrap_or_default()
     }
@@ -63,7 +71,11 @@ impl World<'_> {
         if !self.ledger.in_touch.is_empty() {
             self.ledger.majority_at = self.now;
         }
-        self.ledger.in_touch = self.majority(&self.ledger.voters);
+        let group = match self.scenario.store {
+            Some(Store::Site) => self.connected_to_store(),
+            _ => self.majority(&self.ledger.voters),
+        };
+        self.ledger.in_touch = if !group.is_empty() && self.passes_audit(&group) { group } else { Vec::new() };
         let machines = self.machines().filter(|site| self.is_awake(*site)).count();
         let counted = self.ledger.pool.members.live.len();
         self.see(Sight::Conditions { majority: !self.ledger.in_touch.is_empty(), machines, counted });
@@ -94,18 +106,24 @@ impl World<'_> {
     /// Brings the voters one step nearer to the pool's seats, if a majority remains. True if it did.
     fn change_one_voter(&mut self) -> bool {
         let seats: Vec<_> = self.ledger.pool.members.seats.iter().map(|seat| self.directory[seat]).collect();
+        if self.scenario.store == Some(Store::Site) {
+            self.ledger.voters = seats;
+            return false;
+        }
         let voters = self.ledger.voters.clone();
-        for leaver in voters.iter().filter(|voter| !seats.contains(voter) || !self.sites[**voter].disk.has_seat) {
+        for leaver in voters.iter().filter(|voter| !seats.contains(voter) || !self.has_vote(**voter)) {
             let rest: Vec<_> = voters.iter().copied().filter(|voter| voter != leaver).collect();
             if !self.majority(&rest).is_empty() {
                 self.ledger.voters = rest;
                 return true;
             }
         }
-        let can_learn = |seat: &&SiteId| self.ledger.in_touch.iter().all(|voter| self.can_converse(**seat, *voter));
+        let can_learn = |seat: &&SiteId| {
+            self.knows_era(**seat) && self.ledger.in_touch.iter().all(|voter| self.can_converse(**seat, *voter))
+        };
         let Some(&newcomer) = seats.iter().filter(|seat| !voters.contains(seat)).find(can_learn) else { return false };
         self.ledger.voters.push(newcomer);
-        self.sites[newcomer].disk.has_seat = true;
+        self.give_vote(newcomer);
         true
     }
 
@@ -129,7 +147,7 @@ impl World<'_> {
         }
     }
 
-    fn enter(&mut self, site: SiteId, decree: Decree) {
+    pub(super) fn enter(&mut self, site: SiteId, decree: Decree) {
         let view = self.ledger.decrees.len() as u64 + 1;
         self.trace(site, || format!("DECREE {view}: {decree:?}"));
         self.see(Sight::Decreed { view, decree: &decree });
@@ -287,7 +305,7 @@ impl World<'_> {
             self.sites[*site].node.as_ref().is_some_and(|node| !self.ledger.pool.members.has_departed(node.id))
         };
         let Some(site) = self.machines().find(stays) else { return };
-        if self.ledger.in_touch.iter().any(stays) || self.now < since + REBUILD_AFTER {
+        if self.scenario.store.is_some() || self.ledger.in_touch.iter().any(stays) || self.now < since + REBUILD_AFTER {
             return;
         }
         self.mark(site, "the coordinators are rebuilt");

@@ -45,10 +45,12 @@ pub(super) struct Links {
     links: FxHashMap<(MachineId, MachineId), Link>,
     stalled: Vec<(MachineId, MachineId)>,
     cuts: Vec<(Millis, Cut)>,
+    /// When the last cut ends or ended.
+    pub whole_at: Millis,
 }
 
 impl World<'_> {
-    fn passes(&self, from: SiteId, to: SiteId) -> bool {
+    pub(super) fn passes(&self, from: SiteId, to: SiteId) -> bool {
         !self.links.cuts.iter().any(|(until, cut)| *until > self.now && cut.blocks(from, to))
     }
 
@@ -59,6 +61,7 @@ impl World<'_> {
 
     pub(super) fn cut(&mut self, cut: Cut) {
         self.schedule(cut.lasting, Event::Reconnect);
+        self.links.whole_at = self.links.whole_at.max(self.now + cut.lasting);
         self.links.cuts.push((self.now + cut.lasting, cut));
         self.call_election();
     }

@@ -2,12 +2,15 @@
 
 mod agent;
 mod archive;
+mod cold_start;
 mod faults;
 mod fork;
 mod launcher;
 mod ledger;
 mod links;
+mod operator;
 mod ranks;
+mod seats;
 mod storage;
 mod strangers;
 mod trace;
@@ -15,6 +18,7 @@ mod trace;
 use fastrand::Rng;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{Decree, Ending};
+use holdfast_protocol::survey::Survey;
 use holdfast_protocol::{Annals, DiskId, Epoch, Generation, JobId, Machine, MachineId, Millis, Rank};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -78,6 +82,10 @@ struct Site {
     backups: Vec<Disk>,
     /// The disk has lost or garbled something that was durable.
     harmed: bool,
+    /// Its agent's standing with the coordinators, if the scenario has a store.
+    office: Option<seats::Office>,
+    /// When it was last switched on, or is next to be.
+    boots_at: Millis,
     full_until: Millis,
     stalled_until: Millis,
     paused_until: Millis,
@@ -118,6 +126,9 @@ enum Local {
     ReadLedger,
     Scouted(u64, Vec<Decree>),
     Briefed(Annals),
+    Surveyed(SiteId, Box<Survey>),
+    /// The agent there says that it knows more.
+    Consult(SiteId),
     Serving(bool),
     Refused(MachineId),
     Publish,
@@ -164,6 +175,8 @@ pub(crate) struct World<'a> {
     /// By launcher.
     archives: BTreeMap<SiteId, archive::Archive>,
     checkers: Checkers,
+    /// The pool is no more, or has lost decrees in a way that nobody can detect. Nothing is promised from there on.
+    is_over: bool,
     tracing: bool,
     outcome: &'a mut Outcome,
 }
@@ -188,6 +201,7 @@ impl<'a> World<'a> {
             legacies: BTreeMap::new(),
             archives: BTreeMap::new(),
             checkers: Checkers::default(),
+            is_over: false,
             tracing,
             outcome,
         };
@@ -201,7 +215,11 @@ impl<'a> World<'a> {
             world.schedule(delay, Event::Boot(site));
         }
         world.boot(founder);
-        world.found_ledger(founder);
+        if scenario.store.is_some() {
+            world.init()
+        } else {
+            world.found_ledger(founder)
+        }
         for (when, fault) in &scenario.faults {
             if let When::At(at) = when {
                 let site = world.rng.usize(world.machines());
@@ -214,7 +232,8 @@ impl<'a> World<'a> {
 
     /// Runs until every launcher has seen its job end, or a promise is broken.
     pub fn run(&mut self) {
-        while self.outcome.violation.is_none() && self.outcome.endings.len() < self.scenario.jobs.len() {
+        while self.outcome.violation.is_none() && !self.is_over && self.outcome.endings.len() < self.scenario.jobs.len()
+        {
             let Reverse((at, _, place)) = self.agenda.pop().expect("there is always another survey");
             let event = self.events[place as usize].take().expect("scheduled");
             self.vacant.push(place);
@@ -263,7 +282,9 @@ impl<'a> World<'a> {
             Local::ReadLedger => self.read_ledger(site),
             Local::Scouted(from, decrees) => self.hand_in_decrees(site, from, decrees),
             Local::Briefed(annals) => self.hand_in_annals(site, annals),
-            Local::Serving(serving) => self.tell_agent(site, |machine, now| machine.handle_serving(serving, now)),
+            Local::Surveyed(other, survey) => self.hand_in_survey(site, other, *survey),
+            Local::Consult(other) => self.ask(site, other),
+            Local::Serving(serving) => self.hand_in_serving(site, serving),
             Local::Refused(peer) => self.tell_agent(site, |machine, now| machine.handle_refused(peer, now)),
             Local::Publish => self.publish(site),
         }

@@ -9,5 +9,6 @@ mod races;
 mod rescues;
 mod rumour_model;
 mod seeds;
+mod stores;
 
 const THREADS: usize = 8;

@@ -29,6 +29,19 @@ const INTRUSIONS: [&str; 10] = [
     "a follower of old coordinators starts over",
 ];
 
+/// What cold starts, emptied pools and a site's etcd must come to.
+const STORES: [&str; 9] = [
+    "a cold start finds the ledger whole",
+    "coordinators that are behind are rebuilt from a witness",
+    "undetectable: every witness is old",
+    "every disk is emptied",
+    "an emptied pool waits until an operator founds another",
+    "every seat's disk is emptied",
+    "lost coordinators are rebuilt from an agent's copy",
+    "a site's etcd is out",
+    "a machine stands in for seats that are all lost",
+];
+
 /// The names in every call of `mark` under `path`.
 fn marks_in(path: &Path, marks: &mut BTreeSet<String>) {
     if path.is_dir() {
@@ -47,7 +60,7 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
         campaign.failures
     );
     assert!(campaign.marks["a job completes after a restart from its archive"] > 200);
-    for mark in INTRUSIONS {
+    for mark in INTRUSIONS.into_iter().chain(STORES) {
         assert!(campaign.marks.contains_key(mark), "no seed reached {mark:?}");
     }
     let mut marks = BTreeSet::new();

@@ -1,0 +1,252 @@
+//! Which coordinators a machine follows, and when it may found, rebuild or restart them.
+//!
+//! A store cannot tell an old disk from a current one, or an emptied pool from a new one. So a seat is restarted only
+//! after its agent has asked around, its log is held against the most that the agent has heard of, and only an operator
+//! begins an era.
+
+use std::sync::Arc;
+
+use crate::annals::Annals;
+use crate::ids::{Era, MachineId, Millis, View};
+use crate::lineage::Kinship;
+use crate::machine::{Machine, Standing};
+use crate::marks::mark;
+use crate::pool::Decree;
+use crate::survey::Survey;
+
+/// A machine restarts the seat on its disk after finding no living pool for this long. By then a living pool that it
+/// cannot reach has struck that seat off.
+const COLD_START_AFTER: Millis = 3_000;
+/// How often a seat asks another machine whether the coordinators have been replaced.
+const PATROL_EVERY: Millis = 2_000;
+/// The machines that replaced coordinators gave up last are those that went on without them.
+const PATROL_LOST: usize = 8;
+
+/// Where a pool keeps its ledger.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Store {
+    /// On the seats' own disks.
+    Seats,
+    /// In a site's etcd, to which the seats only connect.
+    Site,
+    /// In a launcher's memory.
+    Embedded,
+}
+
+/// What another agent's answer calls for.
+#[derive(Debug, PartialEq)]
+pub enum Finding {
+    Nothing,
+    /// It is in another pool.
+    Stranger,
+    /// Its disk may be an old or an empty one, and it may know the way to nobody who knows better. Have it ask here.
+    KnowsLess,
+    /// What this machine knows does not count, for this reason. It must [`Machine::start_over`].
+    Void(String),
+}
+
+/// What the driver must do now.
+#[derive(Debug, Default)]
+pub struct Duties {
+    /// So many decrees were certainly entered. The seat's log must pass an [`audit`] against them.
+    pub known: View,
+    /// Survey some other agent.
+    pub search: bool,
+    /// Survey the address that this lost machine had.
+    pub visit: Option<MachineId>,
+    /// Restart the seat on the disk, or stand in for the seats at a site's store.
+    pub resume: bool,
+    /// The pool lives without that seat or stand-in.
+    pub forget_old_seat: bool,
+}
+
+/// Refuses a log of `length` decrees if more are `known`. The caller stores the verdict with the log, and then no seat
+/// serves: those that know less would go on appending until the count looked right.
+pub fn audit(length: View, known: View) -> Result<(), String> {
+    if length < known {
+        mark("the coordinators are found to be behind");
+        return Err(format!("they hold {length} entries of the {known} that the pool has seen"));
+    }
+    Ok(())
+}
+
+/// One agent's standing with the coordinators. After the machine has run, call [`Seating::follow_era`] and [`Seating::tend`].
+pub struct Seating {
+    store: Store,
+    era: Era,
+    serving: bool,
+    has_old_seat: bool,
+    /// The view in which the ledger was resumed; it may since serve without being in the roster.
+    resumed: Option<View>,
+    /// When some agent last said that it was in touch with a majority.
+    pool_seen_at: Millis,
+    /// After starting over, this machine follows nothing older than the era that made it do so.
+    floor: Era,
+    next_patrol: Millis,
+}
+
+impl Seating {
+    /// For a `machine` that has been given what its disk has of the ledger.
+    pub fn new(store: Store, machine: &Machine, has_old_seat: bool, now: Millis) -> Seating {
+        let (era, floor) = (machine.lineage().era(), Era::default());
+        Seating { store, era, serving: false, has_old_seat, resumed: None, pool_seen_at: now, floor, next_patrol: now }
+    }
+
+    /// The era whose ledger is to be open.
+    pub fn era(&self) -> Era {
+        self.era
+    }
+
+    /// Whether this machine's seat is in touch with a majority.
+    pub fn is_serving(&self) -> bool {
+        self.serving
+    }
+
+    /// The seat has found or lost a majority.
+    pub fn handle_serving(&mut self, machine: &mut Machine, serving: bool, now: Millis) {
+        self.serving = serving;
+        machine.handle_serving(serving, now);
+    }
+
+    /// What this agent tells one that has `known` decrees.
+    pub fn survey(&self, machine: &Machine, known: View, now: Millis) -> Survey {
+        let (from, decrees) = machine.excerpt(known);
+        Survey {
+            name: machine.spec().name.clone(),
+            lineage: machine.lineage().clone(),
+            from,
+            decrees: decrees.to_vec(),
+            pool: (known == 0 || known < from).then(|| machine.annals().pool),
+            in_touch: !machine.is_adrift(now),
+            serving: self.serving,
+            complaint: None,
+        }
+    }
+
+    fn has_outlived(&self, era: Era) -> bool {
+        era.pool == self.floor.pool && era < self.floor
+    }
+
+    /// The annals in an answer, if `machine` should take them.
+    pub fn annals_for(&self, machine: &Machine, survey: &Survey) -> Option<Annals> {
+        survey.annals().filter(|annals| annals.overtake(machine.lineage()) && !self.has_outlived(annals.lineage.era()))
+    }
+
+    /// Gives `machine` the decrees in an answer, if they continue its own.
+    pub fn handle_survey(&mut self, machine: &mut Machine, survey: Survey, now: Millis) -> Finding {
+        let (era, name) = (survey.lineage.era(), survey.name);
+        if self.has_outlived(era) {
+            return Finding::Nothing;
+        }
+        let why = match machine.handle_survey(&survey.lineage, survey.from, survey.decrees) {
+            Kinship::Supersedes => format!(
+                "{name} is in era {} of the pool, which replaced the coordinators that this machine followed",
+                era.number
+            ),
+            Kinship::Contradicts if survey.serving && !self.serving => {
+                format!("the coordinator {name} has gone on from an old disk, without decrees that this machine knew")
+            }
+            Kinship::Stranger => return Finding::Stranger,
+            Kinship::Agrees if survey.in_touch => {
+                self.pool_seen_at = now;
+                return Finding::Nothing;
+            }
+            Kinship::Agrees | Kinship::Outdated
+                if !survey.in_touch && survey.lineage.length() < machine.pool().view =>
+            {
+                mark("a witness makes itself known");
+                return Finding::KnowsLess;
+            }
+            Kinship::Agrees | Kinship::Outdated | Kinship::Contradicts => return Finding::Nothing,
+        };
+        self.floor = era;
+        Finding::Void(why)
+    }
+
+    /// The decree that begins a pool at an operator's request, or why not.
+    pub fn found(&self, machine: &Machine, random: u64) -> Result<Decree, String> {
+        if machine.lineage().length() > 0 || self.floor != Era::default() {
+            mark("a second founding is refused");
+            return Err(format!("{} already belongs to a pool", machine.spec().name));
+        }
+        self.begin_era(machine, random)
+    }
+
+    /// The decree with which new coordinators go on from all that `machine` knows, or why not.
+    pub fn rebuild(&self, machine: &Machine, random: u64, now: Millis) -> Result<Decree, String> {
+        let name = &machine.spec().name;
+        if machine.lineage().length() == 0 {
+            return Err(format!("{name} is in no pool"));
+        }
+        if self.serving || !machine.is_adrift(now) {
+            return Err(format!("{name} is in touch with a majority of the coordinators"));
+        }
+        // The founder must know its own id, and the log must be whole.
+        if machine.lineage().length() > machine.pool().view || machine.standing() == Standing::Left {
+            return Err(format!("the pool has just changed for {name}; try again"));
+        }
+        self.begin_era(machine, random)
+    }
+
+    fn begin_era(&self, machine: &Machine, random: u64) -> Result<Decree, String> {
+        if self.store == Store::Embedded {
+            return Err("a local pool's ledger is its launcher's".into());
+        }
+        Ok(Decree::Found { era: machine.lineage().era().next(random), founder: Arc::new(machine.spec().clone()) })
+    }
+
+    /// True if the machine has entered another era, whose ledger is then to be opened in place of the last.
+    pub fn follow_era(&mut self, machine: &mut Machine, now: Millis) -> bool {
+        if machine.lineage().era() == self.era {
+            return false;
+        }
+        *self = Seating { floor: self.floor, ..Seating::new(self.store, machine, false, now) };
+        machine.handle_serving(false, now);
+        true
+    }
+
+    /// Follows the pool's state.
+    pub fn tend(&mut self, machine: &Machine, now: Millis, random: impl FnOnce() -> u64) -> Duties {
+        let (pool, me, is_adrift) = (machine.pool(), machine.spec().id, machine.is_adrift(now));
+        let mut duties = Duties { known: pool.view, ..Duties::default() };
+        if self.serving {
+            self.pool_seen_at = now;
+            if now >= self.next_patrol && self.era.number > 0 {
+                self.next_patrol = now + PATROL_EVERY;
+                duties.visit = patrol(machine, random());
+                duties.search = duties.visit.is_none();
+            }
+        } else if is_adrift {
+            duties.search = true;
+            // A site's store needs no disk of ours, so any machine can stand in for the seats.
+            let can_serve = self.has_old_seat || self.store == Store::Site && self.era.number > 0;
+            if can_serve && self.resumed.is_none() && now >= self.pool_seen_at + COLD_START_AFTER {
+                mark("the ledger is resumed");
+                (self.resumed, duties.resume) = (Some(pool.view), true);
+            }
+        } else {
+            self.pool_seen_at = now;
+            // Nobody tells a machine that it has left, since it is then no member.
+            duties.search = pool.members.live.get(&me).is_some_and(|member| member.draining) && pool.is_idle(me);
+        }
+        // A stand-in stays until a machine has been seated since it began, which shows that the roster is alive.
+        let relieved = !is_adrift && (!self.serving || self.resumed.is_some_and(|view| seated_since(machine, view)));
+        if relieved && (self.has_old_seat || self.resumed.is_some()) {
+            (self.has_old_seat, self.resumed, duties.forget_old_seat) = (false, None, true);
+        }
+        duties
+    }
+}
+
+/// Coordinators that were replaced while they slept still have their majority, and nobody tells them. So seats ask: half
+/// of the time one of the machines that they have given up.
+fn patrol(machine: &Machine, random: u64) -> Option<MachineId> {
+    let lost = |decree: &Decree| if let Decree::Lost(id) = decree { Some(*id) } else { None };
+    let lost: Vec<_> = machine.excerpt(0).1.iter().rev().filter_map(lost).take(PATROL_LOST).collect();
+    lost.get(random as usize % (2 * lost.len()).max(1)).copied()
+}
+
+fn seated_since(machine: &Machine, view: View) -> bool {
+    let (from, decrees) = machine.excerpt(view);
+    decrees.iter().skip(view.saturating_sub(from) as usize).any(|decree| matches!(decree, Decree::Seated(_)))
+}

@@ -1,0 +1,58 @@
+//! What an agent tells whoever asks, and what the operator's commands make of the answers.
+
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+use crate::annals::Annals;
+use crate::ids::View;
+use crate::lineage::Lineage;
+use crate::pool::{Decree, Pool};
+
+/// One agent's knowledge.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Survey {
+    /// The machine's.
+    pub name: String,
+    /// Which ledger it follows, and how far.
+    pub lineage: Lineage,
+    /// The index of the first of `decrees`.
+    pub from: View,
+    /// Its latest, in order.
+    pub decrees: Vec<Decree>,
+    /// The fold up to the end of `decrees`, for an asker that knew nothing or less than `from`.
+    pub pool: Option<Arc<Pool>>,
+    /// Whether it has had news of a majority of the coordinators in the last seconds.
+    pub in_touch: bool,
+    /// Whether it holds a seat that is in touch with a majority, and so speaks for the ledger.
+    pub serving: bool,
+    /// What last went wrong with its seat or its search for the pool.
+    pub complaint: Option<String>,
+}
+
+impl Survey {
+    /// None unless the asker was sent the fold.
+    pub fn annals(&self) -> Option<Annals> {
+        let pool = self.pool.clone()?;
+        Some(Annals { lineage: self.lineage.up_to(pool.view), pool, recent: self.decrees.clone() })
+    }
+
+    /// Orders agents by how much they know, and then by whether they can say what is wrong.
+    pub fn standing(&self) -> (u32, View, bool) {
+        (self.lineage.era().number, self.lineage.length(), self.complaint.is_some())
+    }
+}
+
+/// An address, and what the agent there has said.
+pub type Answer = (String, Survey);
+
+/// The first of these agents founds a pool. The error is one that is in a pool already.
+pub fn choose_founder(answers: &[Answer]) -> Result<Option<&Answer>, &Answer> {
+    answers.iter().find(|(_, survey)| !survey.decrees.is_empty()).map_or(Ok(answers.first()), Err)
+}
+
+/// The one that knows most rebuilds the coordinators. The error is one that is in touch with a majority of them.
+pub fn choose_rebuilder(answers: &[Answer]) -> Result<Option<&Answer>, &Answer> {
+    // Ties go by address, so that two of these commands at once pick the same founder.
+    let best = answers.iter().max_by_key(|(address, survey)| (survey.standing(), address));
+    answers.iter().find(|(_, survey)| survey.in_touch).map_or(Ok(best), Err)
+}

@@ -1,0 +1,93 @@
+//! `holdfast init` and `holdfast rebuild`, in scenarios that have a store.
+
+use holdfast_protocol::pool::Decree;
+use holdfast_protocol::survey::{Answer, choose_founder, choose_rebuilder};
+use holdfast_protocol::{Millis, View};
+
+use super::cold_start::Doubt;
+use super::{SiteId, World};
+use crate::check::Promise;
+
+/// The operator acts when there has been no majority for this long, and jobs must have paused.
+const NOTICES_AFTER: Millis = 17_000;
+
+impl World<'_> {
+    fn survey_all(&mut self) -> Vec<Answer> {
+        let sites = self.running_machines();
+        let answer = |site: SiteId| {
+            let (office, machine, now) = self.office(site);
+            (site.to_string(), office.seating.survey(machine, 0, now))
+        };
+        sites.into_iter().map(answer).collect()
+    }
+
+    /// Founds a pool, unless that is refused. Only the first is followed any further.
+    pub(super) fn init(&mut self) {
+        let (answers, random) = (self.survey_all(), self.rng.u64(..));
+        let knows = |site: SiteId| self.machine(site).lineage().length() > 0;
+        let veteran = self.running_machines().into_iter().find(|site| knows(*site));
+        // The command may have been given that address alone, and an agent must refuse by itself.
+        let chosen = choose_founder(&answers).ok().flatten().map(site_of);
+        let Some(site) = chosen.or(veteran) else { return };
+        let (office, machine, _) = self.office(site);
+        let founding = office.seating.found(machine, random);
+        self.take_marks(site);
+        match (founding, veteran) {
+            (Ok(_), Some(veteran)) => {
+                self.violate(Promise::Fence, format!("a second pool is founded, though site {veteran} is in the first"))
+            }
+            (Ok(founding), None) if self.ledger.decrees.is_empty() => self.begin_era(site, founding),
+            (Ok(_), None) => {
+                self.mark(site, "an emptied pool waits until an operator founds another");
+                self.is_over = true;
+            }
+            (Err(why), None) => self.violate(Promise::Liveness, format!("no pool can be founded: {why}")),
+            (Err(_), Some(_)) => {}
+        }
+    }
+
+    /// Once no machine is away that will come back, tries the wrong command and then the right one.
+    pub(super) fn revive_pool_if_need_be(&mut self) {
+        let is_away = |site: SiteId| self.is_paused(site) || self.sites[site].boots_at > self.now;
+        if !self.ledger.in_touch.is_empty()
+            || self.now < self.links.whole_at.max(self.ledger.out_until).max(self.ledger.majority_at + NOTICES_AFTER)
+            || self.machines().any(is_away)
+        {
+            return;
+        }
+        self.init();
+        let (answers, random) = (self.survey_all(), self.rng.u64(..));
+        let Some(site) = choose_rebuilder(&answers).ok().flatten().map(site_of) else { return };
+        let (office, machine, now) = self.office(site);
+        let Ok(founding) = office.seating.rebuild(machine, random, now) else { return };
+        let length = machine.lineage().length();
+        if let Some(other) = self.running_machines().into_iter().find(|it| self.machine(*it).pool().view > length) {
+            let what = format!("the coordinators are rebuilt from {length} decrees, although site {other} has more");
+            return self.violate(Promise::Returned, what);
+        }
+        if length < self.ledger.decrees.len() as View {
+            self.mark(site, "undetectable: the last decrees are on no copy");
+            return self.is_over = true;
+        }
+        let name = match self.ledger.doubt {
+            Doubt::Behind => "coordinators that are behind are rebuilt from a witness",
+            _ => "lost coordinators are rebuilt from an agent's copy",
+        };
+        self.mark(site, name);
+        self.begin_era(site, founding);
+    }
+
+    fn begin_era(&mut self, site: SiteId, founding: Decree) {
+        let (_, machine, _) = self.office(site);
+        machine.handle_decrees(machine.pool().view, vec![founding.clone()]);
+        self.ledger.era = machine.lineage().era();
+        self.follow_era(site, true);
+        self.seat_founder(site);
+        self.enter(site, founding);
+    }
+}
+
+/// The operator knows machines by their numbers.
+fn site_of((address, _): &Answer) -> SiteId {
+    address.parse().expect("a number")
+}

@@ -1,0 +1,63 @@
+//! The ledger's store goes back, is emptied, or outlives all who know the way to it.
+
+use holdfast_sim::{DiskFate, Fault::*, Scenario, Store, Target::*, When::At, run_seeds};
+
+use crate::THREADS;
+
+const TIMINGS: u64 = 40;
+
+/// No promise is broken under any timing, and most of them come to each of `marks`.
+fn assert_mostly(marks: &[&str], scenario: impl Fn(u64) -> Scenario + Sync) {
+    let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    for mark in marks {
+        assert!(campaign.marks.get(mark).is_some_and(|count| 2 * count > TIMINGS), "{mark}: {:#?}", campaign.marks);
+    }
+}
+
+fn pool(seed: u64, machines: usize, store: Store) -> Scenario {
+    Scenario { store: Some(store), ..Scenario::plain(seed, machines, 8) }
+}
+
+#[test]
+fn every_promise_holds_whatever_befalls_the_store() {
+    let campaign = run_seeds(0..1_000, THREADS, Scenario::stores);
+    assert!(campaign.failures.is_empty(), "to see why, trace a seed with --stores\n{:#?}", campaign.failures);
+}
+
+#[test]
+fn a_witness_that_old_seats_have_never_heard_of_stops_them() {
+    assert_mostly(&["coordinators that are behind are rebuilt from a witness"], |seed| {
+        let cold_start = ColdStart { old_seats: 100, old_others: 0, lasting: 100 };
+        pool(seed, 5, Store::Seats).with(At(5_100), Join).with(At(5_900), cold_start)
+    });
+}
+
+#[test]
+fn emptied_machines_that_know_only_each_other_are_found_by_a_survivor() {
+    for store in [Store::Seats, Store::Site] {
+        assert_mostly(&["a witness makes itself known"], |seed| {
+            let mut scenario = pool(seed, 6, store).with(At(5_000), EmptyPool { only_seats: true, lasting: 1_000 });
+            scenario.jobs[0].min_machines = 6;
+            scenario
+        });
+    }
+}
+
+#[test]
+fn stand_ins_give_up_seats_that_all_refuse_them() {
+    assert_mostly(&["the ledger is resumed"], |seed| {
+        let mut scenario = pool(seed, 7, Store::Site).with(At(5_000), EmptyPool { only_seats: true, lasting: 100 });
+        scenario.jobs[0].min_machines = 3;
+        scenario
+    });
+}
+
+#[test]
+fn a_stand_in_that_has_just_booted_resumes_no_job_that_has_too_few_machines() {
+    assert_mostly(&["a machine stands in for seats that are all lost"], |seed| {
+        let mut scenario = pool(seed, 6, Store::Site).with(At(5_000), DestroySeats);
+        (scenario.patience, scenario.jobs[0].min_machines) = (2_000, 3);
+        scenario.with(At(5_001), Restart(Any(0), DiskFate::Same, 100 * seed))
+    });
+}
