@@ -12,6 +12,30 @@ use crate::pool::{Job, Origin};
 /// A process that died before it ran is never reported, so it is not waited for longer than this.
 const PATIENCE: Millis = 3_000;
 
+/// The last time that survivors went back.
+#[derive(Default)]
+struct Rollback {
+    cause: Vec<Rank>,
+    /// The processes that it ended, by rank.
+    ended: Vec<Option<(Epoch, MachineId)>>,
+    /// The ranks of which such a process has been said to start after the warning, which so does not explain its end.
+    late: BTreeSet<Rank>,
+}
+
+impl Rollback {
+    /// Notes that a start is about to be told. Gives the warning again if that must come first.
+    fn before_start(&mut self, rank: Rank, epoch: Epoch) -> Option<Event> {
+        if self.ended.get(rank.0 as usize)?.is_some_and(|(last, _)| epoch <= last) {
+            self.late.insert(rank);
+            return None;
+        }
+        self.late.contains(&rank).then(|| {
+            self.late.clear();
+            Event::RolledBack(self.cause.clone())
+        })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct News {
     pub ready: VecDeque<Event>,
@@ -24,6 +48,7 @@ pub(crate) struct News {
     /// Restored processes that have not been said to have caught up.
     replaying: BTreeMap<Rank, (Epoch, MachineId)>,
     held: BTreeMap<(Rank, Epoch), (Millis, MachineId, Vec<RankEvent>)>,
+    rollback: Rollback,
 }
 
 impl News {
@@ -51,6 +76,7 @@ impl News {
     pub fn rolled_back(&mut self, cause: &[Rank], now: Millis) {
         self.presume_moves(|_| true, now);
         self.ready.push_back(Event::RolledBack(cause.to_vec()));
+        self.rollback = Rollback { cause: cause.to_vec(), ended: self.places.clone(), late: BTreeSet::new() };
     }
 
     /// Tells of the ranks that have moved to where their processes are about to end, though these were never heard of.
@@ -87,6 +113,9 @@ impl News {
             }
             self.unstarted.extract_if(earlier.start..=earlier.end, |_, _| true).for_each(drop);
             for what in events.drain(..) {
+                if matches!(what, RankEvent::Started { .. } | RankEvent::Restored { .. } | RankEvent::Moved { .. }) {
+                    self.ready.extend(self.rollback.before_start(rank, epoch));
+                }
                 match what {
                     RankEvent::Restored { .. } => _ = self.replaying.insert(rank, (epoch, *machine)),
                     // A rank moves when it has caught up, and the news of that may have been overtaken.
@@ -150,5 +179,16 @@ mod tests {
         news.rolled_back(&[Rank(5)], 0);
         news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::Moved { pid: 9 }, 1);
         assert_eq!(told(&mut news), ["1 Moved { pid: 0 }", "RolledBack([Rank(5)])"]);
+    }
+
+    #[test]
+    fn a_rollback_is_told_again_after_a_restore_that_it_has_overtaken() {
+        let mut news = News { places: vec![Some((Epoch(1), MachineId(1)))], ..News::default() };
+        news.rolled_back(&[Rank(5)], 0);
+        for pid in [1, 2, 3] {
+            news.report(Rank(0), Epoch(pid), MachineId(1), RankEvent::Restored { pid, checkpoint: CheckpointId(0) }, 1);
+        }
+        let warned: Vec<_> = told(&mut news).iter().map(|line| line.starts_with("RolledBack")).collect();
+        assert_eq!(warned, [true, false, true, false, false]);
     }
 }
