@@ -90,11 +90,11 @@ between runs. The effect on goodput was not measured here.
 
 | Both ends together, `measure parcels TLS`, medians of 4 runs taken in turn | ms a MiB |
 | --- | --- |
-| Before (1e3dc82) | 1.91 and 1.96 in two sessions (1.73 to 2.21) |
+| Before (1e3dc82) | 1.91 and 1.96 in two series (1.73 to 2.21) |
 | Our own record layer with ring's cipher, a kept mapping, 2 MiB writes (da87352) | 1.28 and 1.35 (1.25 to 1.54) |
 | AWS-LC's cipher, from buffer to buffer | 1.02 to 1.10 (0.97 to 1.23) |
 | Each record hashed while it is in the nearest cache | 1.01 (0.87 to 1.10) |
-| CRC-64 in place of xxh3 (3de0457) | 0.91 to 1.21 in four sessions (0.78 to 1.50) |
+| CRC-64 in place of xxh3 (3de0457) | 0.91 to 1.21 in four series (0.78 to 1.50) |
 | And the next record's pages prefetched | 0.05 less; better in 11 of 12 pairs |
 
 Some runs of the middle rows had Reno, and those of the fourth the prefetching too.

@@ -181,7 +181,7 @@ Aimed by the latest events, a rank's machine and both holders were paused for 30
 holder were destroyed. Two power cuts in quick succession were planned, but not made.
 
 - **Survivors went back once,** when the relay's rank 8 lost power with both holders. The launcher warned, and the output was right. That
-  is the exception in `docs/promises.md`; the design's promise 3 has none.
+  was then allowed by `docs/promises.md`, against promise 3. Such a job now halts until its user consents ([rescue](rescue.md)).
 - **Three ranks went 104 s without a save.** Some 20 s of that were the second power cut. Their first checkpoints after it were still not
   announced 38 s after their restore, when their machine was destroyed; other ranks' took up to 32 s, against the usual few. They were saved
   80 s after power returned, so within the 90 s that follow a fault, but narrowly. Why saving was so slow is not known.

@@ -7,7 +7,7 @@ enough, and then nothing waits: see `causal-logging.md`.
 
 A replayed rank must make the choices that it first made (which sender a wildcard matched, whether a poll found
 anything, what the clock said) for as long as any survivor depends on them. Promise 3 forbids rolling survivors back,
-and the design asks that this hold when a rank, its peers and one of its holders are lost together.
+and that must hold when a rank, its peers and one of its holders are lost together.
 
 ## The options
 

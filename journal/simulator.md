@@ -91,15 +91,15 @@ Each of these made a checker accept something that it had refused, so each deser
 
 ### The second look
 
-Somebody who wrote neither the protocol nor the simulator read each of these against `crates/sim/src/check` and the design.
+Somebody who wrote neither the protocol nor the simulator read each of these against `crates/sim/src/check` and the requirements.
 None touches the checkers of promises 1, 2 and 4, so none can hide wrong bytes in a job that completes.
 
 | Relaxation | Justified? |
 | --- | --- |
 | No pause is demanded of a job that has ended, or of a launcher younger than 15 s | Yes. The second excuses only the saying; the ranks must still stand still. |
 | 5 ms after waking | Yes. Nothing can stop a rank before its agent has run. |
-| 15 s for a returning majority | Yes, since only a majority can count the machines. But the time starts afresh at *each* return, even if the job was paused already. So a job below its minimum may run for 15 s after each, unseen. The 15 s are the checker's own; the design names no bound. |
-| A displaced machine's ranks are no survivors | Yes. The design's survivor is a rank that the pool has not declared lost. |
+| 15 s for a returning majority | Yes, since only a majority can count the machines. But the time starts afresh at *each* return, even if the job was paused already. So a job below its minimum may run for 15 s after each, unseen. The 15 s are the checker's own; the requirements name no bound. |
+| A displaced machine's ranks are no survivors | Yes. A survivor is a rank that the pool has not declared lost. |
 | A further checkpoint of an earlier epoch counts as a copy | Yes for what promise 3 protects: two other disks are still demanded, and any restart below the saved progress still fails. Literally, though, `saved` may name a holder that has a later state and not that checkpoint. That this state belongs to the same history is checked only through the final output. |
 | A copy is not current if its holder was given up, or its disk was full | Yes: going on from it could contradict published output. It is an excuse only if some disk was also harmed. But that may be *any* disk at any time, a drained machine's included, and which holders are ready is taken from the protocol's own state. |
 | A job revived from harmed disks may fail afterwards | Yes in principle, but **wider than it need be**: such a job is excused whatever reason it gives, and however much later. It should have to give the reason that its output was cut, or that its copies are gone. |
