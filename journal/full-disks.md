@@ -35,3 +35,5 @@ The simulator's full disks refuse every write, so only the test with real proces
 
 Of 100,000 fresh seeds after the change one failed (47037135), and it had no full disk. A `restored` reached the launcher after the warning that
 every rank goes back, so nothing explained the next one. The warning is now given again in that case.
+Of the next 100,000 one failed too (48051665), again with no full disk, and there the checker was wrong. A machine died 3 ms before the user
+resumed a suspended job, and the checker counted the suspension towards the 15 s in which the job must pause. It now counts from the death.

@@ -20,6 +20,8 @@ struct Watched {
     switches: u32,
     /// Since when it has had to pause.
     since: Option<Millis>,
+    /// Since when it has lacked machines or a majority, whatever the user has asked for.
+    short_since: Option<Millis>,
     /// Whether its launcher last said that it is paused; none if there is nobody to say so.
     says_so: Option<bool>,
     launched_at: Millis,
@@ -61,6 +63,7 @@ impl Pause {
                     min_machines,
                     switches: 0,
                     since: None,
+                    short_since: None,
                     says_so: None,
                     launched_at: now,
                     ended: false,
@@ -68,7 +71,11 @@ impl Pause {
                 self.jobs.insert(JobId(self.jobs.len() as u32 + 1), job);
             }
             Sight::Decreed { decree: &Decree::Job(job, JobDecree::Switch { switches }), .. } => {
-                self.jobs.entry(job).and_modify(|job| job.switches += u32::from(switches == job.switches));
+                if let Some(job) = self.jobs.get_mut(&job).filter(|job| switches == job.switches) {
+                    job.switches += 1;
+                    // A loss just before the user resumes it takes as long to notice as any other.
+                    job.since = job.since.max(job.short_since.filter(|_| job.switches % 2 == 0));
+                }
             }
             Sight::Told { job, event } => {
                 let Watched { says_so, ended, launched_at, .. } = self.jobs.get_mut(&job).expect("submitted");
@@ -93,7 +100,9 @@ impl Pause {
             _ => return Ok(()),
         }
         for job in self.jobs.values_mut() {
-            let must = !self.majority || self.machines < job.min_machines || job.switches % 2 == 1;
+            let is_short = !self.majority || self.machines < job.min_machines;
+            job.short_since = is_short.then(|| job.short_since.unwrap_or(now));
+            let must = is_short || job.switches % 2 == 1;
             job.since = must.then(|| job.since.unwrap_or(now));
         }
         Ok(())
