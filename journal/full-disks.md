@@ -37,3 +37,4 @@ Of 100,000 fresh seeds after the change one failed (47037135), and it had no ful
 every rank goes back, so nothing explained the next one. The warning is now given again in that case.
 Of the next 100,000 one failed too (48051665), again with no full disk, and there the checker was wrong. A machine died 3 ms before the user
 resumed a suspended job, and the checker counted the suspension towards the 15 s in which the job must pause. It now counts from the death.
+A third 100,000, at 563dc30, all held.
