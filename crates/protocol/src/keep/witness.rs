@@ -7,7 +7,7 @@ use crate::ids::*;
 use crate::journal::Journal;
 use crate::manifest::Holding;
 use crate::marks::mark;
-use crate::pool::{Account, Claim, Job, JobDecree, Members, whole};
+use crate::pool::{Account, Claim, Job, JobDecree, Members, Origin, whole};
 
 impl Keep {
     pub(super) fn testify(&mut self, context: &mut Context) {
@@ -66,7 +66,11 @@ impl Keep {
     fn to_be_replayed(&self, context: &Context) -> Vec<(Rank, Stamp)> {
         let followed = self.estates.iter().filter(|(_, estate)| estate.following);
         let orphaned = followed.filter(|(rank, estate)| {
-            estate.host.is_none() || estate.journal.tip().stamp < first_stamp(context.post(**rank).current_since)
+            // A rank that has moved is accounted for by its new machine from the decree on. Its stamps would not show
+            // that it has run there, since a move begins no muster.
+            let post = context.post(**rank);
+            let is_unchanged = estate.journal.tip().stamp < first_stamp(post.current_since);
+            estate.host.is_none() || is_unchanged && post.origin != Origin::Move
         });
         orphaned.map(|(rank, estate)| (*rank, estate.journal.tip().depends)).collect()
     }

@@ -44,6 +44,8 @@ impl Share {
         let Handover { ref manifest, base, journal, .. } = handover;
         let (post, tip) = (context.post(rank), journal.tip());
         self.keep.forget(rank);
+        // Even if it cannot start, since its holders leave a moved rank to this machine's account.
+        self.streams.inherit(tip.depends.max(manifest.relied_on));
         let start = Start {
             rank,
             epoch: post.epoch,
@@ -58,7 +60,6 @@ impl Share {
         }
         self.streams.stamp = self.streams.stamp.max(tip.stamp).max(manifest.stamp);
         self.streams.exposed = self.streams.stamp;
-        self.streams.inherit(tip.depends.max(manifest.relied_on));
         let mut sent = manifest.sent.clone();
         for (stream, range) in &mut sent {
             range.start =

@@ -185,6 +185,26 @@ fn a_rank_that_has_just_moved_is_lost_with_outcomes_that_its_old_neighbour_has_a
     });
 }
 
+/// The first machine's ranks are restored as guests and go home. So much later, the last rank's copyset loses power.
+fn burst_after_moves(seed: u64, delay: u64) -> Scenario {
+    let burst = Burst([HostOf(23), HolderOf(23, 0), HolderOf(23, 1)].map(reboot).to_vec());
+    let mut scenario = Scenario::plain(seed, 12, 24)
+        .with(At(3_000 + 7 * (seed % TIMINGS)), Restart(HostOf(0), DiskFate::Same, 2_000))
+        .with(When::After { mark: "decree Moved", count: 1, delay }, burst);
+    scenario.jobs[0].program.clock_rate = 100;
+    scenario
+}
+
+#[test]
+fn a_survivor_that_moved_a_while_ago_does_not_spoil_the_proof() {
+    assert_nobody_else_goes_back(|seed| burst_after_moves(seed, 3_000), COMPLETED);
+}
+
+#[test]
+fn a_survivor_that_is_moving_is_accounted_for() {
+    complete(|seed| burst_after_moves(seed, seed * seed / 4));
+}
+
 /// The holder loses power `delay` after the decree that reinstates it.
 fn restart_the_reinstated_holder(delay: u64) {
     const BACK: &str = "a rank that was being restored gets its holders back";
