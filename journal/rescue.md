@@ -101,8 +101,26 @@ The bound was 1 MiB at first, and on idle cores that test then failed 4 runs of 
 three roll calls of 300 ms to be known on disk, and its share was 128 KiB. So the bound is now half of what a decree can carry, and in a job
 of up to 16 machines one that has used half of its share hurries the roll calls.
 
-**What is left.** A job of more than 128 machines passes nothing on, and goes back as before. So does one that has just overflowed,
-restored or moved, since `untold` does not say *whose* outcomes are missing.
+## Why real jobs still halted
+
+I expected the cause to be that `untold` does not say *whose* outcomes are missing. Logging what raised it showed otherwise. In 42 real
+restarts of a copyset the job halted 4 times, each time for a *survivor's* journal; in the three that I traced, it had moved 2 to 10 s before. A holder accounts for
+journals that are yet to be replayed, and knew them by having no stamp of their present epoch. But a move begins no muster, so a moved
+rank had none until the next loss, and its newest outcomes counted as untold. Now its new machine alone accounts for it.
+
+| Halts, or rollbacks by consent, with the same seeds | Before | After |
+| --- | --- | --- |
+| 42 real restarts of a copyset (`--aimed --only restart_a_copyset`, seeds 701 to 703) | 4 | 0 |
+| 20 simulated ones, 3 s after a move | 17 | 0 |
+| 5,000 `--blackout` seeds, which seldom have an earlier move | 1,056 | 1,050 |
+| 6 real storms | not run | 2 |
+
+The simulator's mix has other causes. Of 1,500 `--blackout` seeds 304 went back; 171 with ample log budgets; 132 with no old disks either.
+Ignoring, unsoundly, what restores leave untold made that 31, and what moves do as well, 8; but some 40 seeds then broke a promise.
+
+**What is left.** A job of more than 128 machines passes nothing on, and halts. So may one that has overflowed, restored or moved in its
+last second, as in both of those storms. An `untold` for each rank is not enough for restores: what an inquest adds to a journal may depend on
+outcomes that its holders never heard, and the one survivor that did may be in the burst. I have not built it.
 
 ## A move whose destination dies
 
