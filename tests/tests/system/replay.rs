@@ -66,15 +66,15 @@ fn survivors_give_back_the_outcomes_that_an_owner_and_both_holders_lost_with_the
 
 #[test]
 fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_to() {
-    const RANKS: usize = 16;
-    const GAMES: usize = 200;
+    const RANKS: usize = MACHINES;
+    const LAPS: usize = 250;
     let lane = Lane::take();
-    let mut pool = pool(&lane, MACHINES, hardware(&lane, 2));
-    let tickets = programs::compile("tests/programs/tickets.c", &pool.site.path("work"));
-    // With so little memory, survivors keep hardly any of the dealer's outcomes.
-    let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 1s --log-budget 64K {tickets} {GAMES}"));
+    let mut pool = pool(&lane, MACHINES, hardware(&lane, 1));
+    let program = programs::compile("tests/programs/stopwatches.c", &pool.site.path("work"));
+    // Every rank overflows its machine's share of this budget in a few laps, and its messages never fill it.
+    let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 2s --log-budget 2M {program} {LAPS}"));
     job.until_all_saved(RANKS);
-    job.until_printed(10);
+    job.until_printed(1);
     let (rank, victims) = copyset(&pool, &mut job);
     pool.power_off(&victims.each_ref().map(String::as_str));
     job.until_events("all three given up", |history| history.lost().count() == 3);
@@ -84,14 +84,15 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
     let mut stdout = String::new();
     for halted in [job.finish(), pool.holdfast("attach", "1").finish()] {
         let verdict = halted.stderr.lines().last().unwrap();
+        let names_it = ["rank", "ranks"].iter().any(|word| verdict.contains(&format!("of {word} {rank}")));
         assert_eq!(halted.code, Some(69), "{}", halted.stderr);
-        assert!(verdict.contains(&format!("of ranks {rank}")) && verdict.ends_with("--go-back 1`"), "{verdict}");
+        assert!(names_it && verdict.ends_with("--go-back 1`"), "{verdict}");
         assert_eq!(halted.history.restorations().count(), 0);
         assert!(!halted.history.kinds().any(|kind| matches!(kind, Kind::Finished { .. })));
         stdout += &halted.stdout;
     }
     let rest = pool.holdfast("attach", "--go-back 1").finish().succeeded();
     assert_eq!(rest.history.restorations().count(), RANKS);
-    let expected: String = (1..=GAMES).map(|game| format!("game {game}: 0 disputes\n")).collect();
+    let expected: String = (1..=LAPS).map(|lap| format!("lap {lap}: agreed\n")).collect();
     assert_eq!(stdout + &rest.stdout, expected);
 }

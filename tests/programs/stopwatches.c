@@ -1,0 +1,31 @@
+/* Every rank reads its clock far more often than survivors can keep up with, and all share what they have read.
+ * Their tallies agree only if no rank has seen a history that the others have not. */
+#include <mpi.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+enum { READINGS = 20000 };
+
+int main(int argc, char **argv)
+{
+    int rank, laps = atoi(argv[1]);
+    uint64_t tally = 0;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    for (int lap = 1; lap <= laps; lap++) {
+        uint64_t own = 0, all, highest;
+        for (int reading = 0; reading < READINGS; reading++)
+            own = own * 31 + (uint64_t)(MPI_Wtime() * 1e9);
+        MPI_Allreduce(&own, &all, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
+        tally = tally * 31 + all;
+        MPI_Allreduce(&tally, &highest, 1, MPI_UINT64_T, MPI_BOR, MPI_COMM_WORLD);
+        if (rank == 0) {
+            printf("lap %d: %s\n", lap, highest == tally ? "agreed" : "disputed");
+            fflush(stdout);
+        }
+        usleep(20000);
+    }
+    MPI_Finalize();
+}
