@@ -1,7 +1,6 @@
 //! What the fuzz targets call. Each function panics if the decoders crash on its input or break a property.
 
 use std::io::{ErrorKind, Read, Write};
-use std::mem::MaybeUninit;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
@@ -9,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use mio::{Events, Poll};
 
-use crate::channel::{Channel, Recipient};
+use crate::channel::Channel;
 use crate::handshake::{self, Author, GREETING_LEN, Greetings, Key, Kind, Note, Position};
 use crate::links::wire::{Flow, Reader, Streams, Writer};
 use crate::records::{OVERHEAD, needed};
@@ -166,21 +165,6 @@ pub fn records(input: &[u8]) {
         }
     }
     assert!(opened == sent[..expected], "{} bytes were delivered, and {expected} were intact", opened.len());
-}
-
-impl Recipient for Vec<u8> {
-    fn room(&mut self) -> &mut [MaybeUninit<u8>] {
-        self.spare_capacity_mut()
-    }
-
-    unsafe fn fill(&mut self, count: usize) {
-        // SAFETY: the caller's promise.
-        unsafe { self.set_len(self.len() + count) }
-    }
-
-    fn take(&mut self, plaintext: &[u8]) -> std::io::Result<()> {
-        self.write_all(plaintext)
-    }
 }
 
 /// Both ends of a connection whose TLS handshake is over. Neither blocks.

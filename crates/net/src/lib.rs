@@ -18,6 +18,8 @@ mod handshake;
 mod links;
 mod records;
 mod scribe;
+#[cfg(any(test, feature = "tap"))]
+pub mod tap;
 mod tcp_info;
 mod tls;
 mod worker;

@@ -106,8 +106,12 @@ impl Scenario {
         if machines > 2 && rng.u32(..32) == 0 {
             scenario.faults.push((When::At(during(rng)), Fault::ForgottenDecrees(rng.u64(500..6_000))));
         }
+        let at = scenario.jobs[0].at;
         if !scenario.faults.iter().any(|(_, fault)| is_fork(fault)) && rng.u32(..12) == 0 {
             scenario.strike_store(rng);
+        }
+        if rng.u32(..32) == 0 {
+            scenario.faults.push((When::At(at + rng.u64(..span)), Fault::Meddle(target(rng), rng.u64(500..4_000))));
         }
         scenario
     }

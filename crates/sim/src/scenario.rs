@@ -133,6 +133,8 @@ pub enum Fault {
     Lossy(Target, Millis),
     /// A machine of another pool, or of none, sends sound and garbled packets to everybody.
     Stranger(Millis),
+    /// Somebody without the secret dials the machine, and changes, drops and repeats what it sends.
+    Meddle(Target, Millis),
     /// Most seats are cut off and go on by themselves. The coordinators are rebuilt, and this much later the cut heals.
     Fork(Millis),
     /// One seat has decrees that the others have gone on without, as from old disks, and is heard only this much later.

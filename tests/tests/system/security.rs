@@ -7,7 +7,7 @@ use holdfast_testbed::cores::Lane;
 use holdfast_testbed::programs;
 use holdfast_testbed::site::Site;
 
-use crate::trial::{MACHINES, RANKS, Trial};
+use crate::trial::{MACHINES, OFTEN, RANKS, Trial};
 
 #[test]
 fn without_a_secret_an_agent_listens_on_loopback_alone() {
@@ -18,6 +18,14 @@ fn without_a_secret_an_agent_listens_on_loopback_alone() {
         let refusal = site.start("agent", &mut agent).finish();
         assert!(refusal.code == Some(1) && refusal.stderr.contains("secret"), "{}", refusal.stderr);
     }
+}
+
+#[test]
+fn a_job_whose_checkpoints_travel_unencrypted_survives_a_loss() {
+    let mut trial = Trial::started_on(MACHINES, OFTEN, |it| it.agent_options += " --plain-bulk").once_saved();
+    let victim = trial.machine_of(0);
+    trial.destroy_and_recover(&[&victim]);
+    trial.finish();
 }
 
 #[test]

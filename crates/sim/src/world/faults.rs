@@ -110,6 +110,7 @@ impl World<'_> {
             }
             Fault::Slow(_, extra, lasting) => self.sites[site].slow = (extra, self.now + lasting),
             Fault::Lossy(_, lasting) => self.sites[site].lossy_until = self.now + lasting,
+            Fault::Meddle(_, lasting) => self.admit_meddler(site, lasting),
             Fault::Stranger(lasting) => self.admit_stranger(lasting),
             Fault::Fork(lasting) => self.fork(lasting),
             Fault::ForgottenDecrees(lasting) => self.forget_decrees(lasting),
@@ -250,6 +251,7 @@ fn targets(fault: &Fault) -> Vec<Target> {
         Fault::Fade(target, _) | Fault::StallDisk(target, _) | Fault::Lossy(target, _) => vec![*target],
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
+        Fault::Meddle(target, _) => vec![*target],
         Fault::Isolate { targets, .. } => targets.clone(),
         Fault::CutLink { ends, .. } => vec![ends.0, ends.1],
         _ => Vec::new(),

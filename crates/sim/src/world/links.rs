@@ -92,17 +92,22 @@ impl World<'_> {
         }
         let (packet, echo) = crate::planted::on_send(self.scenario.bug, from, packet);
         echo.into_iter().for_each(|echo| self.enqueue(to, from, true, 0, echo));
-        let is_lost = self.break_connection(site, self.directory[&to]) && self.scenario.bug == Some(Bug::NoResend);
+        let is_garbled = packet.as_ref().is_some_and(|packet| self.meddle(from, to, packet));
+        let is_lost =
+            self.break_connection(site, self.directory[&to], is_garbled) && self.scenario.bug == Some(Bug::NoResend);
         if let Some(packet) = packet.filter(|_| !is_lost) {
             let delay = self.link_delay(site, self.directory[&to]);
             self.enqueue(from, to, can_dial, delay, packet);
         }
     }
 
-    /// Perhaps breaks a lossy connection under a packet. Nothing passes either way until it has been dialled again.
-    fn break_connection(&mut self, from: SiteId, to: SiteId) -> bool {
+    /// Perhaps breaks a connection under a packet. Nothing passes either way until it has been dialled again.
+    fn break_connection(&mut self, from: SiteId, to: SiteId, is_garbled: bool) -> bool {
         let is_lossy = [from, to].iter().any(|site| self.sites[*site].lossy_until > self.now);
-        let breaks = is_lossy && from != to && self.passes(from, to) && self.rng.u32(..BREAKS_ONE_IN) == 0;
+        let breaks = from != to
+            && (is_lossy || is_garbled)
+            && self.passes(from, to)
+            && (is_garbled || self.rng.u32(..BREAKS_ONE_IN) == 0);
         if breaks {
             // A reset is noticed at once, silence only after a second; and dials may be lost too.
             let lasting = 20 + self.up_to(500) + if self.rng.u32(..4) == 0 { 1_000 } else { 0 };

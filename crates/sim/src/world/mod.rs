@@ -8,6 +8,7 @@ mod fork;
 mod launcher;
 mod ledger;
 mod links;
+mod meddlers;
 mod operator;
 mod ranks;
 mod seats;
@@ -169,6 +170,7 @@ pub(crate) struct World<'a> {
     links: Links,
     ledger: Ledger,
     fork: Option<fork::Fork>,
+    meddler: Option<meddlers::Meddler>,
     stranger: Option<strangers::Stranger>,
     /// What each launcher leaves for one that attaches.
     legacies: BTreeMap<SiteId, launcher::Legacy>,
@@ -197,6 +199,7 @@ impl<'a> World<'a> {
             links: Links::default(),
             ledger: Ledger::default(),
             fork: None,
+            meddler: None,
             stranger: None,
             legacies: BTreeMap::new(),
             archives: BTreeMap::new(),

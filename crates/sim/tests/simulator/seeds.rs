@@ -42,6 +42,18 @@ const STORES: [&str; 9] = [
     "a machine stands in for seats that are all lost",
 ];
 
+/// What somebody without the secret must have tried.
+const MEDDLING: [&str; 8] = [
+    "a caller without a secret is refused",
+    "a caller with a wrong secret is refused",
+    "a replayed hello is refused",
+    "a hijacked connection is refused",
+    "a changed record is refused",
+    "a replayed record is refused",
+    "a record after a dropped one is refused",
+    "another connection's record is refused",
+];
+
 /// The names in every call of `mark` under `path`.
 fn marks_in(path: &Path, marks: &mut BTreeSet<String>) {
     if path.is_dir() {
@@ -60,7 +72,7 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
         campaign.failures
     );
     assert!(campaign.marks["a job completes after a restart from its archive"] > 200);
-    for mark in INTRUSIONS.into_iter().chain(STORES) {
+    for mark in INTRUSIONS.into_iter().chain(STORES).chain(MEDDLING) {
         assert!(campaign.marks.contains_key(mark), "no seed reached {mark:?}");
     }
     let mut marks = BTreeSet::new();
