@@ -250,21 +250,44 @@ short of memory. `--blackout` draws only power cuts to a whole copyset, with oth
 
 ## Which faults are in the mix
 
-| Fault | In the mix? | What is left out, and why | Tested with real processes by |
-| --- | --- | --- | --- |
-| Joins, moves, drains, two jobs, too few machines, no majority, lost seats, a lost launcher | Yes | | |
-| Power cuts; old, empty, corrupt, full and stalled disks; lost copysets; archives | Yes | | |
-| Two-way, one-way and partial cuts, flapping, delay, slow machines, clock jumps | Yes | | |
-| Loss that breaks connections | In part: `Lossy` stalls both ways until a redial | Resending is the links', on sockets, so it is assumed | `frames_survive_connections_that_are_cut_at_any_byte`, `a_link_loses_one_packet_in_fifty` |
-| Old coordinators that go on after a rebuilding, and their followers | Yes: `Fork` runs their agents on a second ledger until they start over | Their ranks stand still, no launcher follows them, and the agent's patrol is imitated | `an_old_majority_that_wakes_after_a_rebuilding_is_fenced_and_joins_as_newcomers` |
-| A cold start from old disks: the pause | **No** | One comparison, between two calls to etcd. A copy of it would only agree with itself | `coordinators_that_come_back_with_old_disks_stand_still_until_rebuilt` |
-| The same, when the seat that knew better is heard too late | Yes: `ForgottenDecrees` | Only its survey crosses, and none of its packets | `a_machine_that_knew_better_but_is_heard_too_late_never_mixes_the_two_ledgers` |
-| An emptied pool | In part: no agent may append a founding, even if asked to | No run empties every disk. What follows is decided by the agent's `init` and by etcd's folders | `an_emptied_pool_never_quietly_becomes_a_second_pool` |
-| Sound and garbled packets from another pool or a non-member | Yes: `Stranger` | Whoever has the secret and names this pool may propose decrees, by design | `garbage_to_every_port_changes_nothing` |
-| No secret, TLS, the modes of files | No | Below the protocol | `a_stranger_can_neither_command_nor_join_a_pool_and_other_users_cannot_read_its_disks` |
-| A site's own etcd | No | The same log to the protocol | `on_a_sites_etcd_the_pool_outlives_all_its_seats_and_a_job_survives_a_loss` |
+Every case that the pool must survive, with the simulator's fault and the tests of real processes. Those run the solver and compare its
+output with stock MPICH's, except where marked †.
 
-The four named faults are drawn last. Each has a planted bug, and the protocol itself was also broken by hand:
+| Case | In the simulator | With real processes |
+| --- | --- | --- |
+| Machines join and take ranks; live ranks move | `Join` | `machines_that_join_take_ranks_from_crowded_ones` |
+| Drain and SIGTERM; 256 MB within 10 s | `Drain`. Sizes and signals are not simulated | `a_drained_machine_can_vanish_without_a_replay`, `sigterm_drains_a_machine_and_ends_its_agent`, `all_five_seats_drain_at_once_…`, `a_machine_with_256_mb_of_state_…` |
+| Spares | `Destroy`, with more slots than ranks | `a_spare_takes_over_from_a_destroyed_machine` |
+| Shrinking and growing back | `Drain`, `Destroy`, `Join`. Speed is not simulated | `a_job_shrinks_to_half_its_machines_and_grows_back` |
+| Memory and neighbours | `cramped`; no checker looks at neighbours | `neighbours_stay_together_and_a_machine_without_memory_is_given_no_ranks` |
+| Two jobs | One seed in six | `jobs_share_a_pool_through_a_loss_and_one_anothers_end` |
+| Too few machines | `min_machines`, with any loss | `below_its_minimum_of_machines_a_job_waits_for_a_newcomer` |
+| No majority | `PauseSeats`, `Isolate` | `with_most_coordinators_cut_off_nothing_is_remapped`, `ranks_stand_still_while_most_of_etcd_hangs` |
+| Most seats gone, and rebuilt | `DestroySeats` | `with_most_seats_gone_for_good_one_command_lets_the_job_go_on` |
+| Old coordinators that go on | `Fork`. Their ranks stand still, no launcher follows them, and their patrol is imitated | `an_old_majority_that_wakes_after_a_rebuilding_…` |
+| Lost seats are refilled | `Destroy`, `Join` | `a_job_outlives_every_founding_machine`, `the_etcd_leader_is_destroyed_and_its_seat_refilled` |
+| A seat returns with an old or empty disk | `Restart`. That it has no vote is assumed of etcd's seats | `seats_return_with_an_old_and_an_empty_disk_and_then_carry_the_majority` |
+| A cold start from old disks | `ColdStart` | `a_job_waits_out_a_cold_start_from_old_seats_that_never_knew_the_witness` |
+| The witness comes late | `ForgottenDecrees`. Only its survey crosses | `a_machine_that_knew_better_but_is_heard_too_late_…` † (jobs before and after) |
+| An emptied pool | `EmptyPool`, of all disks or the seats' | `emptied_seats_are_found_by_a_survivor_…`; `an_emptied_pool_never_quietly_becomes_a_second_pool` † (no job can outlive it) |
+| A lost launcher | `ReplaceLauncher` | `attach_goes_on_where_each_killed_launcher_stopped` |
+| A site's own etcd | `Store::Site`, with `StoreOutage`, `DestroySeats` and all the rest | `a_job_waits_out_an_outage_of_a_sites_etcd_and_then_the_loss_of_every_seat` |
+| Copysets across zones; repair | `zones`, `Destroy`; no checker looks at zones | `copies_lie_in_other_zones_…`, `lost_copies_are_made_again_…` |
+| Corrupt, truncated and stale copies | `Corrupt`, `Restart` with an old disk | `a_corrupt_copy_is_passed_over`, `a_truncated_copy_…`, `a_stale_copy_…` |
+| A full disk | `FillDisk`, `StallDisk` | `a_holder_with_a_full_disk_is_relieved` |
+| A power cut to the pool | `PowerCut` | `after_a_power_cut_to_the_whole_pool_the_job_goes_on` |
+| An owner and both holders | `Burst`, `--blackout` | `losing_an_owner_and_both_holders_stops_the_job_and_names_the_ranks` |
+| Archives | `archived`, with `Cancel` or a wiped copyset | `system/archive.rs` |
+| Two-way, one-way and partial cuts; flapping | `Isolate`, `CutLink`, `Fade`, `Flap` | `system/networks.rs` |
+| Loss | `Lossy` stalls both ways until a redial. Resending is the links', on sockets, so it is assumed | `a_link_loses_one_packet_in_fifty` |
+| Delay, a slow machine, clock jumps | `Slow`, `Pause`, `ClockJump` | `system/clocks.rs`, `a_short_cut_heals_and_loses_no_message`; steady delay only in the links' own tests † |
+| A peer without the secret, or with a wrong one | `Meddle`, in part: the real signatures and TLS, but not the port's own order of steps, which is tied to a poller | `a_stranger_can_neither_command_nor_join_a_pool_…`; `etcds_ports_do_nothing_without_the_secret` † |
+| Tampered and replayed bytes | `Meddle`, through the real records | Only in the links' own tests †: `a_bit_that_flips_on_the_wire_is_noticed`, `no_record_is_delivered_after_one_that_was_changed_…` |
+| Garbage; sizes from the network | `Stranger`. Whoever has the secret and names this pool may propose decrees, by design | `garbage_to_every_port_changes_nothing` |
+| Unencrypted bulk data | **No**: parcels do not travel as bytes | `a_job_whose_checkpoints_travel_unencrypted_survives_a_loss` |
+| Loopback alone without a secret; the modes of files; paths | **No**: there are no sockets or files, so a model would only agree with itself | `without_a_secret_an_agent_listens_on_loopback_alone` †, `…_other_users_cannot_read_its_disks` |
+
+`Lossy`, `Stranger`, `Fork` and `ForgottenDecrees` each have a planted bug, and the protocol itself was also broken by hand:
 
 | Rule removed | Seeds of 600 that failed |
 | --- | --- |
@@ -273,10 +296,51 @@ The four named faults are drawn last. Each has a planted bug, and the protocol i
 | A transfer of decrees repeats the asker's last three | 8 |
 | A later era supersedes an earlier one | 12 |
 
+### Cold starts, emptied pools and a site's etcd
+
+These were left out while the agent, the commands and etcd's client decided them. The decisions are now `protocol/src/seating.rs`
+and `survey.rs`. In one seed of twelve, and in all with `--stores`, agents keep the ledger on their disks and are driven through
+that code, and so is the operator. The log itself is still a model, in which all seats that restart together read before any writes.
+
+Such a run ends early if no copy of the ledger is left, or if decrees are lost undetectably (`docs/coordinators.md`). That is
+granted only if no restarting seat has heard of more, and no machine whose disk had more has been on for 2 s without a cut or
+pause; or if a rebuilding began from the most that any machine had. Of 15,000 such seeds 2,559 ended on an undetectable
+loss. **What the pool does after one is not checked**, except by `ForgottenDecrees`.
+
+They found these, none with wrong bytes:
+
+1. Emptied machines that were started with only each other's addresses never found the pool again. Likewise, as reading had suggested, old seats never heard of
+   a witness that had joined after their disks were written. A machine that knows more now has the other ask it.
+2. A search at random missed a witness that had been on for 2.7 s. A machine now asks the members all at once before it resumes.
+3. At a site's etcd, seats that all refused connections were never given up: each refusal restarted the count of their silence.
+4. Stand-ins vouched for a majority while dead seats were still members, so a job ran below its minimum.
+5. So did one that had not joined yet.
+6. With only a draining stand-in left there were no seats, and nobody could join.
+7. A stand-in that lost its own seat never stood in again.
+
+Of these, 2, 3, 5 and 7 were seen to cure their seeds but have no script; those written for 3 and 5 passed without the fix.
+
+| Rule removed | Seeds of 2,000 that failed |
+| --- | --- |
+| A log that is shorter than what is known is refused | 129, with `--stores` |
+| An agent asks around before it restarts a seat | 384 |
+| A witness makes itself known | 15 |
+| An agent that knows a pool founds no other | 340 |
+| An agent that knows none opens no ledger | 85 |
+| Any machine stands in at a site's etcd | 316 |
+| `rebuild` chooses who knows most; `init` asks every agent | 0, since gossip has levelled them by then. A unit test fails |
+| A hello's signature is checked | 27, of the ordinary mix |
+| It covers the port's nonce | 11 |
+| The keys of TLS come from the secret | 15 |
+| Records are numbered | 32 |
+| A record's tag is checked | 39 |
+
+The second and sixth at first failed none: the excuse covered a seat that had not waited, and the operator rebuilt what needed no rebuilding.
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
-  vote. Rebuilt coordinators continue the whole ledger, and two rebuildings never compete.
+  vote. Runs go on only where rebuilt coordinators continue the whole ledger, and two rebuildings never compete.
 - No seed has produced an archive's draft that does not fit together, so only the archive's own tests refuse one.
 - The toy ranks have no synchronous sends, stderr or aborts.
 - A newcomer folds the whole ledger, and nothing compacts it. At about 20 decrees a loss, joining gets slower for as long

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use crate::event::History;
 use crate::host::Running;
-use crate::process::Process;
+use crate::process::{Process, Signal};
 use crate::wait::{self, PATIENCE};
 
 /// A command that was started. Dropping it kills it.
@@ -85,6 +85,12 @@ impl Job {
     /// The command's own process.
     pub fn process(&self) -> Process {
         self.running.process().expect("the command still runs")
+    }
+
+    /// Lets the command go on after it has been stopped by a signal.
+    pub fn thaw(&self) {
+        self.process().signal(Signal::CONT);
+        self.running.wake();
     }
 
     /// Whether the command has ended.

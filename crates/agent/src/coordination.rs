@@ -234,8 +234,8 @@ impl Coordination {
         if !matches!(self.opener.store, Store::Embedded(_)) {
             self.history.store(machine, now);
         }
-        if let Some(lost) = duties.visit.and_then(|id| machine.pool().members.spec(id)) {
-            self.scout.ask(lost.address.clone(), machine.pool().view);
+        for other in duties.visit.iter().filter_map(|id| machine.pool().members.spec(*id)) {
+            self.scout.ask(other.address.clone(), machine.pool().view);
         }
         if duties.search {
             self.scout.search(machine.pool(), machine.pool().view);

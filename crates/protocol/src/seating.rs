@@ -17,6 +17,9 @@ use crate::survey::Survey;
 /// A machine restarts the seat on its disk after finding no living pool for this long. By then a living pool that it
 /// cannot reach has struck that seat off.
 const COLD_START_AFTER: Millis = 3_000;
+/// A search at random may miss the one witness that is on. So shortly before that it asks so many members at once.
+const SWEEP_AFTER: Millis = 2_200;
+const SWEEP_MAX: usize = 32;
 /// How often a seat asks another machine whether the coordinators have been replaced.
 const PATROL_EVERY: Millis = 2_000;
 /// The machines that replaced coordinators gave up last are those that went on without them.
@@ -52,8 +55,8 @@ pub struct Duties {
     pub known: View,
     /// Survey some other agent.
     pub search: bool,
-    /// Survey the address that this lost machine had.
-    pub visit: Option<MachineId>,
+    /// Survey the addresses that these machines have or had.
+    pub visit: Vec<MachineId>,
     /// Restart the seat on the disk, or stand in for the seats at a site's store.
     pub resume: bool,
     /// The pool lives without that seat or stand-in.
@@ -83,13 +86,27 @@ pub struct Seating {
     /// After starting over, this machine follows nothing older than the era that made it do so.
     floor: Era,
     next_patrol: Millis,
+    /// The `pool_seen_at` of the last sweep.
+    swept_after: Option<Millis>,
+    was_in_roster: bool,
 }
 
 impl Seating {
     /// For a `machine` that has been given what its disk has of the ledger.
     pub fn new(store: Store, machine: &Machine, has_old_seat: bool, now: Millis) -> Seating {
         let (era, floor) = (machine.lineage().era(), Era::default());
-        Seating { store, era, serving: false, has_old_seat, resumed: None, pool_seen_at: now, floor, next_patrol: now }
+        Seating {
+            store,
+            era,
+            serving: false,
+            has_old_seat,
+            resumed: None,
+            pool_seen_at: now,
+            floor,
+            next_patrol: now,
+            swept_after: None,
+            was_in_roster: false,
+        }
     }
 
     /// The era whose ledger is to be open.
@@ -209,18 +226,29 @@ impl Seating {
     pub fn tend(&mut self, machine: &Machine, now: Millis, random: impl FnOnce() -> u64) -> Duties {
         let (pool, me, is_adrift) = (machine.pool(), machine.spec().id, machine.is_adrift(now));
         let mut duties = Duties { known: pool.view, ..Duties::default() };
+        let is_in_roster = pool.members.seats.contains(&me);
+        if std::mem::replace(&mut self.was_in_roster, is_in_roster) && !is_in_roster && self.store == Store::Site {
+            // Its connection has gone with its seat, and it may have to stand in again.
+            (duties.forget_old_seat, self.resumed) = (self.resumed.is_some(), None);
+        }
         if self.serving {
             self.pool_seen_at = now;
             if now >= self.next_patrol && self.era.number > 0 {
                 self.next_patrol = now + PATROL_EVERY;
-                duties.visit = patrol(machine, random());
-                duties.search = duties.visit.is_none();
+                duties.visit.extend(patrol(machine, random()));
+                duties.search = duties.visit.is_empty();
             }
         } else if is_adrift {
             duties.search = true;
             // A site's store needs no disk of ours, so any machine can stand in for the seats.
             let can_serve = self.has_old_seat || self.store == Store::Site && self.era.number > 0;
-            if can_serve && self.resumed.is_none() && now >= self.pool_seen_at + COLD_START_AFTER {
+            let may_resume = can_serve && self.resumed.is_none() && !duties.forget_old_seat;
+            if may_resume && now >= self.pool_seen_at + SWEEP_AFTER && self.swept_after != Some(self.pool_seen_at) {
+                self.swept_after = Some(self.pool_seen_at);
+                let ring = pool.members.live.range(me..).chain(pool.members.live.range(..me));
+                duties.visit.extend(ring.map(|(id, _)| *id).filter(|id| *id != me).take(SWEEP_MAX));
+            }
+            if may_resume && now >= self.pool_seen_at + COLD_START_AFTER {
                 mark("the ledger is resumed");
                 (self.resumed, duties.resume) = (Some(pool.view), true);
             }

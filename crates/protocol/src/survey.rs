@@ -56,3 +56,23 @@ pub fn choose_rebuilder(answers: &[Answer]) -> Result<Option<&Answer>, &Answer> 
     let best = answers.iter().max_by_key(|(address, survey)| (survey.standing(), address));
     answers.iter().find(|(_, survey)| survey.in_touch).map_or(Ok(best), Err)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MachineId;
+
+    fn answer(address: &str, known: usize) -> Answer {
+        let (decrees, mut lineage) = (vec![Decree::Lost(MachineId(1)); known], Lineage::default());
+        decrees.iter().for_each(|decree| lineage.push(decree));
+        let (name, in_touch, serving) = (address.into(), false, false);
+        (address.into(), Survey { name, lineage, from: 0, decrees, pool: None, in_touch, serving, complaint: None })
+    }
+
+    #[test]
+    fn one_machine_that_remembers_a_pool_stops_a_founding_and_the_one_that_knows_most_rebuilds() {
+        let answers = [answer("a", 0), answer("b", 9), answer("c", 4)];
+        assert_eq!(choose_founder(&answers).unwrap_err().0, "b");
+        assert_eq!(choose_rebuilder(&answers).unwrap().unwrap().0, "b");
+    }
+}

@@ -60,8 +60,8 @@ impl Scout {
             (given, 0) => &self.given[(self.turn - 1) % given],
             (given, _) => &self.given[self.turn / 2 % given],
         };
-        self.ask(address.clone(), from);
-        self.next += PAUSE_A_MACHINE * known.len() as u32;
+        self.send(address.clone(), from, self.out.clone());
+        self.next = Instant::now() + PAUSE + PAUSE_A_MACHINE * known.len() as u32;
     }
 
     /// Has the agent at `address` survey the one at `own`.
@@ -70,10 +70,13 @@ impl Scout {
         std::thread::spawn(move || request(&address, &secret, &consult, TIMEOUT));
     }
 
-    /// Asks one address now.
-    pub fn ask(&mut self, address: String, from: View) {
-        let (secret, on_answer, out) = (self.secret.clone(), self.on_answer.clone(), self.out.clone());
-        self.next = Instant::now() + PAUSE;
+    /// Asks one address now, which holds up no search.
+    pub fn ask(&self, address: String, from: View) {
+        self.send(address, from, Arc::default());
+    }
+
+    fn send(&self, address: String, from: View, out: Arc<AtomicUsize>) {
+        let (secret, on_answer) = (self.secret.clone(), self.on_answer.clone());
         out.fetch_add(1, Relaxed);
         std::thread::spawn(move || {
             on_answer(&address, survey(&address, &secret, from, TIMEOUT));

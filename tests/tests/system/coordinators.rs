@@ -388,7 +388,7 @@ fn a_job_waits_out_an_outage_of_a_sites_etcd_and_then_the_loss_of_every_seat() {
 
     etcd.process().signal(Signal::STOP);
     until_paused(&mut trial);
-    etcd.process().signal(Signal::CONT);
+    etcd.thaw();
     trial.job.until_events("it resumed", |history| history.pause().is_none());
     assert_eq!(trial.job.history().restorations().count(), 0);
 

@@ -202,6 +202,17 @@ mod tests {
     use crate::pool::{Decree, MachineSpec, Pool};
 
     #[test]
+    fn a_draining_machine_that_never_had_a_vote_takes_the_last_seat() {
+        let (mut pool, [seat, stand_in]) = (Pool::default(), [1, 2].map(MachineId));
+        for id in [seat, stand_in] {
+            let spec = MachineSpec { id, disk: DiskId(id.0), address: id.to_string(), ..Default::default() };
+            pool.apply(&Decree::Join(spec.into()));
+        }
+        [Decree::Seated(seat), Decree::Drain(stand_in), Decree::Lost(seat)].iter().for_each(|it| _ = pool.apply(it));
+        assert_eq!(pool.members.seats, [stand_in]);
+    }
+
+    #[test]
     fn no_zone_keeps_a_majority_of_the_seats_for_having_joined_first() {
         let mut pool = Pool::default();
         for number in 0..9 {

@@ -87,6 +87,9 @@ impl World<'_> {
             && self.running_machines().iter().all(|site| is_settled(self.sites[*site].paused_until));
         // A seat whose clock has jumped does not wait to hear anybody.
         let has_waited = seats.iter().any(|seat| is_settled(self.sites[*seat].boots_at));
+        if !has_waited && !seats.iter().any(|seat| self.sites[*seat].clock_has_jumped) {
+            return self.violate(Promise::Returned, "the coordinators go on before any witness could be heard".into());
+        }
         let has_known = |site: SiteId| {
             let place = &self.sites[site];
             is_settled(place.boots_at) && place.office.as_ref().is_some_and(|office| office.booted_with > length)

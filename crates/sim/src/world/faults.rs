@@ -115,19 +115,13 @@ impl World<'_> {
             Fault::Fork(lasting) => self.fork(lasting),
             Fault::ForgottenDecrees(lasting) => self.forget_decrees(lasting),
             Fault::ColdStart { old_seats, old_others, lasting } => self.cold_start(old_seats, old_others, lasting),
-            Fault::EmptyPool { only_seats, lasting } => {
-                self.mark(site, if only_seats { "every seat's disk is emptied" } else { "every disk is emptied" });
-                for site in if only_seats { self.running_seats() } else { self.running_machines() } {
-                    self.restart(site, DiskFate::Empty, lasting);
-                }
-            }
-            Fault::DestroySeats => {
-                self.running_seats()
-                    .into_iter()
-                    .for_each(|seat| self.inflict(Fault::Destroy(Target::Marked), vec![seat]));
-            }
+            Fault::EmptyPool { only_seats, lasting } => self.empty_pool(only_seats, lasting),
+            Fault::DestroySeats => self.destroy_seats(),
             Fault::StoreOutage(lasting) => self.interrupt_store(lasting),
-            Fault::ClockJump(_, by) => self.sites[site].clock_offset = self.sites[site].clock_offset.wrapping_add(by),
+            Fault::ClockJump(_, by) => {
+                let place = &mut self.sites[site];
+                (place.clock_offset, place.clock_has_jumped) = (place.clock_offset.wrapping_add(by), true);
+            }
             Fault::FillDisk(_, lasting) => self.sites[site].full_until = self.now + lasting,
             Fault::StallDisk(_, lasting) => self.sites[site].stalled_until = self.now + lasting,
             Fault::Corrupt(_) => {
@@ -157,6 +151,17 @@ impl World<'_> {
         for decree in others.map(switch).collect::<Vec<_>>() {
             self.append(self.machines().start, decree);
         }
+    }
+
+    fn empty_pool(&mut self, only_seats: bool, lasting: Millis) {
+        self.mark(0, if only_seats { "every seat's disk is emptied" } else { "every disk is emptied" });
+        for site in if only_seats { self.running_seats() } else { self.running_machines() } {
+            self.restart(site, DiskFate::Empty, lasting);
+        }
+    }
+
+    fn destroy_seats(&mut self) {
+        self.running_seats().into_iter().for_each(|seat| self.inflict(Fault::Destroy(Target::Marked), vec![seat]));
     }
 
     fn pause(&mut self, site: SiteId, lasting: Millis) {

@@ -87,6 +87,7 @@ struct Site {
     office: Option<seats::Office>,
     /// When it was last switched on, or is next to be.
     boots_at: Millis,
+    clock_has_jumped: bool,
     full_until: Millis,
     stalled_until: Millis,
     paused_until: Millis,

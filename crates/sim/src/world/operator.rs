@@ -1,6 +1,7 @@
 //! `holdfast init` and `holdfast rebuild`, in scenarios that have a store.
 
 use holdfast_protocol::pool::Decree;
+use holdfast_protocol::seating::Store;
 use holdfast_protocol::survey::{Answer, choose_founder, choose_rebuilder};
 use holdfast_protocol::{Millis, View};
 
@@ -56,6 +57,11 @@ impl World<'_> {
             return;
         }
         self.init();
+        // At a site's store anybody who knows the era can stand in, and no operator is needed.
+        let is_sound = self.scenario.store == Some(Store::Site) && self.ledger.doubt != Doubt::Behind;
+        if is_sound && self.running_machines().into_iter().any(|site| self.knows_era(site)) {
+            return;
+        }
         let (answers, random) = (self.survey_all(), self.rng.u64(..));
         let Some(site) = choose_rebuilder(&answers).ok().flatten().map(site_of) else { return };
         let (office, machine, now) = self.office(site);

@@ -138,8 +138,8 @@ impl World<'_> {
             self.trace(site, || format!("  runs, uninvited, invited: {after:?}"));
             self.call_election();
         }
-        if let Some(lost) = duties.visit {
-            self.ask(site, self.directory[&lost]);
+        for other in duties.visit {
+            self.ask(site, self.directory[&other]);
         }
         if duties.search {
             self.scout(site);
