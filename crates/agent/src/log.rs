@@ -30,10 +30,8 @@ impl Log {
     }
 
     pub fn read(&mut self, arena: &Arena, range: Range<Offset>) -> Vec<u8> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
         self.ahead = self.seek(arena, range.start);
-        self.ahead.read(arena, &mut bytes);
-        bytes
+        self.ahead.read_to_vec(arena, (range.end - range.start) as usize)
     }
 
     pub fn seek(&mut self, arena: &Arena, offset: Offset) -> Cursor {

@@ -6,6 +6,7 @@
 //! any processor.
 
 use std::arch::x86_64::{__m128i, _MM_HINT_T1, _mm_loadu_si128, _mm_prefetch, _mm_sfence, _mm_stream_si128};
+use std::mem::MaybeUninit;
 
 /// A shorter stretch reaches its reader sooner through the caches.
 pub(crate) const LONG: usize = 8 << 10;
@@ -39,16 +40,16 @@ pub(crate) fn settle() {
 }
 
 /// Copies `bytes`, after which the reader is likely to go on at `next`.
-pub(crate) fn read_long(bytes: &[u8], next: *const u8, into: &mut [u8]) {
+pub(crate) fn read_long(bytes: &[u8], next: *const u8, into: &mut [MaybeUninit<u8>]) {
     let ((lines, end), (targets, last)) = (bytes.as_chunks::<LINE>(), into.as_chunks_mut::<LINE>());
     for (index, (line, target)) in lines.iter().zip(targets).enumerate() {
         let at = index * LINE + AHEAD;
         let ahead = at.checked_sub(bytes.len()).map_or(bytes.as_ptr().wrapping_add(at), |at| next.wrapping_add(at));
         // SAFETY: a prefetch is a hint, and cannot fault.
         unsafe { _mm_prefetch(ahead.cast(), _MM_HINT_T1) };
-        *target = *line;
+        target.write_copy_of_slice(line);
     }
-    last.copy_from_slice(end);
+    last.write_copy_of_slice(end);
 }
 
 #[cfg(test)]
@@ -59,12 +60,13 @@ mod tests {
     fn copies_at_any_alignment_write_their_own_bytes_and_no_others() {
         let bytes: Vec<u8> = (1..=250).cycle().take(LONG + 200).collect();
         for (at, length) in (0..LINE).flat_map(|at| [0, 5, 64, 127, LONG + at].map(|length| (at, length))) {
-            let (mut written, mut read) = (vec![0; bytes.len()], vec![0; length]);
+            let (mut written, mut read) = (vec![0; bytes.len()], vec![MaybeUninit::new(0); length]);
             // SAFETY: the stretch lies within the vector.
             unsafe { write_long(&bytes[..length], written.as_mut_ptr().add(at)) };
             settle();
             read_long(&written[at..at + length], std::ptr::null(), &mut read);
-            assert_eq!(read, bytes[..length]);
+            // SAFETY: it was made of zeros.
+            assert_eq!(unsafe { read.assume_init_ref() }, &bytes[..length]);
             assert_eq!(written.iter().filter(|byte| **byte != 0).count(), length);
         }
     }

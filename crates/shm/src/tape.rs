@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use holdfast_protocol::Offset;
 use serde::{Deserialize, Serialize};
+use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
@@ -167,7 +168,8 @@ impl Cursor {
     #[inline]
     pub fn read(&mut self, arena: &Arena, into: &mut [u8]) {
         if into.len() >= LONG {
-            return self.read_long(arena, into);
+            // SAFETY: the layouts are the same, and only initialised bytes are written.
+            return self.read_long(arena, unsafe { &mut *(std::ptr::from_mut(into) as *mut [MaybeUninit<u8>]) });
         }
         let mut filled = 0;
         self.visit(arena, into.len() as u64, |piece| {
@@ -176,13 +178,26 @@ impl Cursor {
         });
     }
 
-    fn read_long(&mut self, arena: &Arena, mut into: &mut [u8]) {
+    /// The next `length` bytes, which must be available. Nothing is zeroed first.
+    pub fn read_to_vec(&mut self, arena: &Arena, length: usize) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(length);
+        if length < LONG {
+            self.visit(arena, length as u64, |piece| bytes.extend_from_slice(piece));
+        } else {
+            self.read_long(arena, &mut bytes.spare_capacity_mut()[..length]);
+            // SAFETY: that has written every one of them.
+            unsafe { bytes.set_len(length) };
+        }
+        bytes
+    }
+
+    fn read_long(&mut self, arena: &Arena, mut into: &mut [MaybeUninit<u8>]) {
         while !into.is_empty() {
             let (piece, rest) = into.split_at_mut(into.len().min(BLOCK - self.within_block()));
             let mut start = *self;
             self.visit(arena, piece.len() as u64, |_| {});
             // Lines beyond what is read may be the writer's, and asking for them would slow it down.
-            let next = if rest.is_empty() { piece.as_ptr() } else { arena.block(self.block) };
+            let next = if rest.is_empty() { piece.as_ptr().cast::<u8>() } else { arena.block(self.block) };
             start.visit(arena, piece.len() as u64, |bytes| copying::read_long(bytes, next, piece));
             into = rest;
         }
@@ -355,8 +370,7 @@ mod tests {
             let bytes: Vec<u8> = (tail.offset..tail.offset + length).map(|offset| byte(tape, offset)).collect();
             tail.write(&arena, &bytes, Pressure::Spill);
             tail.publish(&arena);
-            let (mut reader, mut read) = (*head, vec![0; head.available(&arena) as usize]);
-            reader.read(&arena, &mut read);
+            let read = { *head }.read_to_vec(&arena, head.available(&arena) as usize);
             assert!((head.offset..).zip(&read).all(|(offset, got)| *got == byte(tape, offset)));
             head.trim(&arena, head.offset + read.len() as u64 / 4);
         }

@@ -4,9 +4,8 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use mio::net::TcpStream;
-
 use super::deafness::{DEAF_AFTER, Writes};
+use super::pacing;
 use super::sockets::{Owner, Socket, Sockets};
 use crate::handshake::{self, Author, GREETING_LEN, Greetings, Key, Kind, NOTE_LEN, Note, Position};
 use crate::tcp_info::TcpInfo;
@@ -46,7 +45,7 @@ pub(super) struct Dial {
 impl Dial {
     pub fn start(sockets: &mut Sockets, peer: u64, address: SocketAddr, now: Instant) -> io::Result<Self> {
         Ok(Self {
-            socket: sockets.adopt(TcpStream::connect(address)?, Owner::Link(peer))?,
+            socket: sockets.adopt(pacing::connect(address)?, Owner::Link(peer))?,
             deadline: now + GREETING_PATIENCE,
             started: now,
             stage: Stage::Connecting,

@@ -16,6 +16,7 @@ use super::address::Address;
 use super::deafness::Writes;
 use super::dial::{Dial, Step};
 use super::inbox::Inbox;
+use super::pacing;
 use super::sockets::{Owner, Socket, Sockets};
 use super::wire::{Flow, Reader, Streams, Writer};
 use crate::handshake::{Author, Greetings, Key, Kind, Note, Position};
@@ -24,9 +25,10 @@ use crate::tcp_info::TcpInfo;
 const STALL_AFTER: Duration = Duration::from_secs(1);
 /// If the peer's kernel has our bytes, the peer is probably only busy, and a handshake would make it busier.
 const BUSY_STALL_AFTER: Duration = Duration::from_secs(8);
-/// An acknowledgement waits this long for a frame to ride on, unless it covers `ACKNOWLEDGE_BYTES`.
+/// An acknowledgement waits this long for a frame to ride on, unless it covers `ACKNOWLEDGE_BYTES`. One that travels alone
+/// costs each end a system call.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(200);
-const ACKNOWLEDGE_BYTES: u64 = 64 << 10;
+const ACKNOWLEDGE_BYTES: u64 = 512 << 10;
 /// A node that cannot be dialled checks a quiet connection this often, since its peer cannot repair it.
 const PROBE_AFTER: Duration = Duration::from_secs(1);
 /// The pause after a failed dial doubles between these. Unanswered dials follow each other at the longer one.
@@ -372,6 +374,7 @@ impl Link {
             node.sockets.release(socket);
             return;
         }
+        pacing::restore_if_far(&socket.channel.stream, TcpInfo::of(&socket.channel.stream).round_trip());
         let mut writer = Writer::default();
         writer.acknowledged = self.streams.inbox.received();
         self.connection = Some(Connection {

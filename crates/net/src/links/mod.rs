@@ -7,6 +7,7 @@ mod guest;
 mod inbox;
 mod link;
 mod outbox;
+mod pacing;
 mod sockets;
 pub(crate) mod wire;
 
@@ -113,6 +114,7 @@ impl Links {
         let listener_token = Token(tokens.start);
         let listener = listener.map(|listener| {
             listener.set_nonblocking(true)?;
+            pacing::avoid(&listener);
             rustix::net::listen(&listener, LISTEN_BACKLOG)?;
             let mut listener = TcpListener::from_std(listener);
             registry.register(&mut listener, listener_token, Interest::READABLE).map(|()| listener)
@@ -190,7 +192,7 @@ impl Links {
 
     /// Bytes queued for `peer` that it has not acknowledged, counting 4 more for each frame.
     ///
-    /// The last 64 KiB may be acknowledged 250 ms late, so a flow-control window should be several times that size.
+    /// The last 512 KiB may be acknowledged 250 ms late, so a flow-control window should be at least twice that size.
     pub fn backlog(&self, peer: u64) -> usize {
         self.links.get(&peer).map_or(0, |link| link.streams.outbox.unacknowledged())
     }
@@ -316,7 +318,10 @@ impl Links {
             Visit::Pending => {}
             Visit::Over => drop(self.dismiss(id)),
             Visit::Request(request) => emit(LinkEvent::Request(RequestId(id), request)),
-            Visit::Bulk => emit(LinkEvent::Bulk(BulkStream::new(self.dismiss(id)))),
+            Visit::Bulk => {
+                pacing::restore(&guest.socket.channel.stream);
+                emit(LinkEvent::Bulk(BulkStream::new(self.dismiss(id))));
+            }
             Visit::Link(hello) if hello.to != self.node.id || hello.from == self.node.id => {
                 let refusal = self.node.key.seal(&guest.greetings, Author::Acceptor, Note::bare(Kind::Elsewhere));
                 // If this fails, the dialer learns the same from its next attempt.
