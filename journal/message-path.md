@@ -23,8 +23,8 @@ Commit bf3ba02 at full size on an EPYC, three runs each, in turn with the rival.
 | Between, 1 MiB | 1.3 | 919, 1,042, 1,119 us | 516, 625, 603 (307) us | **1.73** (3.40) |
 | `run -n 8` of an empty program | 0.5 s | 0.11, 0.12, 0.12 s | | met |
 
-So **`fine`'s gain on three ranks a machine, below, did not carry over to eight.** 64 KiB between machines was 1.34 on the Xeon before the
-latest changes, and has not been looked into.
+So **`fine`'s gain on three ranks a machine, below, did not carry over to eight.** The rows between machines are from before
+[links stopped being paced](#bbr-held-back-every-burst).
 
 ### The latest changes, on small machines
 
@@ -131,11 +131,60 @@ made a difference that two to four runs could show, and none was kept:
 - other ranks calling after 120 us, not 30; spinning for 40 ms, not 2; not yielding in the first 100 us;
 - one more look for packets before a doze; leaving a call standing while the agent polls on a spare core.
 
-Reno in place of the host's BBR shortened a cycle by 5 to 8% in two pairs of runs. That choice is the site's, and is left to it.
+Reno in place of the host's BBR shortened a cycle by 5 to 8% in two pairs of runs. That choice was left to the site, [at first](#bbr-held-back-every-burst).
 
 Earlier steps still hold: the agent polls for 200 us on a core that is idle (8 B between machines fell from 73 to 15 us on
 the EPYC), asks for a short time slice, and binds the ranks of an exactly full machine. None of this applies when ranks
 outnumber cores, as in the main job.
+
+## BBR held back every burst
+
+64 KiB between machines took 3.45 times Open MPI's time on the EPYC, after 1.34 on the Xeon. **It was not a regression.** On one Xeon,
+in turn, 6813b13 took 97, 88 and 123 us and 4fbfc26 took 60, 77 and 62. A sweep from 1 KiB to 1 MiB had no step in it.
+
+A rank publishes 64 KiB in two pieces, and the Xeon's agent sends the first before it sees the second. Made to send both at
+once, it took 62 to 67 us in one run and 154 to 293 in two others, which is the EPYC's range. `ss` showed why. These hosts default to
+BBR, which hardly paces until it leaves its start-up. From then on, what exceeds one segment of 64 KiB waits for a timer. Under Reno the same
+took 61 to 80 us. That this is what the EPYC saw is an inference, since it was not at hand. Open MPI suffers too: 1 MiB takes it 490 us under
+BBR and 170 under Reno.
+
+So **where BBR is the default, links to peers within a millisecond use Reno** (`net/src/links/pacing.rs`). Far peers and parcels keep BBR.
+Changing over after the handshake, when the round trip is known, failed: the kernel goes on pacing a socket that has had BBR, and
+timer interrupts rose to as many as 8,900 a second on six cores, where Reno from the start has 2,300. So connections start with Reno, and go back.
+
+Two small things came with it, worth 4 to 8% of 1 MiB together: an acknowledgement travels alone after 512 KiB, not 64, and a frame's memory is
+not zeroed before the log is copied there. Means in microseconds, in turn, on eight cores of a Xeon whose other cores were overloaded:
+
+| | Before | After |
+| --- | --- | --- |
+| Ping-pong, 64 KiB | 74, 77, 82, 87, 83 | 68, 66, 74, 72, 69 |
+| 256 KiB | 228, 240, 268, 277, 305 | 219, 198, 240, 212, 187 |
+| 1 MiB | 978, 965, 1,059, 972, 1,135 | 705, 674, 689, 683, 613 |
+| 2 x 3 ranks swap 64 KiB each | 293, 272, 288, 245 | 267, 286, 264, 258 |
+| 256 KiB each | 1,168, 1,033, 1,351, 1,085 | 948, 684, 888, 611 |
+| The same with one packet in fifty lost | 6,534, 2,463, 2,451 | 3,633, 4,863, 5,700 |
+| 8 B each, with that loss | 214, 209, 175 | 205, 208, 206 |
+| `heavy`, 2 x 3: a large exchange, from the last neighbour's send | 333, 318, 413 | 317, 276, 314 |
+| `fine`, 2 x 3: a small one | 48, 50, 45 | 44, 45, 48 |
+| `bench/run pingpong`, 8 B, and its ratio to Open MPI | 14.7, 9.1, 9.4 (2.22, 1.57, 1.74) | 11.5, 10.0, 9.7 (1.87, **1.54**, 1.28) |
+| 64 KiB | 99, 62, 62 (2.63, 1.69, 1.66) | 72, 72, 71 (1.65, 1.77, 1.55) |
+| 1 MiB | 929, 848, 726 (1.70, 1.66, 1.48) | 695, 761, 890 (1.17, 1.55, **1.41**) |
+
+So 1 MiB still misses its target, and the rival is still paced. Large bursts may be slower than before on a near path that loses packets. Whole runs
+of `heavy` and `fine` varied by more than any gain, and neither was repeated at full size or on real machines. The main job sends only
+3 MB/s a machine to others, so little is to be expected there. Inside a machine, 8 B took 0.97 of MPICH's time on this Xeon, and 0.8 in a quieter minute.
+
+Whole runs could not resolve the following, so both agents and the program changed between variants every 58 ms, by the processor's counter.
+None gained in every run, and none was kept:
+
+- writing inboxes through the caches (6% of 64 KiB at first, nothing in two of three repeats), or logs;
+- reading either with plain `memcpy`, or prefetching four times as far;
+- publishing an inbox every 16 KiB; publishing a log in pieces of 16 or 128 KiB; sealing 128 KiB at a time;
+- keeping the agent awake for 1 ms, not 200 us.
+
+Of a MiB, the sending agent spends about 110 us reading the log, 75 on the cipher and 150 in the kernel, one after the other.
+In `heavy` on 2 x 3, a large exchange takes stock MPICH 250 us and us 1,400: 180 to write a log whose pages are new, 300 from the last send
+to the end, and 900 waiting for a neighbour, probably the one whose core the agent has taken.
 
 ## When the cores are not ours
 
