@@ -48,6 +48,9 @@ pub struct JobOptions {
     /// If lost ranks cannot replay alone, take the survivors back to their saved checkpoints too, instead of halting
     #[arg(long)]
     go_back: bool,
+    /// Keep ranks off the spares, even while slow machines hold the job back
+    #[arg(long)]
+    idle_spares: bool,
     /// The most that libraries may use of a processor: sse2, sse4, avx, avx2 or avx512. Newcomers need as much
     #[arg(long, value_name = "LEVEL", default_value = "avx2")]
     cpu_features: Level,
@@ -93,6 +96,7 @@ impl JobOptions {
             checkpoint_every: self.checkpoint_every.map(|interval| interval.as_millis() as u64),
             wait_for_copies: self.wait_for_copies.as_millis() as u64,
             go_back: self.go_back,
+            idle_spares: self.idle_spares,
             seeded: false,
             program: holdfast_wire::encode(&program).into(),
         })

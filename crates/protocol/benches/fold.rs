@@ -66,8 +66,8 @@ fn main() {
             let hosts = timed.job().roster.iter().filter(|machine| !timed.job().posts.hosted_by(**machine).is_empty());
             timed.lose(*hosts.cycle().nth(loss as usize * 37).expect("the job has machines"));
             timed.join("arrival", machines + SPARES + loss, slots);
-            let (layout, idlest) = (timed.job().layout, timed.job().roster[..64].to_vec());
-            let commit = JobDecree::Commit { generation: loss, layout, image_bytes: 1 << 20, idlest };
+            let (layout, slacks) = (timed.job().layout, timed.job().roster.iter().map(|id| (*id, 30)).collect());
+            let commit = JobDecree::Commit { generation: loss, layout, image_bytes: 1 << 20, slacks };
             timed.apply("commit", Decree::Job(JOB, commit));
         }
         let medians = timed.times.into_iter().map(|(kind, mut times)| {

@@ -1,6 +1,7 @@
 //! What a generation costs the job, and how much time there is to spare between them, as one machine sees it.
 
 use crate::ids::Millis;
+use crate::slack::SlackMeter;
 
 /// A generation takes from the job about this many times our own processor time, even where that is idle time: it
 /// shares cores, caches and memory with the ranks, and disks and networks need the kernel (journal/goodput.md).
@@ -48,8 +49,7 @@ pub(crate) struct CostMeter {
     cost: Option<Millis>,
     /// How much the ranks would send, at their usual pace, while a generation is saved.
     pub sent_while_saving: Option<u64>,
-    /// The share of the time for which the cores are usually idle, in percent.
-    pub slack: Option<u8>,
+    pub slack: SlackMeter,
     /// The last generation held the job up although it gave way, as on a slow network. Then it is best got over with.
     pub wants_haste: bool,
 }
@@ -60,9 +60,8 @@ impl CostMeter {
     }
 
     fn note_usual(&mut self, since: &Reading, now: &Reading) {
-        let Some(pace) = now.pace_since(since) else { return };
-        let slack = 100 * now.idle.saturating_sub(since.idle) / (now.at - since.at);
-        (self.usual, self.slack) = (Some(pace), Some(slack.min(100) as u8));
+        self.slack.note(now.at - since.at, now.idle.saturating_sub(since.idle), since.ranks);
+        self.usual = now.pace_since(since).or(self.usual);
     }
 
     /// A recovery, repair or move is going on, and would be taken for a generation's cost.
@@ -126,7 +125,7 @@ mod tests {
 
     #[test]
     fn slack_is_measured_between_generations() {
-        assert_eq!(meter_with(300).slack, Some(30));
+        assert_eq!(meter_with(300).slack.with(16), Some(30));
     }
 
     #[test]

@@ -10,9 +10,7 @@ use crate::journal::{Journal, Piece};
 use crate::lineage::Lineage;
 use crate::manifest::{Manifest, Parcel};
 use crate::pool::Decree;
-
-/// Enough hosts for the guests of a few losses at once.
-const IDLEST: usize = 64;
+use crate::slack::Slacks;
 
 /// A frame, and how much of the ledger its sender had applied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -236,8 +234,8 @@ pub struct Tally {
     pub ranks_a_core: u32,
     /// The last generation held the job up although it gave way.
     pub wants_haste: bool,
-    /// While a generation is packed: the machines with the most idle time, the idlest first, and that in percent.
-    pub idlest: Vec<(u8, MachineId)>,
+    /// Only while a generation is packed.
+    pub slacks: Slacks,
 }
 
 impl Tally {
@@ -254,8 +252,6 @@ impl Tally {
         self.image_bytes = self.image_bytes.max(other.image_bytes);
         self.ranks_a_core = self.ranks_a_core.max(other.ranks_a_core);
         self.wants_haste |= other.wants_haste;
-        self.idlest.extend(&other.idlest);
-        self.idlest.sort_by(|a, b| b.cmp(a));
-        self.idlest.truncate(IDLEST);
+        self.slacks.merge(&other.slacks);
     }
 }

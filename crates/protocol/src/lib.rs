@@ -15,6 +15,7 @@ pub mod manifest;
 pub mod marks;
 pub mod pool;
 pub mod seating;
+pub mod slack;
 pub mod survey;
 
 mod annals;

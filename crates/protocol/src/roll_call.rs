@@ -194,7 +194,7 @@ impl RollCall {
                         generation: order.generation,
                         layout: job.layout,
                         image_bytes: tally.image_bytes,
-                        idlest: tally.idlest.iter().map(|(_, machine)| *machine).collect(),
+                        slacks: tally.slacks.clone(),
                     });
                 }
                 Some(Order { pack: order.pack || !tally.unpledged && !tally.insecure, ..order })

@@ -22,6 +22,9 @@ struct Arguments {
     /// Draws only runs in which the ledger's store goes back, is emptied or is out, among other faults.
     #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout"])]
     stores: bool,
+    /// Draws only longer runs in which slow machines lend ranks to spares.
+    #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores"])]
+    uneven: bool,
 }
 
 #[derive(Subcommand)]
@@ -62,11 +65,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, bug, chatty, blackout, stores } = Arguments::parse();
-    let draw = match (chatty, blackout) {
-        (true, _) => Scenario::chatty,
-        (_, true) => Scenario::blackout,
+    let Arguments { command, bug, chatty, blackout, stores, uneven } = Arguments::parse();
+    let draw = match () {
+        _ if chatty => Scenario::chatty,
+        _ if blackout => Scenario::blackout,
         _ if stores => Scenario::stores,
+        _ if uneven => Scenario::uneven,
         _ => Scenario::random,
     };
     let began = Instant::now();

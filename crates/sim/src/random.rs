@@ -142,6 +142,27 @@ fn is_fork(fault: &Fault) -> bool {
 }
 
 impl Scenario {
+    /// A job that runs long enough for its slow machines to lend ranks to spares, and the usual faults from then on.
+    pub fn uneven(seed: u64) -> Scenario {
+        let rng = &mut Rng::with_seed(seed ^ 0x0dd5_10e5);
+        let (used, slots) = (rng.usize(3..6), pick(rng, &[2, 3, 4]));
+        let plain = Scenario::plain(seed, used + rng.usize(2..4), used as u32 * slots);
+        let mut scenario = Scenario { slots, uneven: true, zones: pick(rng, &[0, 0, 3]), calm_at: 35_000, ..plain };
+        scenario.flakiness = pick(rng, &[0, 0, 3, 15]);
+        let job = &mut scenario.jobs[0];
+        (job.program.rounds, job.program.pace, job.checkpoint_every) = (70, 500, Some(4_000));
+        job.protect = if rng.u32(..10) == 0 { Protect::Global } else { Protect::Log };
+        for _ in 0..rng.usize(1..6) {
+            let delay = pick(rng, &[0, 3, 20, 200, 1_000, 4_000, 9_000]);
+            let when = When::After { mark: "a slow machine lends a rank", count: 1, delay };
+            let kind = if rng.bool() { 1 } else { rng.u32(..KINDS) };
+            scenario.faults.push((when, fault(rng, kind)));
+        }
+        scenario
+    }
+}
+
+impl Scenario {
     /// Ranks that record in every round and talk fast, so that rumours are always on their way; and several faults within
     /// moments of each other, among neighbours.
     pub fn chatty(seed: u64) -> Scenario {

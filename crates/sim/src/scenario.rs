@@ -20,6 +20,8 @@ pub struct Scenario {
     pub unfit: Option<usize>,
     /// A machine with so little memory, in bytes. An image takes 1 MiB.
     pub cramped: Option<(usize, u64)>,
+    /// Some machines are much busier than the others, and which they are changes.
+    pub uneven: bool,
     pub patience: Millis,
     pub log_budget: u64,
     /// If set, agents remember only so many decrees, and those that ask around may be given annals.
@@ -204,6 +206,7 @@ impl Scenario {
             zones: 0,
             unfit: None,
             cramped: None,
+            uneven: false,
             patience: 1_000,
             log_budget: 1 << 30,
             decrees_kept: None,
@@ -217,6 +220,12 @@ impl Scenario {
             deadline: 400_000,
             bug: None,
         }
+    }
+
+    /// The share of the time, in percent, for which a machine says that it is idle.
+    pub(crate) fn slack(&self, site: usize, now: Millis) -> u64 {
+        let is_slow = self.uneven && (site as u64 + now / 14_000).is_multiple_of(3);
+        if is_slow { 2 } else { 60 + site as u64 % 4 }
     }
 
     /// Adds a fault.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::journal::{Journal, Mark};
+use crate::slack::Slacks;
 
 /// What an agent says of its machine.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,6 +57,8 @@ pub struct JobSpec {
     pub wait_for_copies: Millis,
     /// The user consents in advance that survivors go back, whenever nothing else will do.
     pub go_back: bool,
+    /// Slow machines may not lend ranks to spares.
+    pub idle_spares: bool,
     /// Its ranks begin from an archive, not from the program's start.
     pub seeded: bool,
     /// What to run, which only agents look into.
@@ -196,13 +199,7 @@ pub enum JobDecree {
     /// The machine cannot run the program, and has not started the given rank.
     Unfit { machine: MachineId, rank: Option<(Rank, Epoch)>, reason: String },
     /// Every rank's checkpoint of this generation is at its holders, so together they are saved.
-    Commit {
-        generation: Generation,
-        layout: View,
-        image_bytes: u64,
-        /// The machines that have had the most time to spare, the idlest first.
-        idlest: Vec<MachineId>,
-    },
+    Commit { generation: Generation, layout: View, image_bytes: u64, slacks: Slacks },
     /// Find out whether the stranded ranks alone can go back to what their holders have returned with.
     Rescue { layout: View },
     /// Take every rank back to what the disks have, unless that takes a consent which the job does not have.

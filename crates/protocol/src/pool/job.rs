@@ -12,6 +12,7 @@ use super::revival::Revival;
 use super::{Crash, Ending, JobDecree, JobSpec, Members, Origin, Place, Post, Posts, Protect};
 use crate::hearsay::Hearsay;
 use crate::ids::*;
+use crate::slack::Slacks;
 
 /// What a job may ask of the ledger when all of its ranks are saved alone.
 const DECREES_A_SECOND: u64 = 40;
@@ -34,8 +35,11 @@ pub struct Job {
     pub generation: Generation,
     /// The size of the largest image in the last generation.
     pub image_bytes: u64,
-    /// The machines that had the most time to spare before it, the idlest first.
-    pub(super) idlest: Vec<MachineId>,
+    /// The view in which it was committed, and how much time the machines had to spare before that.
+    pub(super) committed_in: View,
+    pub(super) slacks: Slacks,
+    /// The ranks whose home is a spare for now, and the slow machines that they belong to.
+    pub(super) loans: BTreeMap<Rank, MachineId>,
     /// What the launcher has last said that its output relies on.
     pub(crate) relied_on: Stamp,
     /// The last view in which it was below its minimum, until the machines have been counted again: one may have died
@@ -75,7 +79,9 @@ impl Job {
             roster: Vec::new(),
             generation: 0,
             image_bytes: 0,
-            idlest: Vec::new(),
+            committed_in: 0,
+            slacks: Slacks::default(),
+            loans: BTreeMap::new(),
             relied_on: 0,
             short_in: None,
             losses: 0,
@@ -166,6 +172,7 @@ impl Job {
         self.ending.get_or_insert(ending);
         (self.posts, self.roster, self.stranded, self.halt) = Default::default();
         (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
+        (self.slacks, self.loans) = Default::default();
     }
 
     /// The post of a rank that still runs under `epoch`.
@@ -244,14 +251,14 @@ impl Job {
                 true
             }
             _ => {
-                self.take_note(decree);
+                self.take_note(decree, view);
                 false
             }
         }
     }
 
     /// Applies a decree that leaves the layout as it is.
-    fn take_note(&mut self, decree: &JobDecree) {
+    fn take_note(&mut self, decree: &JobDecree, view: View) {
         match *decree {
             JobDecree::Testify { lost, witness, ref testimony, ref rumours } => {
                 if let Some(inquest) = self.inquests.get_mut(&lost) {
@@ -266,11 +273,11 @@ impl Job {
                 self.canvass_from = None;
                 self.hear_rumours(rumours);
             }
-            JobDecree::Commit { generation, layout, image_bytes, ref idlest }
+            JobDecree::Commit { generation, layout, image_bytes, ref slacks }
                 if layout == self.layout && generation > self.generation =>
             {
                 (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
-                self.idlest.clone_from(idlest);
+                (self.committed_in, self.slacks) = (view, slacks.clone());
             }
             JobDecree::Inventory { revival, witness, ref claims, ref account } => {
                 self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));

@@ -14,6 +14,7 @@ mod placement;
 mod post;
 mod posts;
 mod recollection;
+mod relief;
 mod rescue;
 mod revival;
 
@@ -170,7 +171,7 @@ impl Pool {
 
     /// Draws the consequences for one job.
     fn settle(&mut self, id: JobId, rehome: bool, changes: &mut Vec<Change>) {
-        let mut loads = placement::Loads::new();
+        let (mut loads, is_alone) = (placement::Loads::new(), self.running().all(|(other, _)| other == id));
         self.running().filter(|(other, _)| *other != id).for_each(|(_, job)| placement::count_homes(job, &mut loads));
         let (job, members) = (self.jobs.get_mut(&id).expect("running"), &self.members);
         // A job that has run before waits for a machine like the ones that it lost.
@@ -208,7 +209,7 @@ impl Pool {
         let is_waiting = |(_, post): (Rank, &Post)| post.place == Place::Waiting;
         let can_move = job.spec.protect != Protect::None || job.posts.unplaced().any(is_waiting);
         if rehome && (enough || started) && can_move {
-            changed |= job.choose_homes(members, &loads);
+            changed |= job.review_loans(members, is_alone, view) | job.choose_homes(members, &loads);
         }
         if enough {
             changed |= job.place_waiting(members);

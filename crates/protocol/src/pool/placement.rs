@@ -54,12 +54,12 @@ fn share_out(hosts: &mut [Host], mut demand: u64) {
 }
 
 impl Job {
-    fn can_host(&self, id: MachineId, member: &Member) -> bool {
+    pub(super) fn can_host(&self, id: MachineId, member: &Member) -> bool {
         !member.draining && !self.unfit.contains_key(&id)
     }
 
     /// How many ranks fit in a machine's memory, each with its snapshot, when a quarter is left to the logs.
-    fn memory_limit(&self, machine: &Member) -> u32 {
+    pub(super) fn memory_limit(&self, machine: &Member) -> u32 {
         (machine.spec.memory / 4 * 3 / (2 * self.image_bytes).max(1)).min(u32::MAX.into()) as u32
     }
 
@@ -99,20 +99,28 @@ impl Job {
     /// Gives a home to each rank that has none or is one too many there. `loads` counts other jobs' ranks. True if
     /// any home changed.
     pub(super) fn choose_homes(&mut self, members: &Members, loads: &Loads) -> bool {
-        let (homeless, mut hosts) = self.evict(members, loads);
-        let Some(first) = homeless.first().map(|rank| &self.posts[rank.0 as usize]) else { return false };
+        let mut changed = false;
+        let (homeless, mut hosts) = loop {
+            let ((homeless, mut hosts), parties) = (self.evict(members, loads), self.parties_to_loans());
+            hosts.retain(|host| host.room() > 0 && !parties.contains(&host.member.spec.id));
+            let room: u64 = hosts.iter().map(|host| u64::from(host.room())).sum();
+            if room >= homeless.len() as u64 || !self.free_a_borrower() {
+                break (homeless, hosts);
+            }
+            changed = true;
+        };
+        let Some(first) = homeless.first().map(|rank| &self.posts[rank.0 as usize]) else { return changed };
 
         // The roomiest machine first, in rank order: few machines, and neighbours together. A rank's own holder comes
         // last, since it would then need another.
-        hosts.retain(|host| host.room() > 0);
         let holds = |host: &Host| first.holders.iter().any(|holder| holder.machine == host.member.spec.id);
         hosts.sort_by_cached_key(|host| (Reverse(host.room()), holds(host), host.member.order()));
         let mut beds = hosts.iter().flat_map(|host| {
             let spec = &host.member.spec;
             (host.load..host.load + host.room()).map(|bed| (spec.id, bed >= spec.slots))
         });
-        let mut changed = false;
         for rank in homeless {
+            self.loans.remove(&rank);
             let (bed, post) = (beds.next(), &mut self.posts[rank.0 as usize]);
             let home = bed.map(|(home, _)| home);
             changed |= post.home != home;
@@ -161,7 +169,7 @@ impl Job {
 
     /// In the order of their ids.
     fn lodgings(&self, members: &Members) -> Vec<Lodging> {
-        let ranking: BTreeMap<_, _> = self.idlest.iter().copied().zip(1..).collect();
+        let ranking: BTreeMap<_, _> = self.slacks.idlest().zip(1..).collect();
         let mut part_of = self.posts.parts().in_turn();
         let lodging = |(&id, member): (&MachineId, &Member)| {
             let (part, cores, limit) = (part_of(id), member.spec.cores, self.memory_limit(member));
@@ -217,8 +225,8 @@ mod tests {
         let strangers = job.roster.iter().rev().filter(|it| **it != lost && !holders.contains(it));
         let chosen: Vec<_> = strangers.copied().step_by(2).take(3).collect();
 
-        let idlest = [&holders[..], &chosen].concat();
-        pool.apply(&Decree::Job(id, JobDecree::Commit { generation: 1, layout, image_bytes: 1, idlest }));
+        let slacks = holders.iter().chain(&chosen).copied().zip((0..90).rev()).collect();
+        pool.apply(&Decree::Job(id, JobDecree::Commit { generation: 1, layout, image_bytes: 1, slacks }));
         pool.apply(&Decree::Lost(lost));
         for witness in holders {
             let (testimony, rumours) = (Testimony::default(), Vec::new());

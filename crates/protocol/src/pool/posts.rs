@@ -41,6 +41,11 @@ impl Posts {
         &self.index.of(machine).hosted
     }
 
+    /// The ranks whose home a machine is.
+    pub fn residents_of(&self, machine: MachineId) -> &[Rank] {
+        &self.index.of(machine).residents
+    }
+
     /// The ranks that list a machine among their holders.
     pub fn held_by(&self, machine: MachineId) -> &[Rank] {
         &self.index.of(machine).held

@@ -69,7 +69,8 @@ impl Share {
         let gauges = self.gauges(host);
         let log_floor = self.at_save.log_bytes.min(gauges.log_bytes);
         self.at_save.log_bytes = log_floor;
-        let is_asked = self.roll_call.call.order.is_some_and(|order| order.pack) && !self.tenants.is_empty();
+        let is_asked = self.roll_call.call.order.is_some_and(|order| order.pack);
+        let slack = self.meter.slack.with(context.job.posts.residents_of(context.me).len()).filter(|_| is_asked);
         let mut tally = Tally {
             outcomes_below: self.streams.depends.max(self.keep.outcomes_below()),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
@@ -79,7 +80,7 @@ impl Share {
             hurry: self.gate.is_awaited(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
             wants_haste: self.meter.wants_haste,
-            idlest: Vec::from_iter(self.meter.slack.filter(|_| is_asked).map(|slack| (slack, context.me))),
+            slacks: slack.map(|slack| (context.me, slack)).into_iter().collect(),
             ranks_a_core: (self.tenants.len() as u32).div_ceil(member.spec.cores.max(1)),
             ..Tally::default()
         };

@@ -41,6 +41,17 @@ pub(crate) struct Body {
     pub folds: Folds,
     /// The last generation of each job that it has offered to the archive.
     pub generations: BTreeMap<JobId, Generation>,
+    /// In hundredths of a millisecond.
+    pub idle: u64,
+    pub idled_until: u64,
+}
+
+impl Body {
+    /// Lets its cores be idle for `slack` percent of the time since the last call.
+    pub fn idle_until(&mut self, now: u64, slack: u64) {
+        self.idle += now.saturating_sub(std::mem::replace(&mut self.idled_until, now)) * slack;
+        self.wings.values_mut().for_each(|wing| wing.idle_time = self.idle / 100);
+    }
 }
 
 impl Network for Body {

@@ -49,6 +49,7 @@ pub(crate) struct Wing {
     pub memory: Memory,
     pub processes: BTreeMap<Rank, Process>,
     pub frozen: bool,
+    pub idle_time: u64,
     pub chores: Vec<Chore>,
     snapshots: BTreeMap<Rank, Rc<Image>>,
     pub published: BTreeMap<Parcel, Blob>,
@@ -73,6 +74,7 @@ impl Wing {
             memory: Memory::default(),
             processes: BTreeMap::new(),
             frozen: false,
+            idle_time: 0,
             chores: Vec::new(),
             snapshots: BTreeMap::new(),
             published: BTreeMap::new(),
@@ -215,9 +217,8 @@ impl Processes for Wing {
         0
     }
 
-    /// Any figure will do that differs between machines and over time.
     fn idle_time(&self) -> u64 {
-        self.tokens * self.tokens
+        self.idle_time
     }
 
     fn gauges(&mut self) -> Gauges {

@@ -115,7 +115,9 @@ impl World<'_> {
     }
 
     pub(super) fn poll(&mut self, site: SiteId) {
+        let slack = self.scenario.slack(site, self.now);
         let (now, node) = (self.clock(site), self.node(site));
+        node.body.idle_until(now, slack);
         let view_before = node.role.view();
         let (next, adrift, standing) = match &mut node.role {
             Role::Agent(machine) => {

@@ -112,6 +112,7 @@ impl World<'_> {
             checkpoint_every: plan.checkpoint_every,
             wait_for_copies: WAIT_FOR_COPIES,
             go_back: self.scenario.consents_in_advance(),
+            idle_spares: false,
             seeded: false,
             program: Bytes::from(vec![site as u8]),
         };

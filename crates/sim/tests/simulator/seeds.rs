@@ -54,6 +54,9 @@ const MEDDLING: [&str; 8] = [
     "another connection's record is refused",
 ];
 
+/// Only the longer runs of `Scenario::uneven` come to these.
+const LOANS: [&str; 2] = ["a slow machine lends a rank", "a spare gives back what it has borrowed"];
+
 /// The names in every call of `mark` under `path`.
 fn marks_in(path: &Path, marks: &mut BTreeSet<String>) {
     if path.is_dir() {
@@ -79,6 +82,7 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
     marks_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../protocol/src"), &mut marks);
     assert!(marks.len() > TOO_RARE.len());
     marks.retain(|mark| !campaign.marks.contains_key(mark.as_str()) && !TOO_RARE.contains(&mark.as_str()));
+    marks.retain(|mark| !LOANS.contains(&mark.as_str()));
     assert!(marks.is_empty(), "no seed reached {marks:?}");
 }
 
@@ -94,6 +98,13 @@ fn every_promise_holds_when_a_whole_copyset_loses_power() {
     let campaign = run_seeds(0..600, THREADS, Scenario::blackout);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --blackout\n{:#?}", campaign.failures);
     assert!(campaign.marks["journals are completed from what survivors have heard"] > 300);
+}
+
+#[test]
+fn every_promise_holds_while_slow_machines_lend_ranks() {
+    let campaign = run_seeds(0..300, THREADS, Scenario::uneven);
+    assert!(campaign.failures.is_empty(), "to see why, trace a seed with --uneven\n{:#?}", campaign.failures);
+    assert!(LOANS.iter().all(|mark| campaign.marks[mark] > 50));
 }
 
 #[test]
