@@ -1,11 +1,14 @@
 //! Where ranks and their copies are put.
 
-use holdfast_testbed::cores::Lane;
+use std::sync::Arc;
+
+use holdfast_testbed::cores::{self, Lane};
 use holdfast_testbed::event::Kind;
 use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::programs;
 use holdfast_testbed::site::Site;
 
-use crate::trial::{OFTEN, RANKS, SLOTS, Trial, hardware};
+use crate::trial::{OFTEN, RANKS, SLOTS, Trial, hardware, judge};
 
 fn with(lane: &Lane, options: &str) -> Hardware {
     let mut hardware = hardware(lane, SLOTS);
@@ -48,4 +51,41 @@ fn neighbours_stay_together_and_a_machine_without_memory_is_given_no_ranks() {
     for first in (0..RANKS as u32).step_by(SLOTS) {
         assert_eq!(history.ranks_on(&history.machine_of(first)), Vec::from_iter(first..first + SLOTS as u32));
     }
+}
+
+/// Keeps a core busy until the result is dropped.
+fn hog(core: usize) -> Arc<()> {
+    let leash = Arc::new(());
+    let held = Arc::downgrade(&leash);
+    std::thread::spawn(move || {
+        cores::confine(&[core]);
+        while held.strong_count() > 0 {
+            std::hint::spin_loop();
+        }
+    });
+    leash
+}
+
+#[test]
+fn a_slow_machine_lends_ranks_to_a_spare_and_has_them_back_when_that_is_lost() {
+    let lane = Lane::take();
+    let (crowded, free) = lane.cores().split_at(1);
+    // The job's 13 ranks fill the roomiest machine and two more, which leaves two spares.
+    let mut machines = vec![Hardware { cores: free.to_vec(), ..hardware(&lane, 4) }; 5];
+    machines[0] = Hardware { cores: crowded.to_vec(), ..hardware(&lane, 5) };
+    let mut pool = Pool::found(Site::open(free), &machines);
+    let dawdler = programs::compile("tests/programs/dawdler.c", &pool.site.path("work"));
+    let expected = programs::oracle(13, lane.cores(), &format!("{dawdler} 300 0"));
+    let _hog = hog(crowded[0]);
+
+    let mut job = pool.holdfast("run", &format!("-n 13 --checkpoint-every 4s {dawdler} 300 120000"));
+    job.until_all_saved(13);
+    let last = *job.history().ranks_on("m1").last().expect("it has ranks");
+    job.until_events("a rank was lent", |history| history.machine_of(last) != "m1");
+    let spare = job.history().machine_of(last);
+    assert!(!job.history().kinds().any(|kind| matches!(kind, Kind::Started(first) if first.machine == spare)));
+    pool.destroy(&[&spare]);
+    job.until_recovered_from(&[&spare]);
+    job.until_events("it was given back", |history| history.machine_of(last) == "m1");
+    judge(job.finish(), &expected, &pool);
 }
