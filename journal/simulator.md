@@ -314,11 +314,13 @@ They found these, none with wrong bytes:
 2. A search at random missed a witness that had been on for 2.7 s. A machine now asks the members all at once before it resumes.
 3. At a site's etcd, seats that all refused connections were never given up: each refusal restarted the count of their silence.
 4. Stand-ins vouched for a majority while dead seats were still members, so a job ran below its minimum.
-5. So did one that had not joined yet.
+5. So did one that had not joined yet, and one that had just been given a seat (seed 31056455, the one failure of 100,000 fresh
+   seeds at 001171c).
 6. With only a draining stand-in left there were no seats, and nobody could join.
 7. A stand-in that lost its own seat never stood in again.
 
 Of these, 2, 3, 5 and 7 were seen to cure their seeds but have no script; those written for 3 and 5 passed without the fix.
+With all mended, none of another 100,000 fresh seeds failed, and 0 of 20,000 with `--stores`.
 
 | Rule removed | Seeds of 2,000 that failed |
 | --- | --- |

@@ -92,6 +92,8 @@ pub(crate) struct Detector {
     /// Since when this seat has served without hearing from most seats.
     outnumbered_since: Option<Millis>,
     recess_until: Millis,
+    /// When this machine last had no seat.
+    seatless_at: Millis,
 }
 
 impl Detector {
@@ -108,6 +110,7 @@ impl Detector {
             has_served: false,
             outnumbered_since: None,
             recess_until: 0,
+            seatless_at: now,
         }
     }
 
@@ -258,8 +261,12 @@ impl Detector {
         let probes = self.cases.values().filter_map(|case| case.probed_at).chain(self.dropped.values().map(|it| it.0));
         let due = probes.map(|at| at + self.patience / 2);
         // Its own accusations are for other seats to judge, and they may be unable to.
-        // A stand-in is sent no accusations, and is there because those seats may all be dead.
-        let stands = if members.seats.contains(&node.me) { ACCUSATION_STANDS } else { Millis::MAX };
+        // A stand-in is sent no accusations, and is there because those seats may all be dead. So the time counts only
+        // from when this machine has had a seat.
+        if !members.seats.contains(&node.me) {
+            self.seatless_at = now;
+        }
+        let stands = if now < self.seatless_at + ACCUSATION_STANDS { Millis::MAX } else { ACCUSATION_STANDS };
         let accused = self.watches.values().filter(|watch| (self.patience..stands).contains(&watch.silence));
         let due_elsewhere = accused.filter_map(|watch| Some(watch.unanswered_since? + self.patience));
         // A machine that only the lost ones were watching may be dead too, so a verdict decides nothing until it has answered.
