@@ -191,6 +191,32 @@ fn note_sizes(crowd: &Crowd, figures: &mut Figures) {
     figures.note_spread("sockets an agent", &sockets);
 }
 
+/// Silences machines singly and then in a burst, and returns their names.
+fn lose_machines(
+    options: &Options,
+    burst: usize,
+    crowd: &mut Crowd,
+    job: &mut Job,
+    figures: &mut Figures,
+) -> Result<BTreeSet<String>, Mishap> {
+    let (mut random, mut silenced) = (fastrand::Rng::with_seed(options.seed), BTreeSet::new());
+    for (count, rounds, name) in [(1, options.singles, "one loss"), (burst, usize::from(burst > 0), "a burst")] {
+        let (mut stalls, mut rests) = (Vec::new(), Vec::new());
+        for _ in 0..rounds {
+            let victims = choose_victims(job.history(), count, &mut random);
+            let (stall, detect) = lose(crowd, job, &victims)?;
+            silenced.extend(victims);
+            stalls.push(stall);
+            rests.push(stall - detect);
+        }
+        if rounds > 0 {
+            figures.note(&format!("seconds of stall, {name}"), median(&stalls));
+            figures.note(&format!("stall after detection in seconds, {name}"), median(&rests));
+        }
+    }
+    Ok(silenced)
+}
+
 fn measure_size(options: &Options, machines: usize, work: usize) -> Result<(), Mishap> {
     let (ranks, burst) = (machines * SLOTS, options.burst.min(machines / 8));
     let (spares, steps) = (options.singles + burst, work.div_ceil(machines));
@@ -241,21 +267,7 @@ fn measure_size(options: &Options, machines: usize, work: usize) -> Result<(), M
     figures.note("launcher, sockets", crowd::sockets(launcher) as f64);
     figures.note("decrees a second, steady", (steady.0 - before.0) as f64 / (steady.1 - before.1));
 
-    let (mut random, mut silenced) = (fastrand::Rng::with_seed(options.seed), BTreeSet::new());
-    for (count, rounds, name) in [(1, options.singles, "one loss"), (burst, usize::from(burst > 0), "a burst")] {
-        let (mut stalls, mut rests) = (Vec::new(), Vec::new());
-        for _ in 0..rounds {
-            let victims = choose_victims(job.history(), count, &mut random);
-            let (stall, detect) = lose(&mut crowd, &mut job, &victims)?;
-            silenced.extend(victims);
-            stalls.push(stall);
-            rests.push(stall - detect);
-        }
-        if rounds > 0 {
-            figures.note(&format!("seconds of stall, {name}"), median(&stalls));
-            figures.note(&format!("stall after detection in seconds, {name}"), median(&rests));
-        }
-    }
+    let mut silenced = lose_machines(options, burst, &mut crowd, &mut job, &mut figures)?;
     let churned = decrees(&crowd);
     figures.note("decrees a second, under losses", (churned.0 - steady.0) as f64 / (churned.1 - steady.1));
 

@@ -11,11 +11,11 @@ use crate::ids::*;
 use crate::marks::mark;
 
 /// A machine is slow if it is busier than this, in percent of the mean. Spares are not there to speed up an even job.
-const SLOW: u32 = 115;
+const SLOW: u32 = 125;
 /// Moves are worth their cost if they take so many points off the busiest machine.
 const WORTHWHILE: u32 = 6;
 /// What a rank is taken to cost a spare, in percent of the mean, since more of its messages cross the network.
-const SCATTERED: u32 = 125;
+const SCATTERED: u32 = 160;
 /// So many spares are left for losses.
 const RESERVE: usize = 1;
 
@@ -86,16 +86,27 @@ impl Job {
         let Some(mean) = self.slacks.mean().map(|slack| 100 - slack) else { return false };
         let (lenders, borrowers) = self.loads(members, mean);
         let shed = |level| lenders.iter().map(|load| load.sheds(level)).sum::<u32>();
-        let fits = |level: &u32| shed(*level) <= borrowers.iter().map(|load| load.bears(*level)).sum();
-        let Some(level) = ((mean * SLOW / 100).min(100)..=100).find(fits) else { return false };
+        let beds = |level| borrowers.iter().map(|load| load.bears(level)).sum::<u32>();
+        let lowest = (mean * SLOW / 100).min(100);
+        let Some(level) = (lowest..=100).find(|level| shed(*level) <= beds(*level)) else { return false };
+
+        // A loan stands while there is room for it, unless the lender would be no busier than others without.
+        let mut left_over = beds(level) - shed(level);
+        let mut surplus_of = |load: &Load| {
+            let standing = load.sheds(mean).min(load.most - load.ranks);
+            let extra = standing.saturating_sub(load.sheds(level)).min(left_over);
+            left_over -= extra;
+            load.sheds(level) + extra
+        };
+        let surplus: BTreeMap<_, _> = lenders.iter().map(|load| (load.machine, surplus_of(load))).collect();
 
         let can_shed = |load: &&Load| self.posts.residents_of(load.machine).len() > load.least as usize;
         let peak = lenders.iter().chain(&borrowers).filter(can_shed).map(|load| load.busy).max();
-        let is_overdone = 2 * shed(level) as usize <= self.loans.len();
-        if peak < Some(level + WORTHWHILE) && !is_overdone || shed(level) == 0 && self.loans.is_empty() {
+        let wanted = surplus.values().sum::<u32>() as usize;
+        let is_worthwhile = wanted > 0 && peak >= Some(level + WORTHWHILE);
+        if !is_worthwhile && 2 * wanted >= self.loans.len() {
             return false;
         }
-        let surplus = lenders.iter().map(|load| (load.machine, load.sheds(level))).collect();
         self.lend(surplus, borrowers.iter().map(|load| (load.machine, load.bears(level))).collect());
         true
     }
@@ -184,8 +195,8 @@ mod tests {
 
     fn relieved() -> Pool {
         let mut pool = pool(1);
-        commit(&mut pool, &[10, 50, 50, 20, 50, 50, 50, 50]);
-        assert_eq!(residents(&pool), [11, 16, 16, 13, 16, 16, 16, 16, 8, 0, 0]);
+        commit(&mut pool, &[5, 50, 50, 15, 50, 50, 50, 50]);
+        assert_eq!(residents(&pool), [12, 16, 16, 14, 16, 16, 16, 16, 6, 0, 0]);
         pool
     }
 
@@ -202,9 +213,9 @@ mod tests {
     fn loans_stand_while_they_help_and_end_when_the_machines_recover() {
         let mut pool = relieved();
         let layout = pool.jobs[&JOB].layout;
-        commit(&mut pool, &[22, 35, 35, 20, 35, 35, 35, 35, 55]);
+        commit(&mut pool, &[40, 35, 35, 30, 35, 35, 35, 35, 55]);
         assert_eq!(pool.jobs[&JOB].layout, layout);
-        commit(&mut pool, &[50, 25, 25, 40, 25, 25, 25, 25, 55]);
+        commit(&mut pool, &[50, 25, 25, 45, 25, 25, 25, 25, 55]);
         assert_eq!(residents(&pool), [16, 16, 16, 16, 16, 16, 16, 16, 0, 0, 0]);
     }
 
@@ -212,7 +223,7 @@ mod tests {
     fn lent_ranks_rejoin_their_neighbours_when_a_machine_goes_or_the_spares_run_out() {
         let mut pool = relieved();
         pool.apply(&Decree::Lost(MachineId(1)));
-        assert_eq!(residents(&pool), [0, 16, 16, 13, 16, 16, 16, 16, 3, 16, 0]);
+        assert_eq!(residents(&pool), [0, 16, 16, 14, 16, 16, 16, 16, 2, 16, 0]);
         assert_eq!(pool.jobs[&JOB].posts.residents_of(MachineId(10)), Vec::from_iter((0..16).map(Rank)));
         pool.apply(&Decree::Lost(MachineId(2)));
         pool.apply(&Decree::Drain(MachineId(3)));
