@@ -39,6 +39,10 @@ impl World<'_> {
             }
             (Ok(founding), None) if self.ledger.decrees.is_empty() => self.begin_era(site, founding),
             (Ok(_), None) => {
+                if let Some(site) = self.disk_with_more_than(0) {
+                    let what = format!("a second pool is founded, though the disk of site {site} has the first");
+                    return self.violate(Promise::Fence, what);
+                }
                 self.mark(site, "an emptied pool waits until an operator founds another");
                 self.is_over = true;
             }
@@ -72,6 +76,10 @@ impl World<'_> {
             return self.violate(Promise::Returned, what);
         }
         if length < self.ledger.decrees.len() as View {
+            if let Some(other) = self.disk_with_more_than(length) {
+                let what = format!("the rebuilding from {length} decrees ignores more on the disk of site {other}");
+                return self.violate(Promise::Returned, what);
+            }
             self.mark(site, "undetectable: the last decrees are on no copy");
             return self.is_over = true;
         }
@@ -81,6 +89,12 @@ impl World<'_> {
         };
         self.mark(site, name);
         self.begin_era(site, founding);
+    }
+
+    /// A run ends unjudged only if the decrees are really gone, and not if an agent has merely forgotten them.
+    fn disk_with_more_than(&self, length: View) -> Option<SiteId> {
+        let has_more = |site: &SiteId| self.sites[*site].disk.history.as_ref().is_some_and(|it| it.pool.view > length);
+        self.running_machines().into_iter().find(has_more)
     }
 
     fn begin_era(&mut self, site: SiteId, founding: Decree) {

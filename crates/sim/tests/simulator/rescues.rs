@@ -266,9 +266,8 @@ fn the_only_holder_left_is_reinstated_with_a_stalled_disk_and_loses_power() {
 }
 
 /// All other disks are full, so the rank has one holder beside its own machine, and none to turn to. That holder stands
-/// still from 10 s on, and the machine is cut off at 10.5 s, mostly after the verdict on the holder. Once a holder is
-/// reinstated, it and the machine are struck.
-fn lose_the_only_holder(seed: u64, strike_host: fn(Target) -> Fault) -> Scenario {
+/// still from 10 s on, and the machine is cut off at `cut_at`. Once a holder is reinstated, it and the machine are struck.
+fn lose_the_only_holder(seed: u64, cut_at: u64, strike_host: fn(Target) -> Fault) -> Scenario {
     const BACK: &str = "a holder that was given up is reinstated";
     let (host, holder) = (Any(0), Any(1));
     let cut = |other| CutLink { ends: (host, Any(other)), both_ways: false, lasting: 6_000 };
@@ -277,7 +276,7 @@ fn lose_the_only_holder(seed: u64, strike_host: fn(Target) -> Fault) -> Scenario
         .with(At(5_000 + 7 * seed), StallDisk(holder, 6_000))
         .with(At(6_000), Suspend(20_000))
         .with(At(10_000), Pause(holder, 6_500))
-        .with(At(10_500), Burst((1..5).map(cut).collect()))
+        .with(At(cut_at), Burst((1..5).map(cut).collect()))
         .with(When::After { mark: BACK, count: 1, delay: 0 }, Burst(vec![strike_host(host), reboot(holder)]));
     // There is no allowance for rumours, and so no later batch that withdraws a warning.
     (scenario.delays.link, scenario.log_budget) = (30, 8);
@@ -286,15 +285,23 @@ fn lose_the_only_holder(seed: u64, strike_host: fn(Target) -> Fault) -> Scenario
     scenario
 }
 
+/// The cut comes before even the quickest verdict on the holder, which takes 0.4 s.
+#[test]
+fn an_inquest_reinstates_a_holder_that_has_missed_roll_calls_and_then_loses_power() {
+    let marks = complete(|seed| lose_the_only_holder(seed, 10_100, Destroy)).marks;
+    assert!(marks["a disk is completed from the ledger"] > TIMINGS / 2);
+}
+
+/// The cut mostly comes after that verdict.
 #[test]
 fn a_machine_that_was_left_as_its_own_only_holder_is_reinstated_and_loses_power() {
-    complete(|seed| lose_the_only_holder(seed, reboot));
+    complete(|seed| lose_the_only_holder(seed, 10_500, reboot));
 }
 
 /// Nothing may have been published meanwhile that the holder's copy cannot repeat.
 #[test]
 fn the_job_outlives_that_machine_if_it_is_destroyed() {
-    let marks = complete(|seed| lose_the_only_holder(seed, Destroy)).marks;
+    let marks = complete(|seed| lose_the_only_holder(seed, 10_500, Destroy)).marks;
     assert!(marks["a disk is completed from the ledger"] > TIMINGS / 2);
 }
 

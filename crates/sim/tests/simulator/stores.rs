@@ -1,6 +1,6 @@
 //! The ledger's store goes back, is emptied, or outlives all who know the way to it.
 
-use holdfast_sim::{Fault::*, Scenario, Store, When::At, run_seeds};
+use holdfast_sim::{DiskFate, Fault::*, Scenario, Store, Target::*, When::At, run_seeds};
 
 use crate::THREADS;
 
@@ -50,5 +50,23 @@ fn stand_ins_vouch_for_no_majority_while_dead_seats_are_still_members() {
         let mut scenario = pool(seed, 11, Store::Site).with(At(3_000), DestroySeats);
         (scenario.patience, scenario.jobs[0].min_machines) = (1_000 + seed % 2 * 1_000, 7);
         scenario
+    });
+}
+
+#[test]
+fn the_ledger_at_a_site_is_resumed_when_every_seat_is_emptied() {
+    assert_mostly(&["the ledger is resumed"], |seed| {
+        let mut scenario = pool(seed, 7, Store::Site).with(At(5_000), EmptyPool { only_seats: true, lasting: 100 });
+        scenario.jobs[0].min_machines = 3;
+        scenario
+    });
+}
+
+#[test]
+fn a_machine_that_has_just_booted_stands_in_for_lost_seats() {
+    assert_mostly(&["a machine stands in for seats that are all lost"], |seed| {
+        let mut scenario = pool(seed, 6, Store::Site).with(At(5_000), DestroySeats);
+        (scenario.patience, scenario.jobs[0].min_machines) = (2_000, 3);
+        scenario.with(At(5_001), Restart(Any(0), DiskFate::Same, 100 * seed))
     });
 }
