@@ -1,8 +1,8 @@
 //! Typed memory: the program's buffers and our own temporary ones, read and written as packed bytes.
 
 use std::ops::Range;
+use std::ptr;
 use std::rc::Rc;
-use std::slice;
 
 use crate::datatype::{Element, Layout};
 
@@ -22,7 +22,8 @@ pub struct Buffer {
 impl Buffer {
     /// # Safety
     /// The items, and those that are reached through [`Buffer::part`], must stay valid while the buffer or a copy of
-    /// it is used, and be writable if it is written. MPI asks just this of a program.
+    /// it is used, and be writable if it is written. While one buffer writes them, no other may read or write them.
+    /// MPI asks just this of a program.
     pub unsafe fn new(base: *mut u8, count: usize, layout: Rc<Layout>) -> Buffer {
         Buffer { base, count, layout }
     }
@@ -50,26 +51,36 @@ impl Buffer {
         Buffer { base, count: items.len(), layout: self.layout.clone() }
     }
 
-    /// The caller must drop the slice before it takes another of the same bytes.
-    #[expect(clippy::mut_from_ref, reason = "the bytes are the program's, and no part of `self`")]
+    /// Where some bytes lie. Those that the layout names are valid, since `new`'s caller vouched for them.
     #[inline]
-    fn memory(&self, offset: isize, length: usize) -> &mut [u8] {
-        if length == 0 {
-            return &mut [];
-        }
-        // SAFETY: offsets come from the layout, so `new`'s caller vouched for them. The base is null for `MPI_BOTTOM`,
-        // hence the arithmetic on addresses.
-        unsafe { slice::from_raw_parts_mut((self.base as isize).wrapping_add(offset) as *mut u8, length) }
+    fn memory(&self, offset: isize, length: usize) -> *mut [u8] {
+        // The base is null for `MPI_BOTTOM`, hence the arithmetic on addresses; and may be anything if there are no data.
+        let start =
+            if length == 0 { ptr::dangling_mut() } else { (self.base as isize).wrapping_add(offset) as *mut u8 };
+        ptr::slice_from_raw_parts_mut(start, length)
     }
 
     /// The data as they lie in memory, if that is also their packed form.
     #[inline]
     pub fn contiguous(&self) -> Option<&[u8]> {
         let plain = self.layout.is_one_run(self.count, self.layout.extent()) && !self.layout.padded;
-        plain.then(|| &*self.memory(self.layout.true_bounds.start, self.bytes()))
+        // SAFETY: the layout is this one run.
+        plain.then(|| unsafe { &*self.memory(self.layout.true_bounds.start, self.bytes()) })
     }
 
-    pub fn each_element(&self, mut visit: impl FnMut(Element, &mut [u8])) {
+    /// Visits each element, to read it. A buffer that is only sent may lie in memory that cannot be written.
+    pub fn each_element(&self, mut visit: impl FnMut(Element, &[u8])) {
+        // SAFETY: the layout names these bytes.
+        self.each_place(|element, bytes| visit(element, unsafe { &*bytes }));
+    }
+
+    /// Visits each element, to write it.
+    pub fn each_element_mut(&self, mut visit: impl FnMut(Element, &mut [u8])) {
+        // SAFETY: the layout names these bytes, and each slice ends before the next is made.
+        self.each_place(|element, bytes| visit(element, unsafe { &mut *bytes }));
+    }
+
+    fn each_place(&self, mut visit: impl FnMut(Element, *mut [u8])) {
         for index in 0..self.count as isize {
             let mut visit = |offset, element: Element| visit(element, self.memory(offset, element.size()));
             self.layout.each_element(index * self.layout.extent(), &mut visit);
@@ -87,7 +98,8 @@ impl Buffer {
             });
         }
         self.layout.runs(0, self.count, self.layout.extent(), &mut |offset, length| {
-            visit(self.memory(offset, length));
+            // SAFETY: the layout names these bytes.
+            visit(unsafe { &*self.memory(offset, length) });
             true
         });
     }
@@ -97,7 +109,8 @@ impl Buffer {
     fn each_gap(&self, mut bytes: usize, mut fill: impl FnMut(&mut [u8])) {
         self.layout.runs(0, self.count, self.layout.extent(), &mut |offset, length| {
             let length = length.min(bytes);
-            fill(self.memory(offset, length));
+            // SAFETY: the layout names these bytes, and each slice ends before the next is made.
+            fill(unsafe { &mut *self.memory(offset, length) });
             bytes -= length;
             bytes > 0
         });
@@ -163,7 +176,9 @@ impl Buffer {
     /// Fills the first `bytes` of the buffer from `read`, which is asked for exactly that many in all.
     pub fn stream_in(&self, bytes: usize, staging: &mut Vec<u8>, mut read: impl FnMut(&mut [u8])) {
         if self.layout.is_one_run(self.count, self.layout.extent()) {
-            return read(self.memory(self.layout.true_bounds.start, bytes));
+            assert!(bytes <= self.bytes(), "more bytes than the buffer holds");
+            // SAFETY: they are the start of the layout's one run.
+            return read(unsafe { &mut *self.memory(self.layout.true_bounds.start, bytes) });
         }
         staging.resize(STAGING_BYTES, 0);
         let (mut unread, mut staged) = (bytes, 0..0);

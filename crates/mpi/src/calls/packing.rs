@@ -86,7 +86,7 @@ fn unpack_external<C: Count>(
 ) -> Result {
     let data = data.items(count, datatype)?;
     let mut window = &*advance(&mut packed, size, position, external_bytes(&representation, count, datatype)?)?;
-    data.each_element(|element, native| {
+    data.each_element_mut(|element, native| {
         external::decode(element, window.split_off(..external::size(element)).expect("it was measured"), native);
     });
     Ok(())
