@@ -122,6 +122,13 @@ Ignoring, unsoundly, what restores leave untold made that 31, and what moves do 
 last second, as in both of those storms. An `untold` for each rank is not enough for restores: what an inquest adds to a journal may depend on
 outcomes that its holders never heard, and the one survivor that did may be in the burst. I have not built it.
 
+## A loan that shortened a journal
+
+`--chatty` seed 14874 lost seven machines of nine, all of which came back, and the job failed as "not deterministic". Two ranks
+had been lost before they started, so their live holder's journals counted as whole. A third rank had to borrow, and the holders
+of all three did. That holder thereby swapped its journals for a returner's, which were settled one roll call further but
+had only the first outcome. They still counted as whole. Now such ranks do not borrow, and lose the credit if they have.
+
 ## A move whose destination dies
 
 A rank belongs to its new machine from the `Moved` decree on, and replays if that machine is lost before the process

@@ -76,7 +76,8 @@ pub(super) enum Halt {
 enum Prospect {
     /// Journals are to be cut below this stamp.
     Ready(Offers, Stamp),
-    MustBorrow,
+    /// The holders of these ranks are to borrow journals first.
+    MustBorrow(Vec<Rank>),
 }
 
 impl Job {
@@ -189,7 +190,7 @@ impl Job {
         });
         match plan {
             None => rescue.falls_short = true,
-            Some((Prospect::MustBorrow, _, ranks, _)) => {
+            Some((Prospect::MustBorrow(ranks), ..)) => {
                 ranks.iter().for_each(|rank| self.posts[rank.0 as usize].borrowed = true);
                 rescue.borrowing = ranks;
             }
@@ -240,10 +241,12 @@ impl Job {
         let whole = whole(rescue.inventories.began);
         let mut offers = self.offers(&rescue.inventories, ranks, members)?;
         let need = need.max(super::revival::relied_on(&offers)).max(self.relied_on);
-        let (mut present, mut possible) = (whole, whole);
+        let (mut present, mut possible, mut borrowing) = (whole, whole, Vec::new());
         for (rank, claims) in &mut offers {
             let post = &self.posts[rank.0 as usize];
-            if rescue.never_started(*rank, post.place, members) {
+            // A holder that borrows gives up its own journal, which may be longer though it is settled less far.
+            let is_as_held = rescue.never_started(*rank, post.place, members) && !post.borrowed;
+            if is_as_held {
                 mark("a rank that was lost before it started lacks nothing");
                 let returners = post.holders.iter().filter_map(|holder| post.returned_as(holder, members));
                 let current: Vec<_> = post.sources(members).chain(returners).collect();
@@ -255,13 +258,15 @@ impl Job {
             journals.extend(own.map(|(_, start)| (*start, whole)));
             claims.retain(|(_, claim)| self.has_saved_checkpoint(claim));
             let fits = |start: Offset| claims.iter().any(|(_, claim)| claim.checkpoint.is_some_and(|it| start <= it.1));
-            present = present.min(claims.iter().map(|(_, claim)| claim.settled).max()?);
+            let best = claims.iter().map(|(_, claim)| claim.settled).max()?;
+            borrowing.extend((!is_as_held || best < whole).then_some(*rank));
+            present = present.min(best);
             possible =
                 possible.min(journals.iter().filter(|(start, _)| fits(*start)).map(|(_, settled)| *settled).max()?);
         }
         match self.sound_cut(present) {
             below if below >= need => Some(Prospect::Ready(offers, below)),
-            _ => (self.sound_cut(possible) >= need).then_some(Prospect::MustBorrow),
+            _ => (self.sound_cut(possible) >= need).then_some(Prospect::MustBorrow(borrowing)),
         }
     }
 

@@ -333,3 +333,14 @@ fn only_the_machine_on_which_a_rank_crashed_has_its_last_outcomes_and_it_comes_b
     };
     assert_nobody_else_goes_back(scenario, "a holder borrows a journal");
 }
+
+/// Two ranks are restored on a machine that stands still, and is lost with a third whose holders must borrow its journal.
+/// A holder of the two that was given up early is settled further than their live one, but has far less.
+#[test]
+fn a_holder_keeps_the_journal_of_a_rank_that_never_started_while_another_is_borrowed() {
+    let campaign = run_seeds(14_874..14_874 + TIMINGS, THREADS, |seed| Scenario { seed, ..Scenario::chatty(14_874) });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    for mark in ["a rank that was lost before it started lacks nothing", "a holder borrows a journal"] {
+        assert!(campaign.marks.contains_key(mark), "no timing came to: {mark}");
+    }
+}
