@@ -10,6 +10,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Causal recording of outcomes](causal-logging.md)
 - [How soon a silent machine is given up](detection.md)
 - [Moving ranks home after a replay](moves.md)
+- [Slow machines lend ranks to spares](relief.md)
 - [When a machine and both of its holders come back](rescue.md)
 - [Outliving a zone](zones.md)
 - [Full disks](full-disks.md)

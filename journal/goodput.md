@@ -162,7 +162,7 @@ A `main` machine has 328 MB of images and logs about 15 MB/s, so at an interval 
 state. Copying that with each checkpoint would triple the cost. If A leaves out what B's new snapshot covers, A's
 checkpoint is good only with B's, and B's only with C's, all the way round; no order of sealing breaks the circle. So all
 are sealed provisionally and saved by one decree. That is a coordinated *commit*, though no rank waits and nothing rolls
-back. To keep the design's rule that no rank depends on another to be saved, one that is kept waiting copies its whole log
+back. To keep the rule that no rank depends on another to be saved, one that is kept waiting copies its whole log
 and goes alone. For the covers to be worth anything, snapshots are taken at nearly the same moment.
 
 Patience matters. On real machines a loss during a generation sent most ranks alone, in the middle of the recovery, so a

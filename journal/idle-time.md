@@ -69,6 +69,8 @@ But spares must stay spares and slots are a limit, so ranks could only be swappe
 0.58 of one that is all sea. From the land mask, the busiest of 24 machines is then 4% above the mean, and the busiest of 256, 7%.
 Meanwhile a core's own speed wavered by half within seconds on a shared host. Swaps would chase noise for 3%, and scatter the copysets.
 
+That was right of one host, and wrong of real machines, where [lending ranks to spares](relief.md) pays.
+
 ## What is left for a dear network
 
 At 64 machines a generation stops the job for 11 to 13 s, which is the slowest machine's time for 656 MB each way. Both of these

@@ -72,48 +72,53 @@ impl Scenario {
             calm_at: 25_000,
             ..Scenario::plain(seed, machines, 1)
         };
-        let during = |rng: &mut Rng| scenario.jobs[0].at + rng.u64(..span * 3 / 2);
+        scenario.add_rare_faults(rng, span, &kinds);
+        scenario
+    }
+
+    /// New kinds go last, so that a seed keeps the faults that it had.
+    fn add_rare_faults(&mut self, rng: &mut Rng, span: Millis, kinds: &[u32]) {
+        let (at, machines) = (self.jobs[0].at, self.machines);
+        let during = |rng: &mut Rng| at + rng.u64(..span * 3 / 2);
         if rng.u32(..16) == 0 {
-            scenario.faults.push((When::At(during(rng)), Fault::Suspend(pick(rng, &[100, 2_000, 17_000]))));
+            self.faults.push((When::At(during(rng)), Fault::Suspend(pick(rng, &[100, 2_000, 17_000]))));
         }
         if machines > 5 && rng.bool() {
             let at = during(rng);
-            scenario.faults.extend(copyset_faults(rng, at));
+            self.faults.extend(copyset_faults(rng, at));
         }
         if rng.u32(..16) == 0 {
-            scenario.faults.push((When::At(during(rng)), Fault::StallDisk(target(rng), rng.u64(200..9_000))));
+            self.faults.push((When::At(during(rng)), Fault::StallDisk(target(rng), rng.u64(200..9_000))));
         }
         // A holder that is back alive loses power, or worse, as it is taken back.
         if rng.bool() {
             let fate = pick(rng, &[DiskFate::Same, DiskFate::Same, DiskFate::Old]);
             let when = When::After { mark: "a deposit is proposed", count: 1, delay: pick(rng, &[3, 20, 100]) };
-            scenario.faults.push((when, Fault::Restart(Target::Marked, fate, rng.u64(50..4_000))));
+            self.faults.push((when, Fault::Restart(Target::Marked, fate, rng.u64(50..4_000))));
         }
         if rng.u32(..8) == 0 {
-            scenario.archived = true;
-            scenario.faults.extend(archive_faults(rng, &kinds));
+            self.archived = true;
+            self.faults.extend(archive_faults(rng, kinds));
         }
-        scenario.cramped = (rng.u32(..12) == 0).then(|| (rng.usize(..machines), pick(rng, &[1 << 20, 3 << 20])));
+        self.cramped = (rng.u32(..12) == 0).then(|| (rng.usize(..machines), pick(rng, &[1 << 20, 3 << 20])));
         if rng.u32(..16) == 0 {
-            scenario.faults.push((When::At(during(rng)), Fault::Lossy(target(rng), rng.u64(500..9_000))));
+            self.faults.push((When::At(during(rng)), Fault::Lossy(target(rng), rng.u64(500..9_000))));
         }
         if rng.u32(..16) == 0 {
-            scenario.faults.push((When::At(during(rng)), Fault::Stranger(rng.u64(500..20_000))));
+            self.faults.push((When::At(during(rng)), Fault::Stranger(rng.u64(500..20_000))));
         }
         if machines > 2 && rng.u32(..24) == 0 {
-            scenario.faults.push((When::At(during(rng)), Fault::Fork(pick(rng, &[100, 400, 3_000]))));
+            self.faults.push((When::At(during(rng)), Fault::Fork(pick(rng, &[100, 400, 3_000]))));
         }
         if machines > 2 && rng.u32(..32) == 0 {
-            scenario.faults.push((When::At(during(rng)), Fault::ForgottenDecrees(rng.u64(500..6_000))));
+            self.faults.push((When::At(during(rng)), Fault::ForgottenDecrees(rng.u64(500..6_000))));
         }
-        let at = scenario.jobs[0].at;
-        if !scenario.faults.iter().any(|(_, fault)| is_fork(fault)) && rng.u32(..12) == 0 {
-            scenario.strike_store(rng);
+        if !self.faults.iter().any(|(_, fault)| is_fork(fault)) && rng.u32(..12) == 0 {
+            self.strike_store(rng);
         }
         if rng.u32(..32) == 0 {
-            scenario.faults.push((When::At(at + rng.u64(..span)), Fault::Meddle(target(rng), rng.u64(500..4_000))));
+            self.faults.push((When::At(at + rng.u64(..span)), Fault::Meddle(target(rng), rng.u64(500..4_000))));
         }
-        scenario
     }
 
     /// As [`Scenario::random`], but always with a store, and faults for that.

@@ -67,6 +67,13 @@ impl World<'_> {
         }
     }
 
+    fn cut_power(&mut self, lasting: Millis) {
+        for site in self.running_machines() {
+            let lasting = lasting + self.up_to(lasting.min(2_000));
+            self.restart(site, DiskFate::Same, lasting);
+        }
+    }
+
     fn inflict(&mut self, fault: Fault, sites: Vec<SiteId>) {
         let site = sites.first().copied().unwrap_or_default();
         match fault {
@@ -80,12 +87,7 @@ impl World<'_> {
                 (self.sites[site].disk, self.sites[site].harmed) = (Disk::default(), true);
             }
             Fault::Restart(_, fate, lasting) => self.restart(site, fate, lasting),
-            Fault::PowerCut(lasting) => {
-                for site in self.running_machines() {
-                    let lasting = lasting + self.up_to(lasting.min(2_000));
-                    self.restart(site, DiskFate::Same, lasting);
-                }
-            }
+            Fault::PowerCut(lasting) => self.cut_power(lasting),
             Fault::PauseSeats(lasting) => {
                 let voters = self.ledger.voters.clone();
                 voters.iter().skip(voters.len().saturating_sub(1) / 2).for_each(|voter| self.pause(*voter, lasting));

@@ -2,7 +2,7 @@
 //!
 //! A vote belongs to a disk, and an old or empty one has none. That etcd's seats behave so is tested where they are run.
 
-use holdfast_protocol::pool::{Change, Decree, Job, JobDecree, Place, Pool};
+use holdfast_protocol::pool::{Change, Decree, Holder, Job, JobDecree, Place, Pool, Post};
 use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -196,18 +196,8 @@ impl World<'_> {
                     single_loss,
                 });
             } else if self.tracing && state.layout == view {
-                let posts = state.ranks().map(|(rank, post)| {
-                    let flags = |set: bool, letter| if set { letter } else { "" };
-                    let holders = post.holders.iter().map(|holder| {
-                        format!("{}{}{}", holder.machine, flags(holder.ready, "r"), flags(holder.wanted, "w"))
-                    });
-                    let (holders, home) = (holders.collect::<Vec<_>>().join(" "), post.home);
-                    format!(
-                        "  job {job} rank {rank} epoch {} {:?} home {home:?} holders {holders}",
-                        post.epoch, post.place
-                    )
-                });
-                posts.collect::<Vec<_>>().into_iter().for_each(|post| self.trace(site, || post));
+                let posts: Vec<_> = state.ranks().map(|(rank, post)| describe_post(job, rank, post)).collect();
+                posts.into_iter().for_each(|post| self.trace(site, || post));
             }
         }
         self.check_protection(&decree);
@@ -326,6 +316,15 @@ impl World<'_> {
         let decrees = self.ledger.decrees.get(known as usize..node.role.view() as usize)?;
         (!decrees.is_empty()).then(|| Local::Scouted(known, decrees.to_vec()))
     }
+}
+
+fn describe_post(job: JobId, rank: Rank, post: &Post) -> String {
+    let flag = |set: bool, letter| if set { letter } else { "" };
+    let describe =
+        |holder: &Holder| format!("{}{}{}", holder.machine, flag(holder.ready, "r"), flag(holder.wanted, "w"));
+    let (holders, Post { epoch, place, home, .. }) =
+        (Vec::from_iter(post.holders.iter().map(describe)).join(" "), post);
+    format!("  job {job} rank {rank} epoch {epoch} {place:?} home {home:?} holders {holders}")
 }
 
 fn name_decree(decree: &Decree) -> &'static str {

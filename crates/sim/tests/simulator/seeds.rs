@@ -102,7 +102,7 @@ fn every_promise_holds_when_a_whole_copyset_loses_power() {
 
 #[test]
 fn every_promise_holds_while_slow_machines_lend_ranks() {
-    let campaign = run_seeds(0..300, THREADS, Scenario::uneven);
+    let campaign = run_seeds(0..600, THREADS, Scenario::uneven);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --uneven\n{:#?}", campaign.failures);
     assert!(LOANS.iter().all(|mark| campaign.marks[mark] > 50));
 }
