@@ -70,6 +70,8 @@ struct Draft {
     pledged: Option<Generation>,
     packed: Option<Packed>,
     sealed: bool,
+    /// The holders that last had all of it. A commit may itself name others, as when it lends the rank to a holder.
+    sealed_at: Vec<MachineId>,
     taken_at: Millis,
     waiting_since: Millis,
 }
@@ -276,6 +278,7 @@ impl Tenant {
             pledged: None,
             packed: None,
             sealed: false,
+            sealed_at: Vec::new(),
             taken_at: context.now,
             waiting_since,
         };

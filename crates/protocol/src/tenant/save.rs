@@ -154,6 +154,7 @@ impl Tenant {
         if !self.copies.seal(context, around.gate, post.wanted_holders(), target) {
             return;
         }
+        draft.sealed_at = post.wanted_holders().collect();
         if !std::mem::replace(&mut draft.sealed, true) {
             draft.waiting_since = context.now;
         }
@@ -174,7 +175,9 @@ impl Tenant {
     pub fn committed(&mut self, context: &mut Context, around: &mut Surroundings, generation: Generation) {
         let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
         if packed.is_some_and(|packed| packed.generation == Some(generation)) {
-            self.committed_in = Some(context.post(self.rank).tenure);
+            let post = context.post(self.rank);
+            let has_it = |holder| self.draft.as_ref().is_some_and(|draft| draft.sealed_at.contains(&holder));
+            self.committed_in = post.wanted_holders().all(has_it).then_some(post.tenure);
             self.saved(context, around);
         }
     }
@@ -182,12 +185,12 @@ impl Tenant {
     fn saved(&mut self, context: &mut Context, around: &mut Surroundings) {
         let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
         self.base = packed.expect("only what is packed is saved").manifest.clone();
-        let Draft { snapshot, taken_at, .. } = self.drop_draft(around).expect("seen above");
+        let Draft { snapshot, taken_at, sealed_at: mut holders, .. } = self.drop_draft(around).expect("seen above");
         self.journal.trim(self.base.journal, self.base.stamp);
         around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
         (self.saved_at, self.saved_away) = (context.now, self.destination(context).is_some());
         around.saved = true;
-        let holders: Vec<_> = context.post(self.rank).wanted_holders().filter(|holder| *holder != context.me).collect();
+        holders.retain(|holder| *holder != context.me);
         if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
             let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());
             let age = context.now - taken_at;
