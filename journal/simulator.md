@@ -115,12 +115,15 @@ Later changes to tests and checkers, read by somebody who had made none of them.
 
 | Change | Verdict |
 | --- | --- |
-| The simulated user consents to a rollback (9c56878) | Stricter, here and in `tests/independent`: consent comes on top of the old conditions. A needless halt that ends by itself is seen only by the scripts that forbid one. |
+| The simulated user consents to a rollback (9c56878) | Stricter here: consent comes on top of the old conditions. The user in `tests/independent` consented to any halt, which was too lax. A needless halt that ends by itself is seen only by the scripts that forbid one. |
 | A job that had to stop must now complete (5c3fefe); a killed etcd must keep its member (f3d70e4) | Stricter. But the script with the cut at 10.1 s was not wrong, and has been put back. |
 | Two scripts for stand-ins were removed (001171c) | They do not guard the fixes that they were named for, but check every promise under faults of their own. Put back under honest names. |
 | A run ends unjudged when the ledger is gone or undetectably short (dcd3201) | Justified, since docs/coordinators.md promises nothing there. Two of the excuses trusted what agents remembered, and now ask their disks too. They are wide: 4,000 seeds of `--stores` were excused 1,692 times. |
 | The time to pause runs from a loss, not from a suspension that it overlaps (563dc30) | The checker was wrong. The job gets the 15 s that any loss gets, and no more. |
 | The system test of halting has another program (134e055) | The old one demanded a halt where a rescue was right. The assertions are as strict, but going back by consent is now tested there with clock readings alone, and no wildcards. |
+
+The checker of *saved* counted copies and never read the holders' names. So it missed that a commit which lends a rank to its own
+holder named the replacement, which had nothing yet. It reads them now: before the fix, 58 of 300 seeds of `--uneven` failed.
 
 ## Results
 

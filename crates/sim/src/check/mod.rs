@@ -15,7 +15,7 @@ use holdfast_protocol::event::Event;
 use holdfast_protocol::frame::JobFrame;
 use holdfast_protocol::manifest::{Manifest, Parcel};
 use holdfast_protocol::pool::{Decree, Ending};
-use holdfast_protocol::{Epoch, JobId, MachineId, Millis, Rank, Stream, View};
+use holdfast_protocol::{DiskId, Epoch, JobId, MachineId, Millis, Rank, Stream, View};
 use rustc_hash::FxHashMap;
 
 use crate::program::Toy;
@@ -87,6 +87,7 @@ pub(crate) enum Sight<'a> {
     },
     /// A manifest and its parcels are on a disk.
     Durable {
+        disk: DiskId,
         job: JobId,
         rank: Rank,
         site: SiteId,

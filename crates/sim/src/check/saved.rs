@@ -6,7 +6,7 @@ use holdfast_protocol::frame::{HostFrame, JobFrame};
 use holdfast_protocol::journal::Piece;
 use holdfast_protocol::manifest::{Manifest, Parcel};
 use holdfast_protocol::pool::{Decree, JobDecree, Protect};
-use holdfast_protocol::{CheckpointId, Epoch, JobId, MachineId, Rank, View};
+use holdfast_protocol::{CheckpointId, DiskId, Epoch, JobId, MachineId, Rank, View};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Sight, SiteId, Verdict};
@@ -30,6 +30,7 @@ struct Story {
     sealing: FxHashMap<(Epoch, CheckpointId), u64>,
     /// The disks that have had each checkpoint, and how far it had come.
     durable: Vec<((Epoch, CheckpointId), SiteId, u64)>,
+    on_disks: FxHashSet<((Epoch, CheckpointId), DiskId)>,
 }
 
 /// What the user has said about survivors going back.
@@ -44,6 +45,7 @@ enum Consent {
 #[derive(Default)]
 pub(super) struct Saved {
     ranks: FxHashMap<(JobId, Rank), Story>,
+    disks: FxHashMap<MachineId, DiskId>,
     /// Machines that have died or been declared lost.
     gone: FxHashSet<MachineId>,
     joined: FxHashSet<MachineId>,
@@ -93,9 +95,10 @@ impl Saved {
             Sight::Captured { job, parcel, progress } => {
                 self.ranks.entry((job, parcel.rank)).or_default().images.push((parcel, progress));
             }
-            Sight::Durable { job, rank, site, manifest } if manifest.id.0 > 0 => {
+            Sight::Durable { job, rank, site, disk, manifest } if manifest.id.0 > 0 => {
                 let copy = ((manifest.epoch, manifest.id), site, self.progress_of(job, rank, manifest));
-                let durable = &mut self.ranks.entry((job, rank)).or_default().durable;
+                let Story { durable, on_disks, .. } = self.ranks.entry((job, rank)).or_default();
+                on_disks.insert((copy.0, disk));
                 if !durable.iter().rev().any(|known| *known == copy) {
                     durable.push(copy);
                 }
@@ -109,10 +112,11 @@ impl Saved {
                 self.ranks.entry((job, *rank)).or_default().sealing.insert((manifest.epoch, manifest.id), progress);
             }
             Sight::Said { job, site, frame: JobFrame::Event(event), .. } => {
-                let Event::Rank { rank, epoch, what: RankEvent::Saved { checkpoint, .. }, .. } = *event else {
+                let Event::Rank { rank, epoch, what: RankEvent::Saved { checkpoint, ref holders, .. }, .. } = *event
+                else {
                     return Ok(());
                 };
-                return self.called_saved(job, rank, (epoch, checkpoint), site);
+                return self.called_saved(job, rank, (epoch, checkpoint), site, holders);
             }
             Sight::Said { job, frame: JobFrame::Outcomes { pieces, .. }, .. } => {
                 let has_any = |(.., Piece::Whole(it) | Piece::More(it)): &(_, _, Piece)| it.tip().stamp > 0;
@@ -134,6 +138,7 @@ impl Saved {
             Sight::Decreed { decree: Decree::Join(spec) | Decree::Found { founder: spec, .. }, .. }
                 if self.joined.insert(spec.id) =>
             {
+                self.disks.insert(spec.id, spec.disk);
                 self.gone.extend(self.addresses.insert(spec.address.clone(), spec.id));
             }
             Sight::Decreed { decree: Decree::Submit(spec), .. } if !self.submitters.contains(&spec.submitter) => {
@@ -147,7 +152,14 @@ impl Saved {
         Ok(())
     }
 
-    fn called_saved(&mut self, job: JobId, rank: Rank, checkpoint: (Epoch, CheckpointId), host: SiteId) -> Verdict {
+    fn called_saved(
+        &mut self,
+        job: JobId,
+        rank: Rank,
+        checkpoint: (Epoch, CheckpointId),
+        host: SiteId,
+        holders: &[MachineId],
+    ) -> Verdict {
         let story = self.ranks.entry((job, rank)).or_default();
         let progress = story.sealing.get(&checkpoint).copied().unwrap_or(0);
         let copies =
@@ -156,6 +168,9 @@ impl Saved {
         let count = sites.next().map_or(0, |first| 1 + usize::from(sites.any(|other| other != first)));
         if count < 2 {
             return Err(format!("job {job} rank {rank}: {checkpoint:?} is called saved with {count} copies elsewhere"));
+        }
+        if let Some(holder) = holders.iter().find(|it| !story.on_disks.contains(&(checkpoint, self.disks[*it]))) {
+            return Err(format!("job {job} rank {rank}: {checkpoint:?} is called saved at {holder:?}, which lacks it"));
         }
         story.saved = story.saved.max(progress);
         Ok(())

@@ -129,7 +129,7 @@ impl World<'_> {
             let Some(checkpoints) = &record.checkpoints else { continue };
             for manifest in checkpoints.provisional.iter().map(|(_, manifest)| manifest).chain([&checkpoints.usable]) {
                 if manifest.parcels().all(|parcel| folder.parcels.contains_key(&parcel)) {
-                    self.see(Sight::Durable { job, rank: record.rank, site, manifest });
+                    self.see(Sight::Durable { job, rank: record.rank, site, disk: self.sites[site].disk.id, manifest });
                 }
             }
         }
