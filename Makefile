@@ -40,6 +40,13 @@ build/site/debian:
 independent-check: random-check aimed-check archive-check
 	$(MAKE) aimed-check CHECK='--slots 1 --ranks 8 --zones 3 --one-disk'
 	$(MAKE) aimed-check CHECK='--fixed --ranks 12 --only storm restart_a_copyset --times 4'
+	$(MAKE) aimed-check CHECK='--suite halts --ranks 9 --slots 1'
+	$(MAKE) aimed-check CHECK='--suite consented'
+	$(MAKE) aimed-check CHECK='--suite disks --ranks 8'
+	$(MAKE) aimed-check CHECK='--suite disks --ranks 8 --site-etcd'
+	$(MAKE) aimed-check CHECK='--suite ledgers'
+	$(MAKE) aimed-check CHECK='--suite ledgers --site-etcd'
+	$(MAKE) aimed-check CHECK='--suite feigned-loans --ranks 16 --pause 10'
 
 random-check: dist build/witness build/witness-fortran
 	PATH="$(CURDIR)/dist/bin:$$PATH" tests/independent/run.py --doubt $(CHECK)

@@ -101,6 +101,14 @@ class Aimed(Faults):
             with open(job.folder / "spared", "a") as file:
                 print(begin, time.time(), file=file)
 
+    @contextmanager
+    def unattended(self):
+        """The job must go on by itself."""
+        begin = time.time()
+        yield
+        self.go_on_without()
+        self.job.note("unattended", begin, time.time())
+
     def sever(self, some, others):
         for one in some:
             for other in others:

@@ -99,6 +99,7 @@ class Check:
         self.saved_is_saved()
         self.no_work_is_repeated_without_cause()
         self.pauses_are_real()
+        self.halts_have_a_cause()
         if list(lines(folder / "code")) != ["0"] or not self.seen["finished"]:
             self.complain("completion", f"the job ended with {list(lines(folder / 'code'))}")
             return
@@ -166,8 +167,17 @@ class Check:
         saved_at, placed_at = Counter(), 0
         killed = set(lines(self.folder / "killed"))
         consents = [float(line) for line in lines(self.folder / "consents")]
+        saves_since_consent = None
         for event in self.events:
             kind, rank = event["event"], event.get("rank")
+            while consents and consents[0] < event["time"]:
+                consents.pop(0)
+                saves_since_consent = Counter()
+            if kind == "saved" and saves_since_consent is not None:
+                saves_since_consent[rank] += 1
+                # The job has gone on without using the consent, which was for that halt only.
+                if saves_since_consent[rank] > 2:
+                    saves_since_consent = None
             if kind in ("saved", "moved", "restored", "caught_up") and event["epoch"] < fence[rank]:
                 self.complain("4 fenced", f"{event} comes after epoch {fence[rank]}")
             if kind == "lost":
@@ -177,8 +187,10 @@ class Check:
                 # in jobs as small as these a restore or a move around the loss, which came after the named ranks' last saves.
                 self.seen["general rollbacks"] += 1
                 earliest = min(saved_at[rank] for rank in ranks_named(event["message"]))
-                consented = consents and consents.pop(0) < event["time"]
-                if consented and placed_at > earliest - JUST_BEFORE and not self.during("spared", event):
+                consented = saves_since_consent is not None or self.during("consented", event)
+                saves_since_consent = None
+                caused = placed_at > earliest - JUST_BEFORE or self.during("flooded", event)
+                if consented and caused and not self.during("spared", event):
                     excused |= home.keys()
             elif kind == "accepted":
                 # Events from the time without a launcher are lost, so the ranks of a machine destroyed then may be anywhere.
@@ -246,6 +258,13 @@ class Check:
                     self.seen["histories discarded"] += 1
                     if steps is last:
                         self.complain("4 history", f"record.{rank} is not what its last process did")
+
+    def halts_have_a_cause(self):
+        """A job that asks for a consent which it does not need has stopped until somebody comes."""
+        for line in lines(self.folder / "consents"):
+            self.seen["halts"] += 1
+            if any(self.during(name, {"time": float(line)}) for name in ("spared", "unattended", "consented")):
+                self.complain("3 needless halt", f"the job had halted at {line}")
 
     def pauses_are_real(self):
         times = sorted(step[0] for each in self.processes.values() for steps in each.values() for step in steps)

@@ -53,11 +53,22 @@ def with_unwatched_survivor(folder):
     with_event(event="restored")(folder)
 
 
-def with_needless_rollback(folder):
-    """Every rank is taken back, long after the last restore or move."""
-    with_event(event="saved")(folder)
-    with_event(event="warning", message="every rank goes back: the holders of rank 1 were lost")(folder)
-    with_event(event="restored")(folder)
+def with_rollback(consent, *before):
+    """Every rank is taken back after those events, with a consent at that time, if any."""
+
+    def forge(folder):
+        (folder / "consents").write_text(f"{consent}\n" if consent else "")
+        for event in before:
+            with_event(event=event)(folder)
+        with_event(event="warning", message="every rank goes back: the holders of rank 1 were lost")(folder)
+        with_event(event="restored")(folder)
+
+    return forge
+
+
+def with_needless_halt(folder):
+    (folder / "unattended").write_text("0 inf\n")
+    (folder / "consents").write_text("2e9\n")
 
 
 def with_outage(folder):
@@ -82,7 +93,10 @@ FORGERIES = [
     ("3 too far back", with_event(event="restored", checkpoint=1)),
     ("3 survivor", with_event(event="restored")),
     ("3 survivor", with_unwatched_survivor),
-    ("3 survivor", with_needless_rollback),
+    ("3 survivor", with_rollback(2e9 - 1, "saved")),
+    ("3 survivor", with_rollback(None, "saved", "moved")),
+    ("3 survivor", with_rollback(2e9 - 1, "saved", "saved", "saved", "moved")),
+    ("3 needless halt", with_needless_halt),
     ("3 rollback", in_file("tap", lambda taps: taps + taps[:1])),
     ("3 unannounced", in_file("tap", lambda taps: taps + [f"1 a 1 {-pid} 0 0" for pid in range(999)])),
     ("3 move", with_process("moved")),

@@ -12,6 +12,9 @@ OUTAGE = 19
 
 
 class Faults:
+    # What these faults need of the pool, the relay and `holdfast run`, and whether short jobs run beside them.
+    POOL, MODE, OPTIONS, SHORT_JOBS = {}, "racing", [], True
+
     def __init__(self, pool, jobs, random, minimum):
         self.pool, self.jobs, self.random, self.minimum = pool, jobs, random, minimum
         self.all = [

@@ -8,11 +8,13 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
 LAUNCHER = "198.18.0.250"
+SITE_ETCD = f"http://{LAUNCHER}:2379"
 
 
 def shell(command):
@@ -25,6 +27,10 @@ class Machine:
         self.address = f"198.18.0.{number}"
         self.disk = pool.disks / f"disk{number}"
         self.old_disk = pool.folder / f"disk{number}.old"
+        self.core = pool.cores[number % len(pool.cores)] if pool.cores else None
+        if pool.own_disks:
+            self.disk.mkdir()
+            shell(f"mount -t tmpfs -o size=400m small {self.disk}")
         self.anchor = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
         while self.network(self.anchor) == self.network("self"):
             time.sleep(0.01)
@@ -51,6 +57,10 @@ class Machine:
             f"{self.inside} holdfast agent --name {self.name} --listen {self.address}:7400"
             f" --join {self.pool.addresses} --data-dir {self.disk} --slots {self.pool.slots}"
         ) + (f" --zone {self.zone}" if self.pool.zones else "")
+        if self.pool.site_etcd:
+            command += f" --etcd {SITE_ETCD}"
+        if self.core is not None:
+            command = f"taskset -c {self.core} {command}"
         with open(self.pool.folder / f"m{self.number}.log", "a") as log:
             self.agent = subprocess.Popen(command.split(), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
@@ -83,9 +93,9 @@ class Machine:
 
     def power_on(self, disk="own"):
         if disk != "own":
-            shutil.rmtree(self.disk)
+            shell(f"find {self.disk} -mindepth 1 -delete")
         if disk == "old" and self.old_disk.exists():
-            shell(f"cp -a --sparse=always {self.old_disk} {self.disk}")
+            shell(f"cp -a --sparse=always {self.old_disk}/. {self.disk}")
         self.lives += disk == "new"
         self.plug()
         self.start()
@@ -97,7 +107,9 @@ class Machine:
 
 
 class Pool:
-    def __init__(self, folder, size, slots=2, zones=0, one_disk=False):
+    def __init__(self, folder, size, slots=2, zones=0, one_disk=False, own_disks=False, site_etcd=False, pinned=False, feigned=False):
+        self.own_disks, self.site_etcd = own_disks, site_etcd
+        self.cores = sorted(os.sched_getaffinity(0)) if pinned else []
         self.folder, self.slots, self.zones = folder, slots, zones
         self.one_disk, self.disks = one_disk, folder / "disks"
         self.disks.mkdir()
@@ -109,6 +121,10 @@ class Pool:
         os.environ["HOLDFAST_TOKEN_FILE"] = str(token)
         shell("ip link set lo up; ip link add lan address 02:00:00:00:00:fa type bridge")
         shell(f"ip address add {LAUNCHER}/24 dev lan; ip link set lan up")
+        if feigned:
+            self.feign_idleness()
+        if site_etcd:
+            self.start_etcd()
         self.machines = [Machine(self, number) for number in range(1, size + 1)]
         self.addresses = ",".join(f"{machine.address}:7400" for machine in self.machines)
         for machine in self.machines:
@@ -116,6 +132,29 @@ class Pool:
         while not all(self.listens(machine) for machine in self.machines):
             time.sleep(0.1)
         shell(f"holdfast init --pool {self.addresses} > /dev/null 2>&1")
+
+    def feign_idleness(self):
+        """From now on /proc/stat says, in this run's namespace, that only the cores in `slow` are busy."""
+        self.slow, idle, table = set(), dict.fromkeys(self.cores, 0.0), open(self.folder / "stat", "wb", buffering=0)
+
+        def count():
+            before = time.monotonic()
+            while True:
+                now = time.monotonic()
+                for core in idle.keys() - self.slow:
+                    idle[core] += 70 * (now - before)
+                text = "".join(f"cpu{core} 0 0 0 {ticks:012.0f} 0 0 0 0 0 0\n" for core, ticks in idle.items())
+                os.pwrite(table.fileno(), text.encode(), 0)
+                before = now
+                time.sleep(0.01)
+
+        threading.Thread(target=count, daemon=True).start()
+        shell(f"mount --bind {table.name} /proc/stat")
+
+    def start_etcd(self):
+        command = f"etcd --data-dir {self.folder}/etcd --listen-client-urls {SITE_ETCD} --advertise-client-urls {SITE_ETCD}"
+        with open(self.folder / "etcd.log", "a") as log:
+            self.etcd = subprocess.Popen(command.split(), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     @staticmethod
     def listens(machine):

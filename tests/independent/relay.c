@@ -1,11 +1,11 @@
 // Makes outcomes as fast as it can pass them on, and seldom waits for anything to be recorded.
 //
-//     relay ROUNDS PAUSE_MS racing|fixed [TAP_ADDRESS TAP_PORT]
+//     relay ROUNDS PAUSE_MS racing|fixed|flood [TAP_ADDRESS TAP_PORT]
 //
 // Every payload is drawn from `history`, which takes in each clock reading, each match and each
 // payload received. So at any moment the survivors depend on outcomes that are microseconds old.
 // Every third rank has no outcomes of its own, and only hands on what others' have caused. With
-// `fixed` no rank has any. One line of the record stands for BATCH messages of a channel.
+// `fixed` no rank has any, and with `flood` all have more than survivors can keep. One line of the record stands for BATCH messages of a channel.
 #define _GNU_SOURCE
 #include <inttypes.h>
 #include <mpi.h>
@@ -16,7 +16,7 @@
 #include "record.h"
 #include "tap.h"
 
-enum { STEPS = 12, FAN = 2, BATCH = 64, WORDS = 40000 };
+enum { STEPS = 12, FAN = 2, BATCH = 64, WORDS = 40000, FLOOD = 2000 };
 
 struct channel {
     long count;
@@ -93,7 +93,8 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
     if (argc < 4) MPI_Abort(MPI_COMM_WORLD, 2);
-    racing = !strcmp(argv[3], "racing") && rank % 3 != 2;
+    int flood = !strcmp(argv[3], "flood");
+    racing = flood || (!strcmp(argv[3], "racing") && rank % 3 != 2);
     long rounds = atol(argv[1]), round;
     uint64_t state = history = rank;
     sent = calloc(size, sizeof *sent);
@@ -110,6 +111,7 @@ int main(int argc, char **argv) {
         note("N %ld", round);
         if (argc > 5) tap(argv[4], atoi(argv[5]), rank, round, chain);
         usleep(atoi(argv[2]) * 1000);
+        for (int reading = 0; flood && reading < FLOOD; reading++) read_a_clock();
         for (long step = round * STEPS; step < (round + 1) * STEPS; step++) exchange(step);
         if ((round + 37 * rank) % 400 == 0) {
             note("P %ld", round);

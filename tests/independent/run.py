@@ -15,15 +15,21 @@ from pathlib import Path
 
 from aimed import Aimed
 from check import Check, lines
+from disks import Disks
 from doubt import doubt
 from faults import Faults
+from halts import HALTED, Consented, Halts
+from ledgers import Ledgers
+from loans import FeignedLoans, Loans
 from pool import LAUNCHER, Pool
 
 HERE = Path(__file__).resolve().parent
 # A job that takes no checkpoint for this long after a fault has ended is hanging.
 PATIENCE = 90
-HALTED = 69
 MACHINES, AIMED_MACHINES, MINIMUM = 7, 9, 5
+SUITES = {
+    "halts": Halts, "consented": Consented, "disks": Disks, "ledgers": Ledgers, "loans": Loans, "feigned-loans": FeignedLoans,
+}  # fmt: skip
 
 
 class Job:
@@ -47,18 +53,23 @@ class Job:
         return [json.loads(line) for line in lines(self.folder / "events") if line.endswith("}")]
 
     def take_over(self):
-        number = self.events()[0]["job"]
         self.launcher.kill()
         self.launcher.wait()
-        self.launch("attach", "--events", "events", "--pool", self.pool, number)
+        self.attach()
+
+    def note(self, name, *words):
+        with open(self.folder / name, "a") as file:
+            print(*words, file=file)
+
+    def attach(self, *options):
+        self.launch("attach", *options, "--events", "events", "--pool", self.pool, self.events()[0]["job"])
 
     def runs(self):
         """If the job has halted, its user notes that and lets it go back."""
         if self.launcher.poll() == HALTED:
             print(f"{self.folder} has halted, and is told to go back", flush=True)
-            with open(self.folder / "consents", "a") as file:
-                print(time.time(), file=file)
-            self.launch("attach", "--go-back", "--events", "events", "--pool", self.pool, self.events()[0]["job"])
+            self.note("consents", time.time())
+            self.attach("--go-back")
         return self.launcher.poll() is None
 
     def saved_twice_since(self, moment):
@@ -67,7 +78,9 @@ class Job:
         return all(saves.count(rank) >= 2 for rank in range(self.ranks))
 
     def finish(self, patience=PATIENCE):
+        began = time.time()
         while self.launcher.wait(patience) == HALTED:
+            assert not patience or time.time() < began + patience, f"{self.folder} halts again and again"
             self.runs()
         (self.folder / "code").write_text(f"{self.launcher.returncode}\n")
 
@@ -90,7 +103,7 @@ def recover(jobs, pool):
 
 def harm(pool, jobs, options):
     draw = random.Random(options.seed)
-    faults = (Aimed if options.aimed else Faults)(pool, jobs, draw, MINIMUM)
+    faults = options.faults(pool, jobs, draw, MINIMUM)
     kinds = [fault for fault in faults.all if not options.only or fault.__name__ in options.only]
     recover(jobs, pool)
     for machine in pool.machines:
@@ -106,10 +119,12 @@ def harm(pool, jobs, options):
 def short_jobs(folder, addresses, options):
     """One after another, so that faults also meet launches, first checkpoints and endings."""
     jobs = []
-    while not (folder / "c/stop").exists():
+    while options.faults.SHORT_JOBS and not (folder / "c/stop").exists():
         job = Job(folder / f"short{len(jobs)}", 4, options.programs / "witness", [1, 1])
         if options.aimed:
             job.program = HERE / "wrapper.sh"
+        elif not options.pool:
+            job.note("unattended", 0, "inf")
         job.pool = addresses
         job.start(["--pool", addresses, "--checkpoint-every", "1s"], 60, options.pause)
         job.finish()
@@ -124,22 +139,31 @@ def short_jobs(folder, addresses, options):
 
 def witness(folder, options):
     if options.aimed:
-        pool = None if options.pool else Pool(folder, AIMED_MACHINES, options.slots, options.zones, options.one_disk)
-        jobs = [Job(folder / "c", options.ranks, options.programs / "relay", ["fixed" if options.fixed else "racing"])]
+        shape = dict(size=AIMED_MACHINES, slots=options.slots, zones=options.zones, one_disk=options.one_disk)
+        pool = None if options.pool else Pool(folder, site_etcd=options.site_etcd, **shape | options.faults.POOL)
+        mode = "fixed" if options.fixed else options.faults.MODE
+        jobs = [Job(folder / "c", options.ranks, options.programs / "relay", [mode])]
+        if mode == "flood":
+            jobs[0].note("flooded", 0, "inf")
+        if "--go-back" in options.faults.OPTIONS:
+            jobs[0].note("consented", 0, "inf")
         if options.fixed:
             (jobs[0].folder / "spared").write_text("0 inf\n")
     else:
-        pool = None if options.pool else Pool(folder, MACHINES)
+        pool = None if options.pool else Pool(folder, MACHINES, site_etcd=options.site_etcd)
         jobs = [
             Job(folder / "c", options.ranks, options.programs / "witness", [2, 2]),
             Job(folder / "fortran", max(3, options.ranks // 2), options.programs / "witness-fortran", []),
         ]
+        # These faults restart a rank's machine and both its holders only with the whole pool.
+        for job in jobs if pool else []:
+            job.note("unattended", 0, "inf")
     with open(jobs[0].folder / "tap", "w") as file:
         tap = subprocess.Popen([sys.executable, HERE / "tap.py", "7999"], stdout=file)
     try:
         for job in jobs:
             job.pool = options.pool or pool.addresses
-            flags = ["--pool", job.pool, "--min-machines", MINIMUM, "--checkpoint-every", "1s"]
+            flags = ["--pool", job.pool, "--min-machines", MINIMUM, "--checkpoint-every", "1s", *options.faults.OPTIONS]
             job.start(flags, 10**9, options.pause, [options.address, 7999] if job is jobs[0] else [])
         with ThreadPoolExecutor() as background:
             short = background.submit(short_jobs, folder, job.pool, options)
@@ -154,10 +178,14 @@ def witness(folder, options):
         tap.kill()
     for machine in pool.machines if pool else []:
         machine.power_off()
+    for machine in pool.machines if pool and pool.own_disks else []:
+        subprocess.run(["umount", "--lazy", machine.disk], check=True)
+    if pool and pool.site_etcd:
+        pool.etcd.kill()
     if pool and pool.one_disk:
         subprocess.run(["umount", "--lazy", pool.disks], check=True)
     held = all([Check(job.folder, job.undisturbed()).report() for job in jobs])
-    calm = short.result()[0].undisturbed()
+    calm = short.result() and short.result()[0].undisturbed()
     checks = [Check(job.folder, calm) for job in short.result()]
     print(len(checks), "short jobs, with", sum(check.seen["restored"] for check in checks), "ranks restored")
     held &= all([check.report() for check in checks if check.broken])
@@ -185,6 +213,8 @@ def main():
     parser.add_argument("--times", type=int, default=1, help="how often each fault comes")
     parser.add_argument("--only", nargs="+", metavar="FAULT", help="names from faults.py")
     parser.add_argument("--aimed", action="store_true", help="the relay, wrapper scripts and the faults of aimed.py")
+    parser.add_argument("--suite", choices=SUITES, help="as --aimed, but with the faults of that module")
+    parser.add_argument("--site-etcd", action="store_true", help="keep the ledger in one etcd beside the launcher")
     parser.add_argument("--slots", type=int, default=2, help="with --aimed: ranks a machine")
     parser.add_argument("--one-disk", action="store_true", help="with --aimed: all share one in memory, which fills")
     parser.add_argument("--fixed", action="store_true", help="with --aimed: no outcomes, so no excuse for going back")
@@ -196,6 +226,8 @@ def main():
     parser.add_argument("--address", default=LAUNCHER, help="with --pool: this computer's IPv4 address")
     parser.add_argument("--seconds", type=int, default=1200, help="with --pool: how long to run")
     options = parser.parse_args()
+    options.aimed |= bool(options.suite)
+    options.faults = SUITES.get(options.suite, Aimed if options.aimed else Faults)
     folder = set_up(options)
     try:
         if not witness(folder, options):

@@ -1,0 +1,176 @@
+"""Cold starts on stale seats, and a site's etcd that stops or is restored from a backup."""
+
+import shutil
+import signal
+import subprocess
+import time
+from itertools import combinations
+
+from aimed import PATIENCE, Aimed
+from faults import OUTAGE
+from pool import shell
+
+SUPERSEDED = 75
+# Long enough for a pool to have started again, had it been going to.
+WATCH = 12
+
+
+class Ledgers(Aimed):
+    # These faults may destroy every copy of another job's rank.
+    SHORT_JOBS = False
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        site = [self.freeze_etcd, self.kill_etcd_and_an_owner, self.cut_power_to_etcd_too, self.restore_etcd, self.kill_most_seats]
+        own = [
+            self.cold_start, self.cold_start_on_old_seats, self.cold_start_on_empty_seats, self.cold_start_without_any_seat,
+            self.found_a_second_pool,
+        ]  # fmt: skip
+        self.all = site if self.pool.site_etcd else own
+
+    def holdfast(self, command, machines=None):
+        addresses = ",".join(f"{machine.address}:7400" for machine in machines or self.pool.machines)
+        answer = subprocess.run(["holdfast", command, "--pool", addresses], capture_output=True, text=True, timeout=PATIENCE)
+        self.say(f"  {command} gives {answer.returncode}: {answer.stderr.strip()}")
+        return answer.returncode
+
+    def seats(self):
+        return [self.named(name) for name, machine in self.pool.status().items() if machine["coordinator"]]
+
+    def most_seats(self):
+        """A majority that is not all of a rank's copies."""
+        seats, copysets = self.seats(), [set(each) for each in self.copysets(self.job)]
+        groups = combinations(seats, len(seats) // 2 + 1)
+        return self.aim(self.random.choice([group for group in groups if not any(each <= set(group) for each in copysets)]))
+
+    def lengthen_the_ledger(self):
+        """By a loss, whose decrees then reach every machine's disk."""
+        machine = next(machine for machine in self.pool.machines if machine not in self.seats())
+        self.destroy([machine])
+        time.sleep(2)
+        self.bring_back(machine, ["own"])
+        self.go_on_without()
+        time.sleep(2)
+
+    def rebuild_after_standing_still(self, since, machines=None):
+        time.sleep(WATCH)
+        assert self.holdfast("init") != 0, "a second pool was founded"
+        acts = [event for event in self.job.events() if event["time"] > since and event["event"] in ("restored", "moved")]
+        assert not acts, f"stale seats have decreed {acts[0]}"
+        changes = [event["event"] for event in self.job.events() if event["event"] in ("paused", "resumed")]
+        assert changes[-1:] == ["paused"], "the job does not say that it is paused"
+        assert self.holdfast("rebuild", machines) == 0, "the pool cannot be rebuilt"
+        time.sleep(3)
+        if self.job.launcher.poll() == SUPERSEDED:
+            self.job.attach()
+
+    def cold_start(self):
+        with self.unattended():
+            self.power_cut()
+
+    def cold_start_on_old_seats(self):
+        """Every seat's own data is old, but the copies and the agents' memory of the ledger are current."""
+        seats = self.seats()
+        for machine in seats:
+            machine.signal(signal.SIGSTOP)
+            shell(f"cp -a --sparse=always {machine.disk}/seats {machine.disk}.seats")
+            machine.signal(signal.SIGCONT)
+        self.lengthen_the_ledger()
+        with self.unattended():
+            self.destroy(self.pool.machines)
+            since = time.time()
+            for machine in self.pool.machines:
+                shutil.rmtree(machine.disk / "seats", ignore_errors=True)
+                if machine in seats:
+                    shutil.move(f"{machine.disk}.seats", machine.disk / "seats")
+                self.bring_back(machine, ["own"])
+            self.rebuild_after_standing_still(since)
+
+    def cold_start_on_empty_seats(self):
+        emptied = self.most_seats()
+        with self.unattended():
+            self.destroy(self.pool.machines)
+            since = time.time()
+            for machine in self.pool.machines:
+                self.bring_back(machine, ["empty" if machine in emptied else "own"])
+            self.rebuild_after_standing_still(since)
+
+    def cold_start_without_any_seat(self):
+        with self.unattended():
+            self.destroy(self.pool.machines)
+            since = time.time()
+            for machine in self.pool.machines:
+                shutil.rmtree(machine.disk / "seats", ignore_errors=True)
+                self.bring_back(machine, ["own"])
+            self.rebuild_after_standing_still(since)
+
+    def found_a_second_pool(self):
+        """On emptied seats, with the same secret, behind a cut that then heals. The launcher has their addresses too."""
+        emptied = self.most_seats()
+        rest = [machine for machine in self.pool.machines if machine not in emptied]
+        with self.no_survivor_may_go_back():
+            self.destroy(emptied)
+            since = time.time()
+            for machine in emptied:
+                machine.plug()
+            self.sever(emptied, rest)
+            for machine in emptied:
+                self.bring_back(machine, ["empty"])
+            time.sleep(2)
+            assert self.holdfast("init", emptied) == 0
+            self.heal_after(0)
+            self.rebuild_after_standing_still(since, rest)
+            self.go_on_without()
+            names = {machine.name for machine in emptied}
+            mixed = [event for event in self.job.events() if event["time"] > since and event["event"] == "joined" and event["machine"] in names]
+            assert not mixed, f"the pools have mixed: {mixed[0]}"
+            self.destroy(emptied)
+            for machine in emptied:
+                self.bring_back(machine, ["new"])
+
+    def stop_etcd(self):
+        self.pool.etcd.kill()
+        self.pool.etcd.wait()
+
+    def freeze_etcd(self):
+        with self.no_survivor_may_go_back():
+            self.pool.etcd.send_signal(signal.SIGSTOP)
+            begin = time.time()
+            time.sleep(OUTAGE)
+            self.job.note("outages", begin, time.time())
+            self.pool.etcd.send_signal(signal.SIGCONT)
+
+    def kill_etcd_and_an_owner(self):
+        with self.no_survivor_may_go_back():
+            owner, *_ = self.a_copyset()
+            self.destroy([owner])
+            self.linger(1)
+            self.stop_etcd()
+            self.linger(6)
+            self.bring_back(owner)
+            self.pool.start_etcd()
+
+    def cut_power_to_etcd_too(self):
+        with self.unattended():
+            self.stop_etcd()
+            self.power_cut()
+            self.linger(4)
+            self.pool.start_etcd()
+
+    def kill_most_seats(self):
+        """Others stand in, since the votes are the site's."""
+        with self.no_survivor_may_go_back():
+            self.destroy_for_good(self.most_seats())
+
+    def restore_etcd(self):
+        data = self.pool.folder / "etcd"
+        self.pool.etcd.send_signal(signal.SIGSTOP)
+        shell(f"cp -a --sparse=always {data} {data}.old")
+        self.pool.etcd.send_signal(signal.SIGCONT)
+        self.lengthen_the_ledger()
+        with self.no_survivor_may_go_back():
+            self.stop_etcd()
+            since = time.time()
+            shell(f"rm -r {data} && mv {data}.old {data}")
+            self.pool.start_etcd()
+            self.rebuild_after_standing_still(since)
