@@ -256,6 +256,41 @@ random (seed 36095, with all 25 forgeries noticed), aimed (463862), and zones wi
 So did their 550 short jobs. The random run met an outer time limit in its last second, so its verdicts were printed but its exit code is unknown.
 In the aimed run survivors went back once, with the warning, as the rule allows. Archives, the other variants and real machines were not repeated.
 
+## Halts, full disks, ledgers and loans
+
+An eighth person, who wrote none of the system, added faults for these promises. No run that ended had a wrong byte or message.
+**They showed defects 11 to 15.**
+
+| Further promise | Stated in | The rule |
+| --- | --- | --- |
+| Survivors go back only with a consent, which is for one halt | `docs/promises.md` | Their processes live until it is given. It lapses once the job has gone on. |
+| A halt gives code 69, names ranks and stands still; `run --go-back` never halts | same | So it is seen, with a plain `attach` and further losses meanwhile. |
+| After a power cut to the pool the job resumes by itself | same | A halt then is a failure, also if a copyset returns 14 s late. |
+| With room on fewer than two disks it pauses, publishes nothing, and outlives a loss | same | It is paused within 15 s or still being saved. Then a machine is destroyed. |
+| Stale or emptied seats stay paused, `init` refuses, `rebuild` goes on, and two pools never mix | `docs/coordinators.md` | Nothing is restored or moved before the rebuilding, which must succeed. |
+| A site's etcd may stop, or be restored from a backup | same | The rules for outages, and the one above. |
+| Slow machines lend ranks, and lose no work | `docs/operating.md` | The rules for moves and losses, with lender or borrower harmed as the first rank arrives. |
+
+These are all the runs, by seed, side by side on one host at a load of 50 to 170. Those in bold failed.
+
+| Run | d118b7e | 2901ec3 | f3dd01e |
+| --- | --- | --- | --- |
+| random; part of it on a site's etcd | 881860 | 635179 | |
+| aimed; zones | 702416; 162474 | | |
+| archives | | 252024 | |
+| restarts, without outcomes and with | | 755852 | 285266 |
+| halts | | **389657, 740922** (12, 13) | 270630, without the two failing faults |
+| consented | | 77530 | 830506 |
+| disks | | 554643, **607061** (15) | 607061, 551443 |
+| disks, on a site's etcd | | 403719, 989221 | |
+| ledgers | | 85945; a second pool: **412785** (14) | a second pool: **654129** (14); frozen seats: 958126 |
+| ledgers, on a site's etcd | | **814016, 261278** (11); 590791, without that fault | |
+| loans | | 31731, 175857 | |
+| feigned loans | | 562631, 174805 | 891073, 184847 |
+
+Three more runs of altered faults served only to understand defects 11, 13 and 14. The host was too busy for real loans: one came in 14 tries.
+With a forged `/proc/stat`, 48 came in 48. Nothing here checks that a lent rank goes back, or that a named holder really has the checkpoint.
+
 ## Defects
 
 1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
@@ -288,6 +323,13 @@ In the aimed run survivors went back once, with the warning, as the rule allows.
     in another zone only if there was one already, so such a job could also be called saved within one zone. Fixed in ff7d25f, which has a unit test for it.
     Two runs have held since, which is weak evidence: the defect had shown only once, in a longer run.
     A [script](zones.md#tests-that-fail-without-the-fixes) now shows it in 60 of 60 timings without the fix, and in none with it.
+11. **A pool on a site's etcd could not be rebuilt,** 3 times of 3, after that etcd was restored from a backup. A seat read the new era before it was
+    written whole, and marked it as behind. The job stayed paused, and a second `rebuild` did not help.
+12. **`attach --go-back` on a job that had not halted stayed in force.** At a later loss the survivors went back with no halt, 2 times of 2.
+13. **`attach` exited with code 69 for survivors that did not exist,** when a halted job's whole pool had lost power and been back for 6 s. The job resumes by itself a moment later.
+14. **`rebuild` had not returned after 90 s,** 2 times of 2, when the emptied seats had been made a second pool. The job had resumed after 4 s, and the pools did not mix.
+15. **`paused` came 15.1 s after the majority was lost,** when three seats' disks filled at once. The ranks stood still in time. This showed once, and not
+    when its seed was run again without a fix. With three seats' etcd frozen it took 10 to 11 s.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` was announced just before a job stopped for want of copies. Both were mended in e1e5885.
@@ -333,6 +375,7 @@ which. And it was once given, by hand, an outage for a job that had no minimum o
 | Packets in flight between exiled machines are delivered (5272108) | Yes, and the simulator was wrong: it dropped bytes from the middle of a link that was not cut. Both seeds stop at that gap before the change and pass after it. No checker changed, and of 5,000 seeds the same number catch the planted `no-start-over` (165) and `no-overlap` (47). |
 | Two tests of coordinators wait until restarted seats serve (2e1d8e0) | Yes, by their logs, and both were wrong. One destroyed two of four voters about 0.2 s after the fifth seat was switched on. In the other the witness had taken a seat. Faults and assertions stay, and one is added. |
 | The warning excuses a general rollback only around a restore or a move (ee59efe) | Stricter: it only adds a condition to an excuse. On 20,000 random lists of events the new rule made every complaint that the old one did, and more on 150. A needless rollback passes the old rule and fails the new. |
+| The run consents after a halt, and a rollback needs a consent (9c56878) | For rollbacks, stricter. **But** any halt passed, an unused consent never lapsed, and the forgery of a needless rollback failed for want of a consent alone. f3dd01e mends all three. |
 
 The other changes to tests up to 015352c add cases, move code or fill in a new field.
 

@@ -1,14 +1,16 @@
 """Cold starts on stale seats, and a site's etcd that stops or is restored from a backup."""
 
+import os
 import shutil
 import signal
 import subprocess
 import time
+from contextlib import suppress
 from itertools import combinations
 
 from aimed import PATIENCE, Aimed
 from faults import OUTAGE
-from pool import shell
+from pool import Machine, shell
 
 SUPERSEDED = 75
 # Long enough for a pool to have started again, had it been going to.
@@ -24,7 +26,7 @@ class Ledgers(Aimed):
         site = [self.freeze_etcd, self.kill_etcd_and_an_owner, self.cut_power_to_etcd_too, self.restore_etcd, self.kill_most_seats]
         own = [
             self.cold_start, self.cold_start_on_old_seats, self.cold_start_on_empty_seats, self.cold_start_without_any_seat,
-            self.found_a_second_pool,
+            self.found_a_second_pool, self.freeze_most_seats,
         ]  # fmt: skip
         self.all = site if self.pool.site_etcd else own
 
@@ -127,6 +129,23 @@ class Ledgers(Aimed):
             self.destroy(emptied)
             for machine in emptied:
                 self.bring_back(machine, ["new"])
+
+    def freeze_most_seats(self):
+        """Only their etcd, as when its disk hangs. The agents go on answering."""
+        with self.no_survivor_may_go_back():
+            networks = {machine.network(machine.anchor) for machine in self.most_seats()}
+            pids = map(int, subprocess.check_output(["pgrep", "etcd"]).split())
+            frozen = [pid for pid in pids if Machine.network(pid) in networks]
+            for pid in frozen:
+                os.kill(pid, signal.SIGSTOP)
+            begin = time.time()
+            time.sleep(OUTAGE)
+            self.job.note("outages", begin, time.time())
+            paused = self.wait_for(["paused"], begin, patience=OUTAGE + 1)
+            print(f"paused after {paused['time'] - begin:.1f} s" if paused else "not paused", flush=True)
+            for pid in frozen:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGCONT)
 
     def stop_etcd(self):
         self.pool.etcd.kill()
