@@ -326,6 +326,7 @@ With a forged `/proc/stat`, 48 came in 48. Nothing here checks that a lent rank 
 11. **A pool on a site's etcd could not be rebuilt,** 3 times of 3, after that etcd was restored from a backup. A seat read the new era before it was
     written whole, and marked it as behind. The job stayed paused, and a second `rebuild` did not help.
 12. **`attach --go-back` on a job that had not halted stayed in force.** At a later loss the survivors went back with no halt, 2 times of 2.
+    So did a consent to a halt that then ended by itself, once.
 13. **`attach` exited with code 69 for survivors that did not exist,** when a halted job's whole pool had lost power and been back for 6 s. The job resumes by itself a moment later.
 14. **`rebuild` had not returned after 90 s,** 2 times of 2, when the emptied seats had been made a second pool. The job had resumed after 4 s, and the pools did not mix.
 15. **`paused` came 15.1 s after the majority was lost,** when three seats' disks filled at once. The ranks stood still in time. This showed once, and not
