@@ -90,9 +90,17 @@ impl Contact {
 
     /// The first agent that is in touch with the coordinators, or else the one that knows most.
     pub fn survey_best(&self) -> Result<(String, Survey)> {
+        self.survey_best_for(&Lineage::default())
+    }
+
+    /// The same, among the agents whose ledger is `known` or may become it.
+    fn survey_best_for(&self, known: &Lineage) -> Result<(String, Survey)> {
         let (mut best, mut failures) = (None::<(String, Survey)>, Vec::new());
         for (address, answer) in self.survey_all() {
             match answer {
+                Ok(survey) if is_foreign(known, &survey) => {
+                    failures.push((address, "it follows other coordinators".into()));
+                }
                 Ok(survey) if survey.in_touch && !survey.decrees.is_empty() => return Ok((address, survey)),
                 Ok(survey) if best.as_ref().is_some_and(|(_, best)| best.standing() >= survey.standing()) => {}
                 Ok(survey) => best = Some((address, survey)),
@@ -132,6 +140,16 @@ impl Contact {
     }
 }
 
+/// A lost seat's address may answer for a second pool, or for replaced coordinators that have woken. Either can be in
+/// touch with a majority of its own.
+fn is_foreign(known: &Lineage, survey: &Survey) -> bool {
+    match known.kinship(&survey.lineage) {
+        Kinship::Stranger => true,
+        Kinship::Outdated => survey.in_touch,
+        Kinship::Agrees | Kinship::Supersedes | Kinship::Contradicts => false,
+    }
+}
+
 impl Sight {
     /// What a launcher begins with.
     pub fn annals(&self) -> Annals {
@@ -168,14 +186,19 @@ impl Sight {
     pub fn refresh(&mut self) -> Result<()> {
         match survey(&self.address, &self.contact.secret, self.pool.view, TIMEOUT) {
             // An agent that has news is worth asking again, even while it waits for a majority itself.
-            Ok(survey) if survey.in_touch || survey.lineage.length() > self.pool.view => self.learn(survey),
+            Ok(survey)
+                if (survey.in_touch || survey.lineage.length() > self.pool.view)
+                    && !is_foreign(&self.lineage, &survey) =>
+            {
+                self.learn(survey);
+            }
             _ => {
                 let members = &self.pool.members;
                 let mut wider = self.contact.clone();
                 wider.addresses.extend(members.seats.iter().map(|seat| members.live[seat].spec.address.clone()));
                 wider.addresses.sort();
                 wider.addresses.dedup();
-                let (address, survey) = wider.survey_best()?;
+                let (address, survey) = wider.survey_best_for(&self.lineage)?;
                 self.address = address;
                 self.learn(survey);
             }
@@ -207,5 +230,27 @@ impl Sight {
             }
         }
         bail!("no majority of the pool's coordinators can be reached; see `holdfast status`, and try again")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn founded(mut lineage: Lineage, random: u64) -> Lineage {
+        lineage.push(&Decree::Found { era: lineage.era().next(random), founder: Default::default() });
+        lineage
+    }
+
+    #[test]
+    fn a_command_does_not_follow_a_second_pool_or_replaced_coordinators() {
+        let old = founded(Lineage::default(), 7 << 32);
+        let (rebuilt, second) = (founded(old.clone(), 1), founded(Lineage::default(), 8 << 32));
+        let answer = |lineage: &Lineage| {
+            let (name, lineage, decrees) = (String::new(), lineage.clone(), Vec::new());
+            Survey { name, lineage, from: 0, decrees, pool: None, in_touch: true, serving: true, complaint: None }
+        };
+        assert!(is_foreign(&rebuilt, &answer(&second)) && is_foreign(&rebuilt, &answer(&old)));
+        assert!(!is_foreign(&old, &answer(&rebuilt)) && !is_foreign(&Lineage::default(), &answer(&second)));
     }
 }
