@@ -5,7 +5,7 @@ use holdfast_coordinators::{Backend, Event, Ledger, Seat};
 use holdfast_net::AskError;
 use holdfast_protocol::pool::{Decree, MachineSpec};
 use holdfast_protocol::seating::{self, Finding, Seating};
-use holdfast_protocol::{Annals, Era, Machine, MachineId, Millis, View};
+use holdfast_protocol::{Annals, Era, Lineage, Machine, MachineId, Millis, View};
 use holdfast_wire::{Response, Scout, Survey, decode, encode, random_id};
 use std::fs;
 use std::net::SocketAddr;
@@ -37,7 +37,8 @@ impl Opener {
     }
 
     /// Each era has its own folder, keys and prefix, so the coordinators of two can never meet.
-    fn open(&self, era: Era) -> Ledger {
+    fn open(&self, lineage: &Lineage) -> Ledger {
+        let era = lineage.era();
         let backend = match self.store.clone() {
             Store::Seats => Backend::Seats {
                 etcd: self.etcd.clone(),
@@ -50,7 +51,9 @@ impl Opener {
             Store::Embedded(socket) => Backend::Embedded { socket },
         };
         let mailbox = self.mailbox.clone();
-        Ledger::start(backend, Box::new(move |event| mailbox.send(News::Ledger(era, event))))
+        let ledger = Ledger::start(backend, Box::new(move |event| mailbox.send(News::Ledger(era, event))));
+        ledger.expect_history(lineage.length_at_founding());
+        ledger
     }
 
     fn remove_seats_but(&self, era: Era) {
@@ -104,7 +107,7 @@ impl Coordination {
             Store::Embedded(_) => seating::Store::Embedded,
         };
         Coordination {
-            ledger: opener.open(era),
+            ledger: opener.open(machine.lineage()),
             seating: Seating::new(store, machine, Ledger::has_seat_data(&opener.dir(era)), 0),
             opener,
             history,
@@ -217,7 +220,7 @@ impl Coordination {
         }
         let era = self.seating.era();
         tracing::info!(era = era.number, "following new coordinators");
-        self.ledger = self.opener.open(era);
+        self.ledger = self.opener.open(machine.lineage());
         self.opener.remove_seats_but(era);
         self.history.restart();
         self.roster = Default::default();

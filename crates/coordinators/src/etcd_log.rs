@@ -103,6 +103,11 @@ impl<'a> EtcdLog<'a> {
         batches.sort_by_key(KeyValue::create_revision);
         let counts = batches.iter().map(|stored| Some(batch::unpack(stored.value())?.len() as u64));
         let length = first + counts.sum::<Option<u64>>().ok_or(Failure::Malformed)?;
+        let seeded = self.worker.orders.borrow().seeded;
+        if length < seeded && known <= seeded {
+            // The founder is still writing. Any later entry would show that it had once finished.
+            return Err(Failure::Interrupted);
+        }
         if let Err(verdict) = audit(length, known) {
             kv.put(self.behind.as_str(), verdict.as_str(), None).await?;
             return Err(Failure::Behind(verdict));

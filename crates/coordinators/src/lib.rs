@@ -125,6 +125,12 @@ impl Ledger {
         });
     }
 
+    /// Says that the founder begins the log with the entries below `length`. A seat that knows of no others waits for
+    /// them, where it would otherwise take the log for one that has lost entries.
+    pub fn expect_history(&self, length: u64) {
+        self.order(|orders| orders.seeded = length);
+    }
+
     /// Restarts this machine's seat on the data it has, for when no serving seat can be found.
     ///
     /// `known_entries` is the highest count that any agent has stored; call again if it rises. Should the log

@@ -32,6 +32,8 @@ pub(crate) struct Orders {
     pub wanted_from: u64,
     /// This many entries are known to have been committed; a shorter log has lost some.
     pub known: u64,
+    /// The founder writes the log up to this length. Agents may hear of those entries before the store has them.
+    pub seeded: u64,
     /// The entries below this may be dropped.
     pub unwanted_below: u64,
 }

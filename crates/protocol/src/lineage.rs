@@ -56,6 +56,11 @@ impl Lineage {
         self.era_at(self.length)
     }
 
+    /// How many decrees the latest era began with, its founding included.
+    pub fn length_at_founding(&self) -> View {
+        self.foundings.last().map_or(0, |(index, _)| index + 1)
+    }
+
     /// The era of a node on this line that knows `view` decrees.
     pub fn era_at(&self, view: View) -> Era {
         self.foundings.iter().rfind(|(index, _)| *index < view).map(|(_, era)| *era).unwrap_or_default()

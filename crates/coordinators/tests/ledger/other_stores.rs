@@ -1,5 +1,6 @@
 //! The embedded store, and a site's own etcd.
 
+use std::net::Ipv4Addr;
 use std::process::{Command, Stdio};
 
 use holdfast_coordinators::{Backend, EmbeddedStore};
@@ -19,6 +20,14 @@ fn seat_and_replace(backend: &Backend) -> Vec<Machine> {
     machines
 }
 
+fn site_etcd(dir: &TempDir, ip: Ipv4Addr) -> (String, Process) {
+    let url = format!("http://{ip}:{PORT}");
+    let mut etcd = Command::new("etcd");
+    etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
+    etcd.arg(format!("--listen-peer-urls=http://{ip}:{}", PORT + 1)).current_dir(dir).stderr(Stdio::null());
+    (url, Process(etcd.spawn().unwrap()))
+}
+
 #[test]
 fn the_embedded_store_serves_the_roster_until_it_is_dropped() {
     let dir = TempDir::new().unwrap();
@@ -33,11 +42,7 @@ fn the_embedded_store_serves_the_roster_until_it_is_dropped() {
 #[test]
 fn a_sites_etcd_serves_past_a_dead_endpoint_and_a_compaction_and_keeps_pools_apart() {
     let (dir, ip) = (TempDir::new().unwrap(), fresh_host());
-    let url = format!("http://{ip}:{PORT}");
-    let mut etcd = Command::new("etcd");
-    etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
-    etcd.arg(format!("--listen-peer-urls=http://{ip}:{}", PORT + 1)).current_dir(&dir).stderr(Stdio::null());
-    let _etcd = Process(etcd.spawn().unwrap());
+    let (url, _etcd) = site_etcd(&dir, ip);
     let endpoints = vec![format!("http://{ip}:{}", PORT + 5), url.clone()];
     let backend = Backend::Site { endpoints: endpoints.clone(), prefix: "one".into() };
     let mut machines = seat_and_replace(&backend);
@@ -50,4 +55,32 @@ fn a_sites_etcd_serves_past_a_dead_endpoint_and_a_compaction_and_keeps_pools_apa
 
     let other = found(vec![Host::new().boot_on(Backend::Site { endpoints, prefix: "two".into() })]);
     assert!(other[0].log().iter().all(|entry| entry == b"founded"));
+}
+
+#[test]
+fn a_seat_waits_for_the_founders_history_unless_it_knows_of_later_entries() {
+    let dir = TempDir::new().unwrap();
+    let (url, _etcd) = site_etcd(&dir, fresh_host());
+    let boot =
+        |prefix: &str| Host::new().boot_on(Backend::Site { endpoints: vec![url.clone()], prefix: prefix.into() });
+    let seat_knowing = |prefix: &str, known| {
+        let machine = boot(prefix);
+        machine.ledger.expect_history(2);
+        machine.ledger.follow_from(known);
+        announce(std::slice::from_ref(&machine), [&machine]);
+        machine
+    };
+    // Once this has served, etcd is up and the early seat reads at once.
+    found(vec![boot("other")]);
+    let early = seat_knowing("rebuilt", 2);
+    let witness = seat_knowing("emptied", 3);
+    wait_until("the emptied log is refused", || witness.has_trouble("behind"));
+    assert!(!early.is_serving());
+
+    let founder = boot("rebuilt");
+    founder.ledger.found_from(founder.seat.clone(), 0, vec![b"old".into(), b"founded".into()]);
+    wait_until("both serve, or one refuses", || {
+        early.has_trouble("behind") || early.is_serving() && founder.is_serving()
+    });
+    assert!(!early.has_trouble("behind"));
 }
