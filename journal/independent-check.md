@@ -327,7 +327,9 @@ With a forged `/proc/stat`, 48 came in 48. Nothing here checks that a lent rank 
     written whole, and marked it as behind. The job stayed paused, and a second `rebuild` did not help.
 12. **`attach --go-back` on a job that had not halted stayed in force.** At a later loss the survivors went back with no halt, 2 times of 2.
     So did a consent to a halt that then ended by itself, once.
+    Fixed: a consent names its halt, and lapses with it (`rescue.md`).
 13. **`attach` exited with code 69 for survivors that did not exist,** when a halted job's whole pool had lost power and been back for 6 s. The job resumes by itself a moment later.
+    Fixed: a launcher leaves only over a halt with a survivor that it has heard from (`rescue.md`).
 14. **`rebuild` had not returned after 90 s,** 2 times of 2, when the emptied seats had been made a second pool. The job had resumed after 4 s, and the pools did not mix.
 15. **`paused` came 15.1 s after the majority was lost,** when three seats' disks filled at once. The ranks stood still in time. This showed once, and not
     when its seed was run again without a fix. With three seats' etcd frozen it took 10 to 11 s.

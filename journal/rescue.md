@@ -47,6 +47,11 @@ or for one halt from `attach --go-back`. The rescue stays open meanwhile, and a 
 The simulated user consents in advance in two seeds of five, and otherwise up to two minutes after the launcher has left. The checker
 refuses a survivor's rollback without a consent, or a second one on the same consent.
 
+The independent check found two mistakes of mine here. A launcher kept an unused consent, so `attach --go-back` on a healthy job
+allowed the next rollback; it now holds for the halt that stands at the `Attach` decree, and no other. And after a power cut, a new
+launcher left over a halt whose survivors were dead. It now leaves only once it has heard from a machine that runs one. The fold keeps
+the halt meanwhile, so that a job which was waiting for its user is not given up for want of copies.
+
 ## What I had wrong
 
 - *A program with no clocks and no wildcards records nothing.* It vouches for its choices at each snapshot. So the first

@@ -138,6 +138,14 @@ impl Launch {
                 ));
                 Ok(HALTED)
             }
+            Parting::HaltedUnconfirmed(job, reason) => {
+                say(format!(
+                    "job {job} has halted: {reason}. It has yet to repeat the output that came after its archived \
+                     generation, so no launcher can attach to it. To go on, run `holdfast cancel --pool {pool} {job}` \
+                     and then the same `holdfast restart` again"
+                ));
+                Ok(HALTED)
+            }
             Parting::Outdated => {
                 say(
                     "the coordinators have gone on without the last news that this launcher had; go on with `holdfast attach`",

@@ -42,7 +42,7 @@ pub enum Task {
         job: JobId,
         /// What that launcher has left.
         legacy: Legacy,
-        /// The user agrees that survivors go back, once, if the job is halted for want of that.
+        /// The user agrees that survivors go back, once, if the job is halted for want of that already.
         go_back: bool,
     },
     /// A new job that goes on from another's archive and output, after [`Legacy::rewind`].
@@ -85,6 +85,8 @@ pub enum Parting {
     Left(Option<JobId>),
     /// The job stands still for this reason, until its user lets the survivors go back or cancels it.
     Halted(JobId, String),
+    /// It has halted before repeating the output that followed its archived generation, so nobody can attach to it.
+    HaltedUnconfirmed(JobId, String),
     /// Another launcher has taken the job over.
     Superseded(JobId),
     /// The coordinators were rebuilt, or restarted from old disks, without the last decrees that this launcher knew;
@@ -262,6 +264,7 @@ impl Session {
             let advice = "run the job again with `--go-back`, which lets survivors go back to their saved checkpoints";
             Some(match self.owns_pool {
                 true => Parting::Ended(Ending::failure(format!("{reason}; {advice}"))),
+                false if self.unconfirmed.is_some() => Parting::HaltedUnconfirmed(id, reason),
                 false => Parting::Halted(id, reason),
             })
         } else {

@@ -49,8 +49,12 @@ pub struct Launcher {
     ending: Option<Ending>,
     /// The job has gone back beyond what its output relied on.
     disowned: bool,
-    /// The user has agreed that survivors go back once, and they have yet to.
-    consents: bool,
+    /// The user agrees that survivors go back, if the job turns out to be halted when this launcher gets it.
+    offers_consent: bool,
+    /// That halt, by its view.
+    consents_to: Option<View>,
+    /// The machines that this launcher has heard from. A power cut ends their ids.
+    heard: BTreeSet<MachineId>,
     pause: Option<String>,
     passed_over: BTreeSet<MachineId>,
     /// The machines whose disks have been said to be full.
@@ -77,7 +81,9 @@ impl Launcher {
             news: News::default(),
             ending: None,
             disowned: false,
-            consents: false,
+            offers_consent: false,
+            consents_to: None,
+            heard: BTreeSet::new(),
             pause: None,
             passed_over: BTreeSet::new(),
             full: BTreeSet::new(),
@@ -117,15 +123,17 @@ impl Launcher {
         self.next_tick = 0;
     }
 
-    /// The user agrees that survivors go back, the next time that the job is halted for want of that.
+    /// The user agrees that survivors go back, if the job is halted when this launcher takes it over. No later halt counts.
     pub fn consent_to_go_back(&mut self) {
-        self.consents = true;
+        self.offers_consent = true;
     }
 
     /// Why the job is halted, once that has been told and if this launcher has nothing more to ask of the pool.
     pub fn why_halted(&self) -> Option<String> {
-        let (_, job) = self.job().filter(|_| !self.consents && self.ending.is_none())?;
-        job.why_halted().filter(|_| self.pause == job.pause(&self.node.pool.members))
+        let (_, job) = self.job().filter(|(_, job)| job.halted_in() != self.consents_to && self.ending.is_none())?;
+        let reason = job.why_halted().filter(|_| self.pause == job.pause(&self.node.pool.members))?;
+        // After a power cut the ledger has survivors for some seconds more, and then the job goes on by itself.
+        self.heard.iter().any(|machine| !job.posts.hosted_by(*machine).is_empty()).then_some(reason)
     }
 
     /// Decrees from an agent, which are taken only if they continue this launcher's.
@@ -140,6 +148,7 @@ impl Launcher {
 
     /// A packet from an agent.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
+        self.heard.insert(from);
         self.node.handle_packet(from, packet, now);
     }
 
@@ -214,6 +223,7 @@ impl Launcher {
                 Change::Departed { machine, lost } => {
                     network.forget(machine);
                     self.pinged.remove(&machine);
+                    self.heard.remove(&machine);
                     if lost {
                         self.news.lost(machine, now);
                     }
@@ -230,7 +240,9 @@ impl Launcher {
         if let Some(cause) = context.job.cause_of_rollback(view) {
             mark("survivors go back");
             self.news.rolled_back(cause, now);
-            self.consents = false;
+        }
+        if std::mem::take(&mut self.offers_consent) {
+            self.consents_to = context.job.halted_in();
         }
         // If every disk that is left is an old one, only the launcher can know.
         if context.job.has_voided(self.streams.relied_on) {
@@ -265,7 +277,7 @@ impl Launcher {
         let needs_disks = |job: &&Job| !job.stranded.is_empty() || job.inventory_of(me).is_some();
         let untold = job.filter(needs_disks).filter(|job| job.relied_on < self.streams.relied_on);
         let relied = untold.map(|_| JobDecree::Relied(self.streams.relied_on));
-        let halt = job.and_then(Job::halted_in).filter(|_| self.consents);
+        let halt = job.and_then(Job::halted_in).filter(|view| self.consents_to == Some(*view));
         let request = ending.map(JobDecree::End).or(relied).or(halt.map(|halted_in| JobDecree::GoBack { halted_in }));
         let wish = match (&self.errand, self.job) {
             (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {

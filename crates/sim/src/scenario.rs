@@ -168,6 +168,10 @@ pub enum Fault {
     Drain(Target),
     /// A job's launcher dies, and another attaches.
     ReplaceLauncher(usize, Millis),
+    /// The first job's next launcher is attached with or without `--go-back`. One that is running makes way for it.
+    Attach {
+        go_back: bool,
+    },
     /// The user cancels a job.
     Cancel(usize),
     /// The user suspends every job, and resumes it.

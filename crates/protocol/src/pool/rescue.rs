@@ -112,9 +112,9 @@ impl Job {
         if let Some(Halt::Since(view)) = self.halt { Some(view) } else { None }
     }
 
-    /// Why it does, with the lost ranks.
+    /// Why it does, with the lost ranks. Once the survivors are lost too, it waits only for copies.
     pub(crate) fn why_halted(&self) -> Option<String> {
-        self.halted_in().map(|_| {
+        self.halted_in().filter(|_| self.has_survivors()).map(|_| {
             format!(
                 "the machine and both holders of {} were lost together, and the copies that are left may lack clock \
                  readings or other outcomes that surviving ranks have acted on",

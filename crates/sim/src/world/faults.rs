@@ -136,6 +136,7 @@ impl World<'_> {
             }
             Fault::Drain(_) if !self.is_paused(site) => self.tell_agent(site, |machine, _| machine.drain()),
             Fault::Drain(_) => {}
+            Fault::Attach { go_back } => self.attach(0, go_back),
             Fault::ReplaceLauncher(job, after) => self.replace_launcher(job % self.scenario.jobs.len(), after),
             Fault::Cancel(job) => self.cancel(job % self.scenario.jobs.len()),
             Fault::Suspend(lasting) => {

@@ -43,7 +43,9 @@ pub(super) struct Legacy {
     published: BTreeMap<Stream, Vec<u8>>,
     /// The job has ended, and is to be restarted from its archive.
     has_stopped: bool,
-    /// The job has halted, and the next launcher comes with the user's consent.
+    /// The last launcher left because the job had halted.
+    has_halted: bool,
+    /// The next one is given `--go-back`, which is a consent only then.
     go_back: bool,
 }
 
@@ -68,7 +70,8 @@ impl Console {
         let mut published = std::mem::take(&mut self.published);
         published.retain(|stream, _| stream.lane != Lane::Exit);
         self.echoes.iter().for_each(|(stream, bytes)| published.entry(*stream).or_default().extend(bytes));
-        Legacy { job, relied_on: self.launcher.relied_on(), logs, published, has_stopped, go_back: false }
+        let relied_on = self.launcher.relied_on();
+        Legacy { job, relied_on, logs, published, has_stopped, has_halted: false, go_back: false }
     }
 
     /// Takes the echo off the front of what has arrived. Nothing is new once that has differed.
@@ -118,7 +121,7 @@ impl World<'_> {
         };
         let (mut errand, mut job, mut predecessor) = (Errand::Submit(spec.clone()), None, None);
         let (mut memory, mut published, mut echoes) = (Memory::default(), BTreeMap::new(), BTreeMap::new());
-        let go_back = self.legacies.get(&site).is_some_and(|legacy| legacy.go_back);
+        let (go_back, has_halted) = self.legacies.get(&site).map(|it| (it.go_back, it.has_halted)).unwrap_or_default();
         if let Some(mut legacy) = self.legacies.remove(&site) {
             let archive = self.archives.entry(site).or_default();
             if let Some(whole) = archive.generations.last().filter(|_| legacy.has_stopped) {
@@ -139,8 +142,10 @@ impl World<'_> {
             published = legacy.published;
         }
         let mut launcher = Launcher::new(id, errand, Default::default(), self.clock(site));
-        if let Some(job) = job.filter(|_| go_back) {
+        if go_back {
             launcher.consent_to_go_back();
+        }
+        if let Some(job) = job.filter(|_| go_back && has_halted) {
             self.see(Sight::Consented(job));
         }
         let role = Role::Launcher(Box::new(Console {
@@ -177,6 +182,11 @@ impl World<'_> {
         self.schedule(after, Event::Launch(site));
     }
 
+    pub(super) fn attach(&mut self, site: SiteId, go_back: bool) {
+        self.replace_launcher(site, 0);
+        self.legacies.entry(site).and_modify(|legacy| legacy.go_back = go_back);
+    }
+
     /// The launcher leaves, and after a while the user attaches another with `--go-back`.
     fn leave_halted_job(&mut self, site: SiteId) {
         self.mark(site, "a launcher leaves a halted job");
@@ -184,7 +194,7 @@ impl World<'_> {
         let delay = self.up_to(longest);
         self.replace_launcher(site, delay);
         match self.legacies.get_mut(&site) {
-            Some(legacy) => legacy.go_back = true,
+            Some(legacy) => (legacy.has_halted, legacy.go_back) = (true, true),
             // No other launcher can attach yet, so the user restarts the job from its archive once more.
             None => self.cancel(site),
         }

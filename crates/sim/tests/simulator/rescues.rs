@@ -118,6 +118,25 @@ fn a_job_halts_first_unless_its_user_has_consented_in_advance() {
 }
 
 #[test]
+fn a_consent_given_before_a_halt_does_not_count() {
+    let marks = complete(|seed| lose_outcomes(seed).with(At(2_000), Attach { go_back: true })).marks;
+    assert!(marks["a launcher leaves a halted job"] > TIMINGS / 4);
+}
+
+#[test]
+fn a_launcher_does_not_leave_over_a_halt_whose_survivors_have_lost_power() {
+    let mark = "a launcher leaves a halted job";
+    let (left, cut) =
+        (When::After { mark, count: 1, delay: 0 }, Burst(vec![PowerCut(3_000), Attach { go_back: false }]));
+    let departures = (0..TIMINGS / 3).filter_map(|seed| {
+        let outcome = run(&Scenario { calm_at: 90_000, ..lose_outcomes(seed) }.with(left, cut.clone()), false);
+        assert!(outcome.violation.is_none() && outcome.marks.contains_key("a job completes"), "seed {seed}");
+        outcome.marks.get(mark).copied()
+    });
+    assert_eq!(departures.max(), Some(1));
+}
+
+#[test]
 fn a_halted_job_outlasts_another_absence_of_its_last_copies() {
     let halted = When::After { mark: "decree Halt", count: 1, delay: 0 };
     let scenario = |seed| {
