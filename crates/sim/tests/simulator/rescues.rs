@@ -137,6 +137,26 @@ fn a_launcher_does_not_leave_over_a_halt_whose_survivors_have_lost_power() {
 }
 
 #[test]
+fn a_consent_lapses_if_its_halt_ends_without_it() {
+    let mark = "a launcher leaves a halted job";
+    let after = |mark, delay| When::After { mark, count: 1, delay };
+    let mut second_halts = 0;
+    for seed in 0..TIMINGS / 3 {
+        let mut scenario = Scenario { calm_at: 90_000, ..lose_outcomes(seed) }
+            .with(after(mark, 0), PowerCut(3_000))
+            .with(after("decree Attach", 12_000), Burst(COPYSET.map(reboot).into()));
+        scenario.jobs[0].program.rounds *= 3;
+        let outcome = run(&scenario, false);
+        assert!(outcome.violation.is_none(), "seed {seed}: {:?}", outcome.violation);
+        if outcome.marks.contains_key(mark) && outcome.marks.contains_key("survivors go back") {
+            assert_eq!(outcome.marks[mark], 2, "seed {seed}");
+            second_halts += 1;
+        }
+    }
+    assert!(second_halts > 0);
+}
+
+#[test]
 fn a_halted_job_outlasts_another_absence_of_its_last_copies() {
     let halted = When::After { mark: "decree Halt", count: 1, delay: 0 };
     let scenario = |seed| {
