@@ -146,6 +146,10 @@ impl Node {
             self.proposed.clear();
         }
         self.keep_time(now);
+        if serving && !self.serving {
+            // No verdict of its own could be entered meanwhile, and at a site's store perhaps nobody's.
+            self.undecided_since = Some(0);
+        }
         (self.serving, self.doubts_seat_until) = (serving, 0);
     }
 

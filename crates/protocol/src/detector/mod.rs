@@ -118,6 +118,11 @@ impl Detector {
         (self.watches, self.cases, self.dropped, self.blackouts, self.mute_judges) = Default::default();
     }
 
+    /// What is undecided stays so until all that it watches have answered afresh.
+    pub fn try_all(&mut self) {
+        self.watches.values_mut().for_each(|watch| watch.has_answered = false);
+    }
+
     /// Watches the overlay, the machines that jobs need, and a seat's fellows from now on.
     pub fn watch(&mut self, node: &Node, overlay: &[MachineId], needed: &BTreeSet<MachineId>) {
         let seats = &node.pool.members.seats;

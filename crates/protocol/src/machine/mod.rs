@@ -216,6 +216,9 @@ impl Machine {
 
     /// Whether this machine's seat is in touch with a majority.
     pub fn handle_serving(&mut self, serving: bool, now: Millis) {
+        if serving && !self.node.serving {
+            self.detector.try_all();
+        }
         self.node.set_serving(serving, now);
         self.next_tick = now;
     }

@@ -70,3 +70,12 @@ fn a_machine_that_has_just_booted_stands_in_for_lost_seats() {
         scenario.with(At(5_001), Restart(Any(0), DiskFate::Same, 100 * seed))
     });
 }
+
+#[test]
+fn a_stand_in_that_reaches_a_slow_store_vouches_for_nobody_unheard() {
+    assert_mostly(&["a machine stands in for seats that are all lost"], |seed| {
+        let mut scenario = pool(seed, 4, Store::Site).with(At(3_000), Pause(Any(3), 4_400 + 10 * seed));
+        (scenario.flakiness, scenario.calm_at, scenario.jobs[0].min_machines) = (40, 25_000, 2);
+        scenario.with(At(5_800), DestroySeats)
+    });
+}
