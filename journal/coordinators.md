@@ -84,3 +84,16 @@ of decrees repeats the three that the asker has last, and a difference is notice
 
 `drain` first returned when the pool had let the machine go, while etcd still counted its vote. Draining three seats
 and switching each off at once lost the majority. A machine now leaves only after etcd has removed it.
+
+## Three defects that the independent check found
+
+- **A rebuilding on a site's etcd refused itself.** Agents hear of a new era from its founder, sooner than etcd does, and
+  a site's etcd lets any of them read. One found 0 entries of 83 and stored the verdict "behind" for good. A seat now
+  waits if it knows of nothing beyond the founding; one that knows more still refuses. Own seats never had the race, since
+  the founder admits them, nor has the simulator, which seeds an era in one step.
+- **`rebuild` did not return.** It asked the old seats' addresses, where a second pool answered that it was in touch, and
+  went on asking there. Commands now pass over other pools and replaced coordinators.
+- **`paused` came after 15.1 s** when three seats' etcd died on full disks, because the other two served for 7.1 s more, not
+  2.8 s. Their probe is a read, and an etcd that is restarted twice a second answers heartbeats until its first write kills
+  it (inferred from the agents' logs; etcd's own could not be written). A failed etcd now stays down while its disk refuses
+  writes. A probe that writes would also tell, but costs a sync a second on every seat, and would lapse on slow disks.

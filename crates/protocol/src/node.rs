@@ -19,6 +19,9 @@ const ADRIFT_AFTER: Millis = 3_000;
 const ADRIFT_A_DOUBLING: Millis = 500;
 /// With none for this long, jobs pause.
 const PAUSE_AFTER: Millis = 8_000;
+/// While a disk is full, they pause this long after going adrift. Disks that fill kill the seats' etcd one by one, so the
+/// job has been without saves for some seconds by the time that the majority goes.
+const PAUSE_WHEN_FULL: Millis = 1_500;
 /// News of a majority ages by this much at each hop, or two nodes whose clocks differ could keep it fresh.
 const HOP_AGE: Millis = 100;
 /// An agent that has not run for this long may have missed the loss of its seat's majority,
@@ -153,13 +156,19 @@ impl Node {
         (self.serving, self.doubts_seat_until) = (serving, 0);
     }
 
-    pub fn is_adrift(&self, now: Millis) -> bool {
+    fn adrift_after(&self) -> Millis {
         let doublings = Millis::from((self.pool.members.live.len() / 32).max(1).ilog2());
-        self.majority_age(now) > ADRIFT_AFTER + doublings * ADRIFT_A_DOUBLING || self.contradicted && !self.serving
+        ADRIFT_AFTER + doublings * ADRIFT_A_DOUBLING
+    }
+
+    pub fn is_adrift(&self, now: Millis) -> bool {
+        self.majority_age(now) > self.adrift_after() || self.contradicted && !self.serving
     }
 
     pub fn lacks_majority(&self, now: Millis) -> bool {
-        self.majority_age(now) > PAUSE_AFTER
+        let (age, members) = (self.majority_age(now), &self.pool.members);
+        age > PAUSE_AFTER
+            || age > self.adrift_after() + PAUSE_WHEN_FULL && members.live.values().any(|member| member.disk_full)
     }
 
     pub fn ping(&mut self, peer: MachineId, now: Millis) {

@@ -3,6 +3,8 @@
 //! Under a living agent its disk is current. Wiping it leaves the pool a vote short until a majority has admitted the seat
 //! again, and that majority may be gone by then.
 
+use std::fs::File;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -10,6 +12,8 @@ use std::time::{Duration, Instant};
 const MENDS_WITHIN: Duration = Duration::from_secs(10);
 /// etcd allocates two files of 64 MB ahead.
 const ROOM: u64 = 128 << 20;
+/// A disk that refuses this much is full.
+const TRIAL_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Mending {
@@ -31,6 +35,16 @@ pub(super) fn has_room(dir: &Path) -> bool {
     // Some file systems give no size.
     rustix::fs::statvfs(dir)
         .map_or(true, |disk| disk.f_blocks == 0 || disk.f_bavail.saturating_mul(disk.f_frsize) >= ROOM)
+}
+
+/// Whether `dir` refuses a write now. Its free space would not tell, because of quotas and blocks kept for root.
+pub(super) fn is_full(dir: &Path) -> bool {
+    let written = File::create(dir.join("trial")).and_then(|mut file| {
+        let written = file.write_all(&vec![0; TRIAL_BYTES]);
+        let _ = file.set_len(0);
+        written
+    });
+    written.is_err_and(|error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
 #[cfg(test)]

@@ -25,7 +25,7 @@ use crate::worker::Worker;
 use address::Address;
 use cluster::{Cluster, Member, MemberId, Survey};
 use credentials::Credentials;
-use mending::{Mending, has_room};
+use mending::{Mending, has_room, is_full};
 use process::{Boot, Etcd, Exit};
 pub(crate) use process::{Settings, has_data, wipe};
 use steward::Steward;
@@ -157,8 +157,23 @@ impl Keeper<'_> {
                 break;
             }
             sleep(WAITING_PAUSE_MAX).await;
+            tokio::select! {
+                biased;
+                () = self.await_room() => {}
+                () = self.await_removal() => break,
+            }
         }
         wipe(dir);
+    }
+
+    /// An etcd restarted on a full disk answers heartbeats until its first write kills it. So the other seats' reads
+    /// would succeed now and then, and they would vouch for a majority that can commit nothing.
+    async fn await_room(&self) {
+        let dir = &self.settings.dir;
+        while is_full(dir) {
+            self.worker.trouble(format!("etcd waits for room in {}; free some space", dir.display()));
+            sleep(WAITING_PAUSE_MAX).await;
+        }
     }
 
     async fn run(&self, mut etcd: Etcd) -> Exit {

@@ -198,3 +198,15 @@ fn seats_whose_disks_turn_slow_still_replace_their_leader() {
     lost.signal_etcd(libc::SIGSTOP);
     println!("stall {:?}", machines[0].commit("slowly"));
 }
+
+#[test]
+fn a_failed_etcd_is_restarted_only_once_its_disk_takes_writes() {
+    let machines = pool(1);
+    let (machine, trial) = (&machines[0], machines[0].host.seat_dir().join("trial"));
+    std::os::unix::fs::symlink("/dev/full", &trial).unwrap();
+    machine.signal_etcd(libc::SIGKILL);
+    wait_until("it waits", || machine.has_trouble("waits for room"));
+    assert!(!machine.is_serving() && machine.etcd_pid().is_none());
+    std::fs::remove_file(trial).unwrap();
+    assert_one_log(&machines);
+}
