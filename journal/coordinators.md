@@ -97,3 +97,6 @@ and switching each off at once lost the majority. A machine now leaves only afte
   2.8 s. Their probe is a read, and an etcd that is restarted twice a second answers heartbeats until its first write kills
   it (inferred from the agents' logs; etcd's own could not be written). A failed etcd now stays down while its disk refuses
   writes. A probe that writes would also tell, but costs a sync a second on every seat, and would lapse on slow disks.
+  That was not enough: in the next run the third etcd died 5 s after the disks began to fill, and `paused` came after
+  15.5 s. So while any disk is known to be full, jobs pause after 4.5 s without a majority, not 8 s. Lowering it always
+  would pause jobs whenever a machine stands in for lost seats, which takes 6 s.
