@@ -50,6 +50,16 @@ once. Some segment must now have been out for 80 ms (`net/src/links/deafness.rs`
 This fits the two false alarms at the start of 16,000 ranks, when agents stood still for seconds, but that run's logs
 could not prove it. Agents now log their standstills, and seats whether the kernel answered when they gave a machine up.
 
+## A false alarm when it is dearest
+
+On 70 real machines, the holder that began to serve a lost machine's images stood still for 0.87 s, and was given up. Its own
+holder then did the same for 0.67 s. Their kernels answered throughout. With two true losses that made 67 ranks replay, and a stall of 45 s;
+both came back, or the job would have ended. Why they stood still is not known. I suspect page faults, which are slow on those machines.
+
+More patience for everybody would lengthen the stall for each frozen machine. So only a holder that a recovery needs, or that has a
+rank's only copy, gets 2 s more, and only while its kernel answers. Half of the simulator's seeds have that grace, since the others
+reach the rescues more often.
+
 ## What it risks
 
 A virtual machine that its host does not run for 0.3 s is now given up, where 0.8 s were needed before. The simulator has

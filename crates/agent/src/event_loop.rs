@@ -41,6 +41,8 @@ const WAKE: Token = Token(0);
 const LINKS: std::ops::Range<usize> = 1..1 << 24;
 
 const PATIENCE: Duration = Duration::from_millis(800);
+/// Agents that began to serve a machine's worth of images have stood still for 0.9 s (journal/detection.md).
+const REPAIR_GRACE: Millis = 2_000;
 /// So long between two turns of the loop is logged, since it explains a false alarm.
 const STANDSTILL: Millis = 500;
 const TIDY_EVERY: Millis = 100;
@@ -173,6 +175,7 @@ impl Agent {
         depot.set_encryption(!config.plain_bulk);
 
         let mut machine = Machine::new(spec.clone(), config.patience.unwrap_or(PATIENCE).as_millis() as Millis, 0);
+        machine.allow_for_repairs(REPAIR_GRACE);
         config.decrees_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         load_copies(&mut machine, &data, &depot);
 

@@ -119,6 +119,7 @@ impl Scenario {
         if rng.u32(..32) == 0 {
             self.faults.push((When::At(at + rng.u64(..span)), Fault::Meddle(target(rng), rng.u64(500..4_000))));
         }
+        self.repair_grace = pick(rng, &[0, 2_000]);
     }
 
     /// As [`Scenario::random`], but always with a store, and faults for that.

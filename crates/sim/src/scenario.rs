@@ -23,6 +23,7 @@ pub struct Scenario {
     /// Some machines are much busier than the others, and which they are changes.
     pub uneven: bool,
     pub patience: Millis,
+    pub repair_grace: Millis,
     pub log_budget: u64,
     /// If set, agents remember only so many decrees, and those that ask around may be given annals.
     pub decrees_kept: Option<usize>,
@@ -212,6 +213,7 @@ impl Scenario {
             cramped: None,
             uneven: false,
             patience: 1_000,
+            repair_grace: 0,
             log_budget: 1 << 30,
             decrees_kept: None,
             store: None,

@@ -13,7 +13,7 @@ use crate::host::Network;
 use crate::ids::*;
 use crate::marks::mark;
 use crate::node::Node;
-use crate::pool::{Decree, Members, Pool};
+use crate::pool::{Decree, Members, Origin, Place, Pool, Post};
 use blackouts::Blackouts;
 use sluggishness::Sluggishness;
 
@@ -38,6 +38,15 @@ const RECESS: Millis = 2_500;
 const OUTNUMBERED_LIMIT: Millis = 4_000;
 /// A machine is accused only after this many times the longest that any has lately taken to answer, up to a limit.
 const SLUGGISH_FACTOR: Millis = 4;
+
+/// Whether a machine has a copy that a lost rank is to be restored from, or a rank's only one.
+fn is_repairing(pool: &Pool, machine: MachineId) -> bool {
+    let is_needed = |post: &Post| {
+        post.origin == Origin::Failure && post.place != post.home.map_or(Place::Waiting, Place::On)
+            || post.holders.len() > 1 && post.sources(&pool.members).eq([machine])
+    };
+    pool.running().any(|(_, job)| job.posts.held_by(machine).iter().filter_map(|rank| job.post(*rank)).any(is_needed))
+}
 
 /// The machines that `me` gossips to: its successors, and fingers that reach the whole ring in few hops.
 pub(crate) fn overlay(me: MachineId, members: &Members) -> Vec<MachineId> {
@@ -72,6 +81,7 @@ struct Case {
     /// When the probe went out that has had no answer.
     probed_at: Option<Millis>,
     complained_at: Millis,
+    has_refused: bool,
     /// Accusers that need the accused, with their first and latest complaint.
     quarrels: BTreeMap<MachineId, (Millis, Millis)>,
 }
@@ -79,6 +89,8 @@ struct Case {
 pub(crate) struct Detector {
     /// How long a machine may be silent: half before it is accused, and half after.
     pub patience: Millis,
+    /// A holder is busiest just after a loss, when giving it up is dearest. It has so much longer if its kernel answers.
+    pub repair_grace: Millis,
     watches: BTreeMap<MachineId, Watch>,
     cases: BTreeMap<MachineId, Case>,
     /// The cases that were dropped with no answer: when the probe went out, and until when they linger.
@@ -100,6 +112,7 @@ impl Detector {
     pub fn new(patience: Millis, now: Millis) -> Detector {
         Detector {
             patience,
+            repair_grace: 0,
             watches: BTreeMap::new(),
             cases: BTreeMap::new(),
             dropped: BTreeMap::new(),
@@ -156,7 +169,7 @@ impl Detector {
         self.watches
             .entry(peer)
             .and_modify(|watch| watch.unanswered_since = watch.unanswered_since.or(long_ago).min(long_ago));
-        self.cases.entry(peer).and_modify(|case| case.probed_at = long_ago);
+        self.cases.entry(peer).and_modify(|case| (case.probed_at, case.has_refused) = (long_ago, true));
     }
 
     pub fn handle_accusation(&mut self, node: &mut Node, by: MachineId, accused: MachineId, needed: bool, now: Millis) {
@@ -164,7 +177,7 @@ impl Detector {
         if !members.is_live(by) || !members.is_live(accused) || accused == node.me {
             return;
         }
-        let new = Case { probed_at: None, complained_at: now, quarrels: BTreeMap::new() };
+        let new = Case { probed_at: None, complained_at: now, has_refused: false, quarrels: BTreeMap::new() };
         let case = self.cases.entry(accused).or_insert(new);
         case.complained_at = now;
         if needed {
@@ -284,8 +297,12 @@ impl Detector {
         if !node.serving || now < self.recess_until {
             return;
         }
-        let silent = |case: &Case| case.probed_at.is_some_and(|at| now >= at + self.patience / 2);
-        let mut verdicts: Vec<_> = self.cases.iter().filter(|(_, case)| silent(case)).map(|(id, _)| *id).collect();
+        let is_silent = |&(&accused, case): &(&MachineId, &Case)| {
+            let has_lasted = |wait| case.probed_at.is_some_and(|at| now >= at + wait);
+            let may_be_busy = || !case.has_refused && !network.is_deaf(accused) && is_repairing(&node.pool, accused);
+            has_lasted(self.patience / 2) && (has_lasted(self.patience / 2 + self.repair_grace) || !may_be_busy())
+        };
+        let mut verdicts: Vec<_> = self.cases.iter().filter(is_silent).map(|(id, _)| *id).collect();
         let probed_by = now.saturating_sub((self.patience / 4).max(SLUGGISH_FACTOR * self.sluggishness.get()));
         let dark = self.blackouts.proven(node.me, &node.pool.members, probed_by).into_iter();
         verdicts.extend(dark.filter(|deaf| network.is_deaf(*deaf)).inspect(|_| mark("a machine has gone dark")));

@@ -122,6 +122,11 @@ impl Machine {
         self.node.annals()
     }
 
+    /// Waits so much longer for a silent holder that a recovery needs, as long as its kernel answers.
+    pub fn allow_for_repairs(&mut self, grace: Millis) {
+        self.detector.repair_grace = grace;
+    }
+
     /// Remembers this many decrees instead of [`crate::DECREES_KEPT`].
     pub fn keep_decrees(&mut self, count: usize) {
         self.node.kept = count;

@@ -268,3 +268,16 @@ fn a_seat_whose_only_accuser_dies_before_the_verdict_does_not_put_off_the_pause(
     let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
+
+#[test]
+fn a_holder_that_stands_still_as_it_serves_a_restore_is_waited_for_while_its_kernel_answers() {
+    let campaign = run_seeds(0..TIMINGS, THREADS, |seed| {
+        Scenario { repair_grace: 2_000, ..Scenario::plain(seed, 9, 18) }
+            .with(At(5_000), Destroy(HostOf(0)))
+            .with(after("a holder is queried", 1), Pause(HolderOf(0, 0), 1_800))
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    // Every second machine seems deaf, and is given up as before.
+    let given_up = campaign.marks["a machine rejoins"];
+    assert!(given_up < TIMINGS * 3 / 4, "{given_up} were given up");
+}
