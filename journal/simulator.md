@@ -355,6 +355,27 @@ With all mended, none of another 100,000 fresh seeds failed, and 0 of 20,000 wit
 
 The second and sixth at first failed none: the excuse covered a seat that had not waited, and the operator rebuilt what needed no rebuilding.
 
+### Seed 820058, and the million after it
+
+At 76fec28 a stand-in that reached a site's etcd vouched for that one moment, before its first tick could mark anything as undecided.
+The launcher said "resumed" for 6.4 s below the job's minimum. This was the third such hole, so the rule is now general (8f5f3c6): whoever
+begins to serve vouches for nothing until each machine that it watches has answered afresh, been given up, or been silent for 15 s.
+A script of that shape (`stores.rs`) failed under 2 of its 40 timings before, and under none after.
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| f3dd01e, before the fix | 0 to 99,999; 20,000 `--stores`; 5,000 each `--chatty` and `--blackout`; 2,000 `--uneven` | 0 |
+| A first form of the fix | 0 to 319,999; 10,000 `--stores` | 0 |
+| 8f5f3c6 | 320,000 to 459,999; 820058; the 77,982 of the first million that have a store | 0 |
+| 4e7613d | 460,000 to 999,999; 40,000 `--stores` | 0 |
+
+Those rows are of different commits, and do not add up to a million on one.
+
+The first form also pinged every neighbour at once, to save up to a second. That changed every run, and
+`a_rescue_that_lacks_what_survivors_depend_on_is_caught` then missed its planted `NoUntold`. The pings were dropped and the test was left
+as it is, but **it passes by luck**: its scenarios catch that bug in 11 of 1,200 runs without the pings and the fix, and in 9 with them, and it
+makes 60. Other budgets, clock rates and moments did no better than 2 of 24. It needs a scenario that is aimed.
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
