@@ -291,6 +291,54 @@ These are all the runs, by seed, side by side on one host at a load of 50 to 170
 Three more runs of altered faults served only to understand defects 11, 13 and 14. The host was too busy for real loans: one came in 14 tries.
 With a forged `/proc/stat`, 48 came in 48. Nothing here checks that a lent rank goes back, or that a named holder really has the checkpoint.
 
+## Repeated at 179d076
+
+A ninth person, who wrote none of the system, repeated the check on the final code. No run gave a wrong byte or message. Defects 11 to 15 did not
+recur. **Two runs of `ledgers` failed:** one showed defects 16 and 17, which are open, and in the other the check was wrong.
+
+**Real machines.** One run (seed 703603), on 17 virtual machines of one core, each with a busy loop, and the launchers on another.
+
+| Job | Ranks | Length | Restored, moved | Histories discarded | Messages compared | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| C witness | 32 | 1,240 s | 181, 168 | 2 | 569,088 | held |
+| Relay | 17 | 1,248 s | 86, 96 | 11 | 28,220 | held |
+| Relay without outcomes | 8 | 1,251 s | 35, 17 | 0 | 14,440 | held |
+| Fortran witness | 8 | 1,239 s | 34, 13 | | 90,560 | held |
+
+Beside them 199 short jobs held. There were 87 `lost` events, and no survivor of these jobs went back. Every founder was replaced under a new name:
+two were destroyed outright, and the rest killed and erased. The whole pool lost power once; single machines lost it and returned with their own, an old and an
+empty disk. There were pauses and cuts of 30 to 56 s, two outages, a drain, and a launcher that was cut off and one that was killed. The longest
+time without a save was 69 s.
+
+- **A halt.** A flooded relay joined that run, and one of its copysets lost power. The job halted with code 69, stood still through a plain
+  `attach`, went back on consent, and held. It halted only after `--wait-for-copies`, since one of the three came back as a new disk. The check
+  had restored that folder with `cp` four minutes before and not synced it, so the power cut most likely took its identity. An earlier try stopped the three 3 s apart, and did not halt.
+- **A loan.** One came in two tries, once the job was alone in the pool. Its borrower lost power, and the job held.
+- With no fault at all, a flooded relay that never slept had healthy machines given up four times in 95 s. It was meant as the halted job's undisturbed
+  run, so that and the loan's were made on one host instead.
+
+**One host,** side by side. These are all the runs, by seed; those in bold failed.
+
+| Run | Seeds |
+| --- | --- |
+| random, with 28 of 28 forgeries noticed | 229658 |
+| aimed; zones; restarts without outcomes | 604564; 442765; 250340 |
+| archives; the job with outcomes was refused | 870338 |
+| halts (defects 12, 13); those two faults twice; consented | 7862, 740922; 16410; 351167 |
+| disks (15); on a site's etcd | 607061, 133270; 130723 |
+| ledgers on a site's etcd; `restore_etcd` three times (11) | 319932; 240104 |
+| a second pool, twice (14) | 847595 |
+| ledgers | **248463** (16, 17) |
+| cold starts on old seats and on none | **640242**; the same seed with the check mended |
+| feigned loans, of which 10 came in 10 | 793616, 818767 |
+
+In 640242 the launcher exited with code 75 after a rebuilding, before it had written any `lost` event, as documented. The checker took ranks whose
+machines had lost power for survivors. It is now told which machines the fault switched off. The failed record passes with that note, and the new run met the case three times.
+Nobody else had reviewed this change when it was written.
+
+**Not run:** a fault on a real lender during a loan, zones or full disks on real machines, and `make chaos-check`. `cold_start_on_empty_seats` ran
+only in the run that it failed. The promises that [no rule checks](#what-is-promised-and-how-it-is-checked) are still unchecked.
+
 ## Defects
 
 1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
@@ -325,14 +373,21 @@ With a forged `/proc/stat`, 48 came in 48. Nothing here checks that a lent rank 
     A [script](zones.md#tests-that-fail-without-the-fixes) now shows it in 60 of 60 timings without the fix, and in none with it.
 11. **A pool on a site's etcd could not be rebuilt,** 3 times of 3, after that etcd was restored from a backup. A seat read the new era before it was
     written whole, and marked it as behind. The job stayed paused, and a second `rebuild` did not help.
+    Fixed in 3e64e81.
 12. **`attach --go-back` on a job that had not halted stayed in force.** At a later loss the survivors went back with no halt, 2 times of 2.
     So did a consent to a halt that then ended by itself, once.
     Fixed: a consent names its halt, and lapses with it (`rescue.md`).
 13. **`attach` exited with code 69 for survivors that did not exist,** when a halted job's whole pool had lost power and been back for 6 s. The job resumes by itself a moment later.
     Fixed: a launcher leaves only over a halt with a survivor that it has heard from (`rescue.md`).
 14. **`rebuild` had not returned after 90 s,** 2 times of 2, when the emptied seats had been made a second pool. The job had resumed after 4 s, and the pools did not mix.
+    Fixed in 3e64e81.
 15. **`paused` came 15.1 s after the majority was lost,** when three seats' disks filled at once. The ranks stood still in time. This showed once, and not
     when its seed was run again without a fix. With three seats' etcd frozen it took 10 to 11 s.
+    Fixed in c53da6f. As it was so rare, the runs that have held since are weak evidence.
+16. **A job can end although the rank's machine is not gone for good.** The whole pool lost power, and both holders of ranks 2 and 3 came back empty.
+    Their own machine came back with its disk, but a machine keeps no copy of its own ranks, so the job stopped with code 1. No numbered promise is
+    broken, but at 179d076 `docs/promises.md` names only the loss of all three. `cold_start_on_empty_seats` aims by that sentence, and is unchanged, so it can fail again.
+17. **That job said that every copy of ranks 0-9 was lost.** By its events, all but ranks 2 and 3 had a holder whose disk was unharmed.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` was announced just before a job stopped for want of copies. Both were mended in e1e5885.
