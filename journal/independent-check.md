@@ -294,7 +294,7 @@ With a forged `/proc/stat`, 48 came in 48. Nothing here checks that a lent rank 
 ## Repeated at 179d076
 
 A ninth person, who wrote none of the system, repeated the check on the final code. No run gave a wrong byte or message. Defects 11 to 15 did not
-recur. **Two runs of `ledgers` failed:** one showed defects 16 and 17, which are open, and in the other the check was wrong.
+recur. **Two runs of `ledgers` failed:** one showed defects 16 and 17, and in the other the check was wrong.
 
 **Real machines.** One run (seed 703603), on 17 virtual machines of one core, each with a busy loop, and the launchers on another.
 
@@ -387,7 +387,9 @@ only in the run that it failed. The promises that [no rule checks](#what-is-prom
 16. **A job can end although the rank's machine is not gone for good.** The whole pool lost power, and both holders of ranks 2 and 3 came back empty.
     Their own machine came back with its disk, but a machine keeps no copy of its own ranks, so the job stopped with code 1. No numbered promise is
     broken, but at 179d076 `docs/promises.md` names only the loss of all three. `cold_start_on_empty_seats` aims by that sentence, and is unchanged, so it can fail again.
+    That aim is **open**. d55ed82 corrected the document.
 17. **That job said that every copy of ranks 0-9 was lost.** By its events, all but ranks 2 and 3 had a holder whose disk was unharmed.
+    d55ed82 changed the message. The check was not repeated after it.
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` was announced just before a job stopped for want of copies. Both were mended in e1e5885.
