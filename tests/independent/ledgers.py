@@ -9,6 +9,7 @@ from contextlib import suppress
 from itertools import combinations
 
 from aimed import PATIENCE, Aimed
+from check import lines
 from faults import OUTAGE
 from pool import Machine, shell
 
@@ -69,6 +70,13 @@ class Ledgers(Aimed):
             self.wait_for(["accepted"], since)
             self.job.note("unwatched", since, time.time(), *(machine.name for machine in destroyed))
 
+    def note_homes(self):
+        """From the tap, since ranks that were restored while there was no launcher have no event."""
+        names = {machine.address: machine.name for machine in self.pool.machines}
+        taps = (line.split() for line in lines(self.job.folder / "tap"))
+        for rank, name in {words[2]: names[words[1]] for words in taps if len(words) == 6}.items():
+            self.job.note("homes", time.time(), rank, name)
+
     def cold_start(self):
         with self.unattended():
             self.power_cut()
@@ -90,6 +98,7 @@ class Ledgers(Aimed):
                     shutil.move(f"{machine.disk}.seats", machine.disk / "seats")
                 self.bring_back(machine, ["own"])
             self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
+        self.note_homes()
 
     def cold_start_on_empty_seats(self):
         emptied = self.most_seats()
@@ -99,6 +108,7 @@ class Ledgers(Aimed):
             for machine in self.pool.machines:
                 self.bring_back(machine, ["empty" if machine in emptied else "own"])
             self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
+        self.note_homes()
 
     def cold_start_without_any_seat(self):
         with self.unattended():
@@ -108,6 +118,7 @@ class Ledgers(Aimed):
                 shutil.rmtree(machine.disk / "seats", ignore_errors=True)
                 self.bring_back(machine, ["own"])
             self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
+        self.note_homes()
 
     def found_a_second_pool(self):
         """On emptied seats, with the same secret, behind a cut that then heals. The launcher has their addresses too."""
