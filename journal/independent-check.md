@@ -339,6 +339,29 @@ Nobody else had reviewed this change when it was written.
 **Not run:** a fault on a real lender during a loan, zones or full disks on real machines, and `make chaos-check`. `cold_start_on_empty_seats` ran
 only in the run that it failed. The promises that [no rule checks](#what-is-promised-and-how-it-is-checked) are still unchecked.
 
+## Repeated at d55ed82
+
+A tenth person, who wrote none of the system, had ten minutes on eight cores of one host. No finished run gave a wrong byte or message. These are all the runs.
+
+| Run | Seed | Verdict |
+| --- | --- | --- |
+| random, with 161 short jobs and 28 of 28 forgeries noticed | 476350 | held |
+| aimed, with 243 short jobs and one halt | 528908 | held |
+| ledgers | 44238 | held |
+| cold starts on old seats and on none | 640242 | held, but no launcher exited with code 75 |
+| `cold_start_on_empty_seats` alone | 248463 | held, as it drew other seats and missed the case |
+| ledgers | **248463** | **failed** as before: the job ended with code 1, and its record was not checked |
+
+In the last, m1, m2 and m8 came back empty. The error named ranks 6-7, and by the `saved` events just those had both holders among them. So defect 17 is mended.
+The `paused` line before it still waits for "a copy of ranks 0-9". The fault is unchanged, and still demands more than the documents now promise (defect 16).
+
+**The review of 7ab60e7.** The test was wrong: in 640242's record the fault had switched off all nine machines, and events from the time without a launcher are documented as lost.
+**But it was not as strict afterwards.** A rank whose `restored` event fell in that time had no machine for the checker, so its next needless restore passed.
+That record, with those events removed and such a restore forged, passed. The cold starts now note from the tap where each rank runs, and the same forgery
+fails while the unforged record holds. A 29th forgery guards this; it was tried by hand. All but the first and fifth runs above had this mend, which nobody else has reviewed.
+
+**Not run at d55ed82:** real machines, archives, zones, a site's etcd, and the suites of halts, disks and loans.
+
 ## Defects
 
 1. **A rank went back although its machine was never lost.** It was leaving a draining machine, and the destination died
@@ -389,7 +412,7 @@ only in the run that it failed. The promises that [no rule checks](#what-is-prom
     broken, but at 179d076 `docs/promises.md` names only the loss of all three. `cold_start_on_empty_seats` aims by that sentence, and is unchanged, so it can fail again.
     That aim is **open**. d55ed82 corrected the document.
 17. **That job said that every copy of ranks 0-9 was lost.** By its events, all but ranks 2 and 3 had a holder whose disk was unharmed.
-    d55ed82 changed the message. The check was not repeated after it.
+    d55ed82 changed the message. It [then named just the right ranks](#repeated-at-d55ed82).
 
 Lesser findings: after a power cut to the whole pool, neighbouring ranks stayed scattered (one machine had ranks 0, 4, 13
 and 15); and `resumed` was announced just before a job stopped for want of copies. Both were mended in e1e5885.
