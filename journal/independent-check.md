@@ -468,3 +468,7 @@ that cues this is the host's own. Nothing was called saved and nothing wrong was
 no disk has what the output relied on. But `docs/promises.md` allowed this only "in a pool of fewer than three machines", and could be
 read to count a holder as soon as it rejoined. It now says both exactly. The old timing came back in two scripts, of which one
 expected the job to stop. Since 5c3fefe [the job pauses instead](full-disks.md), both demand that it completes, and the script with the moved timing is gone.
+
+**d55ed82 was withdrawn.** It left out of the error the ranks that had been given a new, still empty holder, and
+`a_restart_gives_the_rest_of_the_output_…` rightly failed on that. So the code is that of 179d076 again, and defect 17 stands: after a power cut the
+error names every stranded rank, the lost ones among them. The ranks to name are those for which no *ready* holder's disk is back.

@@ -240,11 +240,7 @@ impl Job {
                 false
             }
             JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {
-                // After a power cut all are stranded, though most have a disk that is back.
-                let has_no_disk =
-                    |rank: &Rank| self.revival.is_none() && self.posts[rank.0 as usize].heirs(members).is_empty();
-                let diskless: Vec<_> = self.stranded.iter().copied().filter(has_no_disk).collect();
-                let ranks = name_ranks(if diskless.is_empty() { &self.stranded } else { &diskless });
+                let ranks = name_ranks(&self.stranded);
                 self.end(Ending::failure(format!(
                     "every sound copy of {ranks} is lost, so the job cannot go on; start it again, or from its archive"
                 )));

@@ -281,12 +281,3 @@ fn a_holder_that_stands_still_as_it_serves_a_restore_is_waited_for_while_its_ker
     let given_up = campaign.marks["a machine rejoins"];
     assert!(given_up < TIMINGS * 3 / 4, "{given_up} were given up");
 }
-
-#[test]
-fn after_a_power_cut_only_the_ranks_whose_holders_are_gone_are_named_as_lost() {
-    let emptied = [0, 1].map(|holder| Restart(HolderOf(0, holder), DiskFate::Empty, 2_000));
-    let cut = Burst(emptied.into_iter().chain([PowerCut(2_000)]).collect());
-    let outcome = run(&Scenario::plain(1, 9, 9).with(At(5_000), cut), false);
-    let reason = outcome.endings[0].reason.as_ref().expect("the job fails");
-    assert!(outcome.violation.is_none() && reason.contains("every sound copy of rank 0 is lost"), "{reason}");
-}
