@@ -472,3 +472,7 @@ expected the job to stop. Since 5c3fefe [the job pauses instead](full-disks.md),
 **d55ed82 was withdrawn.** It left out of the error the ranks that had been given a new, still empty holder, and
 `a_restart_gives_the_rest_of_the_output_…` rightly failed on that. So the code is that of 179d076 again, and defect 17 stands: after a power cut the
 error names every stranded rank, the lost ones among them. The ranks to name are those for which no *ready* holder's disk is back.
+
+**7ab60e7 and 0fe8df5 were withdrawn too.** A further reader agreed that the check was wrong about seed 640242, but found that for two saves after a missed
+`restored` event the mended one let a needless restore pass. So the check is again the stricter one, which can wrongly fail after a cold start. It should date each
+rank's home from its restored process's first tap.

@@ -168,15 +168,8 @@ class Check:
         killed = set(lines(self.folder / "killed"))
         consents = [float(line) for line in lines(self.folder / "consents")]
         saves_since_consent = None
-        found = [line.split() for line in lines(self.folder / "homes")]
         for event in self.events:
             kind, rank = event["event"], event.get("rank")
-            # A rank that was restored unwatched is a survivor again from when it is found.
-            while found and float(found[0][0]) < event["time"]:
-                _, which, machine = found.pop(0)
-                if int(which) not in home:
-                    home[int(which)] = machine
-                    excused.discard(int(which))
             while consents and consents[0] < event["time"]:
                 consents.pop(0)
                 saves_since_consent = Counter()

@@ -53,15 +53,6 @@ def with_unwatched_survivor(folder):
     with_event(event="restored")(folder)
 
 
-def with_survivor_found_again(folder):
-    """Rank 1's machine is destroyed while there is no launcher. It is found on another, and later restored without cause."""
-    with_event(event="moved", epoch=998, machine="gone")(folder)
-    (folder / "unwatched").write_text("2e9 2e9 gone\n")
-    with_event(event="accepted")(folder)
-    (folder / "homes").write_text(f"{2e9 + 1} 1 elsewhere\n")
-    with_event(event="restored", time=2e9 + 2)(folder)
-
-
 def with_rollback(consent, *before):
     """Every rank is taken back after those events, with a consent at that time, if any."""
 
@@ -102,7 +93,6 @@ FORGERIES = [
     ("3 too far back", with_event(event="restored", checkpoint=1)),
     ("3 survivor", with_event(event="restored")),
     ("3 survivor", with_unwatched_survivor),
-    ("3 survivor", with_survivor_found_again),
     ("3 survivor", with_rollback(2e9 - 1, "saved")),
     ("3 survivor", with_rollback(None, "saved", "moved")),
     ("3 survivor", with_rollback(2e9 - 1, "saved", "saved", "saved", "moved")),

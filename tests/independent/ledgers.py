@@ -9,7 +9,6 @@ from contextlib import suppress
 from itertools import combinations
 
 from aimed import PATIENCE, Aimed
-from check import lines
 from faults import OUTAGE
 from pool import Machine, shell
 
@@ -55,7 +54,7 @@ class Ledgers(Aimed):
         self.go_on_without()
         time.sleep(2)
 
-    def rebuild_after_standing_still(self, since, machines=None, destroyed=()):
+    def rebuild_after_standing_still(self, since, machines=None):
         time.sleep(WATCH)
         assert self.holdfast("init") != 0, "a second pool was founded"
         acts = [event for event in self.job.events() if event["time"] > since and event["event"] in ("restored", "moved")]
@@ -66,16 +65,6 @@ class Ledgers(Aimed):
         time.sleep(3)
         if self.job.launcher.poll() == SUPERSEDED:
             self.job.attach()
-            # The old launcher left before it could say which machines were lost.
-            self.wait_for(["accepted"], since)
-            self.job.note("unwatched", since, time.time(), *(machine.name for machine in destroyed))
-
-    def note_homes(self):
-        """From the tap, since ranks that were restored while there was no launcher have no event."""
-        names = {machine.address: machine.name for machine in self.pool.machines}
-        taps = (line.split() for line in lines(self.job.folder / "tap"))
-        for rank, name in {words[2]: names[words[1]] for words in taps if len(words) == 6}.items():
-            self.job.note("homes", time.time(), rank, name)
 
     def cold_start(self):
         with self.unattended():
@@ -97,8 +86,7 @@ class Ledgers(Aimed):
                 if machine in seats:
                     shutil.move(f"{machine.disk}.seats", machine.disk / "seats")
                 self.bring_back(machine, ["own"])
-            self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
-        self.note_homes()
+            self.rebuild_after_standing_still(since)
 
     def cold_start_on_empty_seats(self):
         emptied = self.most_seats()
@@ -107,8 +95,7 @@ class Ledgers(Aimed):
             since = time.time()
             for machine in self.pool.machines:
                 self.bring_back(machine, ["empty" if machine in emptied else "own"])
-            self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
-        self.note_homes()
+            self.rebuild_after_standing_still(since)
 
     def cold_start_without_any_seat(self):
         with self.unattended():
@@ -117,8 +104,7 @@ class Ledgers(Aimed):
             for machine in self.pool.machines:
                 shutil.rmtree(machine.disk / "seats", ignore_errors=True)
                 self.bring_back(machine, ["own"])
-            self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
-        self.note_homes()
+            self.rebuild_after_standing_still(since)
 
     def found_a_second_pool(self):
         """On emptied seats, with the same secret, behind a cut that then heals. The launcher has their addresses too."""
