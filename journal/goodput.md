@@ -2,7 +2,39 @@
 
 Every rank waits at the next reduction, so the stall per loss decides. A goodput of 0.90 leaves 7 s a loss for everything.
 
-## The long run
+## The latest long run
+
+Commit 179d076, default settings, on a shared 32-core Xeon virtual machine that ran nothing else of note: 24 machines of 16 ranks and 6 spares. The seed,
+420300815, was the first random one to have 25 losses or more. `bench/run goodput --spares 6 --steps 2000 --timing-steps 250`.
+
+**Goodput 0.832** (charged 0.745), against a target of 0.90: 1,437 s over 1,726 s, with 32 losses (one in 54 s), no false alarm, 30 saved
+checkpoints a rank, and flat memory (2.3 GB a machine) and disk. No machine was slow enough to lend a rank.
+
+| Seconds, of the 30 losses that hit ranks | Detect | Fence | Restore | Replay | Stall |
+| --- | --- | --- | --- | --- | --- |
+| Median | 0.35 | 0.03 | 0.28 | 2.25 | 3.10 |
+| 95th percentile | 0.82 | 0.32 | 0.99 | 7.48 | 8.91 |
+| Worst | 1.32 | 0.49 | 0.99 | 9.43 | 11.72 |
+
+Of the 289 s lost, stalls took 104, checkpoints 51 and moves 20. **The other 115 s are not explained.** Quiet steps took 0.77 s, where
+`--protect none` took 0.72 and 0.73 s before and after, and stock MPICH 0.76 and 0.75. For minutes at a time they took 0.9 s, and at other times
+0.68 s, early and late in the run alike. That looks like the host, but it is the second long run with such a gap.
+
+I suspected that restored ranks run slower, since their memory is laid out afresh. On 23 one-core machines, 16 ranks were timed before and after all
+were killed: 10 were then slower and 13 faster. So it is not that.
+
+Short runs in turn with the baseline, at f3dd01e on an EPYC, with the unprotected time scaled from only 5 steps:
+
+| Steps; losses due | Seed | f22e52a: seconds, goodput | Stall, median and worst | f3dd01e: seconds, goodput | Stall, median and worst |
+| --- | --- | --- | --- | --- | --- |
+| 110; every 70 s | 12016 | 136.4; cut off before its report | | 111.0, 0.865 | 3.1, 3.1 s |
+| | 12022 | 110.8, 0.837 | 3.6, 4.2 s | 111.3, 0.862 | 3.7, 3.8 s |
+| | 12023 | 109.1, 0.854 | 7.3, 7.6 s | 100.0, 0.815 | 3.8, 4.2 s |
+| 70; every 15 s | 13000 | 90.4, 0.658 | 3.9, 7.1 s | 85.0, 0.734 | 3.1, 7.7 s |
+| | 13001 | unfinished at a limit of 135 s, set-up included | | 89.8, **0.642** | 6.3, 11.2 s |
+| | 13002 | 79.0, 0.674 | 3.2, 5.4 s | 76.0, 0.746 | 2.7, 4.5 s |
+
+## An earlier long run with that gap
 
 Commit 750fc1f, default settings, on a shared 32-core Xeon virtual machine: 24 machines of 16 ranks and 6 spares, 2,000 steps. The
 seed, 3042570037, was the first random one to have 25 losses or more. `bench/run goodput --spares 6 --steps 2000 --timing-steps 80`.

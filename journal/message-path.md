@@ -1,12 +1,29 @@
 # The path of a message when nothing fails
 
-The launch, 1 MiB inside a machine and 8 B over a bridge meet their targets. `fine`, the clock, `heavy`, 8 B inside and
-1 MiB between machines miss theirs. This says what was measured, what helped, and where the rest goes.
+The launch, 8 B inside a machine and 1 MiB over a bridge meet their targets. `fine`, the clock, `heavy`, 1 MiB inside on a cold log and
+8 B between machines miss theirs. This says what was measured, what helped, and where the rest goes.
 
 Figures are from a 32-core Xeon virtual machine unless they say EPYC, with each pool machine a set of namespaces on its own
 cores, and TLS between them. Its host is shared, and stock MPICH itself varies by a fifth from one minute to the next.
 
 ## Where it stands
+
+Commit 179d076 in turn with the baseline and the rival, on the idle Xeon. Ping-pongs had a warm-up of only 2 GiB, so inside a machine the log was
+still taking fresh pages; the next table has it warm.
+
+| What | Target | f22e52a | 179d076 | Rival | Median ratio to it |
+| --- | --- | --- | --- | --- | --- |
+| `fine`, 3 x 8, 400 steps, 2 saved | 1.10 | 11.0, 12.2, 11.4 s | 6.85, 7.26, 7.20 s | 4.81, 5.11, 4.74 s | **1.42** |
+| The clock around every exchange | 1.03 | | the same | untimed 6.39, 6.52, 6.85 s | **1.07** |
+| `heavy`, 3 x 8, 30 steps, none saved | 1.05 | 34.7, 30.0, 32.8 s | 25.8, 22.5, 24.9 s | 23.9, 21.5, 23.3 s | **1.07** |
+| Inside a machine, 8 B; 5 or 6 saved | 1.0 | 0.50, 0.51, 0.51 us | 0.39, 0.40, 0.40 us | 0.36, 0.41, 0.42 us | 0.98 |
+| Inside, 1 MiB | 1.3 | 236, 236, 252 us | 240, 240, 249 us | 110, 119, 117 us | **2.14** |
+| Between machines, 8 B; 7 saved | 1.5 | 64, 61, 63 us | 8.7, 8.7, 8.6 us | 5.4, 5.7, 5.3 (4.6) us | **1.63** (1.86) |
+| Between, 64 KiB | | 277, 278, 285 us | 57, 58, 57 us | 37, 35, 34 (30) us | 1.65 (1.95) |
+| Between, 1 MiB | 1.3 | 1,128, 1,127, 1,144 us | 567, 564, 576 us | 495, 494, 493 (162) us | 1.15 (**3.55**) |
+| `run -n 8` of an empty program (d118b7e, busy host) | 0.5 s | 0.10, 0.10, 0.10 s | 0.10, 0.11, 0.08 s | | met |
+
+### Earlier, with a warm log
 
 Commit bf3ba02 at full size on an EPYC, three runs each, in turn with the rival. The host was taking time from the cores during `fine`.
 

@@ -48,6 +48,13 @@ and 0.63 s; calm steps wavered by 0.2 to 0.4 s. Before these changes single drai
 On an idle EPYC at e22ec59 (`bench/run drain --machines 8 --drains 3`, with a checkpoint every 20 s), the median drain took 6.3 s and the
 worst 6.7 s. The stalls were 0.58 and 0.65 s, so **the target of 0.5 s is just missed.**
 
+In turn with the baseline, on five machines of a host whose other cores were busy; each figure is the median of two drains:
+
+| | The drain, s | Its stall, s |
+| --- | --- | --- |
+| f22e52a | 5.1, 4.8, 4.4 | 2.86, 2.63, 1.88 |
+| d118b7e | 6.2, 6.3, 6.4 | 0.65, 0.61, 0.78 |
+
 ## What is left
 
 Three or four ranks often meet the same lull, and together overrun it on a slow network. Fewer at a time would cost less,

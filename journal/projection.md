@@ -37,7 +37,9 @@ It leaves out start-up, generations that a loss breaks off or a full log brings 
 All but the first were worked out afterwards, for the rate of losses that came. The aim is an error of 0.03, and **two of the latest three
 miss it.** In both, quiet steps were a tenth slower than the fastest short unprotected run, which the model does not foresee.
 
-**The prediction for 256 machines,** which have not been run: goodput **0.78** (charged 0.76), with 8.6 s lost to each loss.
+**The prediction for 256 machines,** written down before they were run: goodput **0.78** (charged 0.76), with 8.6 s lost to each loss.
+They [gave 0.785](real-machines.md) (charged 0.778), an error of under 0.01 and of 0.02. That is partly luck: losses came every 50 s, for which the model
+says 0.75, and it knows nothing of [loans](relief.md). For the same commit on 64 machines it says 0.78 against 0.80, and on one host 0.90 against 0.83.
 
     holdfast plan --machines 256 --ranks-a-core 16 --state 313M --halo-rate 9M --dear-network
 

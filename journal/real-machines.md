@@ -3,7 +3,42 @@
 The machines were virtual, of one AMD core and 4 GB each. `bench/real-pool` runs the main job on any such pool, and
 [the commands for a large one](../docs/thousand-machines.md) take addresses as arguments.
 
-## 64 machines and 6 spares
+## 256 machines, and 64, with loans
+
+Commit 179d076, default settings, `ocean --profile main --report-every 1`, one run each. Seeds were chosen beforehand for their number of losses. Both outputs
+equalled those of full runs of `--protect none`, and the events kept the promises.
+
+| Machines and spares; ranks | 256 and 5; 4,096 | 64 and 6; 1,024 |
+| --- | --- | --- |
+| Seed; steps | 24943; 260 | 42003; 480 |
+| Losses; false alarms | 14, one in 50 s; 0 | 16, one in 67 s; 1 |
+| Unprotected, s | **550.3**, a full run afterwards; 562 scaled from 25 steps before | **860**, scaled from 50 steps before |
+| Protected, s | 701.4 | 1,075.4 |
+| **Goodput; charged** (target 0.90) | **0.78; 0.78** | **0.80; 0.76** |
+| Median detect, fence, restore, replay, s | 0.29, 0.07, 1.26, 2.22 | 0.35, 0.05, 1.27, 3.41 |
+| Stall: median; worst, s | 3.8; 8.6 | 5.5; 18.2 |
+| Lost to stalls, moves and checkpoints, s | 74, 40, 35 | 89, 62, 67 |
+
+So the median stall at 256 machines is 0.70 of that at 64, where 1.25 is allowed. All 4,096 ranks had started after 0.8 s. The three costs overlap, and
+their split is rough: a generation stops the job for about 11 s at either size. The 64 machines were a seventh slower in an unprotected run afterwards, which
+ended after 450 steps or so, when one of them really vanished. Three of 265 did so within two hours.
+
+**In turn with ff7d25f,** on the 64 machines, with the same losses for 320 s. The first two new runs are of d118b7e, and the last went first.
+
+| Seed | Steps done by ff7d25f | With loans | Also |
+| --- | --- | --- | --- |
+| 41007 | 135 | 161 | The old run had two false alarms. |
+| 41009 | 124 | 132 | So had this old run; a machine really vanished in the new one. |
+| 41016 | 139 | 136 | |
+
+That is 1.19, 1.06 and 0.98 times as many steps, so **the gain from [loans](relief.md) is likely but not well measured.**
+
+**False alarms in 30 undisturbed minutes,** in six pools of 7 machines side by side: none in the three of ff7d25f, and **one** in the three of 179d076. That
+machine came back, and really vanished 16 minutes later.
+
+With a steady round trip of 20 to 30 ms among 261 machines, 1,024 ranks ran 12 steps and saved a checkpoint, with the right bytes and no false alarm.
+
+## 64 machines and 6 spares, before loans
 
 `ocean --profile main --report-every 1` on 1,024 ranks, with default settings, a loss every 70 s on average, and
 replacements after 180 s. The launcher had a machine of its own. A loss was a blackhole rule, a kill and an erased folder.
@@ -56,8 +91,6 @@ Of the 360 s lost, stalls took 155, twelve generations 95, and moves 44.
 
 `holdfast plan` had then [predicted](projection.md#how-well-it-has-done) 0.73 at a loss every 70 s. Given the rates that the two runs actually had, and
 not calibrated again, it says 0.79 and 0.68: errors of 0.02 and under 0.01.
-
-**256 machines were not run.** So many could not be had, at any of a dozen attempts.
 
 **No false alarm** came in 30 undisturbed minutes on 45 machines and 2 spares at 5ba03a6, in which 12 generations were saved.
 

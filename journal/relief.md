@@ -38,6 +38,11 @@ With those two costs in the estimate, and four spares:
 | **1.25; stand while there is room** | 0.883 | 0.012 | 0.894 |
 | 1.45; stand | 0.957 | 0.003 | 0.960 |
 
+## Measured
+
+On 64 real machines, goodput was 0.80 where it had been 0.69, though with a loss every 67 s for 56. In turn with the code before, three short runs did 1.19,
+1.06 and 0.98 times as many steps ([all runs](real-machines.md)). The first version is 8e09758, and `--idle-spares` gives the side without loans.
+
 ## What it does not do
 
 It hides no cost of protection: it wins back time elsewhere, with machines that goodput does not charge for and charged goodput does. An even

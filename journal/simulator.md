@@ -160,9 +160,10 @@ Later runs of the same million, each about two minutes on 70 one-core machines. 
 | a08ab31, with four more kinds of fault | 2 | The simulator itself dropped packets in the middle of a link (5272108). One machine's 14,286 seeds were lost with it. |
 | 5ba03a6 | **0** | 5,932 simulated hours and 8.5 billion events. 98 marks were reached, the rarest in 41 seeds. |
 | ff7d25f | **0** | |
+| 179d076, with cold starts, emptied pools and a site's etcd | **0** | |
 
 At 5272108 all five fuzz targets ran for ten minutes each with no crash: 31 million inputs for images, 8.9 million for messages,
-1.3 million for ports, 294,000 for framing and 98,000 for TLS records.
+1.3 million for ports, 294,000 for framing and 98,000 for TLS records. They did so again at 179d076.
 
 ## Whole copysets, and stricter checkers
 
