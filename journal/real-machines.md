@@ -21,7 +21,7 @@ equalled those of full runs of `--protect none`, and the events kept the promise
 
 So the median stall at 256 machines is 0.70 of that at 64, where 1.25 is allowed. All 4,096 ranks had started after 0.8 s. The three costs overlap, and
 their split is rough: a generation stops the job for about 11 s at either size. The 64 machines were a seventh slower in an unprotected run afterwards, which
-ended after 450 steps or so, when one of them really vanished. Three of 265 did so within two hours.
+ended after 450 steps or so, when one of them really vanished. Four of 265 did so within two hours.
 
 **In turn with ff7d25f,** on the 64 machines, with the same losses for 320 s. The first two new runs are of d118b7e, and the last went first.
 
