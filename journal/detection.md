@@ -57,8 +57,11 @@ holder then did the same for 0.67 s. Their kernels answered throughout. With two
 both came back, or the job would have ended. Why they stood still is not known. I suspect page faults, which are slow on those machines.
 
 More patience for everybody would lengthen the stall for each frozen machine. So only a holder that a recovery needs, or that has a
-rank's only copy, gets 2 s more, and only while its kernel answers. Half of the simulator's seeds have that grace, since the others
-reach the rescues more often.
+rank's only copy, gets 2 s more, and only while its kernel answers.
+
+At first the grace was a constant. One script, which needs a burst of quick verdicts, then no longer reached its case, though no promise was broken in it.
+So it became a setting: agents always have it, half of the simulator's random seeds do, and the older scripts run unchanged without it. Those
+scripts therefore test a quicker detector than any agent has. Whether the grace prevents such a cascade on real machines has not been shown.
 
 ## What it risks
 

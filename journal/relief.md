@@ -43,6 +43,9 @@ With those two costs in the estimate, and four spares:
 On 64 real machines, goodput was 0.80 where it had been 0.69, though with a loss every 67 s for 56. In turn with the code before, three short runs did 1.19,
 1.06 and 0.98 times as many steps ([all runs](real-machines.md)). The first version is 8e09758, and `--idle-spares` gives the side without loans.
 
+The simulator's test of loans demands 50 runs in which a spare gives ranks back. With fewer loans made, its 300 seeds had 33, and no broken promise. It now draws
+600, which include those and have 63. That checks the promises in more runs, but asks half the rate of that case. Somebody else reviewed the change.
+
 ## What it does not do
 
 It hides no cost of protection: it wins back time elsewhere, with machines that goodput does not charge for and charged goodput does. An even
