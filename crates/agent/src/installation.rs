@@ -39,16 +39,17 @@ impl Installation {
 
     /// The job's command, with the environment that one of its ranks gets.
     pub fn rank_command(&self, program: &Program, job: JobId, rank: u32, size: u32) -> Invocation {
-        let mut environment = program.environment.clone();
-        program.needs.iter().for_each(|needs| needs.confine(&mut environment));
+        let (appnum, app) = program.app_of(rank);
+        let mut environment = program.environment_of(app);
+        app.needs.iter().for_each(|needs| needs.confine(&mut environment));
         self.add_library(&mut environment);
         // Job scripts know the last two from MPICH's launcher.
         let numbers = [("HOLDFAST_RANK", rank), ("HOLDFAST_JOB", job.0), ("PMI_RANK", rank), ("PMI_SIZE", size)];
         environment.extend(numbers.map(|(name, number)| (name.into(), number.to_string().into())));
-        environment.insert("HOLDFAST_DIR".into(), program.directory.clone().into());
-        let name = program.arguments.first().cloned().unwrap_or_else(|| program.path.clone().into());
-        let arguments = [name].into_iter().chain(program.arguments.iter().skip(1).cloned()).collect();
-        Invocation { path: program.path.clone(), arguments, environment: environment.into_iter().collect() }
+        environment.insert("HOLDFAST_APPNUM".into(), appnum.to_string().into());
+        environment.insert("HOLDFAST_DIR".into(), program.directory_of(app).into());
+        let (path, arguments) = (app.path.clone(), app.arguments.clone());
+        Invocation { path, arguments, environment: environment.into_iter().collect() }
     }
 
     /// Makes a program that starts in `environment` use our MPI.

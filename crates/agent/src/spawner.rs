@@ -68,19 +68,20 @@ impl Spawner {
 fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Child, String> {
     spawn.runnable.fitness()?;
     let program = &spawn.runnable.program;
-    let failed = |error: io::Error| format!("{} cannot be started: {error}", program.path.display());
+    let (_, app) = program.app_of(spawn.rank);
+    let failed = |error: io::Error| format!("{} cannot be started: {error}", app.path.display());
     std::fs::create_dir_all(&spawn.scratch).map_err(failed)?;
     let mut command = installation.rank_command(program, spawn.job, spawn.rank, spawn.size);
     let mut placed: Vec<_> = spawn.inherited.iter().map(AsRawFd::as_raw_fd).zip(descriptors::ALL).collect();
     if spawn.restored {
         let (path, snapshot) = (installation.restorer.clone(), descriptors::SNAPSHOT.to_string());
-        let staged = program.path.parent().filter(|_| !program.staged.is_empty()).map(OsString::from);
+        let staged = app.path.parent().filter(|_| !program.staged.is_empty()).map(OsString::from);
         let arguments = [path.clone().into(), snapshot.into()].into_iter().chain(staged).collect();
         command = Invocation { path, arguments, environment: Vec::new() };
     }
     let (stdin, [stdout, stderr]) = (File::open("/dev/null").map_err(failed)?, &spawn.output);
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
-    let directory = if program.directory.is_dir() { &program.directory } else { &spawn.scratch };
+    let directory = Some(program.directory_of(app)).filter(|directory| directory.is_dir()).unwrap_or(spawn.scratch);
     let directory = CString::new(directory.as_os_str().as_bytes()).map_err(|error| failed(error.into()))?;
     let agent = std::process::id() as i32;
     // It decides where libraries are mapped too, so a rank that starts again must have the same.

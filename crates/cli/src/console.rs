@@ -107,3 +107,10 @@ pub fn table(rows: impl IntoIterator<Item = String>) -> String {
     let text = writer.into_inner().expect("in memory");
     String::from_utf8_lossy(&text).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
 }
+
+/// The complaint itself, on one line and without the usage.
+pub fn first_paragraph(error: &clap::Error) -> String {
+    let text = error.to_string();
+    let lines = text.trim_start_matches("error: ").lines().take_while(|line| !line.is_empty());
+    lines.map(str::trim).collect::<Vec<_>>().join(" ")
+}

@@ -1,6 +1,5 @@
 //! The options that describe a job, for every verb that runs one.
 
-use std::ffi::OsString;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -8,14 +7,14 @@ use clap::value_parser;
 use holdfast_launcher::Task;
 use holdfast_platform::{Level, Processor};
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::{COPIES, JobSpec, MAX_RANKS, Protect};
+use holdfast_protocol::pool::{COPIES, JobSpec, Protect};
 use holdfast_wire::{Program, random_id};
 
 use crate::console::say;
 use crate::launch::{Launch, Output};
 use crate::local::pool::{LocalPool, Shape};
 use crate::local::wiring::Wiring;
-use crate::program;
+use crate::program::{self, AppOptions};
 use crate::progress::Progress;
 use crate::units::{count, parse_duration, parse_size};
 
@@ -24,9 +23,8 @@ pub const MACHINES_TO_SAVE: usize = 1 + COPIES;
 
 #[derive(clap::Args, Clone)]
 pub struct JobOptions {
-    /// How many ranks
-    #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS.into()))]
-    pub ranks: u32,
+    #[command(flatten)]
+    programs: AppOptions,
     /// Spread the ranks evenly over a local pool of K agents
     #[arg(long, value_name = "K", value_parser = value_parser!(u32).range(1..=1024))]
     pub machines: Option<u32>,
@@ -57,9 +55,6 @@ pub struct JobOptions {
     /// Vouch that the program gives the same bits on Intel and AMD, although it has MKL, FFTW or the like
     #[arg(long)]
     any_processor: bool,
-    /// The program and its arguments
-    #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
-    command: Vec<OsString>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -74,19 +69,22 @@ enum Protection {
 
 impl JobOptions {
     pub fn program(&self) -> Result<Program> {
-        Ok(Program { log_budget: self.log_budget, ..program::describe(&self.command)? })
+        Ok(Program { log_budget: self.log_budget, ..program::describe(&self.programs)? })
     }
 
     /// The job, for a pool of these machines.
     pub fn spec(&self, submitter: MachineId, mut program: Program, machines: &[Processor]) -> Result<JobSpec> {
-        program.needs = Some(program::needs(&program, machines, self.cpu_features, self.any_processor)?);
+        program::fix_needs(&mut program, machines, self.cpu_features, self.any_processor)?;
+        if self.protect == Protection::None && (self.checkpoint_every.is_some() || self.go_back) {
+            say("under --protect none there are no checkpoints, so --checkpoint-every and --go-back have no effect");
+        }
         if machines.len() < MACHINES_TO_SAVE && self.protect != Protection::None {
             let machines = count(machines.len(), "machine");
             say(format!("with only {machines} nothing can be saved; a checkpoint needs two machines besides its own"));
         }
         Ok(JobSpec {
             submitter,
-            size: self.ranks,
+            size: program.ranks(),
             protect: match self.protect {
                 Protection::Log => Protect::Log,
                 Protection::None => Protect::None,
@@ -126,9 +124,9 @@ impl JobOptions {
         progress: Progress,
     ) -> Result<(LocalPool, Launch)> {
         let shapes = match self.machines {
-            Some(machines) => Shape::spread(self.ranks, machines),
-            None if self.protect == Protection::None => Shape::together(self.ranks, 0),
-            None => Shape::together(self.ranks, MACHINES_TO_SAVE - 1),
+            Some(machines) => Shape::spread(program.ranks(), machines),
+            None if self.protect == Protection::None => Shape::together(program.ranks(), 0),
+            None => Shape::together(program.ranks(), MACHINES_TO_SAVE - 1),
         };
         let machines = count(shapes.len(), "machine");
         ensure!(self.min_machines as usize <= shapes.len(), "--min-machines is above the local pool's {machines}");

@@ -45,7 +45,7 @@ fn main() -> ExitCode {
             error.exit()
         }
         Err(error) => {
-            console::say(format_args!("{}; see --help", first_paragraph(&error)));
+            console::say(format_args!("{}; see --help", console::first_paragraph(&error)));
             return ExitCode::from(2);
         }
     };
@@ -53,13 +53,6 @@ fn main() -> ExitCode {
         console::say(format_args!("{error:#}"));
         ExitCode::FAILURE
     })
-}
-
-/// The complaint itself, on one line and without the usage.
-fn first_paragraph(error: &clap::Error) -> String {
-    let text = error.to_string();
-    let lines = text.trim_start_matches("error: ").lines().take_while(|line| !line.is_empty());
-    lines.map(str::trim).collect::<Vec<_>>().join(" ")
 }
 
 #[cfg(test)]

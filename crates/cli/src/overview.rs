@@ -1,5 +1,7 @@
 //! A pool's machines and jobs, as tables and as JSON.
 
+use std::ffi::OsStr;
+
 use std::collections::BTreeMap;
 
 use holdfast_protocol::pool::{Job, Place};
@@ -122,7 +124,8 @@ impl JobRow {
             None => ("running", None),
         };
         let program = holdfast_wire::decode::<Program>(&job.spec.program);
-        let words = program.iter().flat_map(|program| &program.arguments).map(|word| word.to_string_lossy());
+        let apps = program.iter().flat_map(|program| &program.apps);
+        let commands = apps.map(|app| app.arguments.join(OsStr::new(" ")).to_string_lossy().into_owned());
         JobRow {
             id: id.0,
             state,
@@ -130,7 +133,7 @@ impl JobRow {
             ranks: job.spec.size,
             losses: job.losses,
             exit_code: job.ending.as_ref().map(|ending| ending.code),
-            command: words.collect::<Vec<_>>().join(" "),
+            command: commands.collect::<Vec<_>>().join(" : "),
             launched: program.map(|program| program.launched),
         }
     }

@@ -7,35 +7,102 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::{Args, FromArgMatches, value_parser};
 use holdfast_launcher::event::unix_time;
 use holdfast_platform::{Level, Needs, Processor};
-use holdfast_protocol::pool::JobSpec;
+use holdfast_protocol::pool::{JobSpec, MAX_RANKS};
 use holdfast_protocol::{JobId, Rank};
-use holdfast_wire::Program;
+use holdfast_wire::{App, Program};
 use rustix::fs::{Access, access};
 
-/// The program of a command line, with our environment and directory.
-pub fn describe(command: &[OsString]) -> Result<Program> {
+use crate::console::first_paragraph;
+
+/// One of a job's programs.
+#[derive(clap::Args, Clone)]
+pub struct AppOptions {
+    /// How many ranks
+    #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS.into()))]
+    ranks: u32,
+    /// Start this program's ranks in another directory
+    #[arg(long, value_name = "DIR")]
+    wdir: Option<PathBuf>,
+    /// Set a variable for this program's ranks
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_variable)]
+    env: Vec<(OsString, OsString)>,
+    /// The program and its arguments. After a `:` comes another program of the same job, with its own -n, --wdir and --env
+    #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
+    command: Vec<OsString>,
+}
+
+fn parse_variable(text: &str) -> Result<(OsString, OsString), &'static str> {
+    let (name, value) = text.split_once('=').filter(|(name, _)| !name.is_empty()).ok_or("write it as NAME=VALUE")?;
+    Ok((name.into(), value.into()))
+}
+
+impl AppOptions {
+    /// This program, and those that follow it on the command line.
+    fn apps(&self) -> Result<Vec<App>> {
+        let mut sections = self.command.split(|word| word == ":");
+        let mut apps = vec![self.app(sections.next().unwrap_or_default())?];
+        for words in sections {
+            let parser = AppOptions::augment_args(clap::Command::new("").no_binary_name(true).disable_help_flag(true));
+            let parsed = parser.try_get_matches_from(words).and_then(|found| AppOptions::from_arg_matches(&found));
+            let options = parsed.map_err(|error| {
+                let usage = "write `: -n N [--wdir DIR] [--env NAME=VALUE] PROGRAM`, and the job's options first";
+                anyhow!("after `:`, {}; {usage}", first_paragraph(&error))
+            })?;
+            apps.push(options.app(&options.command)?);
+        }
+        let ranks: u64 = apps.iter().map(|app| u64::from(app.ranks)).sum();
+        ensure!(ranks <= MAX_RANKS.into(), "the programs have {ranks} ranks together; a job has at most {MAX_RANKS}");
+        Ok(apps)
+    }
+
+    fn app(&self, command: &[OsString]) -> Result<App> {
+        let name = command.first().context("there is no program before `:`")?;
+        let resolve = |wdir: &PathBuf| {
+            let found = wdir.canonicalize().ok().filter(|found| found.is_dir());
+            let found = found.with_context(|| format!("there is no directory {}; make it first", wdir.display()))?;
+            // `holdfast check` runs the job in a copy of its directory.
+            anyhow::Ok(found.strip_prefix(std::env::current_dir()?).unwrap_or(&found).to_owned())
+        };
+        let wdir = self.wdir.as_ref().map(resolve).transpose()?.filter(|wdir| !wdir.as_os_str().is_empty());
+        Ok(App {
+            ranks: self.ranks,
+            path: find(name, wdir.as_deref())?,
+            arguments: command.to_vec(),
+            variables: self.env.iter().cloned().collect(),
+            working_directory: wdir,
+            needs: None,
+        })
+    }
+}
+
+/// The programs of a command line, with our environment and directory.
+pub fn describe(command_line: &AppOptions) -> Result<Program> {
     Ok(Program {
-        path: find(&command[0])?,
-        arguments: command.to_vec(),
+        apps: command_line.apps()?,
         environment: std::env::vars_os().collect(),
         directory: std::env::current_dir().context("cannot tell the current directory")?,
         stack_limit: rustix::process::getrlimit(rustix::process::Resource::Stack).current,
         launched: unix_time(),
         log_budget: None,
-        needs: None,
         staged: Vec::new(),
         archive: None,
     })
 }
 
-/// The most that all these processors can give the program.
-pub fn needs(program: &Program, processors: &[Processor], ceiling: Level, any_processor: bool) -> Result<Needs> {
-    let mut environment = program.environment.clone();
-    holdfast_agent::Installation::find()?.add_library(&mut environment);
-    Needs::choose(&program.path, &environment, processors, ceiling, any_processor)
-        .map_err(|unfit| anyhow!("cannot run {}: {unfit}", program.path.display()))
+/// Gives each of the job's programs the most that all these processors can.
+pub fn fix_needs(program: &mut Program, processors: &[Processor], ceiling: Level, any_processor: bool) -> Result<()> {
+    let installation = holdfast_agent::Installation::find()?;
+    for index in 0..program.apps.len() {
+        let mut environment = program.environment_of(&program.apps[index]);
+        installation.add_library(&mut environment);
+        let app = &mut program.apps[index];
+        let needs = Needs::choose(&app.path, &environment, processors, ceiling, any_processor);
+        app.needs = Some(needs.map_err(|unfit| anyhow!("cannot run {}: {unfit}", app.path.display()))?);
+    }
+    Ok(())
 }
 
 /// The command that starts `rank`, as it is on this machine.
@@ -43,15 +110,16 @@ pub fn rank_command(job: JobId, spec: &JobSpec, rank: Rank) -> io::Result<Comman
     let program: Program = holdfast_wire::decode(&spec.program).ok_or(io::ErrorKind::InvalidData)?;
     let installation = holdfast_agent::Installation::find().map_err(io::Error::other)?;
     let mut command = Command::from(installation.rank_command(&program, job, rank.0, spec.size));
-    command.current_dir(&program.directory);
+    command.current_dir(program.directory_of(program.app_of(rank.0).1));
     Ok(command)
 }
 
-/// Searches as a shell does, and then in the current directory as other MPIs do.
-fn find(name: &OsStr) -> Result<PathBuf> {
+/// Searches as a shell does, and then as other MPIs do: where the ranks start, and in the current directory.
+fn find(name: &OsStr, wdir: Option<&Path>) -> Result<PathBuf> {
     let is_executable = |path: &Path| path.is_file() && access(path, Access::EXEC_OK).is_ok();
     let folders = std::env::var_os("PATH").filter(|_| !name.as_bytes().contains(&b'/')).unwrap_or_default();
-    let mut candidates = std::env::split_paths(&folders).map(|folder| folder.join(name));
+    let searched = std::env::split_paths(&folders).filter(|folder| folder != Path::new(""));
+    let mut candidates = searched.chain(wdir.map(Path::to_owned)).map(|folder| folder.join(name));
     let path = candidates.find(|path| is_executable(path)).unwrap_or_else(|| name.into());
     ensure!(path.exists(), "there is no program {}; check its name and path", path.display());
     ensure!(is_executable(&path), "{} is not an executable file; check its name and permissions", path.display());

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_agent::Installation;
+use holdfast_platform::Environment;
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::Pool;
 use holdfast_wire::{PIECE, Program, Request, StagedFile, Staging, request};
@@ -14,8 +15,8 @@ use crate::contact::TIMEOUT;
 const SYSTEM_FOLDERS: [&str; 4] = ["/lib", "/lib64", "/usr/lib", "/usr/lib64"];
 const ELF: &[u8] = b"\x7fELF";
 
-/// Gives the files to the coordinators' machines, from which the others fetch them. The program comes first.
-/// `also` are those that it starts or loads later.
+/// Gives the files to the coordinators' machines, from which the others fetch them.
+/// `also` are those that the programs start or load later.
 pub fn stage(
     program: &Program,
     also: &[PathBuf],
@@ -29,9 +30,17 @@ pub fn stage(
         Ok((StagedFile { job, name }, contents))
     };
     let mut files: Vec<(StagedFile, Vec<u8>)> = Vec::new();
-    for path in [&program.path].into_iter().chain(also) {
+    let apps = program.apps.iter().map(|app| (&app.path, program.environment_of(app), true));
+    for (path, environment, is_app) in apps.chain(also.iter().map(|path| (path, program.environment.clone(), false))) {
         let named = read(path.clone())?;
-        let libraries = if named.1.starts_with(ELF) { own_libraries(path, program)? } else { Vec::new() };
+        let first_line = named.1.split(|&byte| byte == b'\n').next().unwrap_or_default();
+        let is_for_python = first_line.windows(6).any(|it| it == b"python");
+        ensure!(
+            !is_app || named.1.starts_with(ELF) || !also.is_empty() && !is_for_python,
+            "{} is not a compiled program; if it is a shell script, name the program that it starts with --stage-also",
+            path.display()
+        );
+        let libraries = if named.1.starts_with(ELF) { own_libraries(path, environment)? } else { Vec::new() };
         for found in [anyhow::Ok(named)].into_iter().chain(libraries.into_iter().map(read)) {
             let (file, contents) = found?;
             match files.iter().find(|(known, _)| known.name == file.name) {
@@ -42,13 +51,6 @@ pub fn stage(
             }
         }
     }
-    let is_for_python =
-        files[0].1.split(|&byte| byte == b'\n').next().is_some_and(|it| it.windows(6).any(|it| it == b"python"));
-    ensure!(
-        files[0].1.starts_with(ELF) || !also.is_empty() && !is_for_python,
-        "{} is not a compiled program; if it is a shell script, name the program that it starts with --stage-also",
-        program.path.display()
-    );
 
     let seats = pool.members.seats.iter().map(|seat| &pool.members.live[seat].spec);
     let outcomes: Vec<_> = std::thread::scope(|scope| {
@@ -65,8 +67,8 @@ pub fn stage(
     Ok(files.into_iter().map(|(file, _)| file).collect())
 }
 
-fn own_libraries(of: &Path, program: &Program) -> Result<Vec<PathBuf>> {
-    let (installation, mut environment) = (Installation::find()?, program.environment.clone());
+fn own_libraries(of: &Path, mut environment: Environment) -> Result<Vec<PathBuf>> {
+    let installation = Installation::find()?;
     installation.add_library(&mut environment);
     let mut libraries = holdfast_platform::libraries(of, &environment)?;
     let everywhere = || SYSTEM_FOLDERS.iter().map(Path::new).chain([&*installation.libraries]);

@@ -7,7 +7,7 @@ mod staging;
 mod transport;
 
 pub use holdfast_protocol::survey::Survey;
-pub use program::{ArchiveTerms, Program};
+pub use program::{App, ArchiveTerms, Program};
 pub use request::{Error, Request, Response, Vitals, request, survey};
 pub use scout::Scout;
 pub use staging::{PIECE, StagedFile, Staging};

@@ -2,6 +2,7 @@
 
 use holdfast_platform::{Environment, Needs};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -11,10 +12,8 @@ use crate::StagedFile;
 /// The contents of `JobSpec::program`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
-    /// Absolute, and the same on every machine.
-    pub path: PathBuf,
-    /// With the program's name first.
-    pub arguments: Vec<OsString>,
+    /// At least one. Ranks are numbered through them in order, and an index here is the ranks' `MPI_APPNUM`.
+    pub apps: Vec<App>,
     /// The launcher's.
     pub environment: Environment,
     /// The launcher's, in which the job's files are.
@@ -25,12 +24,59 @@ pub struct Program {
     pub launched: f64,
     /// Memory for this job's logs on each machine, in place of the agent's own setting.
     pub log_budget: Option<u64>,
-    /// What a machine must offer to run it. None only until the pool's processors are known.
-    pub needs: Option<Needs>,
-    /// If any, the program and then its libraries, which agents fetch and run in place of `path`.
+    /// If any, the executables and their libraries, which agents fetch and run in place of those of the same names.
     pub staged: Vec<StagedFile>,
     /// None unless it was run with `--archive`.
     pub archive: Option<ArchiveTerms>,
+}
+
+/// One of the command lines of a job, which are written with `:` between them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct App {
+    /// How many ranks run it.
+    pub ranks: u32,
+    /// Absolute, and the same on every machine.
+    pub path: PathBuf,
+    /// With the program's name first.
+    pub arguments: Vec<OsString>,
+    /// Set on top of the job's environment.
+    pub variables: Environment,
+    /// Where its ranks start, if not in the job's directory, from which a relative path leads.
+    pub working_directory: Option<PathBuf>,
+    /// What a machine must offer to run it. None only until the pool's processors are known.
+    pub needs: Option<Needs>,
+}
+
+impl Program {
+    /// The size of the job.
+    pub fn ranks(&self) -> u32 {
+        self.apps.iter().map(|app| app.ranks).sum()
+    }
+
+    /// What one of the job's ranks runs, with its `MPI_APPNUM`.
+    pub fn app_of(&self, rank: u32) -> (u32, &App) {
+        let mut end = 0;
+        let found = (0..).zip(&self.apps).find(|(_, app)| {
+            end += app.ranks;
+            rank < end
+        });
+        found.expect("the job has that rank")
+    }
+
+    /// The environment of an app's ranks, before Holdfast adds to it.
+    pub fn environment_of(&self, app: &App) -> Environment {
+        self.environment.clone().into_iter().chain(app.variables.clone()).collect()
+    }
+
+    /// Where an app's ranks start.
+    pub fn directory_of(&self, app: &App) -> PathBuf {
+        app.working_directory.as_ref().map_or_else(|| self.directory.clone(), |own| self.directory.join(own))
+    }
+
+    /// Every directory in which some rank starts, and the job's own.
+    pub fn directories(&self) -> BTreeSet<PathBuf> {
+        self.apps.iter().map(|app| self.directory_of(app)).chain([self.directory.clone()]).collect()
+    }
 }
 
 /// Where whole generations of a job go.

@@ -35,7 +35,9 @@ fn cmake_finds_us_for_c_cxx_and_fortran_and_mpiexec_runs_the_results() {
 
 #[test]
 fn mpiexec_refuses_what_it_cannot_do_in_one_line() {
-    for arguments in [&["--frobnicate", "true"][..], &["-n"], &["-n", "2"], &["true", ":", "false"]] {
+    for arguments in
+        [&["--frobnicate", "true"][..], &["-n"], &["-n", "2"], &["true", ":", "-n", "2"], &["-configfile", "/none"]]
+    {
         let refusal = Command::new(shipped("mpiexec")).args(arguments).output().expect("it runs");
         assert_eq!((refusal.status.code(), String::from_utf8_lossy(&refusal.stderr).lines().count()), (Some(2), 1));
     }

@@ -5,6 +5,7 @@ mod budget;
 mod clocks;
 mod coordinators;
 mod copies;
+mod coupled;
 mod elasticity;
 mod errors;
 mod losses;

@@ -50,12 +50,13 @@ impl Chaos {
             self.faults = <Fault as clap::ValueEnum>::value_variants().into();
         }
         let wiring = self.faults.iter().any(|fault| fault.needs_wiring()).then(Wiring::new);
+        let ranks = program.ranks();
         let (mut pool, launch) = self.job.launch_on(wiring, program, output, progress)?;
         say(format!("faults are drawn with --seed {seed}"));
-        launch.run_beside(|heard, records| self.harass(Mischief::new(&mut pool, heard, records, seed)))
+        launch.run_beside(|heard, records| self.harass(Mischief::new(&mut pool, heard, records, seed), ranks))
     }
 
-    fn harass(&self, mut mischief: Mischief) -> Result<()> {
+    fn harass(&self, mut mischief: Mischief, ranks: u32) -> Result<()> {
         mischief.wait_for_calm();
         let mut deck = Vec::new();
         loop {
@@ -68,7 +69,7 @@ impl Chaos {
                 deck = self.faults.clone();
             }
             let fault = deck.swap_remove(mischief.random.usize(..deck.len()));
-            let rank = mischief.random.u32(..self.job.ranks);
+            let rank = mischief.random.u32(..ranks);
             mischief.inject(fault, rank)?;
         }
     }

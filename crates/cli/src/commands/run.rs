@@ -24,6 +24,7 @@ const SETTLING_TIME: Duration = Duration::from_millis(700);
 const EXAMPLES: &str = "\
 Examples:
   holdfast run -n 8 ./model input.nml
+  holdfast run -n 6 ./ocean : -n 2 --wdir io ./server
   holdfast run -n 64 --machines 8 --events run.events ./model
   holdfast run --pool a:7400,b:7400 -n 1024 --min-machines 32 --detach ./model";
 
@@ -46,16 +47,16 @@ pub struct Run {
     #[command(flatten)]
     token: Token,
     /// Print the job's number and return; `holdfast logs` and `holdfast attach` give its output
-    #[arg(short, long, requires = "pool")]
+    #[arg(short, long, requires = "pool", conflicts_with = "machines")]
     detach: bool,
     /// Ship the program and its own libraries to machines that share no file system with this one
-    #[arg(long, requires = "pool")]
+    #[arg(long, requires = "pool", conflicts_with = "machines")]
     stage: bool,
     /// Ship this too, with its own libraries: the program that a script starts, or a library that is loaded by its name
-    #[arg(long, value_name = "FILE", requires = "stage")]
+    #[arg(long, value_name = "FILE", requires = "stage", conflicts_with = "machines")]
     stage_also: Vec<PathBuf>,
     /// Keep a whole generation of checkpoints in this folder, which all machines share, for `holdfast restart`
-    #[arg(long, value_name = "DIR", requires = "pool", conflicts_with = "stage")]
+    #[arg(long, value_name = "DIR", requires = "pool", conflicts_with_all = ["stage", "machines"])]
     archive: Option<PathBuf>,
     /// The least time between archived generations
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "600s", requires = "archive")]
@@ -82,7 +83,7 @@ impl Run {
         }
         let contact = Contact { addresses: self.pool.clone(), secret: self.token.read()? };
         let mut sight = contact.look()?;
-        self.wait_for_newcomers(&mut sight)?;
+        Run::wait_for_newcomers(&mut sight, program.ranks())?;
         let members = sight.pool.members.live.values();
         let processors: Vec<_> = members.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
         let submitter = MachineId(holdfast_wire::random_id());
@@ -98,7 +99,7 @@ impl Run {
     }
 
     /// A job that starts while the pool is still coming together would be crowded, and then have to move.
-    fn wait_for_newcomers(&self, sight: &mut Sight) -> Result<()> {
+    fn wait_for_newcomers(sight: &mut Sight, ranks: u32) -> Result<()> {
         let mut last_change = (sight.pool.members.live.len(), Instant::now());
         let settled = |pool: &Pool| {
             let live = &pool.members.live;
@@ -106,7 +107,7 @@ impl Run {
                 last_change = (live.len(), Instant::now());
             }
             let slots: u64 = live.values().map(|member| u64::from(member.spec.slots)).sum();
-            slots >= self.job.ranks.into() && live.len() >= MACHINES_TO_SAVE || last_change.1.elapsed() >= SETTLING_TIME
+            slots >= ranks.into() && live.len() >= MACHINES_TO_SAVE || last_change.1.elapsed() >= SETTLING_TIME
         };
         sight.wait(10 * SETTLING_TIME, settled).map(drop)
     }

@@ -115,7 +115,7 @@ impl Trial {
                 "stdout and {} are the same with {} lost and {restored} of {} restored",
                 count(files, "file"),
                 count(*losses, "machine"),
-                count(self.job.ranks as usize, "rank")
+                count(self.program.ranks() as usize, "rank")
             )),
         })
     }
@@ -154,7 +154,7 @@ impl Trial {
     /// Each rank goes back to a checkpoint once, with half an interval of work to replay.
     fn lose_every_rank(&self, mischief: &mut Mischief) -> Result<()> {
         let interval = self.job.checkpoint_every.expect("set by the undisturbed run");
-        while let Some(rank) = (0..self.job.ranks).find(|rank| !mischief.tally.restored.contains_key(rank)) {
+        while let Some(rank) = (0..self.program.ranks()).find(|rank| !mischief.tally.restored.contains_key(rank)) {
             let since = holdfast_launcher::event::unix_time();
             mischief.wait(Duration::MAX, |tally| tally.oldest_save().is_some_and(|time| time > since));
             mischief.linger(interval / 2);

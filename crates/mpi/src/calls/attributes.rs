@@ -83,8 +83,9 @@ fn comm_get_attr_as(comm: Comm, key: i32, value: Out<usize>, found: Out<i32>, pa
     let index = key.wrapping_sub(FIRST_PREDEFINED) as u32 as usize / 2;
     if let Some(cell) = PREDEFINED.get(index) {
         let world = handles::peek(abi::COMM_WORLD, |world: &Communicator| world.local.size() as i32)?;
+        let appnum = std::env::var("HOLDFAST_APPNUM").ok().and_then(|number| number.parse().ok()).unwrap_or(0);
         // Largest tag, host, who can do I/O, whether clocks agree, universe size, last error code, application number.
-        cell.set([abi::TAG_MAX, abi::PROC_NULL, abi::ANY_SOURCE, 0, world, errhandler::last_code(), 0][index]);
+        cell.set([abi::TAG_MAX, abi::PROC_NULL, abi::ANY_SOURCE, 0, world, errhandler::last_code(), appnum][index]);
         value.put(if passed_as == AS_POINTER { cell.as_ptr() as usize } else { cell.get() as usize });
         return found.set(1);
     }
