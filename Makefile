@@ -96,6 +96,12 @@ build/ocean: $(wildcard examples/ocean/*.[ch]) Makefile | packages
 	@mkdir -p build
 	$(MPICC) $(CFLAGS) -o $@ $(filter %.c,$^) -lm
 
+# The benchmarks' other shapes of program.
+.SECONDEXPANSION:
+build/deep build/particles: build/%: examples/%/$$*.c examples/ocean/noise.h Makefile | packages
+	@mkdir -p build
+	$(MPICC) $(CFLAGS) -o $@ $< -lm
+
 # PyPI's own wheel of mpi4py, for the Python example's test.
 build/python/ready: | packages
 	/usr/bin/python3 -m venv --system-site-packages $(@D)
