@@ -40,9 +40,9 @@ pub struct JobOptions {
     /// Memory for the job's message logs on each machine, such as 2G [default: each agent's own]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_budget: Option<u64>,
-    /// How long to wait for a machine to return when it has the last copy of a rank
-    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "45s")]
-    wait_for_copies: Duration,
+    /// Give up after this long without any copy of some rank [default: pause until one returns]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    wait_for_copies: Option<Duration>,
     /// If lost ranks cannot replay alone, take the survivors back to their saved checkpoints too, instead of halting
     #[arg(long)]
     go_back: bool,
@@ -92,7 +92,7 @@ impl JobOptions {
             },
             min_machines: self.min_machines,
             checkpoint_every: self.checkpoint_every.map(|interval| interval.as_millis() as u64),
-            wait_for_copies: self.wait_for_copies.as_millis() as u64,
+            wait_for_copies: self.wait_for_copies.map(|limit| limit.as_millis() as u64),
             go_back: self.go_back,
             idle_spares: self.idle_spares,
             seeded: false,

@@ -132,6 +132,10 @@ impl Launcher {
     pub fn why_halted(&self) -> Option<String> {
         let (_, job) = self.job().filter(|(_, job)| job.halted_in() != self.consents_to && self.ending.is_none())?;
         let reason = job.why_halted().filter(|_| self.pause == job.pause(&self.node.pool.members))?;
+        // A machine that is still away may bring what is missing, and then the job must find its launcher.
+        if job.spec.wait_for_copies.is_none() && !job.absent(&self.node.pool.members).is_empty() {
+            return None;
+        }
         // After a power cut the ledger has survivors for some seconds more, and then the job goes on by itself.
         self.heard.iter().any(|machine| !job.posts.hosted_by(*machine).is_empty()).then_some(reason)
     }

@@ -187,6 +187,11 @@ impl Scenario {
         self.seed % 5 < 2
     }
 
+    /// Whether the user limits the wait for copies, as in one seed of three.
+    pub fn limits_wait(&self) -> bool {
+        self.seed % 3 == 1
+    }
+
     /// One job of `ranks` ranks that lasts about ten seconds, and no faults.
     pub fn plain(seed: u64, machines: usize, ranks: u32) -> Scenario {
         let program = Program {

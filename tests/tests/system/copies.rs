@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use holdfast_testbed::job::Job;
 use holdfast_testbed::pool::Pool;
@@ -97,8 +98,24 @@ fn no_survivor_goes_back_when_an_owner_wakes_and_both_holders_restart() {
 }
 
 #[test]
-fn losing_an_owner_and_both_holders_stops_the_job_and_names_the_ranks() {
+fn a_job_waits_out_a_minute_without_an_owner_and_both_holders() {
     let mut trial = Trial::saved();
+    let (_, victims) = copyset(&trial.pool, &mut trial.job);
+    victims.iter().for_each(|victim| trial.pool.isolate(victim));
+    let names_all = |reason: &str| reason.contains("rank") && victims.iter().all(|victim| reason.contains(victim));
+    trial.endure(Duration::from_secs(60));
+    trial.job.until_events("it said whom it waits for", |history| history.pause().is_some_and(names_all));
+    let status = trial.pool.status().expect("the pool answers");
+    assert!(status.jobs[0].state == "paused" && status.jobs[0].reason.as_deref().is_some_and(names_all), "{status:?}");
+    trial.pool.heal();
+    trial.job.until_printed(2);
+    trial.assert_survivors_kept_their_processes();
+    trial.finish();
+}
+
+#[test]
+fn with_a_limit_losing_an_owner_and_both_holders_stops_the_job_and_names_the_ranks() {
+    let mut trial = Trial::started(MACHINES, &format!("{OFTEN} --wait-for-copies 45s")).once_saved();
     let (rank, victims) = copyset(&trial.pool, &mut trial.job);
     trial.pool.destroy(&victims.each_ref().map(String::as_str));
 

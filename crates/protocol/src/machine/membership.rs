@@ -14,6 +14,8 @@ use crate::pool::{Decree, JobDecree};
 
 /// A job is revived only when no machine has come or gone for this long, so that the best copies are there to choose.
 const REVIVE_AFTER: Millis = 3_000;
+/// In a job that waits for copies without limit, those that may not be enough get this long for better ones to return.
+const BETTER_COPIES_WITHIN: Millis = 45_000;
 /// A rescue that has neither succeeded nor failed this long after the wait for copies is given up.
 const RESCUE_WITHIN: Millis = 10_000;
 /// A disk that was full is tried again after the first of these, and twice as late each time that it is soon full again.
@@ -99,12 +101,14 @@ impl Machine {
             }
             let since = self.stranded_since.entry(id).or_insert(now);
             // A halted job is never overdue, whichever machines come and go. Its wait begins again with the user's word.
-            let is_halted = job.halted_in().is_some();
-            if is_halted {
+            // Nor is one that has no limit, until every rank has a copy again.
+            let limit = job.spec.wait_for_copies;
+            let is_open_ended = job.halted_in().is_some() || limit.is_none() && !job.can_revive(&pool.members);
+            if is_open_ended {
                 *since = now.saturating_sub(REVIVE_AFTER).max(*since);
             }
             let calm = now >= self.membership_changed.0.max(*since) + REVIVE_AFTER;
-            let deadline = if is_halted { now + 1 } else { *since + job.spec.wait_for_copies };
+            let deadline = if is_open_ended { now + 1 } else { *since + limit.unwrap_or(BETTER_COPIES_WITHIN) };
             if calm || now >= deadline {
                 let remedy = job.remedy(&pool.members, now >= deadline, now >= deadline + RESCUE_WITHIN);
                 outbox.proposals.extend(remedy.map(|decree| Decree::Job(id, decree)));

@@ -53,8 +53,8 @@ pub struct JobSpec {
     pub min_machines: u32,
     /// None leaves it to the schedule.
     pub checkpoint_every: Option<Millis>,
-    /// How long to wait for a machine to return when it has the last copy of a rank.
-    pub wait_for_copies: Millis,
+    /// How long to wait for a machine to return when it has the last copy of a rank. None is without limit.
+    pub wait_for_copies: Option<Millis>,
     /// The user consents in advance that survivors go back, whenever nothing else will do.
     pub go_back: bool,
     /// Slow machines may not lend ranks to spares.

@@ -152,10 +152,8 @@ impl Job {
             Some("the job is suspended until `holdfast resume`".into())
         } else if alive < minimum as usize {
             Some(format!("only {alive} machines are alive, and the job needs {minimum}"))
-        } else if let Some(reason) = self.why_halted() {
-            Some(format!("{reason}. Only `--go-back` takes the survivors back to their saved checkpoints"))
-        } else if !self.stranded.is_empty() {
-            Some(format!("waiting for a machine with a copy of {} to return", name_ranks(&self.stranded)))
+        } else if let Some(reason) = self.why_stranded(members) {
+            Some(reason)
         } else if self.awaits_room(members) {
             let full = members.name_full_disks();
             Some(format!("the disks of {full} are full, and the job needs room on two machines; free some or add one"))

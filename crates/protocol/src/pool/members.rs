@@ -69,12 +69,17 @@ impl Members {
 
     /// The first few machines whose disks are full, for the user.
     pub(super) fn name_full_disks(&self) -> String {
-        let mut full: Vec<_> = self.staying().filter(|member| member.disk_full).collect();
-        full.sort_by_key(|member| member.order());
-        let names: Vec<_> = full.iter().take(NAMED).map(|member| member.spec.name.as_str()).collect();
-        match full.len() - names.len() {
+        self.name_all(self.staying().filter(|member| member.disk_full).map(|member| member.spec.id))
+    }
+
+    /// The first few of these machines, for the user.
+    pub(super) fn name_all(&self, machines: impl IntoIterator<Item = MachineId>) -> String {
+        let mut names: Vec<_> = machines.into_iter().map(|machine| self.name(machine)).collect();
+        names.sort_by(|one, other| (one.len(), one).cmp(&(other.len(), other)));
+        names.dedup();
+        match names.len().saturating_sub(NAMED) {
             0 => names.join(", "),
-            more => format!("{} and {more} more", names.join(", ")),
+            more => format!("{} and {more} more", names[..NAMED].join(", ")),
         }
     }
 

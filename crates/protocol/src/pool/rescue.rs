@@ -82,13 +82,10 @@ enum Prospect {
 
 impl Job {
     /// What to do about stranded ranks, with the copies that are there now. A rescue is given up when all that could
-    /// return has, or after `wait_for_copies`; or when it is `stuck` for even longer.
+    /// return has, or when it is `overdue`; or when it is `stuck` for even longer.
     pub(crate) fn remedy(&self, members: &Members, overdue: bool, stuck: bool) -> Option<JobDecree> {
         let layout = self.layout;
-        let is_back = |machine| members.heir_to_disk(machine).is_some();
-        let all_are_back = self.stranded.iter().map(|rank| &self.posts[rank.0 as usize]).all(|post| {
-            post.holders.iter().all(|holder| is_back(holder.machine)) && post.last_host().is_none_or(is_back)
-        });
+        let all_are_back = self.absent(members).is_empty();
         let last_resort = match self.may_go_back() {
             true => Some(JobDecree::Revive { layout }),
             false => self.halt.is_none().then_some(JobDecree::Halt { layout }),
@@ -99,6 +96,26 @@ impl Job {
             None => Some(JobDecree::Rescue { layout }),
             Some(rescue) => last_resort.filter(|_| rescue.falls_short && (all_are_back || overdue)),
         }
+    }
+
+    /// The machines that ran or held the stranded ranks, and have not returned with their disks.
+    pub(crate) fn absent(&self, members: &Members) -> BTreeSet<MachineId> {
+        let posts = self.stranded.iter().map(|rank| &self.posts[rank.0 as usize]);
+        let machines = posts.flat_map(|post| post.holders.iter().map(|holder| holder.machine).chain(post.last_host()));
+        machines.filter(|machine| members.heir_to_disk(*machine).is_none()).collect()
+    }
+
+    /// Why the job stands still, if ranks are stranded.
+    pub(super) fn why_stranded(&self, members: &Members) -> Option<String> {
+        if self.stranded.is_empty() {
+            return None;
+        }
+        let absent = self.absent(members);
+        let away = if absent.is_empty() { String::new() } else { format!(" (away: {})", members.name_all(absent)) };
+        Some(match self.why_halted() {
+            Some(why) => format!("{why}{away}. Only `--go-back` takes the survivors back to their saved checkpoints"),
+            None => format!("waiting for a machine with a copy of {} to return{away}", name_ranks(&self.stranded)),
+        })
     }
 
     /// Whether a revival would take back no survivor, or the user has agreed to it.

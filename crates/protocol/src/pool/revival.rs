@@ -58,7 +58,7 @@ impl Job {
     }
 
     /// Whether a revival has not begun, and would find a disk for every stranded rank.
-    pub(super) fn can_revive(&self, members: &Members) -> bool {
+    pub(crate) fn can_revive(&self, members: &Members) -> bool {
         let has_disk = |rank: &Rank| witnesses(&self.posts[rank.0 as usize], members).next().is_some();
         // Ranks whose copies proved unsound would only fail in the same way.
         let unsound = |post: &Post| post.place == Place::Stranded && post.sources(members).next().is_some();

@@ -6,7 +6,7 @@ use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{Decree, Protect};
 use rustc_hash::FxHashSet;
 
-use super::{CANCELLED, NOT_REPEATED, Sight, Verdict};
+use super::{CANCELLED, GIVEN_UP, NOT_REPEATED, Sight, Verdict};
 
 #[derive(Default)]
 pub(super) struct Liveness {
@@ -25,7 +25,7 @@ impl Liveness {
             Sight::Ran { job, .. } => _ = self.started.insert(job),
             Sight::Killed { job, .. } => _ = self.killed.insert(job),
             Sight::Died(_) | Sight::Decreed { decree: Decree::Lost(_), .. } => self.any_machine_gone = true,
-            Sight::Ended { job, plan, ending, copies_remain, fit_machine, harmed_disks, single_loss }
+            Sight::Ended { job, plan, ending, copies_remain, has_limit, fit_machine, harmed_disks, single_loss }
                 if ending.code != 0 =>
             {
                 let reason = ending.reason.as_deref().unwrap_or_default();
@@ -33,8 +33,8 @@ impl Liveness {
                     plan.protect == Protect::None && (self.any_machine_gone || self.killed.contains(&job));
                 let too_old =
                     ["older than its output", "older than its last saved"].iter().any(|it| reason.contains(it));
-                let lost =
-                    reason.contains("every sound copy") && !copies_remain || too_old && self.unsound.contains(&job);
+                let gave_up = reason == GIVEN_UP || reason.contains("every sound copy") && has_limit;
+                let lost = gave_up && !copies_remain || too_old && self.unsound.contains(&job);
                 let burst = lost && harmed_disks > 0 && !single_loss;
                 let never_could = reason.contains("no machine can run") && !fit_machine && !self.started.contains(&job);
                 let has_choices = plan.program.clock_rate + plan.program.wildcard_rate > 0;

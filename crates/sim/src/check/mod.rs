@@ -26,6 +26,7 @@ pub(crate) type SiteId = usize;
 
 /// Why a launcher ends a job: the user says so, or its output differs after a restart from its archive.
 pub(crate) const CANCELLED: &str = "the user has cancelled it";
+pub(crate) const GIVEN_UP: &str = "the user has given up waiting for copies";
 pub(crate) const NOT_REPEATED: &str = "a rank does not repeat what has been published";
 
 /// What a run must keep to. The first six are those of docs/promises.md, in its order.
@@ -159,6 +160,8 @@ pub(crate) enum Sight<'a> {
         plan: &'a JobPlan,
         ending: &'a Ending,
         copies_remain: bool,
+        /// The user has limited the wait for them.
+        has_limit: bool,
         /// Some member of the pool can run the program.
         fit_machine: bool,
         harmed_disks: usize,

@@ -238,7 +238,14 @@ impl World<'_> {
             self.switch_jobs(false);
             self.add_machine_if_need_be();
             self.rebuild_ledger_if_need_be();
+            (0..self.scenario.jobs.len()).for_each(|site| self.stop_waiting_if_need_be(site));
         }
+    }
+
+    /// Whether no link is cut, and no machine is away that will come back.
+    pub(super) fn is_whole(&self) -> bool {
+        let is_away = |site: SiteId| self.is_paused(site) || self.sites[site].boots_at > self.now;
+        self.now >= self.links.whole_at && !self.machines().any(is_away)
     }
 
     fn add_machine_if_need_be(&mut self) {

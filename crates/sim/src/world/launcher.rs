@@ -6,7 +6,7 @@ use holdfast_protocol::{Epoch, Errand, JobId, Lane, Launcher, Millis, Offset, Ra
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Event, Local, Node, Role, SiteId, World};
-use crate::check::{CANCELLED, NOT_REPEATED, Promise, Sight};
+use crate::check::{CANCELLED, GIVEN_UP, NOT_REPEATED, Promise, Sight};
 use crate::host::Body;
 use crate::host::tapes::{Memory, Tape};
 use crate::planted::Bug;
@@ -33,6 +33,8 @@ pub(super) struct Console {
     refused: bool,
     /// The job that this one goes on from, until it has been submitted.
     predecessor: Option<JobId>,
+    /// Since when the user has seen the job wait for copies, with no fault under way.
+    waited_since: Option<Millis>,
 }
 
 /// What a launcher keeps on disk for the next.
@@ -113,7 +115,7 @@ impl World<'_> {
             protect: plan.protect,
             min_machines: plan.min_machines,
             checkpoint_every: plan.checkpoint_every,
-            wait_for_copies: WAIT_FOR_COPIES,
+            wait_for_copies: self.scenario.limits_wait().then_some(WAIT_FOR_COPIES),
             go_back: self.scenario.consents_in_advance(),
             idle_spares: false,
             seeded: false,
@@ -161,6 +163,7 @@ impl World<'_> {
             echoes,
             refused: false,
             predecessor,
+            waited_since: None,
         }));
         let body = Body { folds: self.ledger.folds.clone(), ..Body::default() };
         self.sites[site].node = Some(Node { id, role, body, poll_at: None, scout_at: 0 });
@@ -203,6 +206,25 @@ impl World<'_> {
     pub(super) fn cancel(&mut self, site: SiteId) {
         if self.sites[site].node.is_some() {
             self.console(site).launcher.end(Ending::failure(CANCELLED.into()));
+        }
+    }
+
+    /// A user who has set no limit waits for copies until all that will ever return is long back. Then a halted job is
+    /// told to go back, and any other is cancelled.
+    pub(super) fn stop_waiting_if_need_be(&mut self, site: SiteId) {
+        let Some(Node { role: Role::Launcher(console), .. }) = &self.sites[site].node else { return };
+        let Some((_, job)) = console.launcher.job().filter(|(_, job)| job.spec.wait_for_copies.is_none()) else {
+            return;
+        };
+        let reason = job.pause(&console.launcher.pool().members).unwrap_or_default();
+        let is_halted = reason.contains("--go-back");
+        let (now, waits) = (self.now, (is_halted || reason.contains("with a copy of")) && self.is_whole());
+        let since = &mut self.console(site).waited_since;
+        *since = waits.then(|| since.unwrap_or(now));
+        match since.take_if(|since| now >= *since + if is_halted { 10_000 } else { WAIT_FOR_COPIES }) {
+            Some(_) if is_halted => self.leave_halted_job(site),
+            Some(_) => self.console(site).launcher.end(Ending::failure(GIVEN_UP.into())),
+            None => {}
         }
     }
 

@@ -191,6 +191,7 @@ impl World<'_> {
                     plan,
                     ending: &ending,
                     copies_remain,
+                    has_limit: self.scenario.limits_wait(),
                     fit_machine,
                     harmed_disks,
                     single_loss,

@@ -53,10 +53,9 @@ impl World<'_> {
 
     /// Once no machine is away that will come back, tries the wrong command and then the right one.
     pub(super) fn revive_pool_if_need_be(&mut self) {
-        let is_away = |site: SiteId| self.is_paused(site) || self.sites[site].boots_at > self.now;
         if !self.ledger.in_touch.is_empty()
-            || self.now < self.links.whole_at.max(self.ledger.out_until).max(self.ledger.majority_at + NOTICES_AFTER)
-            || self.machines().any(is_away)
+            || self.now < self.ledger.out_until.max(self.ledger.majority_at + NOTICES_AFTER)
+            || !self.is_whole()
         {
             return;
         }
