@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use holdfast_launcher::event::Record;
 use holdfast_launcher::{Parting, Remote, Session, Settings, Sink, Task};
-use holdfast_protocol::pool::Ending;
+use holdfast_protocol::pool::{Ending, Protect};
 use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -113,23 +113,32 @@ impl Launch {
         }
         let (owns_pool, diary) = (folder.is_none(), folder.as_ref().map(JobFolder::diary));
         let pool = addresses.join(",");
+        let cancelling = cancelling_signals(&task, owns_pool, progress.foreground.is_some());
         let settings =
             Settings { addresses, secret, annals, task, owns_pool, diary, rank_command, stdout, stderr, records };
         let session = Session::new(settings)?;
         let signals = Signals::new(signals_to_heed(owns_pool))?;
         let (remote, stop_heeding) = (session.remote(), signals.handle());
-        let heeding = std::thread::spawn(move || heed(signals, remote, owns_pool));
+        let heeding = std::thread::spawn(move || heed(signals, remote, cancelling, owns_pool));
         let progress = std::thread::spawn(move || progress.follow(heard));
         let parting = session.run()?;
         progress.join().expect("a panic aborts");
         stop_heeding.close();
-        let cancelled = heeding.join().expect("a panic aborts");
+        let stopped_by = heeding.join().expect("a panic aborts");
         match parting {
             Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok(1),
             Parting::Ended(ending) => Ok(ending.code),
-            Parting::Left(job) if cancelled => {
+            Parting::Left(job) if stopped_by.is_some_and(|signal| cancelling.contains(&signal)) => {
                 let cancel = job.map_or("jobs".into(), |job| format!("cancel {job}"));
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
+            }
+            Parting::Left(job) if stopped_by != Some(MAKE_WAY.as_raw()) => {
+                let job = job.map_or("JOB".into(), |job| job.to_string());
+                say(format!(
+                    "the job stays in the pool and waits for a launcher; go on with `holdfast attach --pool {pool} {job}`, \
+                     or end it with `holdfast cancel --pool {pool} {job}`"
+                ));
+                Ok(TAKEN_OVER)
             }
             Parting::Halted(job, reason) => {
                 say(format!(
@@ -175,12 +184,22 @@ fn signals_to_heed(owns_pool: bool) -> Vec<i32> {
     if owns_pool { vec![SIGINT, SIGTERM] } else { vec![SIGINT, SIGTERM, SIGHUP, MAKE_WAY.as_raw()] }
 }
 
-/// True if the user has cancelled the job.
-fn heed(mut signals: Signals, session: Remote, owns_pool: bool) -> bool {
+/// Any other signal only ends the launcher. SIGTERM is what it gets when its computer shuts down.
+fn cancelling_signals(task: &Task, owns_pool: bool, is_detached: bool) -> &'static [i32] {
+    match task {
+        // No other launcher could take such a job over.
+        Task::Submit(spec) if owns_pool || spec.protect == Protect::None => &[SIGINT, SIGTERM],
+        Task::Submit(_) if !is_detached => &[SIGINT],
+        _ => &[],
+    }
+}
+
+/// Returns the signal that has stopped the session, if one has.
+fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bool) -> Option<i32> {
     let mut stopping = None;
     for signal in signals.forever().filter(|signal| *signal != SIGHUP) {
-        let cancelled = signal != MAKE_WAY.as_raw();
-        if stopping.replace(cancelled).is_some() {
+        let cancelled = cancelling.contains(&signal);
+        if stopping.replace(signal).is_some() {
             std::process::exit(128 + signal);
         }
         let session = session.clone();
@@ -196,7 +215,7 @@ fn heed(mut signals: Signals, session: Remote, owns_pool: bool) -> bool {
             std::process::exit(128 + signal);
         });
     }
-    stopping == Some(true)
+    stopping
 }
 
 /// How a job ends that the user has stopped.

@@ -173,3 +173,37 @@ fn cancel_ends_the_job_and_its_launcher() {
     assert_eq!(logbook.says("jobs", "--json"), "[]\n");
     assert!(logbook.says("jobs", "--all").contains("cancelled"));
 }
+
+#[test]
+fn signals_to_a_detached_or_attached_launcher_leave_the_job_waiting() {
+    let logbook = Logbook::new();
+    logbook.run("--detach").finish().succeeded();
+    let launchers = || logbook.pool.site.desk.processes().into_iter().filter(|process| process.name == "holdfast");
+    launchers().for_each(|launcher| [Signal::HUP, Signal::TERM].into_iter().for_each(|it| launcher.signal(it)));
+    wait::until("the detached launcher to end", || launchers().next().is_none());
+    let mut stdout = String::new();
+    for signal in [Signal::INT, Signal::TERM] {
+        let mut launcher = logbook.pool.holdfast("attach", "1");
+        launcher.until_all_saved(RANKS);
+        launcher.process().signal(signal);
+        let outcome = launcher.finish();
+        assert!(outcome.code == Some(75) && outcome.stderr.contains("holdfast attach"), "{}", outcome.stderr);
+        stdout += &outcome.stdout;
+    }
+    let last = logbook.pool.holdfast("attach", "1");
+    logbook.stop();
+    logbook.assert_complete(&(stdout + &last.finish().succeeded().stdout));
+}
+
+#[test]
+fn sigterm_to_a_run_in_the_foreground_leaves_the_job_waiting() {
+    let logbook = Logbook::new();
+    let mut launcher = logbook.run("");
+    launcher.until_printed(60);
+    launcher.process().signal(Signal::TERM);
+    let first = launcher.finish();
+    assert_eq!(first.code, Some(75), "{}", first.stderr);
+    let last = logbook.pool.holdfast("attach", "1");
+    logbook.stop();
+    logbook.assert_complete(&(first.stdout + &last.finish().succeeded().stdout));
+}

@@ -23,7 +23,8 @@ pub struct Takeover {
 /// Become a job's launcher: print the output that no launcher has printed, follow it, and exit with its code
 ///
 /// This works after `run --detach`, after the terminal has closed, and after the launcher was killed. A launcher that
-/// still runs makes way. As with `run`, Ctrl-C cancels the job; to watch only, use `holdfast logs --follow`.
+/// still runs makes way. Ctrl-C leaves the job waiting for the next launcher; to watch only, use
+/// `holdfast logs --follow`.
 #[derive(clap::Args)]
 pub struct Attach {
     #[command(flatten)]

@@ -84,7 +84,12 @@ impl Errands {
             // Files rather than pipes, or a command that leaves something running would never be seen to end.
             let (stdout, stderr) = (unnamed_file()?, unnamed_file()?);
             shell.stdin(Stdio::null()).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
-            let wait_status = shell.status()?.into_raw();
+            let status = shell.status()?;
+            // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
+            if status.signal().is_some() {
+                std::thread::sleep(std::time::Duration::from_secs(1));
+            }
+            let wait_status = status.into_raw();
             Ok(Answer::Ran { wait_status, stdout: contents(&stdout)?, stderr: contents(&stderr)? })
         });
     }
