@@ -81,6 +81,15 @@ impl Session {
     }
 }
 
+/// The first `length` bytes of `room`, or none if it is shorter. The cipher takes only initialised bytes to write to.
+/// Zeroing brings them into the cache, where it would have had to fetch them.
+fn zeroed(room: &mut [MaybeUninit<u8>], length: usize) -> &mut [u8] {
+    let room = room.get_mut(..length).unwrap_or_default();
+    room.fill(MaybeUninit::new(0));
+    // SAFETY: every byte has just been written.
+    unsafe { std::slice::from_raw_parts_mut(room.as_mut_ptr().cast(), room.len()) }
+}
+
 /// Where a record's plaintext is.
 enum Opened {
     InRoom(usize),
@@ -189,9 +198,7 @@ impl<S: AsFd> Channel<S> {
         let Some(tls) = &mut self.tls else { return recipient.take(received) };
         let Tls { session, incoming: partial, outgoing, .. } = &mut **tls;
         let mut open = |record: &mut [u8]| {
-            let room = recipient.room();
-            // SAFETY: the cipher writes the room before anything reads it.
-            let room = unsafe { std::slice::from_raw_parts_mut(room.as_mut_ptr().cast(), room.len()) };
+            let room = zeroed(recipient.room(), record.len().saturating_sub(records::OVERHEAD - 1));
             match session.absorb(record, room, outgoing)? {
                 // SAFETY: it has written that much.
                 Opened::InRoom(count @ 1..) => unsafe { recipient.fill(count) },
