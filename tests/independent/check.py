@@ -161,15 +161,33 @@ class Check:
             if sent.get(key) != got.get(key):
                 self.complain("2 messages", f"(from, to, tag) {key}: sent {sent.get(key)}, received {got.get(key)}")
 
+    def restored_unwatched(self, accepted):
+        """The first tap, rank and machine of each process that began after that span did, and that no later event tells of."""
+        told = {(event["rank"], event["pid"]) for event in self.events if "pid" in event and event["time"] >= accepted["time"]}
+        for begin, end, *machines in (line.split() for line in lines(self.folder / "unwatched")):
+            if float(begin) <= accepted["time"] <= float(end):
+                names = {address: name for name, _, address in (machine.partition("@") for machine in machines)}
+                return sorted(
+                    (steps[0][0], rank, names[address])
+                    for rank, processes in self.processes.items()
+                    for (address, pid), steps in processes.items()
+                    if steps[0][0] > float(begin) and address in names and (rank, pid) not in told
+                )
+        return []
+
     def saved_is_saved(self):
         """Promises 3 and 4, as far as the events tell."""
         home, saved, fence, excused = {}, Counter(), Counter(), set()
         saved_at, placed_at = Counter(), 0
         killed = set(lines(self.folder / "killed"))
         consents = [float(line) for line in lines(self.folder / "consents")]
-        saves_since_consent = None
+        saves_since_consent, unseen = None, []
         for event in self.events:
             kind, rank = event["event"], event.get("rank")
+            # A rank that was restored unwatched is a survivor again from its new process's first tap.
+            while unseen and unseen[0][0] < event["time"]:
+                _, found, home[found] = unseen.pop(0)
+                excused.discard(found)
             while consents and consents[0] < event["time"]:
                 consents.pop(0)
                 saves_since_consent = Counter()
@@ -194,8 +212,9 @@ class Check:
                     excused |= home.keys()
             elif kind == "accepted":
                 # Events from the time without a launcher are lost, so the ranks of a machine destroyed then may be anywhere.
-                destroyed = sum(self.during("unwatched", event), [])
+                destroyed = {word.partition("@")[0] for word in sum(self.during("unwatched", event), [])}
                 home = {rank: machine for rank, machine in home.items() if machine not in destroyed}
+                unseen = [process for process in self.restored_unwatched(event) if process[1] not in home]
             elif kind == "saved":
                 if len(set(event["holders"]) - {home.get(rank)}) < 2:
                     self.complain("3 holders", f"{event} while the rank is on {home.get(rank)}")
@@ -209,6 +228,7 @@ class Check:
                     self.complain("3 survivor", f"{event}, but {home[rank]} was not lost")
             if kind in ("started", "restored", "moved"):
                 home[rank] = event["machine"]
+                unseen = [process for process in unseen if process[1] != rank]
                 excused.discard(rank)
                 if f"{rank} {event['epoch']}" in killed:
                     excused.add(rank)

@@ -53,6 +53,15 @@ def with_unwatched_survivor(folder):
     with_event(event="restored")(folder)
 
 
+def with_survivor_found_again(folder):
+    """Rank 1 is restored while there is no launcher, and again without cause straight after its first tap."""
+    with_event(event="moved", epoch=998, machine="gone")(folder)
+    (folder / "unwatched").write_text("2e9 2e9 gone@a\n")
+    with_event(event="accepted")(folder)
+    rewrite(folder / "tap", lambda taps: taps + [f"{2e9 + 1} a 1 -1 999999 0"])
+    with_event(event="restored", time=2e9 + 1.001)(folder)
+
+
 def with_rollback(consent, *before):
     """Every rank is taken back after those events, with a consent at that time, if any."""
 
@@ -93,6 +102,7 @@ FORGERIES = [
     ("3 too far back", with_event(event="restored", checkpoint=1)),
     ("3 survivor", with_event(event="restored")),
     ("3 survivor", with_unwatched_survivor),
+    ("3 survivor", with_survivor_found_again),
     ("3 survivor", with_rollback(2e9 - 1, "saved")),
     ("3 survivor", with_rollback(None, "saved", "moved")),
     ("3 survivor", with_rollback(2e9 - 1, "saved", "saved", "saved", "moved")),

@@ -54,7 +54,7 @@ class Ledgers(Aimed):
         self.go_on_without()
         time.sleep(2)
 
-    def rebuild_after_standing_still(self, since, machines=None):
+    def rebuild_after_standing_still(self, since, machines=None, destroyed=()):
         time.sleep(WATCH)
         assert self.holdfast("init") != 0, "a second pool was founded"
         acts = [event for event in self.job.events() if event["time"] > since and event["event"] in ("restored", "moved")]
@@ -65,6 +65,9 @@ class Ledgers(Aimed):
         time.sleep(3)
         if self.job.launcher.poll() == SUPERSEDED:
             self.job.attach()
+            # The old launcher left before it could say which machines were lost.
+            self.wait_for(["accepted"], since)
+            self.job.note("unwatched", since, time.time(), *(f"{machine.name}@{machine.address}" for machine in destroyed))
 
     def cold_start(self):
         with self.unattended():
@@ -86,7 +89,7 @@ class Ledgers(Aimed):
                 if machine in seats:
                     shutil.move(f"{machine.disk}.seats", machine.disk / "seats")
                 self.bring_back(machine, ["own"])
-            self.rebuild_after_standing_still(since)
+            self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
 
     def cold_start_on_empty_seats(self):
         emptied = self.most_seats()
@@ -95,7 +98,7 @@ class Ledgers(Aimed):
             since = time.time()
             for machine in self.pool.machines:
                 self.bring_back(machine, ["empty" if machine in emptied else "own"])
-            self.rebuild_after_standing_still(since)
+            self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
 
     def cold_start_without_any_seat(self):
         with self.unattended():
@@ -104,7 +107,7 @@ class Ledgers(Aimed):
             for machine in self.pool.machines:
                 shutil.rmtree(machine.disk / "seats", ignore_errors=True)
                 self.bring_back(machine, ["own"])
-            self.rebuild_after_standing_still(since)
+            self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
 
     def found_a_second_pool(self):
         """On emptied seats, with the same secret, behind a cut that then heals. The launcher has their addresses too."""
