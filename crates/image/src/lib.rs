@@ -18,6 +18,7 @@ mod memory;
 mod pages;
 mod procfs;
 mod scratch;
+pub mod stack;
 mod threads;
 
 use std::ops::Range;

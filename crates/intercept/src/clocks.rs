@@ -237,12 +237,18 @@ fn to_timeval(nanoseconds: i64) -> timeval {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_gettime(clock: clockid_t, into: *mut timespec) -> c_int {
     // The return address becomes a third argument.
-    std::arch::naked_asm!("mov rdx, [rsp]", "jmp {}", sym clock_gettime_for)
+    std::arch::naked_asm!("mov rdx, [rsp]", "jmp [rip + {}]", sym CLOCK_GETTIME_FOR)
 }
+
+static CLOCK_GETTIME_FOR: holdfast_rank::stack::EntryPoint =
+    holdfast_rank::entry_point!(|clock: clockid_t, into: *mut timespec, caller: usize| {
+        // SAFETY: the caller keeps the contract of `clock_gettime`.
+        unsafe { clock_gettime_for(clock, into, caller) }
+    });
 
 /// # Safety
 /// `into` must be valid for writing. `caller` is only compared.
-unsafe extern "C" fn clock_gettime_for(clock: clockid_t, into: *mut timespec, caller: usize) -> c_int {
+unsafe fn clock_gettime_for(clock: clockid_t, into: *mut timespec, caller: usize) -> c_int {
     let now = match () {
         _ if !from_program() => real_time(clock),
         _ if python::is_waiting_for_lock(caller) => unrecorded(clock),

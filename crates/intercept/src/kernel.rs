@@ -64,8 +64,7 @@ macro_rules! interpose {
     ($(fn $name:ident($($argument:ident: $type:ty),*) -> $result:ty = |$real:pat_param| $body:expr;)*) => {$(
         /// # Safety
         /// As for libc's.
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($($argument: $type),*) -> $result {
+        unsafe fn $name($($argument: $type),*) -> $result {
             // SAFETY: the hidden function has this name and so this type, and the caller keeps its contract.
             unsafe {
                 let $real = |$($argument: $type),*| {
@@ -74,6 +73,11 @@ macro_rules! interpose {
                 $body
             }
         }
+        const _: holdfast_rank::stack::EntryPoint = holdfast_rank::entry_point!(
+            #[unsafe(export_name = stringify!($name))]
+            // SAFETY: the caller keeps the contract of libc's function.
+            |$($argument: $type),*| unsafe { $name($($argument),*) }
+        );
     )*};
 }
 pub(crate) use interpose;

@@ -116,8 +116,12 @@ interpose! {
 
 /// `std::random_device::operator()`, which would ask the processor itself. The library that defines it may be out of
 /// reach from here, so it is replaced even in a process that has not attached.
-#[unsafe(export_name = "_ZNSt13random_device9_M_getvalEv")]
-extern "C" fn random_device_value(_device: *mut c_void) -> u32 {
+const _: holdfast_rank::stack::EntryPoint = holdfast_rank::entry_point!(
+    #[unsafe(export_name = "_ZNSt13random_device9_M_getvalEv")]
+    |_device: *mut c_void| random_device_value()
+);
+
+fn random_device_value() -> u32 {
     let mut value = 0_u32;
     // SAFETY: `value` has room for four bytes, which the kernel always gives in full.
     unsafe { getrandom((&raw mut value).cast(), 4, 0) };

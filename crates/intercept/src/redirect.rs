@@ -17,20 +17,17 @@ const PAGE: usize = 4096;
 const CWD: usize = AT_FDCWD as usize;
 
 /// Every replacement takes as many integers as any caller passes, and ignores those that it was not given.
-type Replacement = unsafe extern "C" fn(usize, usize, usize, usize, usize, usize, usize) -> isize;
+type Replacement = holdfast_rank::stack::EntryPoint;
 
 /// A replacement that is `$body`, a `Result<usize>`, with its arguments bound to the patterns.
 macro_rules! replacement {
-    (|$($argument:pat_param),*| $body:expr) => {{
-        /// # Safety
-        /// As for the function that it replaces.
-        unsafe extern "C" fn replacement(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize, g: usize) -> isize {
+    (|$($argument:pat_param),*| $body:expr) => {
+        holdfast_rank::entry_point!(|a: usize, b: usize, c: usize, d: usize, e: usize, f: usize, g: usize| {
             let [$($argument,)* ..] = [a, b, c, d, e, f, g];
             // SAFETY: the caller keeps the contract of the function that this replaces.
             returned(unsafe { $body })
-        }
-        replacement as Replacement
-    }};
+        })
+    };
 }
 
 /// A replacement for a wrapper that has the arguments of its system call.

@@ -5,9 +5,11 @@
 //! attaches as it is loaded if it can be seen to be the MPI program, and otherwise in `MPI_Init`.
 
 use holdfast_files::wire::script::Setting;
-use holdfast_rank::{Hooks, World};
+use holdfast_rank::{Hooks, World, stack};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use crate::kernel::hidden;
 use crate::{children, clocks, early_writes, files, loaded, openmp, python, random, redirect, stand_in, wrappers};
 
 /// What a script at the launcher arranged for this program.
@@ -19,6 +21,7 @@ static ON_LOAD: extern "C" fn() = on_load;
 
 extern "C" fn on_load() {
     let Some(rank) = std::env::var_os("HOLDFAST_RANK") else { return };
+    stack::use_second_stacks();
     holdfast_rank::set_hooks(Hooks {
         before_attach: stand_in::stand_in_late,
         after_attach,
@@ -48,6 +51,43 @@ extern "C" fn on_load() {
         unsafe { libc::pthread_atfork(None, None, Some(random::stop_deriving)) };
     }
 }
+
+/// The program's first call. A rank that replays from its start must find on its stack what it found the first time,
+/// and not what the loader and [`on_load`] have left there: paths, times and process ids.
+///
+/// # Safety
+/// As for libc's.
+#[unsafe(naked)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __libc_start_main() {
+    std::arch::naked_asm!(
+        "push rdi; push rsi; push rdx; push rcx; push r8; push r9; push 0",
+        "call [rip + {before_main}]",
+        "mov r11, rax; mov rdi, [rip + {depth}]; call {clear}",
+        "pop rax; pop r9; pop r8; pop rcx; pop rdx; pop rsi; pop rdi",
+        ".irp name, ebx, r12d, r13d, r14d, r15d; xor \\name, \\name; .endr",
+        "jmp r11",
+        before_main = sym BEFORE_MAIN,
+        depth = sym LOADERS_DEPTH,
+        clear = sym stack::clear_below,
+    )
+}
+
+/// How much of the stack to clear: in a rank, the 128 KiB with which the kernel starts it.
+static LOADERS_DEPTH: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns libc's `__libc_start_main`.
+static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usize| {
+    if let Some(launched) = holdfast_rank::launched() {
+        LOADERS_DEPTH.store(128 << 10, Relaxed);
+        // Every protected function leaves the stack protector's canary behind, so it must be the job's, not the process's.
+        let canary = random::mix(launched.to_bits()) << 8;
+        // SAFETY: the ABI keeps the canary there, and no function that will check it has been entered.
+        unsafe { std::arch::asm!("mov fs:[0x28], {}", in(reg) canary) };
+    }
+    // SAFETY: only its address is used.
+    unsafe { hidden!("__libc_start_main", stack::EntryPoint) as usize }
+});
 
 fn after_attach(world: World) {
     files::start(world.rank, SETTING.get().cloned());

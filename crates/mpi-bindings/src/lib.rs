@@ -112,12 +112,10 @@ fn entry_point(function: &ItemFn, name: &str, form: Form) -> Tokens {
                     Err(error) => crate::calls::raise(#shown, #comm, error),
                 }
             }
-            #(const _: () = {
+            #(const _: holdfast_rank::stack::EntryPoint = holdfast_rank::entry_point!(
                 #[unsafe(export_name = #symbols)]
-                unsafe extern "C" fn exported(#parameters) -> i32 {
-                    unsafe { entry(#forwarded) }
-                }
-            };)*
+                |#parameters| unsafe { entry(#forwarded) }
+            );)*
         };
     }
 }

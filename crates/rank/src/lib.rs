@@ -17,6 +17,7 @@ mod waiting;
 
 pub use exec::{luggage, prepare_exec};
 pub use heap::PrivateHeap;
+pub use holdfast_image::{entry_point, stack};
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;

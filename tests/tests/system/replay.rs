@@ -96,3 +96,28 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
     let expected: String = (1..=LAPS).map(|lap| format!("lap {lap}: agreed\n")).collect();
     assert_eq!(stdout + &rest.stdout, expected);
 }
+
+#[test]
+fn uninitialised_bytes_of_stack_and_heap_are_the_same_on_a_replay_from_the_start_or_from_a_checkpoint() {
+    const RANKS: usize = 4;
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 7, hardware(&lane, 1));
+    let padding = programs::compile("tests/programs/padding.c", &pool.site.path("work"));
+    for (interval, from_start) in [("1000s", true), ("1s", false)] {
+        let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every {interval} {padding}"));
+        if !from_start {
+            job.until_all_saved(RANKS);
+        }
+        job.until_printed(10);
+        let victim = job.history().machine_of(0);
+        pool.destroy(&[&victim]);
+        job.until_recovered_from(&[&victim]);
+        job.until_printed(2);
+        std::fs::write(pool.site.path("work/stop"), "").unwrap();
+        let outcome = job.finish().succeeded();
+        std::fs::remove_file(pool.site.path("work/stop")).unwrap();
+        let is_as_meant =
+            |kind: &Kind| matches!(kind, Kind::Restored { checkpoint, .. } if (*checkpoint == 0) == from_start);
+        assert!(outcome.history.kinds().any(is_as_meant));
+    }
+}

@@ -93,7 +93,7 @@ fn install_handler() {
     let (old, handler) = (Action::get(STOP_SIGNAL), on_stop_signal as *const () as usize);
     if old.handler != handler {
         GLIBC_HANDLER.store(old.handler, SeqCst);
-        let flags = (libc::SA_SIGINFO | libc::SA_RESTART) as u64 | SA_RESTORER;
+        let flags = (libc::SA_SIGINFO | libc::SA_RESTART | libc::SA_ONSTACK) as u64 | SA_RESTORER;
         let restorer = frame::return_from_signal as *const () as usize;
         // SAFETY: the handler takes these arguments, and passes glibc's own signals on.
         unsafe { Action { handler, flags, restorer, mask: u64::MAX }.set(STOP_SIGNAL) };

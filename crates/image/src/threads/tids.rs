@@ -14,6 +14,7 @@ use libc::{cpu_set_t, pthread_attr_t, pthread_t};
 use super::attendance::THREADS_MAX;
 use super::mask::SignalMask;
 use crate::context::thread_pointer;
+use crate::stack;
 
 /// A thread whose cached id is not the kernel's.
 struct Renamed {
@@ -97,8 +98,7 @@ fn error_number(result: Result<u64, holdfast_image_format::kernel::Errno>) -> c_
 
 /// # Safety
 /// As for libc's.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
+unsafe fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
     // SAFETY: the caller keeps to the C function's contract.
     unsafe {
         match real_tid(thread) {
@@ -110,8 +110,7 @@ unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
 
 /// # Safety
 /// As for libc's.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_setaffinity_np(thread: pthread_t, size: usize, set: *const cpu_set_t) -> c_int {
+unsafe fn pthread_setaffinity_np(thread: pthread_t, size: usize, set: *const cpu_set_t) -> c_int {
     type Function = extern "C" fn(pthread_t, usize, *const cpu_set_t) -> c_int;
     // SAFETY: the caller keeps to the C function's contract.
     unsafe {
@@ -124,8 +123,7 @@ unsafe extern "C" fn pthread_setaffinity_np(thread: pthread_t, size: usize, set:
 
 /// # Safety
 /// As for libc's.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_getaffinity_np(thread: pthread_t, size: usize, set: *mut cpu_set_t) -> c_int {
+unsafe fn pthread_getaffinity_np(thread: pthread_t, size: usize, set: *mut cpu_set_t) -> c_int {
     type Function = extern "C" fn(pthread_t, usize, *mut cpu_set_t) -> c_int;
     // SAFETY: the caller keeps to the C function's contract.
     unsafe {
@@ -141,8 +139,7 @@ unsafe extern "C" fn pthread_getaffinity_np(thread: pthread_t, size: usize, set:
 ///
 /// # Safety
 /// As for libc's.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthread_attr_t) -> c_int {
+unsafe fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthread_attr_t) -> c_int {
     // SAFETY: the caller keeps to the C function's contract. A thread's own cache can be changed for a moment, since
     // it takes no lock meanwhile that it will still hold afterwards.
     unsafe {
@@ -158,15 +155,33 @@ unsafe extern "C" fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthr
     }
 }
 
+/// These take other paths in a restored process, so they keep off the program's stack.
+macro_rules! export {
+    ($($name:ident($($argument:ident: $type:ty),*);)*) => {$(
+        const _: stack::EntryPoint = crate::entry_point!(
+            #[unsafe(export_name = stringify!($name))]
+            // SAFETY: the caller keeps to the C function's contract.
+            |$($argument: $type),*| unsafe { $name($($argument),*) }
+        );
+    )*};
+}
+
+export! {
+    pthread_kill(thread: pthread_t, signal: c_int);
+    pthread_setaffinity_np(thread: pthread_t, size: usize, set: *const cpu_set_t);
+    pthread_getaffinity_np(thread: pthread_t, size: usize, set: *mut cpu_set_t);
+    pthread_getattr_np(thread: pthread_t, attributes: *mut pthread_attr_t);
+    pthread_create(thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void);
+}
+
 type Routine = unsafe extern "C-unwind" fn(*mut c_void) -> *mut c_void;
 
 /// The kernel may give a new thread the id that a restored one has cached, and each would then take the other's locks
-/// for its own. So in a restored process a new thread checks its id first.
+/// for its own. So in a restored process a new thread checks its id first. It also gets its second stack.
 ///
 /// # Safety
 /// As for libc's.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_create(
+unsafe fn pthread_create(
     thread: *mut pthread_t,
     attributes: *const pthread_attr_t,
     routine: Routine,
@@ -176,7 +191,7 @@ unsafe extern "C" fn pthread_create(
     // SAFETY: the caller keeps to the C function's contract, and `begin` takes the box that is made here.
     unsafe {
         let glibc = next!(c"pthread_create" as Function);
-        if renamed().is_empty() {
+        if renamed().is_empty() && !stack::is_in_use() {
             return glibc(thread, attributes, routine, argument);
         }
         let start = Box::into_raw(Box::new(Start { routine, argument }));
@@ -200,18 +215,33 @@ struct Start {
 /// `start` must be a boxed [`Start`], which this takes.
 #[unsafe(naked)]
 unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
-    std::arch::naked_asm!("push rax", "call {}", "pop rcx", "mov rdi, rdx", "jmp rax", sym avoid_cached_ids)
+    std::arch::naked_asm!(
+        "push rax; call {}; pop rcx",
+        "mov r11, rax; mov edi, 4096; call {}",
+        "mov rdi, rdx",
+        ".irp name, edx, esi, r8d, r9d, r10d; xor \\name, \\name; .endr",
+        "jmp r11",
+        sym prepare_thread,
+        sym stack::clear_below,
+    )
 }
 
-extern "C" fn avoid_cached_ids(start: Box<Start>) -> Start {
+extern "C" fn prepare_thread(start: Box<Start>) -> Start {
+    stack::install_in_new_thread();
+    if !renamed().is_empty() {
+        avoid_cached_ids();
+    }
+    *start
+}
+
+fn avoid_cached_ids() {
     /// Above every id that the kernel gives, and below the bits that a mutex keeps for flags.
     static NEXT_ALIAS: AtomicI32 = AtomicI32::new(1 << 23);
-    // SAFETY: this is the calling thread, and `pthread_create` saw that one was revived.
+    // SAFETY: this is the calling thread, and one was revived.
     let own = unsafe { cache(thread_pointer()) };
     if renamed().iter().any(|entry| entry.cached.load(SeqCst) == own.load(SeqCst)) {
         let alias = NEXT_ALIAS.fetch_add(1, SeqCst);
         note_own(alias);
         own.store(alias, SeqCst);
     }
-    *start
 }

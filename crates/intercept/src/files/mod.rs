@@ -162,7 +162,15 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
         Verdict::KernelAt { argument, path } => arguments[*argument] = path.as_ptr() as usize,
     }
     // SAFETY: the caller says so, and a path that was put in is a C string that outlives the call.
-    unsafe { kernel::call(number, arguments) }
+    let result = unsafe { kernel::call(number, arguments) }?;
+    let status = match number {
+        libc::SYS_fstat => arguments[1],
+        libc::SYS_newfstatat => arguments[2],
+        _ => return Ok(result),
+    };
+    // SAFETY: the kernel has just filled that structure.
+    structures::make_repeatable(unsafe { &mut *(status as *mut libc::stat) }, arguments[0] as libc::c_int);
+    Ok(result)
 }
 
 /// Waits until writes to files that other ranks share have been made.

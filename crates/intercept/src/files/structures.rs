@@ -48,6 +48,17 @@ impl StatusInto<'_> {
     }
 }
 
+/// Takes out of the kernel's own answer what would differ on a replay. stdio asks about every stream, stdout included,
+/// and leaves the answer on the program's stack.
+pub(super) fn make_repeatable(status: &mut libc::stat, descriptor: libc::c_int) {
+    if matches!(status.st_mode & libc::S_IFMT, libc::S_IFIFO | libc::S_IFCHR) {
+        (status.st_dev, status.st_uid, status.st_gid, status.st_mtime, status.st_mtime_nsec) = (0, 0, 0, 0, 0);
+        status.st_ino = if status.st_rdev == 0 { descriptor as u64 } else { status.st_rdev };
+    }
+    (status.st_atime, status.st_atime_nsec) = (status.st_mtime, status.st_mtime_nsec);
+    (status.st_ctime, status.st_ctime_nsec) = (status.st_mtime, status.st_mtime_nsec);
+}
+
 pub(super) fn put_space(space: Space, into: &mut libc::statfs) -> usize {
     *into = Plain::zeroed();
     (into.f_bsize, into.f_frsize, into.f_namelen) = (space.block_size as i64, space.block_size as i64, 255);

@@ -174,11 +174,16 @@ fn gpu_query_support(_kind: i32, supported: Out<i32>) -> Result {
 /// The few calls that return something other than an error code.
 macro_rules! functions {
     ($($name:ident($($parameter:ident: $type:ty),*) -> $result:ty = $body:expr;)*) => {$(
-        const _: () = {
-            #[unsafe(export_name = stringify!($name))]
-            extern "C" fn plain($($parameter: $type),*) -> $result { $body }
-            #[unsafe(export_name = concat!("P", stringify!($name)))]
-            extern "C" fn profiled($($parameter: $type),*) -> $result { $body }
+        const _: [runtime::stack::EntryPoint; 2] = {
+            fn body($($parameter: $type),*) -> $result { $body }
+            [
+                runtime::entry_point!(
+                    #[unsafe(export_name = stringify!($name))] |$($parameter: $type),*| body($($parameter),*)
+                ),
+                runtime::entry_point!(
+                    #[unsafe(export_name = concat!("P", stringify!($name)))] |$($parameter: $type),*| body($($parameter),*)
+                ),
+            ]
         };
     )*};
 }

@@ -1,0 +1,210 @@
+//! A second stack for each thread, on which all of Holdfast's code runs.
+//!
+//! What that code leaves behind depends on timing, on the machine, and on whether this is a replay. On the program's
+//! stack it would turn up in the padding of the next structure, and so in a message. So every entry point changes stacks,
+//! and clears the scratch registers on its way out. The signal that stops a thread for a snapshot gets a third stack.
+
+use std::arch::{asm, global_asm, naked_asm};
+use std::ffi::c_void;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use holdfast_image_format::syscall;
+
+/// Between the library's heap and the checkpointer's addresses, so that none of the program's addresses shift.
+const START: usize = 0x2c00_0000_0000;
+/// The addresses of one thread: from the bottom, a gap, the stack for signals, another gap, and the stack for calls.
+const SLOT: usize = 128 << 20;
+const GAP: usize = 1 << 20;
+const SIGNAL_STACK: usize = 256 << 10;
+/// A reduction that the program has defined runs here too, so these are no smaller than usual.
+const MAIN_STACK: usize = 64 << 20;
+const THREAD_STACK: usize = 8 << 20;
+
+/// Any further threads keep to their own stacks.
+static TAKEN: [AtomicBool; 4096] = [const { AtomicBool::new(false) }; 4096];
+/// Frees a thread's slot when it ends.
+static KEY: OnceLock<libc::pthread_key_t> = OnceLock::new();
+
+// The top of the calling thread's second stack; 0 while it is on that stack, or has none. `thread_local!` could not be
+// reached without a call, which would write to the program's stack.
+global_asm!(
+    ".pushsection .tbss,\"awT\",@nobits",
+    ".globl holdfast_second_stack",
+    ".hidden holdfast_second_stack",
+    ".type holdfast_second_stack, @tls_object",
+    ".balign 8",
+    "holdfast_second_stack: .zero 8",
+    ".popsection",
+);
+
+fn set_top(top: usize) {
+    // SAFETY: the variable is this thread's own.
+    unsafe { asm!("mov {0}, [rip + holdfast_second_stack@GOTTPOFF]", "mov fs:[{0}], {1}", out(reg) _, in(reg) top) }
+}
+
+/// Gives the main thread its second stack, and every thread that is started from now on.
+pub fn use_second_stacks() {
+    KEY.get_or_init(|| {
+        let mut key = 0;
+        // SAFETY: `key` is valid, and the destructor is given only what `install` stores.
+        unsafe { libc::pthread_key_create(&mut key, Some(release)) };
+        key
+    });
+    install(MAIN_STACK);
+}
+
+pub(crate) fn is_in_use() -> bool {
+    KEY.get().is_some()
+}
+
+pub(crate) fn install_in_new_thread() {
+    install(THREAD_STACK);
+}
+
+/// Without the memory, the thread goes on with one stack.
+fn install(size: usize) {
+    let Some(key) = KEY.get() else { return };
+    let Some(slot) = TAKEN.iter().position(|taken| !taken.swap(true, SeqCst)) else { return };
+    let (signals, top) = (START + slot * SLOT + GAP, START + (slot + 1) * SLOT);
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE | libc::MAP_NORESERVE;
+    // SAFETY: the mappings replace nothing, and stay until `release` has stopped their use.
+    unsafe {
+        let map = |start: usize, size: usize| {
+            syscall!(libc::SYS_mmap, start, size, libc::PROT_READ | libc::PROT_WRITE, flags | libc::MAP_STACK, -1i64, 0)
+        };
+        libc::pthread_setspecific(*key, signals as *const c_void);
+        if map(signals, SIGNAL_STACK).is_ok() && map(top - size, size).is_ok() {
+            let stack = libc::stack_t { ss_sp: signals as _, ss_flags: 0, ss_size: SIGNAL_STACK };
+            let _ = syscall!(libc::SYS_sigaltstack, &raw const stack, 0);
+            set_top(top);
+        }
+    }
+}
+
+extern "C" fn release(signals: *mut c_void) {
+    set_top(0);
+    let none = libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
+    // SAFETY: the thread is ending on its first stack, and neither calls nor signals will use the others again.
+    unsafe {
+        let _ = syscall!(libc::SYS_sigaltstack, &raw const none, 0);
+        let _ = syscall!(libc::SYS_munmap, signals as usize, SLOT - GAP);
+    }
+    TAKEN[(signals as usize - START) / SLOT].store(false, SeqCst);
+}
+
+/// Zeroes so many bytes of the stack below the caller's frame, for code of the program's that is about to run there.
+///
+/// # Safety
+/// The stack must have that much room.
+#[unsafe(naked)]
+pub unsafe extern "C" fn clear_below(bytes: usize) {
+    naked_asm!("mov rcx, rdi", "mov rdi, rsp", "sub rdi, rcx", "xor eax, eax", "rep stosb", "ret")
+}
+
+/// What [`entry_point!`](crate::entry_point) gives: a C function, whose type is that of the closure that it was made from.
+pub type EntryPoint = unsafe extern "C" fn();
+
+/// Makes a C function that runs `$body` on the second stack. Its arguments must be integers or pointers.
+#[macro_export]
+macro_rules! entry_point {
+    ($(#[$attribute:meta])* |$($argument:ident: $type:ty),*| $body:expr) => {{
+        /// # Safety
+        /// As for the C function.
+        #[allow(clippy::too_many_arguments, reason = "the C function has them")]
+        unsafe extern "C" fn inner($($argument: $type),*) -> u64 {
+            $crate::stack::Returned::bits($body)
+        }
+        /// # Safety
+        /// As for the C function.
+        $(#[$attribute])*
+        #[unsafe(naked)]
+        unsafe extern "C" fn outer() {
+            std::arch::naked_asm!(
+                "lea r11, [rip + {inner}]",
+                "mov r10d, {on_stack}",
+                "jmp {switch}",
+                inner = sym inner,
+                on_stack = const <[&str]>::len(&[$(stringify!($argument)),*]).saturating_sub(6).next_multiple_of(2),
+                switch = sym $crate::stack::switch,
+            )
+        }
+        outer as $crate::stack::EntryPoint
+    }};
+}
+
+/// Calls the function in `r11` on the second stack, with the caller's argument registers and an even number `r10` of
+/// arguments from its stack. The result is in both `rax` and `xmm0`. All that it writes to the caller's stack are
+/// registers of the caller's own.
+///
+/// # Safety
+/// Only [`entry_point!`](crate::entry_point) may jump here.
+#[unsafe(naked)]
+pub unsafe extern "C" fn switch() {
+    naked_asm!(
+        // Debuggers, backtraces and cancellation find their way back to the first stack by these notes.
+        ".cfi_startproc",
+        "push rbp; .cfi_def_cfa_offset 16; .cfi_offset rbp, -16",
+        "mov rbp, rsp; .cfi_def_cfa_register rbp",
+        "push rbx; .cfi_offset rbx, -24",
+        "push r12; .cfi_offset r12, -32",
+        "mov rbx, [rip + holdfast_second_stack@GOTTPOFF]",
+        "mov r12, fs:[rbx]",
+        "test r12, r12",
+        "jz 2f",
+        "mov qword ptr fs:[rbx], 0",
+        "mov rsp, r12",
+        "2:",
+        "test r10, r10",
+        "jz 4f",
+        "3:",
+        "push [rbp + 8 * r10 + 8]",
+        "dec r10",
+        "jnz 3b",
+        "4:",
+        "call r11",
+        "lea rsp, [rbp - 16]",
+        "mov fs:[rbx], r12",
+        // Compilers push scratch registers to align the stack, and variadic functions store them.
+        ".irp name, ecx, edx, esi, edi, r8d, r9d, r10d, r11d; xor \\name, \\name; .endr",
+        ".irp n, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15; xorps xmm\\n, xmm\\n; .endr",
+        "movq xmm0, rax",
+        "pop r12; pop rbx; pop rbp; .cfi_def_cfa rsp, 8",
+        "ret",
+        ".cfi_endproc",
+    )
+}
+
+/// A result of an entry point.
+pub trait Returned {
+    /// A whole register, with nothing left over from before.
+    fn bits(self) -> u64;
+}
+
+macro_rules! returned {
+    ($($type:ty: |$value:pat_param| $bits:expr;)*) => {$(
+        impl Returned for $type {
+            #[inline]
+            fn bits(self) -> u64 {
+                let $value = self;
+                $bits
+            }
+        }
+    )*};
+}
+
+returned! {
+    (): |()| 0;
+    i32: |value| u64::from(value as u32);
+    u32: |value| value.into();
+    i64: |value| value as u64;
+    isize: |value| value as u64;
+    usize: |value| value as u64;
+    f64: |value| value.to_bits();
+}
+
+impl<T> Returned for *mut T {
+    fn bits(self) -> u64 {
+        self as u64
+    }
+}
