@@ -54,7 +54,7 @@ could not prove it. Agents now log their standstills, and seats whether the kern
 
 On 70 real machines, the holder that began to serve a lost machine's images stood still for 0.87 s, and was given up. Its own
 holder then did the same for 0.67 s. Their kernels answered throughout. With two true losses that made 67 ranks replay, and a stall of 45 s;
-both came back, or the job would have ended. Why they stood still is not known. I suspect page faults, which are slow on those machines.
+both came back, or the job would have ended. Why they stood still was not known then; [see below](#why-agents-stood-still).
 
 More patience for everybody would lengthen the stall for each frozen machine. So only a holder that a recovery needs, or that has a
 rank's only copy, gets 2 s more, and only while its kernel answers.
@@ -62,6 +62,29 @@ rank's only copy, gets 2 s more, and only while its kernel answers.
 At first the grace was a constant. One script, which needs a burst of quick verdicts, then no longer reached its case, though no promise was broken in it.
 So it became a setting: agents always have it, half of the simulator's random seeds do, and the older scripts run unchanged without it. Those
 scripts therefore test a quicker detector than any agent has. Whether the grace prevents such a cascade on real machines has not been shown.
+
+## Why agents stood still
+
+Five agents were pinned to a core each (two shared one), on a host that other work kept busy. A sampler read each event loop's kernel stack and
+scheduler figures every 5 ms, and those of the process's runnable threads whenever the loop was blocked. The jobs were `ocean --profile main` on 64 ranks with
+one loss, and `relay flood` on 12 with none. There were three causes.
+
+| Cause | How it showed | Remedy |
+| --- | --- | --- |
+| Priority inversion on the address space | The loop was blocked in `mmap`, for a new thread's stack. A transfer in the idle class had been preempted while the kernel cleared a huge page for its buffer. Each such wait lasts until the transfer is lifted, 100 to 200 ms, and the loop started a thread for every transfer and every sync. | The loop starts no threads (`net/src/worker.rs`). Buffers are faulted in, and a transfer takes its first step, at normal priority. |
+| The loop had only its share of the core | A holder serves a restore on a thread for each rank, at the loop's own priority. The loop ran for 6 ms of 89. That share stretches whatever it has to do, for as long as the transfers last. | The loop's niceness is 10 below its threads', where it has the privilege. |
+| Whole determinant logs were copied on the loop | Under the flood, two thirds of its time went into rewriting a holder's records: a clone, an encoding and a concatenation of hundreds of megabytes, all into fresh pages. | Clones share their bytes (`protocol/src/rope.rs`), and the disk's thread encodes them. |
+
+| One run each, of about 25 s | Before | After |
+| --- | --- | --- |
+| `ocean`: spells of over 60 ms without a wait for events; the longest | 15; 163 ms | 2; 74 ms |
+| The same, blocked in `mmap` | 7 | 0 |
+| Flood: spells; the longest | 61; 1,335 ms | 3; 77 ms |
+| Flood: false alarms; rounds done | 1; 1,667 | 0; 3,015 |
+
+A standstill of 0.9 s in a restore did **not** come about on this host, whose network and page faults cost far less. That the first two causes add up to it on
+real machines is inferred. An agent now logs each standstill of 0.3 s with how long it ran, waited for a core, and was blocked, which will tell.
+I had suspected slow page faults on the loop itself, and a sync there; the first is true only of the flood, and there is no sync.
 
 ## What it risks
 

@@ -34,7 +34,7 @@ impl Archiving {
             let (holdings, lender) = (machine.holdings(id), depot.lender());
             if !holdings.is_empty() {
                 let warn = move |error| tracing::warn!("cannot archive a generation of job {id}: {error}");
-                std::thread::spawn(move || contribute(id, &draft, holdings, &lender).unwrap_or_else(warn));
+                holdfast_net::spawn(c"archive", move || contribute(id, &draft, holdings, &lender).unwrap_or_else(warn));
             }
         }
     }

@@ -75,6 +75,15 @@ pub(crate) fn pack_records<T: Serialize>(records: &[T]) -> Vec<u8> {
     [&(body.len() as u64).to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
 }
 
+/// Records that the scribe packs on its own thread.
+pub(crate) struct Unwritten(pub Vec<Record>);
+
+impl From<Unwritten> for holdfast_net::Bytes {
+    fn from(records: Unwritten) -> Self {
+        pack_records(&records.0).into()
+    }
+}
+
 /// The records up to the first write that is torn or damaged.
 pub(crate) fn unpack_records<T: DeserializeOwned>(mut bytes: &[u8]) -> Vec<T> {
     let mut next = || {

@@ -8,11 +8,10 @@ use holdfast_wire::{Incoming, Request, Response, Transport, encode, random_id};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::event::EventfdFlags;
-use rustix::process::{Resource, Rlimit};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -29,6 +28,7 @@ use crate::installation::Installation;
 use crate::janitor::Janitor;
 use crate::job::{ProcessToken, parse_parcel};
 use crate::mailbox::{Mailbox, News};
+use crate::promptness::{Standstills, keep_freed_memory, reserve_descriptors, run_ahead_of_workers, take_precedence};
 use crate::services::Services;
 use crate::spawner::Spawner;
 use crate::staging::Stockkeeper;
@@ -41,10 +41,8 @@ const WAKE: Token = Token(0);
 const LINKS: std::ops::Range<usize> = 1..1 << 24;
 
 const PATIENCE: Duration = Duration::from_millis(800);
-/// Agents that began to serve a machine's worth of images have stood still for 0.9 s (journal/detection.md).
+/// A holder is busiest when a recovery needs it, and giving it up is dearest then (journal/detection.md).
 const REPAIR_GRACE: Millis = 2_000;
-/// So long between two turns of the loop is logged, since it explains a false alarm.
-const STANDSTILL: Millis = 500;
 const TIDY_EVERY: Millis = 100;
 /// How long a signalled agent tries to drain: within a cloud's shortest notice, and briefly if no job needs it.
 const DRAIN_LIMIT: Millis = 27_000;
@@ -112,30 +110,6 @@ fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> Machi
         memory: config.memory.unwrap_or(system.totalram * u64::from(system.mem_unit)),
         processor: encode(&processor).into(),
     }
-}
-
-/// Puts the agent ahead of its ranks, or it would seem silent whenever they are busy. Returns the ranks' niceness.
-fn take_precedence() -> i32 {
-    let own = rustix::process::getpriority_process(None).unwrap_or(0);
-    if rustix::process::setpriority_process(None, own - 10).is_ok() { own } else { own + 5 }
-}
-
-/// Frames come and go by the megabyte. Left alone, malloc gives that memory back each time and faults it in again.
-fn keep_freed_memory() {
-    // SAFETY: these only set thresholds.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 16 << 20);
-    }
-}
-
-/// Grows the table of descriptors now, while nobody waits for an answer. Once a process has threads, each doubling
-/// waits for every processor of the host to pass through the scheduler, which on a busy one can take seconds.
-fn reserve_descriptors(any: impl AsFd) {
-    const RESERVED: u64 = 16_384;
-    let files = rustix::process::getrlimit(Resource::Nofile);
-    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-    let _ = rustix::io::fcntl_dupfd_cloexec(any, files.maximum.map_or(RESERVED, |most| most.min(RESERVED)) as i32 - 1);
 }
 
 /// Tells the protocol what an earlier agent has left on the disk of each job.
@@ -231,14 +205,12 @@ impl Agent {
 
     pub fn run(mut self) -> Result<(), Error> {
         let (mut events, mut incoming) = (Events::with_capacity(1024), Vec::new());
-        let mut last_turn = 0;
+        let mut standstills = Standstills::default();
+        run_ahead_of_workers();
         loop {
             let instant = Instant::now();
             let now = self.millis(instant);
-            let milliseconds = now - std::mem::replace(&mut last_turn, now);
-            if milliseconds >= STANDSTILL {
-                tracing::info!(milliseconds, "this agent has stood still");
-            }
+            standstills.note_turn(now);
             for event in &events {
                 match ProcessToken::of(event.token()) {
                     Some(token) => _ = self.host.jobs.entry(token.job).and_modify(|job| job.handle_ready(token)),

@@ -16,6 +16,7 @@ mod janitor;
 mod job;
 mod log;
 mod mailbox;
+mod promptness;
 mod runnable;
 mod services;
 mod spawner;

@@ -34,7 +34,7 @@ impl Runnable {
         }
         let runnable = Arc::new(Runnable { program, installation, stock, verdict: OnceLock::new() });
         let early = runnable.clone();
-        std::thread::spawn(move || early.check().map(|()| early.verdict.set(Ok(()))));
+        holdfast_net::spawn(c"fitness", move || _ = early.check().map(|()| early.verdict.set(Ok(()))));
         runnable
     }
 

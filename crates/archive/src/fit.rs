@@ -46,7 +46,7 @@ impl Index {
     pub fn seed(&self, Holding { rank, manifest, mut journal, .. }: Holding) -> Option<Seed> {
         journal.cut_below(self.cut);
         journal.covers(manifest.journal).then_some(())?;
-        let (outcomes, polled) = (journal.bytes_from(manifest.journal).to_vec(), journal.tip().polled);
+        let (outcomes, polled) = (journal.bytes_from(manifest.journal), journal.tip().polled);
         // Epochs, stamps and the journal's offsets all begin again. No parcel of the new job has serial 0.
         let Manifest { image, exited, sent, received, .. } = manifest;
         let image = image.map(|_| Parcel { rank, epoch: Default::default(), serial: 0 });

@@ -30,6 +30,7 @@ pub use client::{AskError, ask};
 pub use depot::{Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source};
 pub use links::{LinkEvent, Links, RequestId};
 pub use scribe::{Scribe, Synced};
+pub use worker::spawn;
 
 /// The largest frame, request or reply, in bytes.
 pub const FRAME_MAX: usize = 64 << 20;

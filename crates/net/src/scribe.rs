@@ -20,9 +20,12 @@ pub struct Synced {
     pub result: io::Result<()>,
 }
 
+/// Bytes that are made on the worker thread, since encoding them may take long.
+type Contents = Box<dyn FnOnce() -> Bytes + Send>;
+
 enum Task {
-    Append(PathBuf, Bytes),
-    Replace(PathBuf, Bytes),
+    Append(PathBuf, Contents),
+    Replace(PathBuf, Contents),
     Remove(PathBuf),
     Sync(u64),
 }
@@ -57,13 +60,13 @@ impl Scribe {
     /// Adds to the end of a file, creating it if need be. A crash before the next sync may leave a part.
     ///
     /// Once a write to a file has failed, appends to it fail until it is replaced or removed, so it never has a gap.
-    pub fn append(&self, file: impl AsRef<Path>, bytes: impl Into<Bytes>) {
-        self.submit(Task::Append(self.folder.join(file), bytes.into()));
+    pub fn append(&self, file: impl AsRef<Path>, bytes: impl Into<Bytes> + Send + 'static) {
+        self.submit(Task::Append(self.folder.join(file), Box::new(|| bytes.into())));
     }
 
     /// Replaces a file, once all earlier writes are durable. A crash leaves the old contents or the new.
-    pub fn write_atomically(&self, file: impl AsRef<Path>, bytes: impl Into<Bytes>) {
-        self.submit(Task::Replace(self.folder.join(file), bytes.into()));
+    pub fn write_atomically(&self, file: impl AsRef<Path>, bytes: impl Into<Bytes> + Send + 'static) {
+        self.submit(Task::Replace(self.folder.join(file), Box::new(|| bytes.into())));
     }
 
     /// Removes a file if it exists, once all earlier writes are durable.
@@ -82,10 +85,7 @@ impl Scribe {
         if !std::mem::replace(&mut queue.working, true) {
             drop(queue);
             let shared = self.shared.clone();
-            if worker::spawn("scribe", move || shared.work()).is_err() {
-                // Blocking the caller is better than leaving a ticket unanswered.
-                self.shared.work();
-            }
+            worker::spawn(c"scribe", move || shared.work());
         }
     }
 }
@@ -127,8 +127,8 @@ impl Desk {
         for task in tasks {
             unsynced_tail = !matches!(task, Task::Sync(_));
             let (result, path) = match task {
-                Task::Append(path, bytes) => (self.append(&path, &bytes), path),
-                Task::Replace(path, bytes) => (self.replace(&path, &bytes), path),
+                Task::Append(path, bytes) => (self.append(&path, &bytes()), path),
+                Task::Replace(path, bytes) => (self.replace(&path, &bytes()), path),
                 Task::Remove(path) => (self.remove(&path), path),
                 Task::Sync(ticket) => {
                     tickets.push((ticket, self.failure.take()));

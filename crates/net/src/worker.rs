@@ -1,9 +1,9 @@
 //! Threads for blocking work. Each exists only as long as its work does.
 
-use std::io;
+use std::ffi::CStr;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::thread::{self, Builder};
 use std::time::{Duration, Instant};
 
@@ -14,9 +14,34 @@ const POLITE_NICENESS: i32 = 10;
 /// so that no lock that it holds stops the event loop for long.
 const STARVED: Duration = Duration::from_millis(100);
 
-/// Starts a detached thread.
-pub(crate) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    Builder::new().name(name.to_owned()).spawn(work).map(drop)
+type Task = (&'static CStr, Box<dyn FnOnce() + Send>);
+
+/// Runs `work` on a thread of its own, with the priority that the first caller had.
+///
+/// The caller does not start that thread. Doing so takes the lock on the address space, and so waits for any thread that
+/// has been preempted in a page fault: an event loop then stands still (journal/detection.md).
+pub fn spawn(name: &'static CStr, work: impl FnOnce() + Send + 'static) {
+    static TASKS: LazyLock<Sender<Task>> = LazyLock::new(|| {
+        let (sender, receiver) = mpsc::channel();
+        thread::spawn(move || await_task(Arc::new(Mutex::new(receiver))));
+        sender
+    });
+    TASKS.send((name, Box::new(work))).expect("some thread always waits for the next task");
+}
+
+/// Takes a task, and leaves the next to a new thread. If none can start, tasks run in turn.
+fn await_task(tasks: Arc<Mutex<Receiver<Task>>>) {
+    loop {
+        let _ = rustix::thread::set_name(c"idle-worker");
+        let Ok((name, work)) = lock(&tasks).recv() else { return };
+        let later = tasks.clone();
+        let has_successor = Builder::new().spawn(move || await_task(later)).is_ok();
+        let _ = rustix::thread::set_name(name);
+        work();
+        if has_successor {
+            return;
+        }
+    }
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -41,6 +66,8 @@ pub(crate) fn repeat<E: Send>(
             // If it cannot start, the loop below does all the work.
             let _ = Builder::new().name("depot-polite".to_owned()).spawn_scoped(scope, || {
                 let _alive = alive;
+                // The first step allocates the buffers and faults them in, under locks that the event loop may need.
+                more = step();
                 // On Linux these act on the calling thread alone. A refusal costs only politeness.
                 if can_lift {
                     thread.store(rustix::thread::gettid().as_raw_nonzero().get(), Relaxed);

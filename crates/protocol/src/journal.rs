@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::hearsay::Entry;
 use crate::ids::*;
+use crate::rope::Rope;
 
 /// How far a journal had come by some stamp.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,8 +21,7 @@ pub struct Mark {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Journal {
     start: Offset,
-    #[serde(with = "serde_bytes")]
-    bytes: Vec<u8>,
+    bytes: Rope,
     /// In rising order, one for each stamp at which the journal grew.
     marks: Vec<Mark>,
 }
@@ -62,8 +62,12 @@ impl Journal {
     }
 
     /// The outcomes from an offset that it [`covers`](Journal::covers).
-    pub fn bytes_from(&self, offset: Offset) -> &[u8] {
-        &self.bytes[(offset - self.start) as usize..]
+    pub fn bytes_from(&self, offset: Offset) -> Vec<u8> {
+        self.bytes.slices((offset - self.start) as usize).collect::<Vec<_>>().concat()
+    }
+
+    fn suffix(&self, start: Offset, marks: Vec<Mark>) -> Journal {
+        Journal { start, bytes: self.bytes.suffix((start - self.start) as usize), marks }
     }
 
     /// Adds what the rank has recorded. True if that is anything.
@@ -72,7 +76,7 @@ impl Journal {
         if bytes.is_empty() && polled <= before.polled {
             return false;
         }
-        self.bytes.extend_from_slice(bytes);
+        self.bytes.extend(bytes);
         let stamp = stamp.max(before.stamp);
         self.mark(Mark { stamp, end: self.end(), polled: polled.max(before.polled), depends: stamp + 1 });
         true
@@ -111,7 +115,7 @@ impl Journal {
         let earlier = self.marks.partition_point(|mark| mark.stamp < stamp);
         let start = self.marks[..earlier].last().map_or(self.start, |mark| mark.end.max(self.start));
         let marks = self.marks[earlier.saturating_sub(1)..].to_vec();
-        Journal { start, bytes: self.bytes_from(start).to_vec(), marks }
+        self.suffix(start, marks)
     }
 
     /// What a copy lacks that has come as far as `tip`, or has nothing.
@@ -119,7 +123,7 @@ impl Journal {
         let Some(tip) = tip.filter(|tip| self.covers(tip.end)) else { return Some(Piece::Whole(self.clone())) };
         let known = self.marks.partition_point(|mark| mark.end <= tip.end && mark.polled <= tip.polled);
         let marks = self.marks.get(known..).filter(|marks| !marks.is_empty())?.to_vec();
-        Some(Piece::More(Journal { start: tip.end, bytes: self.bytes_from(tip.end).to_vec(), marks }))
+        Some(Piece::More(self.suffix(tip.end, marks)))
     }
 
     /// Takes in what [`Journal::piece_after`] gave for this copy.
@@ -127,7 +131,7 @@ impl Journal {
         match piece {
             Piece::More(more) if self.covers(more.start) => {
                 self.bytes.truncate((more.start - self.start) as usize);
-                self.bytes.extend(more.bytes);
+                more.bytes.slices(0).for_each(|slice| self.bytes.extend(slice));
                 more.marks.into_iter().for_each(|mark| self.mark(mark));
             }
             // After a gap the journal no longer covers its checkpoint, and will not be offered with it.
@@ -141,7 +145,7 @@ impl Journal {
             self.bytes.truncate((tip.end - self.start) as usize);
             self.mark(tip);
         } else {
-            *self = Journal { start: tip.end, bytes: Vec::new(), marks: vec![tip] };
+            *self = Journal { start: tip.end, bytes: Rope::default(), marks: vec![tip] };
         }
     }
 
@@ -154,7 +158,7 @@ impl Journal {
     /// Forgets what came before a checkpoint at `offset`, whose outcomes up to `stamp` are durable.
     pub fn trim(&mut self, offset: Offset, stamp: Stamp) {
         if self.covers(offset) {
-            self.bytes.drain(..(offset - self.start) as usize);
+            self.bytes = self.bytes.suffix((offset - self.start) as usize);
             self.start = offset;
             self.marks.drain(..self.marks.partition_point(|mark| mark.stamp <= stamp).saturating_sub(1));
         }

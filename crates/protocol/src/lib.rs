@@ -35,6 +35,7 @@ mod machine;
 mod news;
 mod node;
 mod roll_call;
+mod rope;
 mod schedule;
 mod share;
 mod soundings;

@@ -67,7 +67,7 @@ impl Scout {
     /// Has the agent at `address` survey the one at `own`.
     pub fn introduce(&self, address: &str, own: &str) {
         let (address, secret, consult) = (address.to_owned(), self.secret.clone(), Request::Consult(own.into()));
-        std::thread::spawn(move || request(&address, &secret, &consult, TIMEOUT));
+        holdfast_net::spawn(c"scout", move || _ = request(&address, &secret, &consult, TIMEOUT));
     }
 
     /// Asks one address now, which holds up no search.
@@ -78,7 +78,7 @@ impl Scout {
     fn send(&self, address: String, from: View, out: Arc<AtomicUsize>) {
         let (secret, on_answer) = (self.secret.clone(), self.on_answer.clone());
         out.fetch_add(1, Relaxed);
-        std::thread::spawn(move || {
+        holdfast_net::spawn(c"scout", move || {
             on_answer(&address, survey(&address, &secret, from, TIMEOUT));
             out.fetch_sub(1, Relaxed);
         });

@@ -12,6 +12,7 @@ mod losses;
 mod networks;
 mod pausing;
 mod placement;
+mod promptness;
 mod replay;
 mod security;
 mod trial;

@@ -14,6 +14,7 @@ use std::path::PathBuf;
 use std::process::ExitStatus;
 
 use crate::child::{Child, Dying, signal_group};
+use crate::promptness::PRECEDENCE;
 use crate::services::Services;
 
 /// How much of the end of stderr is kept, to show with a crash.
@@ -107,11 +108,11 @@ impl Process {
         self.pid.filter(|pid| *pid == child.id() || is_ours(*pid))
     }
 
-    /// Gives it the agent's own precedence over the other ranks. False if that is not allowed.
+    /// Gives it a worker thread's precedence over the other ranks. False if that is not allowed.
     pub fn run_ahead(&mut self) -> bool {
         let Some(pid) = self.running_as().and_then(|pid| Pid::from_raw(pid as i32)) else { return false };
         self.usual_niceness = self.usual_niceness.or(getpriority_process(Some(pid)).ok());
-        getpriority_process(None).and_then(|own| setpriority_process(Some(pid), own)).is_ok()
+        self.usual_niceness.is_some_and(|usual| setpriority_process(Some(pid), usual - PRECEDENCE).is_ok())
     }
 
     pub fn fall_back(&mut self) {

@@ -17,7 +17,7 @@ use std::os::unix::fs::FileExt;
 
 use super::Job;
 use super::tapes::made;
-use crate::data_dir::{pack_records, records_file};
+use crate::data_dir::{Unwritten, records_file};
 use crate::log::Log;
 use crate::mailbox::{JobNews, News};
 
@@ -147,7 +147,7 @@ impl Job {
             (self.id, self.services.mailbox.clone(), self.fetches.get_mut(&rank).expect("under way"));
         let mut logs = std::mem::take(&mut fetch.earlier);
         let (serial, sent, runnable) = (fetch.serial, fetch.manifest.sent.clone(), self.runnable.clone());
-        std::thread::spawn(move || {
+        holdfast_net::spawn(c"unpack", move || {
             // At the agent's own priority, a long log would hold up the ranks that are here already.
             if sent.iter().map(|(_, range)| range.end - range.start).sum::<u64>() > SHORT_LOG {
                 let _ = rustix::process::nice(10);
@@ -261,7 +261,7 @@ impl Storage for Job {
         let (manifest, earlier) = Default::default();
         self.fetches.insert(rank, Fetch { serial, manifest, seed: None, image: None, logs: None, earlier });
         let terms = self.runnable.as_ref().and_then(|runnable| runnable.program.archive.clone());
-        std::thread::spawn(move || {
+        holdfast_net::spawn(c"unarchive", move || {
             let create =
                 || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into());
             let unpacked = terms.and_then(|terms| Some(Archive(terms.folder).unpack(terms.seed?, rank, create)));
@@ -284,7 +284,7 @@ impl Storage for Job {
     }
 
     fn persist(&mut self, records: Vec<Record>, replace: bool, ticket: u64) {
-        let (scribe, file, bytes) = (&self.services.scribe, records_file(self.id), pack_records(&records));
+        let (scribe, file, bytes) = (&self.services.scribe, records_file(self.id), Unwritten(records));
         if replace {
             scribe.write_atomically(file, bytes)
         } else {

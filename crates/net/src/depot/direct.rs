@@ -32,6 +32,8 @@ impl Aligned {
             // SAFETY: the memory is ours, and this advice changes none of it.
             let _ = unsafe { rustix::mm::madvise(bytes[start..].as_mut_ptr().cast(), length, Advice::LinuxHugepage) };
         }
+        // Fault the pages in now. A thread on idle time that is preempted in a fault blocks the process's next `mmap`.
+        bytes[start..].iter_mut().step_by(ALIGNMENT).for_each(|byte| *byte = std::hint::black_box(0));
         Self { bytes, start }
     }
 }

@@ -197,7 +197,7 @@ impl Depot {
     pub fn serve(&self, mut stream: BulkStream) {
         let shared = self.0.clone();
         // Any failure closes the connection, which tells the puller.
-        let _ = worker::spawn("depot-serve", move || {
+        worker::spawn(c"depot-serve", move || {
             let _ = server::serve(&mut stream.0, &shared.turnstiles, &shared.right_of_way, |name| shared.find(name));
         });
     }
@@ -255,14 +255,11 @@ impl Shared {
     fn start_pulls(self: &Arc<Self>) {
         let next = || lock(&self.state).next_pull();
         while let Some(pull) = next() {
-            let (shared, running) = (self.clone(), pull.clone());
-            let started = worker::spawn("depot-pull", move || {
-                shared.finish(&running, shared.fetch(&running));
+            let shared = self.clone();
+            worker::spawn(c"depot-pull", move || {
+                shared.finish(&pull, shared.fetch(&pull));
                 shared.start_pulls();
             });
-            if let Err(error) = started {
-                self.finish(&pull, Err(PullError::Failed(error.to_string())));
-            }
         }
     }
 
@@ -342,10 +339,9 @@ impl Shared {
 
     fn doom(self: &Arc<Self>, state: &mut State, name: &str) {
         state.doomed.push(name.to_owned());
-        if !state.sweeping {
+        if !std::mem::replace(&mut state.sweeping, true) {
             let shared = self.clone();
-            // If no thread can start, the next removal tries again.
-            state.sweeping = worker::spawn("depot-sweep", move || shared.sweep()).is_ok();
+            worker::spawn(c"depot-sweep", move || shared.sweep());
         }
     }
 

@@ -35,8 +35,7 @@ impl Address {
             let (sender, receiver) = mpsc::channel();
             let text = self.text.clone();
             self.lookup = Some(receiver);
-            // A thread that cannot start drops the sender, like a failed lookup.
-            let _ = crate::worker::spawn("resolve", move || {
+            crate::worker::spawn(c"resolve", move || {
                 if let Ok(answer) = text.to_socket_addrs() {
                     let _ = sender.send(answer.collect());
                 }

@@ -51,7 +51,7 @@ impl Share {
             epoch: post.epoch,
             manifest,
             earlier,
-            replay: journal.bytes_from(manifest.journal),
+            replay: &journal.bytes_from(manifest.journal),
             polled: tip.polled,
         };
         if let Err(reason) = host.start(start) {

@@ -1,0 +1,29 @@
+//! A busy machine of one core goes on answering, and is not declared failed.
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::programs;
+use holdfast_testbed::site::Site;
+
+use crate::trial::{hardware, judge};
+
+#[test]
+fn agents_answer_while_ranks_record_hundreds_of_megabytes_between_checkpoints() {
+    const LAPS: usize = 400;
+    let lane = Lane::take();
+    let on_one_core = |core: &usize| Hardware { cores: vec![*core], ..hardware(&lane, 2) };
+    let machines: Vec<_> = lane.cores().iter().cycle().take(4).map(on_one_core).collect();
+    let pool = Pool::found(Site::open(lane.cores()), &machines);
+    let program = programs::compile("tests/programs/stopwatches.c", &pool.site.path("work"));
+    let job = pool.holdfast("run", &format!("-n 8 --checkpoint-every 6s {program} {LAPS}"));
+    let expected: String = (1..=LAPS).map(|lap| format!("lap {lap}: agreed\n")).collect();
+    judge(job.finish(), &expected, &pool);
+
+    // The host may keep an agent from its core, but no turn of the loop may itself need so long.
+    let ran = |line: &str| line.split_once(" ran=")?.1.split(' ').next()?.parse::<u64>().ok();
+    for machine in pool.machines() {
+        let log = std::fs::read_to_string(pool.site.path(format!("logs/{machine}.log"))).unwrap();
+        let mut standstills = log.lines().filter(|line| line.contains("stood still"));
+        assert_eq!(standstills.find(|line| ran(line).is_none_or(|milliseconds| milliseconds >= 300)), None);
+    }
+}
