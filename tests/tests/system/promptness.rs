@@ -5,19 +5,18 @@ use holdfast_testbed::pool::{Hardware, Pool};
 use holdfast_testbed::programs;
 use holdfast_testbed::site::Site;
 
-use crate::trial::{hardware, judge};
+use crate::trial::hardware;
 
 #[test]
 fn agents_answer_while_ranks_record_hundreds_of_megabytes_between_checkpoints() {
-    const LAPS: usize = 400;
     let lane = Lane::take();
     let on_one_core = |core: &usize| Hardware { cores: vec![*core], ..hardware(&lane, 2) };
     let machines: Vec<_> = lane.cores().iter().cycle().take(4).map(on_one_core).collect();
     let pool = Pool::found(Site::open(lane.cores()), &machines);
-    let program = programs::compile("tests/programs/stopwatches.c", &pool.site.path("work"));
-    let job = pool.holdfast("run", &format!("-n 8 --checkpoint-every 6s {program} {LAPS}"));
-    let expected: String = (1..=LAPS).map(|lap| format!("lap {lap}: agreed\n")).collect();
-    judge(job.finish(), &expected, &pool);
+    let program = programs::compile("tests/independent/relay.c", &pool.site.path("work"));
+    let job = pool.holdfast("run", &format!("-n 8 --checkpoint-every 8s {program} 2000 0 flood"));
+    let history = job.finish().succeeded().history;
+    assert_eq!(history.lost().collect::<Vec<_>>(), [""; 0], "healthy machines were given up");
 
     // The host may keep an agent from its core, but no turn of the loop may itself need so long.
     let ran = |line: &str| line.split_once(" ran=")?.1.split(' ').next()?.parse::<u64>().ok();
