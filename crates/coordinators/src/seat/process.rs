@@ -83,8 +83,9 @@ impl Etcd {
                 if libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) != 0 || libc::getppid() != agent {
                     return Err(io::ErrorKind::Interrupted.into());
                 }
-                // Heartbeats should not queue behind busy ranks. Without the privilege this fails, harmlessly.
-                libc::setpriority(libc::PRIO_PROCESS, 0, -10);
+                // It must not queue behind ranks, nor behind the transfers that follow the loss that it is started for.
+                // Without the privilege this fails, harmlessly.
+                libc::setpriority(libc::PRIO_PROCESS, 0, -20);
                 Ok(())
             });
         }

@@ -3,16 +3,20 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::timeout;
 
 use super::address::Address;
-use super::cluster::{Cluster, Member, Survey};
+use super::cluster::{Cluster, Member, MemberId, Survey};
 use super::plan::{self, Situation, Step};
 use crate::Seat;
 use crate::failure::Failure;
 
 /// A leader that the roster dropped and that has not handed over by now has lost its agent.
 const USURP_AFTER: Duration = Duration::from_secs(2);
+/// A member that the roster has dropped is given twice as long to answer as the others took, and this.
+const LAST_CALL: Duration = Duration::from_millis(50);
 
 /// A value, and since when it has been that.
 struct Aged<T> {
@@ -73,12 +77,7 @@ impl Steward {
             return Ok(true);
         }
 
-        let answers = join_all(
-            members
-                .iter()
-                .map(|member| async move { (member.started && cluster.is_alive(member).await).then_some(member.id) }),
-        );
-        let alive: Vec<_> = answers.await.into_iter().flatten().collect();
+        let alive = find_alive(cluster, members, &roster).await;
         self.invited.retain(|id, _| roster.iter().any(|seat| seat.id == *id));
         roster.sort_by_key(|seat| self.invited.get(&seat.id).copied());
         let situation = Situation { roster: &roster, members, alive: &alive, leader, members_age, roster_age };
@@ -96,4 +95,26 @@ impl Steward {
         }
         Ok(true)
     }
+}
+
+/// The members that answer. One that the roster has dropped is most likely dead, so it is not waited out.
+async fn find_alive(cluster: &Cluster, members: &[Member], roster: &[Seat]) -> Vec<MemberId> {
+    let is_listed = |member: &Member| roster.iter().any(|seat| Address::of(seat) == member.address);
+    let answers =
+        members.iter().map(|member| async move { (member, member.started && cluster.is_alive(member).await) });
+    let mut answers: FuturesUnordered<_> = answers.collect();
+    let (began, mut alive) = (Instant::now(), Vec::new());
+    let mut awaited = members.iter().filter(|member| is_listed(member)).count();
+    let mut limit = None;
+    while let Ok(Some((member, answered))) =
+        timeout(limit.map_or(Duration::MAX, |it: Duration| it.saturating_sub(began.elapsed())), answers.next()).await
+    {
+        alive.extend(answered.then_some(member.id));
+        awaited -= usize::from(is_listed(member));
+        // Without a majority, the next step depends on the others.
+        if awaited == 0 && 2 * alive.len() > members.len() {
+            limit.get_or_insert(2 * began.elapsed() + LAST_CALL);
+        }
+    }
+    alive
 }
