@@ -25,7 +25,7 @@ pub struct Options {
     /// The sizes of the pools, without their spares; with none, only the plots are drawn
     #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "16,64,256,1000")]
     machines: Vec<usize>,
-    /// The agents' patience, which must cover the wait for a core on so crowded a host [default: 3s to 15s, by size]
+    /// A fixed patience for the agents [default: theirs, which grows with the queue for the host's cores]
     #[arg(long)]
     patience: Option<String>,
     /// The job's checkpoint interval
@@ -220,12 +220,8 @@ fn lose_machines(
 fn measure_size(options: &Options, machines: usize, work: usize) -> Result<(), Mishap> {
     let (ranks, burst) = (machines * SLOTS, options.burst.min(machines / 8));
     let (spares, steps) = (options.singles + burst, work.div_ceil(machines));
-    let patience = options.patience.as_deref().unwrap_or(match machines {
-        ..=64 => "3s",
-        65..=256 => "8s",
-        _ => "15s",
-    });
-    println!("{machines} machines and {spares} spares, {ranks} ranks, {steps} steps, --patience {patience}");
+    let patience = options.patience.as_ref().map_or(String::new(), |patience| format!("--patience {patience}"));
+    println!("{machines} machines and {spares} spares, {ranks} ranks, {steps} steps {patience}");
     let folder = std::path::absolute(options.folder.join(machines.to_string())).map_err(|error| error.to_string())?;
     let mut figures = Figures { path: folder.join("figures.tsv"), lines: String::new() };
     // A quarter of the small profile's cells a rank.
@@ -233,7 +229,7 @@ fn measure_size(options: &Options, machines: usize, work: usize) -> Result<(), M
     let arguments = format!("--profile small --grid-for {} --steps {steps} --report-every 1", ranks / 4);
 
     let began = unix_time();
-    let agent_options = format!("--slots {SLOTS} --cores 1 --memory 4G --patience {patience}");
+    let agent_options = format!("--slots {SLOTS} --cores 1 --memory 4G {patience}");
     let mut crowd = Crowd::found(machines + spares, &agent_options, &folder)?;
     figures.note("seconds to form the pool", unix_time() - began);
     std::thread::sleep(Duration::from_secs(2));

@@ -28,6 +28,7 @@ use crate::installation::Installation;
 use crate::janitor::Janitor;
 use crate::job::{ProcessToken, parse_parcel};
 use crate::mailbox::{Mailbox, News};
+use crate::patience::Patience;
 use crate::promptness::{Standstills, keep_freed_memory, reserve_descriptors, run_ahead_of_workers, take_precedence};
 use crate::services::Services;
 use crate::spawner::Spawner;
@@ -40,7 +41,6 @@ use crate::{Config, Error};
 const WAKE: Token = Token(0);
 const LINKS: std::ops::Range<usize> = 1..1 << 24;
 
-const PATIENCE: Duration = Duration::from_millis(800);
 /// A holder is busiest when a recovery needs it, and giving it up is dearest then (journal/detection.md).
 const REPAIR_GRACE: Millis = 2_000;
 const TIDY_EVERY: Millis = 100;
@@ -56,6 +56,7 @@ pub(crate) struct Agent {
     poll: Poll,
     vigil: Vigil,
     prompt: bool,
+    patience: Patience,
     news: Receiver<News>,
     started: Instant,
     tidied_at: Millis,
@@ -148,7 +149,8 @@ impl Agent {
         let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
         depot.set_encryption(!config.plain_bulk);
 
-        let mut machine = Machine::new(spec.clone(), config.patience.unwrap_or(PATIENCE).as_millis() as Millis, 0);
+        let patience = Patience::new(config.patience);
+        let mut machine = Machine::new(spec.clone(), patience.get(), 0);
         machine.allow_for_repairs(REPAIR_GRACE);
         config.decrees_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         load_copies(&mut machine, &data, &depot);
@@ -188,6 +190,7 @@ impl Agent {
             poll,
             vigil,
             prompt: false,
+            patience,
             news,
             started,
             tidied_at: 0,
@@ -323,6 +326,8 @@ impl Agent {
         }
         self.tidied_at = now;
         self.host.tidy();
+        self.patience.follow_load(now);
+        self.machine.set_patience(self.patience.get());
         if self.standing == Standing::Member {
             self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id);
         }

@@ -16,6 +16,7 @@ mod janitor;
 mod job;
 mod log;
 mod mailbox;
+mod patience;
 mod promptness;
 mod runnable;
 mod services;

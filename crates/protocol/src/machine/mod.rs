@@ -127,6 +127,11 @@ impl Machine {
         self.detector.repair_grace = grace;
     }
 
+    /// Gives others up after about this much silence from now on.
+    pub fn set_patience(&mut self, patience: Millis) {
+        self.detector.patience = patience;
+    }
+
     /// Remembers this many decrees instead of [`crate::DECREES_KEPT`].
     pub fn keep_decrees(&mut self, count: usize) {
         self.node.kept = count;

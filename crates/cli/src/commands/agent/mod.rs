@@ -57,7 +57,7 @@ pub struct Agent {
     /// Memory for each job's message logs, such as 2G [default: a quarter of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_budget: Option<u64>,
-    /// How long another machine may be silent before it is given up [default: 800ms]
+    /// How long another machine may be silent before it is given up [default: 800ms, more on an overloaded host]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     patience: Option<Duration>,
     /// How many of the ledger's last entries to remember; a machine that misses more goes on as if restarted
