@@ -31,6 +31,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The path of a message when nothing fails](message-path.md)
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md)
+- [Confining a job](confinement.md)
 
 **How it is checked**
 

@@ -174,7 +174,7 @@ impl Agent {
                 scribe: Scribe::new(&data.path, move |synced| for_scribe.send(News::Synced(synced))),
                 syncing: Default::default(),
                 janitor: Janitor::start(data.path.join("scratch")),
-                spawner: Spawner::start(installation, stockkeeper.stock.clone(), niceness, mailbox.clone()),
+                spawner: Spawner::start(installation, stockkeeper.stock.clone(), &config, niceness, mailbox.clone()),
                 mailbox,
                 dying: Default::default(),
                 serials: Default::default(),

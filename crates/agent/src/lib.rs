@@ -63,6 +63,8 @@ pub struct Config {
     pub zone: Option<String>,
     /// The pool's. If it is empty, the agent listens only on loopback.
     pub secret: Vec<u8>,
+    /// The file that it was read from, which ranks are kept from.
+    pub token_file: Option<PathBuf>,
     /// Where the ledger is.
     pub store: Store,
     /// Memory for each job's logs; by default a quarter of the machine's.

@@ -1,18 +1,19 @@
 //! Starts ranks' processes, on a thread of its own: a start on a busy core can take longer than a machine may be silent.
 
 use holdfast_protocol::JobId;
+use holdfast_sandbox::{Access, Grants, Sandbox, Support};
 use holdfast_shm::descriptors;
 use holdfast_wire::Program;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::ffi::{CString, OsString};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, setrlimit};
+use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 
+use crate::Config;
 use crate::child::{Child, Invocation};
 use crate::installation::Installation;
 use crate::mailbox::{JobNews, Mailbox, News};
@@ -43,14 +44,23 @@ pub(crate) struct Spawner {
 }
 
 impl Spawner {
-    /// Ranks run with `niceness`. The thread must last, since they are killed when it ends.
-    pub fn start(installation: Installation, stock: Arc<Stock>, niceness: i32, mailbox: Mailbox) -> Spawner {
+    /// Ranks run with `niceness`, and without the secrets of `config`. The thread must last, since they are killed when it ends.
+    pub fn start(
+        installation: Installation,
+        stock: Arc<Stock>,
+        config: &Config,
+        niceness: i32,
+        mailbox: Mailbox,
+    ) -> Spawner {
+        let secrets: Vec<_> = config.token_file.iter().chain([&config.data_dir]).cloned().collect();
         let (sender, receiver) = channel::<Spawn>();
         let spawner = Spawner { queue: sender, installation: Arc::new(installation.clone()), stock };
         std::thread::spawn(move || {
+            check_confinement(&installation, &secrets);
             for spawn in receiver {
                 let (job, serial) = (spawn.job, spawn.serial);
-                mailbox.send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, niceness))));
+                mailbox
+                    .send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, &secrets, niceness))));
             }
         });
         spawner
@@ -65,7 +75,30 @@ impl Spawner {
     }
 }
 
-fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Child, String> {
+fn check_confinement(installation: &Installation, secrets: &[PathBuf]) {
+    let support = Support::here();
+    if let Some(shortfall) = support.shortfall(&installation.policy(&Grants::default(), secrets), "ranks") {
+        tracing::warn!("{shortfall}");
+    }
+    if !support.mounts && !support.landlock {
+        // All that is left to do is to keep ranks out of the agent's memory.
+        rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable).ok();
+    }
+}
+
+/// Of the data folder, a rank sees only its private folder and its job's staged files.
+fn sandbox(spawn: &Spawn, installation: &Installation, secrets: &[PathBuf]) -> io::Result<Sandbox> {
+    let program = &spawn.runnable.program;
+    let mut policy = installation.policy(&program.all_grants(), secrets);
+    policy.allow(&spawn.scratch, Access::Write);
+    let (_, app) = program.app_of(spawn.rank);
+    app.path.parent().filter(|_| !program.staged.is_empty()).inspect(|staged| policy.allow(staged, Access::Read));
+    let directory = program.directory_of(app);
+    let is_here = directory.canonicalize().is_ok_and(|it| it.is_dir() && policy.access(&it) > Access::Hidden);
+    Sandbox::new(&policy, if is_here { &directory } else { &spawn.scratch })
+}
+
+fn launch(spawn: Spawn, installation: &Installation, secrets: &[PathBuf], niceness: i32) -> Result<Child, String> {
     spawn.runnable.fitness()?;
     let program = &spawn.runnable.program;
     let (_, app) = program.app_of(spawn.rank);
@@ -81,15 +114,14 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Ch
     }
     let (stdin, [stdout, stderr]) = (File::open("/dev/null").map_err(failed)?, &spawn.output);
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
-    let directory = Some(program.directory_of(app)).filter(|directory| directory.is_dir()).unwrap_or(spawn.scratch);
-    let directory = CString::new(directory.as_os_str().as_bytes()).map_err(|error| failed(error.into()))?;
+    let mut sandbox = sandbox(&spawn, installation, secrets).map_err(failed)?;
     let agent = std::process::id() as i32;
     // It decides where libraries are mapped too, so a rank that starts again must have the same.
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };
     let prepare = || {
         rustix::process::setpgid(None, None)?;
-        rustix::process::chdir(directory.as_c_str())?;
+        sandbox.enter()?;
         setrlimit(Resource::Stack, stack)?;
         prepare_child(&mut placed, agent, niceness)
     };

@@ -10,6 +10,8 @@ use holdfast_protocol::{Annals, JobId, Kinship, Lineage, View};
 use holdfast_wire::{Request, Survey, request, survey};
 
 pub const TIMEOUT: Duration = Duration::from_secs(4);
+/// Whoever has seen one handshake can try secrets at leisure.
+const SECRET_MIN: usize = 16;
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
 
@@ -26,8 +28,13 @@ impl Token {
     pub fn read(&self) -> Result<Vec<u8>> {
         let Some(path) = &self.token_file else { return Ok(Vec::new()) };
         let secret = std::fs::read(path).with_context(|| format!("cannot read the token file {}", path.display()))?;
-        let name = path.display();
-        ensure!(!secret.trim_ascii().is_empty(), "the token file {name} is empty; try `openssl rand -hex 32 > {name}`");
+        let (name, length) = (path.display(), secret.trim_ascii().len());
+        let advice = format!("try `openssl rand -hex 32 > {name}`");
+        ensure!(length > 0, "the token file {name} is empty; {advice}");
+        ensure!(
+            length >= SECRET_MIN,
+            "the secret in {name} is too short to be safe, below {SECRET_MIN} bytes; {advice}"
+        );
         Ok(secret.trim_ascii().to_vec())
     }
 }

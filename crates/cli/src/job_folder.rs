@@ -9,8 +9,12 @@ use anyhow::{Context, Result, ensure};
 use holdfast_agent::host_name;
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{JobId, Lane, MachineId};
+use holdfast_sandbox::{Grants, Policy};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, kill_process};
+
+use crate::confinement;
+use crate::contact::Token;
 
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 const HANDOVER_TIME: Duration = Duration::from_secs(15);
@@ -89,6 +93,20 @@ impl JobFolder {
 
     pub fn diary(&self) -> PathBuf {
         self.path.join("diary")
+    }
+
+    /// Keeps what the user has granted the job, for later launchers.
+    pub fn record_grants(&self, grants: &Grants) -> Result<()> {
+        let path = self.path.join("grants");
+        fs::write(&path, holdfast_wire::encode(grants)).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// The job's policy, with what it was granted at its launch.
+    pub fn policy(&self, token: &Token) -> Result<Policy> {
+        let path = self.path.join("grants");
+        let grants = fs::read(&path).ok().and_then(|bytes| holdfast_wire::decode(&bytes));
+        let grants = grants.with_context(|| format!("cannot read {}", path.display()))?;
+        confinement::policy(&grants, token.token_file.iter().chain([&self.path]).cloned())
     }
 
     /// The lock of the job's launcher, if that is another process and it runs.

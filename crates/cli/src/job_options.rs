@@ -8,8 +8,10 @@ use holdfast_launcher::Task;
 use holdfast_platform::{Level, Processor};
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{COPIES, JobSpec, Protect};
+use holdfast_sandbox::Grants;
 use holdfast_wire::{Program, random_id};
 
+use crate::confinement::{self, Confinement};
 use crate::console::say;
 use crate::launch::{Launch, Output};
 use crate::local::pool::{LocalPool, Shape};
@@ -55,6 +57,8 @@ pub struct JobOptions {
     /// Vouch that the program gives the same bits on Intel and AMD, although it has MKL, FFTW or the like
     #[arg(long)]
     any_processor: bool,
+    #[command(flatten)]
+    confinement: Confinement,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -69,7 +73,9 @@ enum Protection {
 
 impl JobOptions {
     pub fn program(&self) -> Result<Program> {
-        Ok(Program { log_budget: self.log_budget, ..program::describe(&self.programs)? })
+        let program = program::describe(&self.programs)?;
+        let grants = Grants([confinement::implied_grants(&program).0, self.confinement.grants()?.0].concat());
+        Ok(Program { log_budget: self.log_budget, grants, ..program })
     }
 
     /// The job, for a pool of these machines.
@@ -131,8 +137,9 @@ impl JobOptions {
         let machines = count(shapes.len(), "machine");
         ensure!(self.min_machines as usize <= shapes.len(), "--min-machines is above the local pool's {machines}");
         let mut pool = LocalPool::start(&shapes, wiring)?;
+        let policy = confinement::policy(&program.all_grants(), None)?;
         let task = Task::Submit(self.spec(MachineId(random_id()), program, &vec![Processor::here(); shapes.len()])?);
         let (contact, annals) = pool.assemble()?;
-        Ok((pool, Launch { contact, annals, task, output, progress }))
+        Ok((pool, Launch { contact, annals, task, policy, output, progress }))
     }
 }

@@ -13,6 +13,7 @@ use holdfast_launcher::event::Record;
 use holdfast_launcher::{Parting, Remote, Session, Settings, Sink, Task};
 use holdfast_protocol::pool::{Ending, Protect};
 use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
+use holdfast_sandbox::Policy;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -85,6 +86,7 @@ pub struct Launch {
     pub contact: Contact,
     pub annals: Annals,
     pub task: Task,
+    pub policy: Policy,
     pub output: Output,
     pub progress: Progress,
 }
@@ -106,7 +108,7 @@ impl Launch {
     }
 
     fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>)) -> Result<i32> {
-        let Launch { contact: Contact { addresses, secret }, annals, task, output, mut progress } = self;
+        let Launch { contact: Contact { addresses, secret }, annals, task, policy, output, mut progress } = self;
         let Output { stdout, stderr, folder, incomplete, .. } = output;
         if let Some(folder) = &folder {
             progress.continue_from(&folder.events(), append_to(&folder.events())?);
@@ -114,8 +116,19 @@ impl Launch {
         let (owns_pool, diary) = (folder.is_none(), folder.as_ref().map(JobFolder::diary));
         let pool = addresses.join(",");
         let cancelling = cancelling_signals(&task, owns_pool, progress.foreground.is_some());
-        let settings =
-            Settings { addresses, secret, annals, task, owns_pool, diary, rank_command, stdout, stderr, records };
+        let settings = Settings {
+            addresses,
+            secret,
+            annals,
+            task,
+            policy,
+            owns_pool,
+            diary,
+            rank_command,
+            stdout,
+            stderr,
+            records,
+        };
         let session = Session::new(settings)?;
         let signals = Signals::new(signals_to_heed(owns_pool))?;
         let (remote, stop_heeding) = (session.remote(), signals.handle());
@@ -127,44 +140,51 @@ impl Launch {
         let stopped_by = heeding.join().expect("a panic aborts");
         match parting {
             Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok(1),
-            Parting::Ended(ending) => Ok(ending.code),
             Parting::Left(job) if stopped_by.is_some_and(|signal| cancelling.contains(&signal)) => {
                 let cancel = job.map_or("jobs".into(), |job| format!("cancel {job}"));
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
             }
-            Parting::Left(job) if stopped_by != Some(MAKE_WAY.as_raw()) => {
-                let job = job.map_or("JOB".into(), |job| job.to_string());
-                say(format!(
-                    "the job stays in the pool and waits for a launcher; go on with `holdfast attach --pool {pool} {job}`, \
+            parting => Ok(tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw()))),
+        }
+    }
+}
+
+/// Says how the job can go on, unless it has ended, and gives the launcher's code.
+fn tell_parting(parting: Parting, pool: &str, made_way: bool) -> i32 {
+    match parting {
+        Parting::Ended(ending) => ending.code,
+        Parting::Left(job) if !made_way => {
+            let job = job.map_or("JOB".into(), |job| job.to_string());
+            say(format!(
+                "the job stays in the pool and waits for a launcher; go on with `holdfast attach --pool {pool} {job}`, \
                      or end it with `holdfast cancel --pool {pool} {job}`"
-                ));
-                Ok(TAKEN_OVER)
-            }
-            Parting::Halted(job, reason) => {
-                say(format!(
-                    "job {job} has halted: {reason}. It stays in the pool until it is cancelled. To take every rank back \
+            ));
+            TAKEN_OVER
+        }
+        Parting::Halted(job, reason) => {
+            say(format!(
+                "job {job} has halted: {reason}. It stays in the pool until it is cancelled. To take every rank back \
                      to its saved checkpoint and go on, run `holdfast attach --pool {pool} --go-back {job}`"
-                ));
-                Ok(HALTED)
-            }
-            Parting::HaltedUnconfirmed(job, reason) => {
-                say(format!(
-                    "job {job} has halted: {reason}. It has yet to repeat the output that came after its archived \
+            ));
+            HALTED
+        }
+        Parting::HaltedUnconfirmed(job, reason) => {
+            say(format!(
+                "job {job} has halted: {reason}. It has yet to repeat the output that came after its archived \
                      generation, so no launcher can attach to it. To go on, run `holdfast cancel --pool {pool} {job}` \
                      and then the same `holdfast restart` again"
-                ));
-                Ok(HALTED)
-            }
-            Parting::Outdated => {
-                say(
-                    "the coordinators have gone on without the last news that this launcher had; go on with `holdfast attach`",
-                );
-                Ok(TAKEN_OVER)
-            }
-            Parting::Left(_) | Parting::Superseded(_) => {
-                say("another launcher takes over the job");
-                Ok(TAKEN_OVER)
-            }
+            ));
+            HALTED
+        }
+        Parting::Outdated => {
+            say(
+                "the coordinators have gone on without the last news that this launcher had; go on with `holdfast attach`",
+            );
+            TAKEN_OVER
+        }
+        Parting::Left(_) | Parting::Superseded(_) => {
+            say("another launcher takes over the job");
+            TAKEN_OVER
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The `holdfast` command.
 
 mod commands;
+mod confinement;
 mod console;
 mod contact;
 mod detach;

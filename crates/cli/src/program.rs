@@ -89,6 +89,7 @@ pub fn describe(command_line: &AppOptions) -> Result<Program> {
         log_budget: None,
         staged: Vec::new(),
         archive: None,
+        grants: Default::default(),
     })
 }
 

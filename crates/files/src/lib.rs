@@ -14,4 +14,5 @@ pub mod client;
 mod service;
 pub mod wire;
 
+pub use holdfast_sandbox::{Access, Policy};
 pub use service::{Action, Doubt, Effect, FileService, Touch};

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use holdfast_files::client::{Client, Link};
 use holdfast_files::wire::{Answer, Handle, Request};
-use holdfast_files::{Action, FileService};
+use holdfast_files::{Access, Action, FileService, Policy};
 use proptest::prelude::*;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -77,7 +77,7 @@ struct Job {
 impl Job {
     fn new() -> Self {
         let launcher = Rc::new(RefCell::new(Launcher {
-            service: FileService::new(|| {}),
+            service: FileService::new(Policy::uniform(Access::Write), || {}),
             unfed: Default::default(),
             replies: Default::default(),
             heard: [0; RANKS],

@@ -86,6 +86,10 @@ impl Diary {
         Diary { book, rewrite_at: 0, replies: Vec::new(), served: BTreeMap::new(), relied_on: 0 }
     }
 
+    pub fn delete(&self) {
+        fs::remove_file(&self.book.borrow().path).ok();
+    }
+
     /// Written at once, since the output that depends on it is about to be.
     pub fn note_relied_on(&mut self, stamp: Stamp) {
         if stamp > self.relied_on {

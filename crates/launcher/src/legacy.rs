@@ -139,6 +139,8 @@ mod tests {
 
     use holdfast_files::wire::{Handle, Request, frame};
 
+    use holdfast_files::{Access, Policy};
+
     use super::*;
     use crate::diary::Diary;
 
@@ -151,7 +153,7 @@ mod tests {
 
     /// A launcher that has opened `log` and committed, and then is killed after carrying out `last`.
     fn killed_after(folder: &Path, last: &[u8]) {
-        let (mut files, log) = (FileService::new(|| {}), folder.join("log"));
+        let (mut files, log) = (FileService::new(Policy::uniform(Access::Write), || {}), folder.join("log"));
         let mut diary = Diary::open(folder.join("diary"), 0, &mut files);
         diary.commit(&files, &MemoryTapes::default()).unwrap();
         let path = log.as_os_str().as_bytes();
@@ -166,7 +168,10 @@ mod tests {
     fn an_append_that_was_not_committed_happens_once() {
         let folder = tempfile::tempdir().unwrap();
         killed_after(folder.path(), &append(b"two\n"));
-        let (legacy, mut files) = (Legacy::read(&folder.path().join("diary"), false).unwrap(), FileService::new(|| {}));
+        let (legacy, mut files) = (
+            Legacy::read(&folder.path().join("diary"), false).unwrap(),
+            FileService::new(Policy::uniform(Access::Write), || {}),
+        );
         assert_eq!(legacy.tapes.published(REQUESTS), 77);
         legacy.restore_files(&mut files).unwrap();
         files.feed(0, &append(b"two\n"));

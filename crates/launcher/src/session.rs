@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use holdfast_files::{Action, FileService};
+use holdfast_files::{Action, FileService, Policy};
 use holdfast_net::Links;
 use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::{Network, Tapes};
@@ -62,6 +62,8 @@ pub struct Settings {
     pub annals: Annals,
     /// The job.
     pub task: Task,
+    /// What it may read and write here.
+    pub policy: Policy,
     /// Where to keep what [`Legacy::read`] needs, if the job is to outlive this session.
     pub diary: Option<PathBuf>,
     /// The pool ends with this session, so it need not be told that the job has.
@@ -174,7 +176,7 @@ impl Session {
         let scout = Scout::new(settings.addresses, &settings.secret, move |_, answer| {
             answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(survey)));
         });
-        let mut files = FileService::new(move || for_files.wake());
+        let mut files = FileService::new(settings.policy, move || for_files.wake());
         let unconfirmed = settings.diary.as_deref().map(unconfirmed);
         unconfirmed.iter().filter(|_| !legacy.echoes.is_empty()).try_for_each(|path| std::fs::write(path, ""))?;
         let diary = settings.diary.clone().map(|path| Diary::open(path, legacy.sound_length, &mut files));
@@ -232,6 +234,7 @@ impl Session {
             }
             self.wait(&mut events, due)?;
         };
+        self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);
         for mut printer in [self.stdout, self.stderr] {
             if matches!(parting, Parting::Ended(_)) {
@@ -240,6 +243,8 @@ impl Session {
             printer.finish();
         }
         if let Parting::Ended(Ending { code, reason }) = &parting {
+            // It holds what the ranks have read, and a script's environment. Only a restart has any more use for it.
+            self.diary.iter().filter(|_| self.archivist.is_none()).for_each(Diary::delete);
             self.chronicle.note(Event::Finished { exit_code: *code, reason: reason.clone() });
         }
         Ok(parting)

@@ -1,6 +1,7 @@
 //! What a job runs.
 
 use holdfast_platform::{Environment, Needs};
+use holdfast_sandbox::{Access, Grants};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -28,6 +29,8 @@ pub struct Program {
     pub staged: Vec<StagedFile>,
     /// None unless it was run with `--archive`.
     pub archive: Option<ArchiveTerms>,
+    /// Besides its directories.
+    pub grants: Grants,
 }
 
 /// One of the command lines of a job, which are written with `:` between them.
@@ -71,6 +74,12 @@ impl Program {
     /// Where an app's ranks start.
     pub fn directory_of(&self, app: &App) -> PathBuf {
         app.working_directory.as_ref().map_or_else(|| self.directory.clone(), |own| self.directory.join(own))
+    }
+
+    /// What the job may use beyond the defaults.
+    pub fn all_grants(&self) -> Grants {
+        let directories = self.directories().into_iter().map(|directory| (directory, Access::Write));
+        Grants(self.grants.0.iter().cloned().chain(directories).collect())
     }
 
     /// Every directory in which some rank starts, and the job's own.

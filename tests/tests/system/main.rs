@@ -3,6 +3,7 @@
 mod archive;
 mod budget;
 mod clocks;
+mod confinement;
 mod coordinators;
 mod copies;
 mod coupled;

@@ -32,7 +32,7 @@ fn a_job_whose_checkpoints_travel_unencrypted_survives_a_loss() {
 fn a_stranger_can_neither_command_nor_join_a_pool_and_other_users_cannot_read_its_disks() {
     let trial = Trial::saved();
     let (site, pool) = (&trial.pool.site, trial.pool.contacts());
-    fs::write(site.path("guess"), "another secret").unwrap();
+    fs::write(site.path("guess"), "the secret of another pool").unwrap();
     let stranger = |secret: Option<&str>, arguments: String| {
         let mut command = site.command(&site.desk, &programs::shipped("holdfast"));
         command.args(arguments.split(' ')).env_remove("HOLDFAST_TOKEN_FILE");

@@ -55,7 +55,7 @@ impl Attach {
             cannot(id)
         );
         folder.take_over().with_context(|| cannot(id))?;
-        let diary = folder.diary();
+        let (diary, policy) = (folder.diary(), folder.policy(&self.takeover.pool.token)?);
         let output = Output::spooled(folder, true)?;
         sight.refresh()?;
         if let Some(ending) = &sight.pool.jobs[&id].ending {
@@ -65,6 +65,6 @@ impl Attach {
         let mut legacy = Legacy::read(&diary, self.takeover.force).with_context(|| cannot(id))?;
         output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
         let task = Task::Attach { job: id, legacy, go_back: self.go_back };
-        Launch { contact, annals: sight.annals(), task, output, progress }.run()
+        Launch { contact, annals: sight.annals(), task, policy, output, progress }.run()
     }
 }

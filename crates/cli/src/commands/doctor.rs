@@ -8,10 +8,12 @@ use clap::{Args, FromArgMatches};
 use holdfast_agent::Installation;
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::{Member, Pool};
+use holdfast_sandbox::{Access, Grants, Support};
 use holdfast_wire::Program;
 use indicatif::HumanBytes;
 use rustix::process::{Resource, getrlimit};
 
+use crate::confinement;
 use crate::console::print;
 use crate::contact::{Contact, Sight, TIMEOUT, Token};
 use crate::job_options::{JobOptions, MACHINES_TO_SAVE};
@@ -66,6 +68,7 @@ impl Doctor {
         findings.require("open files", descriptors());
         findings.advise("job records", job_records());
         findings.advise("secret", self.secret());
+        findings.advise("confinement", self.confinement());
         if !self.quick {
             findings.require("trial run", trial_run());
         }
@@ -79,14 +82,23 @@ impl Doctor {
         Ok(if findings.failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }
 
+    fn confinement(&self) -> Result<String> {
+        let grants = Grants(vec![(std::env::current_dir()?, Access::Write)]);
+        let support = Support::here();
+        match support.shortfall(&confinement::policy(&grants, self.token.token_file.clone())?, "ranks and commands") {
+            Some(shortfall) => bail!(shortfall),
+            None => Ok(if support.mounts { "by Landlock and a mount namespace" } else { "by Landlock" }.into()),
+        }
+    }
+
     fn secret(&self) -> Result<String> {
         let Some(path) = &self.token.token_file else { return Ok("none, which will do for a local pool".into()) };
-        let (length, name) = (self.token.read()?.len(), path.display());
+        self.token.read()?;
+        let name = path.display();
         ensure!(
             path.metadata()?.permissions().mode() & 0o007 == 0,
             "all users can read {name}; try `chmod 600 {name}`"
         );
-        ensure!(length >= 16, "{name} is short enough to guess; try `openssl rand -hex 32 > {name}` for a new pool");
         Ok(format!("in {name}"))
     }
 }

@@ -51,6 +51,7 @@ impl Restart {
         archive.write_charter(&charter)?;
         folder.pass_to(submitter)?;
         let (diary, stdout) = (folder.diary(), folder.spool(Lane::Stdout));
+        let policy = folder.policy(&self.takeover.pool.token)?;
         let output = Output::spooled(folder, true)?;
         output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
         let mut printed = Reader::open(&stdout)?;
@@ -62,6 +63,6 @@ impl Restart {
         let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..charter.spec };
         say(format!("restarting from generation {number} of the archive"));
         let progress = self.takeover.telling.progress()?;
-        Ok(Launch { contact, annals: sight.annals(), task: Task::Restart(spec, legacy), output, progress })
+        Ok(Launch { contact, annals: sight.annals(), task: Task::Restart(spec, legacy), policy, output, progress })
     }
 }

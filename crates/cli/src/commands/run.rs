@@ -92,10 +92,16 @@ impl Run {
         }
         let archive = self.archive.as_ref().map(std::path::absolute).transpose()?;
         program.archive = archive.clone().map(|folder| ArchiveTerms { folder, every: self.archive_every, seed: None });
+        let grants = program.all_grants();
         let spec = self.job.spec(submitter, program, &processors)?;
         archive.into_iter().try_for_each(|folder| begin_archive(&Archive(folder), &spec))?;
-        let output = Output::spooled(JobFolder::create(submitter)?, !self.detach)?;
-        Launch { contact, annals: sight.annals(), task: Task::Submit(spec), output, progress }.run().map(exit_code)
+        let folder = JobFolder::create(submitter)?;
+        folder.record_grants(&grants)?;
+        let policy = folder.policy(&self.token)?;
+        let output = Output::spooled(folder, !self.detach)?;
+        Launch { contact, annals: sight.annals(), task: Task::Submit(spec), policy, output, progress }
+            .run()
+            .map(exit_code)
     }
 
     /// A job that starts while the pool is still coming together would be crowded, and then have to move.

@@ -69,7 +69,7 @@ pub struct LocalPool {
 impl LocalPool {
     /// Starts the agents, without waiting for them.
     pub fn start(shapes: &[Shape], wiring: Option<Wiring>) -> Result<LocalPool> {
-        let folder = tempfile::Builder::new().prefix("holdfast-").tempdir();
+        let folder = tempfile::Builder::new().prefix(holdfast_sandbox::LOCAL_POOL_PREFIX).tempdir();
         let folder = folder.context("cannot make a folder for the local pool; set TMPDIR to a writable one")?;
         let (end_of_life, lifeline) = pipe()?;
         let mut janitor = Command::new("/bin/sh");

@@ -1,39 +1,86 @@
 //! The system calls behind requests, with their results in the wire's terms.
 
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io::IoSlice;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 
-use rustix::fs::{self, Access, AtFlags, CWD, Mode, RenameFlags, Stat, Timespec, Timestamps};
+use rustix::fs::{self, Access, AtFlags, CWD, Mode, OFlags, RenameFlags, Stat, Timespec, Timestamps};
 use rustix::io::{Errno, ReadWriteFlags, Result};
 
+use super::paths::{Paths, Use, errno};
 use crate::wire::{Answer, Entry, FileId, Request, Space, Status, Target, Timestamp};
 
 /// Carries out a request that names its file by path.
-pub(super) fn carry_out(request: &Request) -> Result<Answer> {
+pub(super) fn carry_out(paths: &mut Paths, request: &Request) -> Result<Answer> {
     match *request {
-        Request::Status { path, follow } => return status_at(path, follow).map(Answer::Status),
-        Request::ReadLink { path } => return Ok(Answer::Bytes(fs::readlink(path, [])?.into_bytes().into())),
-        Request::ResolveFolder { path } => return resolve_folder(path),
-        Request::Space { path } => return space(path),
-        Request::Access { path, mode } => fs::access(path, Access::from_bits_retain(mode))?,
-        Request::MakeFolder { path, mode } => fs::mkdir(path, Mode::from_raw_mode(mode))?,
-        Request::Remove { path, folder: true } => fs::rmdir(path)?,
-        Request::Remove { path, folder: false } => fs::unlink(path)?,
-        Request::Rename { from, to, flags } => {
-            fs::renameat_with(CWD, from, CWD, to, RenameFlags::from_bits_retain(flags))?
+        Request::Status { path, follow } => {
+            return Ok(Answer::Status(status(paths.admit(path, follow, Use::Inspect)?.stat()?)));
         }
-        Request::Link { from, to, flags } => fs::linkat(CWD, from, CWD, to, AtFlags::from_bits_retain(flags))?,
-        Request::Symlink { text, path } => fs::symlink(text, path)?,
-        Request::SetMode { target: Target::Path { path, .. }, mode } => fs::chmod(path, Mode::from_raw_mode(mode))?,
+        Request::ReadLink { path } => {
+            let link = paths.admit(path, false, Use::Inspect)?;
+            return Ok(Answer::Bytes(fs::readlinkat(&link.folder, link.name(), [])?.into_bytes().into()));
+        }
+        Request::ResolveFolder { path } => {
+            let folder = paths.admit(path, true, Use::Inspect)?;
+            folder.open(OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
+            return Ok(Answer::Bytes(folder.path.into_os_string().into_vec().into()));
+        }
+        Request::Space { path } => {
+            return space(paths.admit(path, true, Use::Inspect)?.open(OFlags::PATH, Mode::empty())?);
+        }
+        Request::Access { path, mode } => {
+            let (place, mode) = (paths.admit(path, true, Use::Inspect)?, Access::from_bits_retain(mode));
+            fs::accessat(&place.folder, place.name(), mode, AtFlags::empty())?;
+            if mode.contains(Access::WRITE_OK) {
+                paths.check(&place, Use::Write)?;
+            }
+        }
+        Request::MakeFolder { path, mode } => {
+            // `mkdir -p` tries each folder from the root down.
+            if paths.admit(path, false, Use::Inspect).is_ok_and(|place| place.stat().is_ok()) {
+                return Err(Errno::EXIST);
+            }
+            let place = paths.admit(path, false, Use::Write)?;
+            fs::mkdirat(&place.folder, place.name(), Mode::from_raw_mode(mode))?
+        }
+        Request::Remove { path, folder } => {
+            let place = paths.admit(named(path)?, false, Use::Write)?;
+            fs::unlinkat(&place.folder, place.name(), if folder { AtFlags::REMOVEDIR } else { AtFlags::empty() })?
+        }
+        Request::Rename { from, to, flags } => {
+            let from = paths.admit(named(from)?, false, Use::Replace)?;
+            let to = paths.admit(named(to)?, false, Use::Replace)?;
+            fs::renameat_with(&from.folder, from.name(), &to.folder, to.name(), RenameFlags::from_bits_retain(flags))?
+        }
+        Request::Link { from, to, flags } => {
+            // The new name would be writable, so the old one must be.
+            let from = paths.admit(from, flags & AtFlags::SYMLINK_FOLLOW.bits() != 0, Use::Write)?;
+            let to = paths.admit(to, false, Use::Replace)?;
+            fs::linkat(&from.folder, from.name(), &to.folder, to.name(), AtFlags::empty())?
+        }
+        Request::Symlink { text, path } => {
+            let place = paths.admit(path, false, Use::Replace)?;
+            fs::symlinkat(text, &place.folder, place.name())?
+        }
+        Request::SetMode { target: Target::Path { path, .. }, mode } => {
+            // `fchmodat` would follow a link. This name leads to the very file, and a link has no mode to change.
+            let file = paths.admit(path, true, Use::Write)?.open(OFlags::PATH, Mode::empty())?;
+            fs::chmod(format!("/proc/self/fd/{}", file.as_raw_fd()), Mode::from_raw_mode(mode))?
+        }
         Request::SetTimes { target: Target::Path { path, follow }, accessed, modified } => {
-            fs::utimensat(CWD, path, &timestamps(accessed, modified), following(follow))?
+            let place = paths.admit(path, follow, Use::Write)?;
+            fs::utimensat(&place.folder, place.name(), &timestamps(accessed, modified), AtFlags::SYMLINK_NOFOLLOW)?
         }
         _ => return Err(Errno::INVAL),
     }
     Ok(Answer::Done)
+}
+
+/// The kernel removes or renames no folder by its dots.
+fn named(path: &[u8]) -> Result<&[u8]> {
+    if path.ends_with(b"/.") || path.ends_with(b"/..") { Err(Errno::INVAL) } else { Ok(path) }
 }
 
 fn following(follow: bool) -> AtFlags {
@@ -64,16 +111,8 @@ pub(super) fn status(stat: Stat) -> Status {
     }
 }
 
-fn resolve_folder(path: &[u8]) -> Result<Answer> {
-    if !status_at(path, true)?.is_folder() {
-        return Err(Errno::NOTDIR);
-    }
-    let resolved = std::fs::canonicalize(OsStr::from_bytes(path)).map_err(errno)?;
-    Ok(Answer::Bytes(resolved.into_os_string().into_vec().into()))
-}
-
-fn space(path: &[u8]) -> Result<Answer> {
-    let found = fs::statfs(path)?;
+fn space(file: OwnedFd) -> Result<Answer> {
+    let found = fs::fstatfs(file)?;
     Ok(Answer::Space(Space {
         block_size: found.f_bsize as u64,
         blocks: found.f_blocks,
@@ -84,11 +123,14 @@ fn space(path: &[u8]) -> Result<Answer> {
     }))
 }
 
-/// Sorted, so that two runs of a program that takes names as they come agree.
+/// Sorted, so that two runs of a program that takes names as they come agree; and without Holdfast's own.
 pub(super) fn list(folder: &File) -> Result<Answer> {
     let mut entries = Vec::new();
     for entry in fs::Dir::read_from(folder)? {
         let entry = entry?;
+        if entry.file_name().to_bytes().starts_with(holdfast_sandbox::OWN_PREFIX.as_bytes()) {
+            continue;
+        }
         let kind = match entry.file_type() {
             fs::FileType::Unknown => 0,
             known => (known.as_raw_mode() >> 12) as u8,
@@ -120,8 +162,4 @@ pub(super) fn write(file: &File, offset: Option<u64>, mut bytes: &[u8]) -> Resul
         bytes = &bytes[rustix::io::pwritev2(file, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND)?..];
     }
     Ok(())
-}
-
-fn errno(error: std::io::Error) -> Errno {
-    Errno::from_io_error(&error).unwrap_or(Errno::IO)
 }

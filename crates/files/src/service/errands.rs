@@ -10,6 +10,7 @@ use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 
+use holdfast_sandbox::{Policy, Sandbox};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
@@ -27,6 +28,7 @@ pub(super) struct Errands {
     finished: Receiver<(u32, Reply)>,
     scripts: Waiting,
     groups: Groups,
+    policy: Arc<Policy>,
 }
 
 /// By rank, the scripts that wait for a cue.
@@ -53,9 +55,10 @@ impl Drop for Errands {
 }
 
 impl Errands {
-    pub fn new(wake: impl Fn() + Send + Sync + 'static) -> Self {
+    pub fn new(policy: Policy, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (sender, finished) = channel();
-        Self { wake: Arc::new(wake), sender, finished, scripts: Waiting::default(), groups: Groups::default() }
+        let (wake, policy) = (Arc::new(wake), Arc::new(policy));
+        Self { wake, sender, finished, scripts: Waiting::default(), groups: Groups::default(), policy }
     }
 
     pub fn poll_finished(&mut self) -> Option<(u32, Reply)> {
@@ -80,11 +83,13 @@ impl Errands {
     pub fn run(&self, rank: u32, command: &[u8], folder: &[u8]) {
         let mut shell = Command::new("/bin/sh");
         shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
+        let (policy, groups) = (self.policy.clone(), self.groups.clone());
         self.start(rank, move || {
+            confine(&mut shell, &policy)?;
             // Files rather than pipes, or a command that leaves something running would never be seen to end.
             let (stdout, stderr) = (unnamed_file()?, unnamed_file()?);
             shell.stdin(Stdio::null()).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
-            let status = shell.status()?;
+            let status = groups.wait(&mut groups.spawn(&mut shell)?)?;
             // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
             if status.signal().is_some() {
                 std::thread::sleep(std::time::Duration::from_secs(1));
@@ -95,9 +100,11 @@ impl Errands {
     }
 
     pub fn start_script(&self, rank: u32, command: std::io::Result<Command>) {
-        let (scripts, groups) = (self.scripts.clone(), self.groups.clone());
+        let (scripts, groups, policy) = (self.scripts.clone(), self.groups.clone(), self.policy.clone());
         self.start(rank, move || {
-            let (script, progress) = Script::start(command?, rank == 0, groups)?;
+            let mut command = command?;
+            confine(&mut command, &policy)?;
+            let (script, progress) = Script::start(command, rank == 0, groups)?;
             Ok(scripts.put_back(rank, script, progress))
         });
     }
@@ -126,6 +133,12 @@ impl Errands {
             finish(Err(error));
         }
     }
+}
+
+/// Runs on the errand's own thread, which joins the command's scope of sockets: a script must reach the one that it binds.
+fn confine(command: &mut Command, policy: &Policy) -> std::io::Result<()> {
+    Sandbox::new(policy, command.get_current_dir().unwrap_or("/".as_ref()))?.confine(command);
+    holdfast_sandbox::scope_abstract_sockets()
 }
 
 fn unnamed_file() -> std::io::Result<File> {

@@ -50,7 +50,7 @@ impl FileService {
     /// Opens the files of a snapshot again, on a service that has not been fed. The error is for the user.
     pub fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
         let snapshot: Snapshot = postcard::from_bytes(snapshot).map_err(|_| "its record of open files is damaged")?;
-        self.files = snapshot.files.reopen()?;
+        self.files.reopen(snapshot.files)?;
         snapshot.unanswered.iter().for_each(|(rank, bytes)| self.feed(*rank, bytes));
         Ok(())
     }

@@ -4,15 +4,18 @@ mod disk;
 mod errands;
 mod handover;
 mod open_files;
+mod paths;
 mod script;
 mod touches;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
+use holdfast_sandbox::{Policy, Support};
+use rustix::fs::OFlags;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
-use crate::wire::script::Cue;
-use crate::wire::{self, Reply, Request};
+use crate::wire::script::{Cue, Progress};
+use crate::wire::{self, Answer, Reply, Request};
 use errands::Errands;
 pub use handover::Doubt;
 use open_files::OpenFiles;
@@ -52,6 +55,7 @@ pub struct FileService {
     now: u64,
     witness: Option<Box<dyn FnMut(Doubt)>>,
     tells_touches: bool,
+    has_run_commands: bool,
 }
 
 /// One rank's requests.
@@ -70,24 +74,28 @@ struct Stream {
     flush_asked_at: Option<u64>,
     /// Ranks held until this one is flushed.
     waiters: BTreeSet<u32>,
+    /// A file that it was refused for reading and writing, and the notice of that. Fortran opens every input so, and then
+    /// for reading alone; the notice is given only if the rank does something else.
+    refused: Option<(Vec<u8>, String)>,
 }
 
 impl FileService {
-    /// `wake` is called from another thread when [`Self::poll`] has something new.
-    pub fn new(wake: impl Fn() + Send + Sync + 'static) -> Self {
+    /// Requests and commands are held to `policy`. `wake` is called from another thread when [`Self::poll`] has news.
+    pub fn new(policy: Policy, wake: impl Fn() + Send + Sync + 'static) -> Self {
         // Every file that any rank has open is open here. If the limit cannot be raised, ranks see EMFILE.
         let mut limit = getrlimit(Resource::Nofile);
         limit.current = limit.maximum;
         setrlimit(Resource::Nofile, limit).ok();
         Self {
             streams: HashMap::new(),
-            files: OpenFiles::default(),
-            errands: Errands::new(wake),
+            files: OpenFiles::new(policy.clone()),
+            errands: Errands::new(policy, wake),
             actions: VecDeque::new(),
             notices: HashSet::new(),
             now: 0,
             witness: None,
             tells_touches: false,
+            has_run_commands: false,
         }
     }
 
@@ -125,6 +133,9 @@ impl FileService {
     pub fn poll(&mut self) -> Option<Action> {
         while let Some((rank, reply)) = self.errands.poll_finished() {
             self.stream(rank).errand.clear();
+            if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = &reply {
+                self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
+            }
             self.reply(rank, &reply);
             self.advance(rank);
         }
@@ -134,6 +145,13 @@ impl FileService {
     /// Whether every request fed so far has been carried out. The job's output is complete only then.
     pub fn is_idle(&self) -> bool {
         self.streams.values().all(|stream| !stream.held)
+    }
+
+    /// The notices that were held back, for the end of the job.
+    pub fn conclude(&mut self) -> Vec<String> {
+        let held = self.streams.iter_mut().filter_map(|(rank, stream)| Some((rank, stream.refused.take()?.1)));
+        let new = held.filter(|(_, text)| self.notices.insert(text.clone())).take(NOTICES_MAX);
+        new.map(|(rank, text)| format!("rank {rank} {text}")).collect()
     }
 
     fn stream(&mut self, rank: u32) -> &mut Stream {
@@ -194,6 +212,17 @@ impl FileService {
         if self.tells_touches {
             self.actions.extend(touches::of(&self.files, rank, request).into_iter().map(Action::Touched));
         }
+        if let Some((refused, text)) = self.stream(rank).refused.take()
+            && !matches!(*request, Request::Open { path, flags, .. } if path == refused && opens_for(flags, OFlags::RDONLY))
+        {
+            self.notice(rank, &text);
+        }
+        if matches!(request, Request::Run { .. } | Request::Script(Cue::Start)) && !self.has_run_commands {
+            self.has_run_commands = true;
+            let policy = &self.files.paths.policy;
+            let shortfall = Support::here().shortfall(policy, "the job's scripts and commands");
+            self.actions.extend(shortfall.into_iter().chain(policy.exposed_home()).map(Action::Notice));
+        }
         match *request {
             Request::Report { text } => self.notice(rank, text),
             Request::Input => {
@@ -213,8 +242,12 @@ impl FileService {
             }
             _ => {
                 let outcome = self.files.carry_out(rank, request);
-                if let Some(text) = self.files.take_notice() {
-                    self.notice(rank, &text);
+                match (self.files.take_notice(), request) {
+                    (Some(text), &Request::Open { path, flags, .. }) if opens_for(flags, OFlags::RDWR) => {
+                        self.stream(rank).refused = Some((path.into(), text));
+                    }
+                    (Some(text), _) => self.notice(rank, &text),
+                    (None, _) => {}
                 }
                 match outcome {
                     _ if !request.is_one_way() => self.reply(rank, &outcome.map_err(|error| error.raw_os_error())),
@@ -243,4 +276,9 @@ impl FileService {
             self.actions.push_back(Action::Notice(format!("rank {rank} {text}")));
         }
     }
+}
+
+/// Whether the flags of an `open` have this access mode, and leave the file's contents.
+fn opens_for(flags: u32, mode: OFlags) -> bool {
+    OFlags::from_bits_retain(flags) & (OFlags::ACCMODE | OFlags::TRUNC) == mode
 }

@@ -4,20 +4,23 @@ use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
+use holdfast_sandbox::{Access, Policy};
 use rustix::fs::{self, FileType, Mode, OFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::disk;
+use super::paths::Paths;
 use crate::wire::script::Cue;
 use crate::wire::{Answer, FileId, Handle, Request, Target, View};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
 
-#[derive(Default)]
 pub(super) struct OpenFiles {
+    pub paths: Paths,
     handles: HashMap<(u32, Handle), Opened>,
     files: HashMap<FileId, Usage>,
     notice: Option<String>,
@@ -28,6 +31,8 @@ struct Opened {
     id: FileId,
     name: String,
     writable: bool,
+    /// The policy lets the job change its mode and times, for which the kernel needs no writable descriptor.
+    changeable: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -63,20 +68,6 @@ struct ClosedHandle {
     flags: u32,
 }
 
-impl Closed {
-    pub fn reopen(self) -> Result<OpenFiles, String> {
-        let reopen = |ClosedHandle { key, id, path, flags }| {
-            let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
-            let file = fs::open(&path, flags | OFlags::CLOEXEC, Mode::empty()).ok().map(File::from);
-            let file = file.filter(|file| fs::fstat(file).is_ok_and(|stat| disk::status(stat).id == id));
-            let file = file.ok_or_else(|| format!("rank {} has {name} open, which is gone or replaced", key.0))?;
-            Ok((key, Opened { file, id, name, writable: flags.intersects(OFlags::WRONLY | OFlags::RDWR) }))
-        };
-        let handles = self.handles.into_iter().map(reopen).collect::<Result<_, String>>()?;
-        Ok(OpenFiles { handles, files: self.files.into_iter().collect(), notice: None })
-    }
-}
-
 impl Opened {
     /// Where it is now, after any renaming.
     fn path(&self) -> PathBuf {
@@ -85,6 +76,29 @@ impl Opened {
 }
 
 impl OpenFiles {
+    pub fn new(policy: Policy) -> OpenFiles {
+        OpenFiles {
+            paths: Paths { policy, refusal: None },
+            handles: HashMap::new(),
+            files: HashMap::new(),
+            notice: None,
+        }
+    }
+
+    pub fn reopen(&mut self, closed: Closed) -> Result<(), String> {
+        for ClosedHandle { key, id, path, flags } in closed.handles {
+            let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
+            let opened = self.paths.open(path.as_bytes(), flags, Mode::empty()).ok();
+            let opened = opened.filter(|(file, _)| fs::fstat(file).is_ok_and(|stat| disk::status(stat).id == id));
+            let (file, changeable) =
+                opened.ok_or_else(|| format!("rank {} has {name} open, which is gone or replaced", key.0))?;
+            let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+            self.handles.insert(key, Opened { file: file.into(), id, name, writable, changeable });
+        }
+        self.files = closed.files.into_iter().collect();
+        Ok(())
+    }
+
     pub fn closed(&self) -> Closed {
         let close = |(key, opened): (&(u32, Handle), &Opened)| {
             let flags = fs::fcntl_getfl(&opened.file).unwrap_or(OFlags::RDONLY) & (OFlags::ACCMODE | OFlags::PATH);
@@ -137,7 +151,7 @@ impl OpenFiles {
 
     /// What the user should know about the last request.
     pub fn take_notice(&mut self) -> Option<String> {
-        self.notice.take()
+        self.notice.take().or(self.paths.refusal.take())
     }
 
     fn opened_by(&self, rank: u32, request: &Request) -> Option<&Opened> {
@@ -157,13 +171,13 @@ impl OpenFiles {
             }
             _ => match handle_of(request) {
                 Some(handle) => self.carry_out_on_handle(rank, handle, request),
-                None => disk::carry_out(request),
+                None => disk::carry_out(&mut self.paths, request),
             },
         }
     }
 
     fn carry_out_on_handle(&mut self, rank: u32, handle: Handle, request: &Request) -> Result<Answer> {
-        let Opened { file, id, name, .. } = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
+        let Opened { file, id, name, changeable, .. } = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
         let usage = self.files.get_mut(id).expect("an open file has a usage");
         match *request {
             Request::Write { offset, bytes, .. } => {
@@ -188,6 +202,10 @@ impl OpenFiles {
             }
             Request::Persist { .. } => fs::fsync(file)?,
             Request::List { .. } => return disk::list(file),
+            Request::SetMode { .. } | Request::SetTimes { .. } if !changeable => {
+                self.notice = Some(self.paths.policy.refusal(name.as_ref(), Access::Write));
+                return Err(Errno::PERM);
+            }
             Request::SetMode { mode, .. } => fs::fchmod(file, Mode::from_raw_mode(mode))?,
             Request::SetTimes { accessed, modified, .. } => fs::futimens(file, &disk::timestamps(accessed, modified))?,
             _ => return Err(Errno::INVAL),
@@ -197,19 +215,9 @@ impl OpenFiles {
 
     fn open(&mut self, rank: u32, handle: Handle, path: &[u8], flags: OFlags, mode: u32) -> Result<()> {
         let name = String::from_utf8_lossy(path).into_owned();
-        if let Ok(stat) = fs::stat(path) {
-            // A link to /dev/null is a usual way to be rid of an output file.
-            let is_null = FileType::from_raw_mode(stat.st_mode).is_char_device() && stat.st_rdev == fs::makedev(1, 3);
-            if !is_null && !matches!(FileType::from_raw_mode(stat.st_mode), FileType::RegularFile | FileType::Directory)
-            {
-                self.notice = Some(format!("was refused {name}: a pipe, socket or device cannot be replayed"));
-                return Err(Errno::NXIO);
-            }
-        }
         // Direct and synchronous I/O would hold up the launcher and promise the rank nothing, since it does not wait.
-        let flags =
-            flags.difference(OFlags::DIRECT | OFlags::SYNC | OFlags::APPEND) | OFlags::CLOEXEC | OFlags::NONBLOCK;
-        let file = File::from(fs::open(path, flags, Mode::from_raw_mode(mode))?);
+        let flags = flags.difference(OFlags::DIRECT | OFlags::SYNC | OFlags::APPEND) | OFlags::NONBLOCK;
+        let (file, changeable) = self.paths.open(path, flags, Mode::from_raw_mode(mode))?;
         let id = disk::status(fs::fstat(&file)?).id;
         let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
         let usage = self.files.entry(id).or_default();
@@ -217,7 +225,7 @@ impl OpenFiles {
         user.handles += 1;
         user.writable_handles += u32::from(writable);
         usage.changes += u64::from(flags.contains(OFlags::TRUNC));
-        self.handles.insert((rank, handle), Opened { file, id, name, writable });
+        self.handles.insert((rank, handle), Opened { file: file.into(), id, name, writable, changeable });
         Ok(())
     }
 

@@ -4,8 +4,8 @@ use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{Child, Command, Stdio};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -17,13 +17,26 @@ use super::disk;
 use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reached, SOCKET_VARIABLE, Setting};
 use crate::wire::{FileId, frame};
 
-/// The process groups of scripts that may still have members.
+/// The process groups of scripts and commands that may still have members.
 #[derive(Clone, Default)]
 pub(super) struct Groups(Arc<Mutex<Vec<Pid>>>);
 
 impl Groups {
     fn change(&self, change: impl FnOnce(&mut Vec<Pid>)) {
         change(&mut self.0.lock().expect("a panic aborts"));
+    }
+
+    /// `command` must make itself the leader of a group.
+    pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {
+        command.spawn().inspect(|child| self.change(|all| all.push(Pid::from_child(child))))
+    }
+
+    pub fn wait(&self, child: &mut Child) -> io::Result<ExitStatus> {
+        let (status, group) = (child.wait()?, Pid::from_child(child));
+        if process::test_kill_process_group(group).is_err() {
+            self.change(|all| all.retain(|other| *other != group));
+        }
+        Ok(status)
     }
 
     pub fn kill_all(&self) {
@@ -48,9 +61,8 @@ impl Script {
         rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
         let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
-        command.env(SOCKET_VARIABLE, name).process_group(0).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = command.stdin(if has_input { Stdio::inherit() } else { Stdio::null() }).spawn()?;
-        groups.change(|all| all.push(Pid::from_child(&child)));
+        command.env(SOCKET_VARIABLE, name).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = groups.spawn(command.stdin(if has_input { Stdio::inherit() } else { Stdio::null() }))?;
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
         let mut streams = vec![id_at_launcher(0)];
         for pipe in pipes.iter().flatten() {
@@ -109,10 +121,7 @@ impl Script {
 
     fn await_end(&mut self) -> io::Result<Reached> {
         self.await_any(&[self.pidfd.try_clone()?.as_fd()])?;
-        let (status, group) = (self.child.wait()?, Pid::from_child(&self.child));
-        if process::test_kill_process_group(group).is_err() {
-            self.groups.change(|all| all.retain(|other| *other != group));
-        }
+        let status = self.groups.wait(&mut self.child)?;
         Ok(Reached::End { code: status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(1) })
     }
 

@@ -116,6 +116,7 @@ impl Agent {
             slots: self.slots,
             zone: self.zone,
             secret,
+            token_file: self.token.token_file,
             store,
             log_budget: self.log_budget,
             patience: self.patience,

@@ -1,0 +1,50 @@
+//! What a job may read and write. The launcher takes that from its user alone, and never from the pool.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use holdfast_agent::Installation;
+use holdfast_sandbox::{Access, Grants, Policy, resolved};
+use holdfast_wire::{App, Program};
+
+use crate::job_folder;
+
+/// A job writes in its own directory and in temporary folders, and reads all that is not private.
+#[derive(clap::Args, Clone)]
+pub struct Confinement {
+    /// Let the job write here too, besides its directory and temporary folders
+    #[arg(long, value_name = "PATH", env = "HOLDFAST_ALLOW_WRITE", value_delimiter = ':')]
+    allow_write: Vec<PathBuf>,
+    /// Let the job read this although it is private, as the hidden files of your home folder are
+    #[arg(long, value_name = "PATH", env = "HOLDFAST_ALLOW_READ", value_delimiter = ':')]
+    allow_read: Vec<PathBuf>,
+    /// Keep the job from reading this, but for its own directory and what is allowed
+    #[arg(long, value_name = "PATH", env = "HOLDFAST_HIDE", value_delimiter = ':')]
+    hide: Vec<PathBuf>,
+}
+
+impl Confinement {
+    /// What the options say.
+    pub fn grants(&self) -> Result<Grants> {
+        ensure!(self.hide.iter().all(|path| resolved(path) != Path::new("/")), "no program runs with all of / hidden");
+        let kinds =
+            [(&self.hide, Access::Hidden), (&self.allow_read, Access::Read), (&self.allow_write, Access::Write)];
+        let all = kinds.into_iter().flat_map(|(paths, access)| paths.iter().map(move |path| (resolved(path), access)));
+        Ok(Grants(all.collect()))
+    }
+}
+
+/// What `program` needs to start, and keeps it from other jobs' records.
+pub fn implied_grants(program: &Program) -> Grants {
+    let of = |app: &App| holdfast_sandbox::software(&app.path, &program.environment_of(app));
+    let software = BTreeSet::from_iter(program.apps.iter().flat_map(of));
+    let records = job_folder::root().map(|root| (resolved(&root), Access::Hidden));
+    let temporary = (resolved(&std::env::temp_dir()), Access::Write);
+    Grants(software.into_iter().map(|path| (path, Access::Read)).chain(records).chain([temporary]).collect())
+}
+
+/// The policy for a job's file requests, scripts and commands on this computer.
+pub fn policy(grants: &Grants, secrets: impl IntoIterator<Item = PathBuf>) -> Result<Policy> {
+    Ok(Installation::find()?.policy(grants, &Vec::from_iter(secrets)))
+}

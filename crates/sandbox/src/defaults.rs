@@ -1,0 +1,152 @@
+//! The policy of a job that asks for nothing: it writes temporary files, and reads all that is not private.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{CStr, OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::policy::{Access, Grants, Policy, resolved};
+
+/// How the folder of a local pool begins, which holds that pool's secret.
+pub const LOCAL_POOL_PREFIX: &str = "holdfast-pool-";
+
+/// How the names of Holdfast's own files begin, in the folders that a job is granted.
+pub const OWN_PREFIX: &str = ".holdfast-";
+
+pub(crate) const TEMPORARY: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+/// Credentials, and sockets that act as the user, which programs leave in temporary folders.
+const PRIVATE_TEMPORARY: [&str; 6] = [LOCAL_POOL_PREFIX, "ssh-", "krb5cc", "x509up", "tmux-", ".X11-unix"];
+const PRIVATE: [&str; 17] = [
+    "/dev/kmsg",
+    "/dev/mem",
+    "/dev/pts",
+    "/etc/gshadow",
+    "/etc/holdfast",
+    "/etc/shadow",
+    "/etc/shadow-",
+    "/etc/ssh",
+    "/etc/ssl/private",
+    "/proc/kcore",
+    "/run/credentials",
+    "/run/dbus",
+    "/run/docker.sock",
+    "/run/secrets",
+    "/run/systemd/private",
+    "/run/user",
+    "/var/lib/holdfast",
+];
+/// Where package managers install software among the hidden files of a home folder.
+const SOFTWARE_AT_HOME: [&str; 11] = [
+    ".cache/pypoetry/virtualenvs",
+    ".conda/envs",
+    ".julia/artifacts",
+    ".local/bin",
+    ".local/lib",
+    ".local/lib64",
+    ".local/share/uv/python",
+    ".local/share/virtualenvs",
+    ".pyenv",
+    ".venv",
+    ".virtualenvs",
+];
+
+impl Policy {
+    /// A job's policy on this machine and as this user. No grant opens the `secrets`.
+    pub fn new(grants: &Grants, secrets: &[PathBuf]) -> Policy {
+        let mut policy = Policy::uniform(Access::Read);
+        // The kernel has its own rules for these, but would let root change its settings and read the disks.
+        ["/dev", "/proc"].iter().for_each(|path| policy.allow(path.as_ref(), Access::Write));
+        ["/proc/sys", "/proc/sysrq-trigger"].iter().for_each(|path| policy.restrict(path.as_ref(), Access::Read));
+        let disks = entries("/dev".as_ref()).filter(|it| it.file_type().is_ok_and(|kind| kind.is_block_device()));
+        let private = PRIVATE.iter().map(|path| resolved(path.as_ref())).chain(disks.map(|disk| disk.path()));
+        private.for_each(|path| policy.restrict(&path, Access::Hidden));
+
+        let temporary = TEMPORARY.map(PathBuf::from).into_iter().chain([std::env::temp_dir()]);
+        let temporary: Vec<_> = temporary.map(|folder| resolved(&folder)).collect();
+        for folder in &temporary {
+            policy.allow(folder, Access::Write);
+            PRIVATE_TEMPORARY.iter().for_each(|prefix| policy.hide_names(folder, prefix));
+        }
+        for home in homes() {
+            if !temporary.contains(&home) {
+                policy.restrict(&home, Access::Read);
+            }
+            policy.hide_private_files(&home, grants.0.contains(&(home.clone(), Access::Write)));
+        }
+        // Outer folders first, and of two grants for one path the wider last.
+        for (path, access) in BTreeSet::from_iter(&grants.0) {
+            match access {
+                Access::Hidden => policy.restrict(path, Access::Hidden),
+                Access::Read => policy.allow(path, Access::Read),
+                Access::Write => {
+                    policy.allow(path, Access::Write);
+                    policy.hide_names(path, OWN_PREFIX);
+                }
+            }
+        }
+        secrets.iter().for_each(|secret| policy.hide_secret(&resolved(secret)));
+        policy
+    }
+
+    /// A warning if the job may write in a home folder itself, where the kernel cannot refuse a new name.
+    pub fn exposed_home(&self) -> Option<String> {
+        let home = homes().into_iter().find(|home| self.access(home) == Access::Write)?;
+        Some(format!(
+            "the job may write in {}, so its commands can make hidden files there that a shell would run; give it a \
+             directory of its own",
+            home.display()
+        ))
+    }
+
+    fn hide_private_files(&mut self, home: &Path, is_the_jobs: bool) {
+        self.hide_names(home, ".");
+        for entry in entries(home) {
+            let Ok(found) = entry.metadata() else { continue };
+            let is_key = found.is_file() && found.permissions().mode() & 0o077 == 0 && !is_the_jobs;
+            // Such as a `.ssh` that is kept on another disk.
+            let is_hidden_link = found.is_symlink() && entry.file_name().as_bytes().starts_with(b".");
+            let target = resolved(&entry.path());
+            let is_shared = ["/dev", "/nix", "/opt", "/usr"].iter().any(|it| target.starts_with(it))
+                || TEMPORARY.map(Path::new).contains(&&*target)
+                || home.starts_with(&target);
+            if is_key || is_hidden_link && !is_shared {
+                self.restrict(&target, Access::Hidden);
+            }
+        }
+        SOFTWARE_AT_HOME.iter().for_each(|folder| self.allow(&resolved(&home.join(folder)), Access::Read));
+    }
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = std::fs::DirEntry> + use<> {
+    std::fs::read_dir(folder).into_iter().flatten().flatten()
+}
+
+/// `$HOME` and the account's own home folder, which is where `ssh` looks.
+fn homes() -> Vec<PathBuf> {
+    let (mut entry, mut text) = (std::mem::MaybeUninit::uninit(), [0; 4096]);
+    let mut found = std::ptr::null_mut();
+    // SAFETY: each pointer is to room of the stated size. If `found` is set it is `entry`, whose strings are in `text`.
+    let account = unsafe {
+        libc::getpwuid_r(libc::geteuid(), entry.as_mut_ptr(), text.as_mut_ptr(), text.len(), &mut found);
+        found.as_ref().map(|found| PathBuf::from(OsStr::from_bytes(CStr::from_ptr(found.pw_dir).to_bytes())))
+    };
+    let mut homes: Vec<_> = std::env::home_dir().into_iter().chain(account).map(|home| resolved(&home)).collect();
+    homes.dedup();
+    homes
+}
+
+/// What must be readable, wherever it is installed, for `program` to run in `environment`.
+pub fn software(program: &Path, environment: &BTreeMap<OsString, OsString>) -> Vec<PathBuf> {
+    let list = |name: &str| environment.get(OsStr::new(name)).into_iter().flat_map(std::env::split_paths);
+    let listed = |name| list(name).filter(|path| path.is_absolute());
+    let programs = [program.to_owned(), resolved(program)].into_iter();
+    let mut found: Vec<_> = listed("LD_LIBRARY_PATH").chain(listed("PYTHONPATH")).chain(programs.clone()).collect();
+    let bins = programs.filter_map(|program| Some(program.parent()?.to_owned())).filter(|it| it.ends_with("bin"));
+    for bin in listed("PATH").chain(bins) {
+        let is_environment = ["pyvenv.cfg", "conda-meta"].iter().any(|mark| bin.with_file_name(mark).exists());
+        found.extend(bin.parent().filter(|_| is_environment).map(Path::to_owned));
+        found.extend([bin.with_file_name("lib"), bin.with_file_name("lib64"), bin]);
+    }
+    found.iter().filter_map(|path| path.canonicalize().ok()).collect()
+}

@@ -1,0 +1,15 @@
+//! What a job may read and write, and the kernel's enforcement of that. `docs/security.md` has the threat model.
+//!
+//! The user's [`Grants`] and this machine's private places make a [`Policy`]. The launcher holds each file request
+//! against it. A process that runs the job's code, be it a rank, a script or a command, enters a [`Sandbox`] made of it.
+
+mod defaults;
+mod mounts;
+mod policy;
+mod process;
+mod ruleset;
+
+pub use defaults::{LOCAL_POOL_PREFIX, OWN_PREFIX, software};
+pub use policy::{Access, Grants, Policy, resolved};
+pub use process::{Sandbox, Support};
+pub use ruleset::scope_abstract_sockets;

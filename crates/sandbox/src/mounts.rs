@@ -1,0 +1,136 @@
+//! A policy as a mount namespace: everything is read-only, writable folders are mounted again, and hidden ones covered.
+//!
+//! Landlock can only allow a folder with all that is in it. This can hide the token file in the job's own directory.
+
+use std::collections::BTreeMap;
+use std::ffi::{CStr, CString};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{CWD, Mode, OFlags};
+use rustix::io::{Errno, Result};
+use rustix::mount::{MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, mount_change, open_tree};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use crate::policy::Access;
+
+struct Mount {
+    path: CString,
+    access: Access,
+    is_folder: bool,
+    /// If it lies in a hidden folder, the folders to make there, and then itself.
+    missing: Vec<CString>,
+    /// What it was before anything was changed.
+    original: Option<OwnedFd>,
+}
+
+pub(crate) struct Mounts {
+    root: Access,
+    mounts: Vec<Mount>,
+    /// The lines of `uid_map` and `gid_map`, for a user who may make no namespace but a user namespace.
+    maps: [String; 2],
+}
+
+fn text(path: &Path) -> CString {
+    CString::new(path.as_os_str().as_bytes()).expect("the path exists, so it has no zero byte")
+}
+
+impl Mounts {
+    pub fn plan(rules: &BTreeMap<PathBuf, Access>) -> Mounts {
+        let mut mounted = BTreeMap::from([(Path::new("/"), rules[Path::new("/")])]);
+        let mut mounts = Vec::new();
+        for (path, &access) in rules.iter().skip(1) {
+            let outer = path.ancestors().find(|folder| mounted.contains_key(folder)).expect("the root is mounted");
+            let inherited = mounted[outer];
+            // A writable folder that changes nothing is mounted so that it cannot be renamed.
+            if access == inherited && access != Access::Write {
+                continue;
+            }
+            let beneath = path.ancestors().take_while(|folder| *folder != outer && inherited == Access::Hidden);
+            let mut missing: Vec<_> = beneath.map(text).collect();
+            missing.reverse();
+            mounts.push(Mount { path: text(path), access, is_folder: path.is_dir(), missing, original: None });
+            mounted.insert(path, access);
+        }
+        let ids = [rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()];
+        Mounts { root: rules[Path::new("/")], mounts, maps: ids.map(|id| format!("{id} {id} 1")) }
+    }
+
+    /// Only makes system calls. The process must have one thread.
+    pub fn enter(&mut self) -> Result<()> {
+        self.unshare()?;
+        mount_change(c"/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+        for mount in &mut self.mounts {
+            mount.original = unless_gone(mount.copy())?.flatten();
+        }
+        if self.root < Access::Write {
+            set_attributes(CWD, c"/", libc::AT_RECURSIVE, libc::MOUNT_ATTR_RDONLY)?;
+        }
+        self.mounts.iter_mut().try_for_each(|mount| unless_gone(mount.attach()).map(drop))?;
+        let mut covers = self.mounts.iter().filter(|mount| mount.access == Access::Hidden && mount.is_folder);
+        covers.try_for_each(|it| unless_gone(set_attributes(CWD, &it.path, 0, libc::MOUNT_ATTR_RDONLY)).map(drop))
+    }
+
+    fn unshare(&self) -> Result<()> {
+        // SAFETY: neither flag separates the table of descriptors, which is what another thread could rely on.
+        let unshare = |flags| unsafe { unshare_unsafe(flags) };
+        if unshare(UnshareFlags::NEWNS).is_ok() {
+            return Ok(());
+        }
+        unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNS)?;
+        let [users, groups] = &self.maps;
+        for (file, line) in
+            [(c"/proc/self/setgroups", "deny"), (c"/proc/self/uid_map", users), (c"/proc/self/gid_map", groups)]
+        {
+            rustix::io::write(rustix::fs::open(file, OFlags::WRONLY, Mode::empty())?, line.as_bytes())?;
+        }
+        Ok(())
+    }
+}
+
+impl Mount {
+    /// What is to be seen here, not yet attached. None for a folder that is to be covered.
+    fn copy(&self) -> Result<Option<OwnedFd>> {
+        let (source, attributes) = match self.access {
+            Access::Hidden if self.is_folder => return Ok(None),
+            // A device on such a mount cannot be opened, even by root.
+            Access::Hidden => (c"/dev/null", libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NODEV),
+            Access::Read => (&*self.path, libc::MOUNT_ATTR_RDONLY),
+            Access::Write => (&*self.path, 0),
+        };
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
+        let copy = open_tree(CWD, source, flags | OpenTreeFlags::AT_SYMLINK_NOFOLLOW)?;
+        set_attributes(&copy, c"", libc::AT_RECURSIVE | libc::AT_EMPTY_PATH, attributes)?;
+        Ok(Some(copy))
+    }
+
+    fn attach(&mut self) -> Result<()> {
+        for path in &self.missing {
+            // If one cannot be made, the mount fails.
+            let _ = match self.is_folder || *path != self.path {
+                true => rustix::fs::mkdir(path, Mode::XUSR),
+                false => rustix::fs::open(path, OFlags::CREATE, Mode::empty()).map(drop),
+            };
+        }
+        match self.original.take() {
+            Some(it) => rustix::mount::move_mount(it, c"", CWD, &self.path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH),
+            None => rustix::mount::mount(c"hidden", &self.path, c"tmpfs", MountFlags::empty(), c"mode=100"),
+        }
+    }
+}
+
+/// Temporary files come and go between the plan and the mounts.
+fn unless_gone<T>(result: Result<T>) -> Result<Option<T>> {
+    result.map(Some).or_else(|error| if error == Errno::NOENT { Ok(None) } else { Err(error) })
+}
+
+fn set_attributes(at: impl AsFd, path: &CStr, flags: i32, attr_set: u64) -> Result<()> {
+    let attributes = libc::mount_attr { attr_set, attr_clr: 0, propagation: 0, userns_fd: 0 };
+    let (at, size) = (at.as_fd().as_raw_fd(), size_of_val(&attributes));
+    // SAFETY: the kernel only reads the string and the structure, whose size it is told.
+    match unsafe { libc::syscall(libc::SYS_mount_setattr, at, path.as_ptr(), flags, &raw const attributes, size) } {
+        0 => Ok(()),
+        _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
+    }
+}

@@ -1,0 +1,160 @@
+//! Which access each path has. All paths here are absolute and free of symbolic links.
+
+use std::collections::BTreeMap;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// What may be done to a path and to all that is beneath it. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub enum Access {
+    Hidden,
+    Read,
+    Write,
+}
+
+/// What one job gets beyond the defaults, or is denied. The paths were [`resolved`] at its launch and never are again,
+/// since the job may have put links in their places.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grants(pub Vec<(PathBuf, Access)>);
+
+/// The longest rule that covers a path decides.
+#[derive(Clone, Debug)]
+pub struct Policy {
+    /// Has the root. In this order a folder comes before all that is in it.
+    rules: BTreeMap<PathBuf, Access>,
+    /// Folders, with a prefix of the names that are hidden there, also if they appear later.
+    hidden_names: Vec<(PathBuf, &'static str)>,
+    secrets: Vec<PathBuf>,
+}
+
+/// `path` without links or dots, as far as it exists.
+pub fn resolved(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+    path.canonicalize().unwrap_or_else(|_| match (path.parent(), path.file_name()) {
+        (Some(folder), Some(name)) => resolved(folder).join(name),
+        _ => path.clone(),
+    })
+}
+
+impl Policy {
+    /// The same access everywhere.
+    pub fn uniform(access: Access) -> Policy {
+        Policy { rules: [("/".into(), access)].into(), hidden_names: Vec::new(), secrets: Vec::new() }
+    }
+
+    /// Gives `path` at least this access. Narrower rules stay.
+    pub fn allow(&mut self, path: &Path, access: Access) {
+        if self.access(path) < access {
+            self.rules.insert(path.into(), access);
+        }
+    }
+
+    /// Gives `path` at most this access. Narrower rules stay.
+    pub fn restrict(&mut self, path: &Path, access: Access) {
+        if self.access(path) > access {
+            self.rules.insert(path.into(), access);
+        }
+    }
+
+    /// Hides all of `path`, whatever has been granted in it.
+    pub fn hide_secret(&mut self, path: &Path) {
+        self.rules.retain(|rule, _| !rule.starts_with(path) || rule.parent().is_none());
+        self.rules.insert(path.into(), Access::Hidden);
+        self.secrets.push(path.into());
+    }
+
+    pub(crate) fn hide_names(&mut self, folder: &Path, prefix: &'static str) {
+        self.hidden_names.push((folder.into(), prefix));
+    }
+
+    /// What may be done to `path`.
+    pub fn access(&self, path: &Path) -> Access {
+        let decides = |at: &Path| self.rules.get(at).copied().or(self.has_hidden_name(at).then_some(Access::Hidden));
+        path.ancestors().find_map(decides).unwrap_or(Access::Hidden)
+    }
+
+    fn has_hidden_name(&self, path: &Path) -> bool {
+        let Some((parent, name)) = path.parent().zip(path.file_name()) else { return false };
+        self.hidden_names
+            .iter()
+            .any(|(folder, prefix)| name.as_bytes().starts_with(prefix.as_bytes()) && folder == parent)
+    }
+
+    /// Whether some rule is for `path` or for something in it. Rules go by name, so such a path must not be moved or
+    /// replaced; and since it may be on the way to something allowed, its attributes are no secret.
+    pub fn leads_to_rule(&self, path: &Path) -> bool {
+        let folders = self.hidden_names.iter().map(|(folder, _)| folder);
+        self.rules.keys().chain(folders).any(|rule| rule.starts_with(path))
+    }
+
+    /// Why `path` does not have the access that is `wanted`, and what would give it that. Follows "rank 3 ".
+    pub fn refusal(&self, path: &Path, wanted: Access) -> String {
+        let name = path.display();
+        let folder = path.parent().filter(|folder| !path.is_dir() && self.access(folder) == self.access(path));
+        match wanted {
+            _ if self.secrets.iter().any(|secret| path.starts_with(secret)) => {
+                format!("may not use {name}, which is Holdfast's own; no option allows that")
+            }
+            Access::Write => format!(
+                "may not write {name}, which is not among the job's files; to allow that, run it with `--allow-write {}`",
+                folder.unwrap_or(path).display()
+            ),
+            _ => format!("may not read {name}, which is private; to allow that, run it with `--allow-read {name}`"),
+        }
+    }
+
+    /// The rules for what exists now, hidden names included, and for the writable folders that lead to them.
+    pub(crate) fn existing_rules(&self) -> BTreeMap<PathBuf, Access> {
+        let entries = |folder| std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        let mut folders: Vec<_> = self.hidden_names.iter().map(|(folder, _)| folder).collect();
+        folders.dedup();
+        let named = folders.into_iter().flat_map(entries).filter(|path| self.has_hidden_name(path));
+        let is_real = |path: &PathBuf| path.canonicalize().is_ok_and(|real| real == *path);
+        let mut rules = BTreeMap::new();
+        for path in self.rules.keys().cloned().chain(named).filter(is_real) {
+            let is_movable = |folder: &&Path| folder.parent().is_some_and(|it| self.access(it) == Access::Write);
+            let pinned = path.ancestors().filter(is_movable).chain([&*path]);
+            rules.extend(pinned.map(|path| (path.to_owned(), self.access(path))));
+        }
+        rules
+    }
+
+    /// The private places that lie in a writable folder.
+    pub(crate) fn private_in_writable(&self) -> Vec<PathBuf> {
+        let is_exposed = |path: &Path| path.ancestors().any(|folder| self.access(folder) == Access::Write);
+        let hidden = self.existing_rules().into_iter().filter(|(_, access)| *access == Access::Hidden);
+        hidden.map(|(path, _)| path).filter(|path| is_exposed(path)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Access::{Hidden, Read, Write};
+    use super::*;
+
+    #[test]
+    fn the_longest_rule_decides_but_no_grant_opens_a_secret() {
+        let mut policy = Policy::uniform(Read);
+        policy.hide_names("/home/a".as_ref(), ".");
+        policy.allow("/home/a".as_ref(), Write);
+        policy.allow("/home/a/.local/lib".as_ref(), Read);
+        policy.allow("/home/a/bin".as_ref(), Read);
+        policy.allow("/home/a/disk/parcels".as_ref(), Write);
+        policy.hide_secret("/home/a/disk".as_ref());
+        for (path, access) in [
+            ("/home/ab", Read),
+            ("/home/a/bin/tool", Write),
+            ("/home/a/run/.stamp", Write),
+            ("/home/a/.ssh/config", Hidden),
+            ("/home/a/.local/lib/x.so", Read),
+            ("/home/a/.local/share", Hidden),
+            ("/home/a/disk/parcels/1", Hidden),
+            ("relative", Hidden),
+        ] {
+            assert_eq!(policy.access(path.as_ref()), access, "{path}");
+        }
+    }
+}

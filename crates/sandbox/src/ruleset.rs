@@ -1,0 +1,73 @@
+//! A policy as a Landlock ruleset, which also keeps a process from tracing or signalling any outside its sandbox.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+
+use landlock::{ABI, Access as _, AccessFs, BitFlags, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, Scope};
+use rustix::fs::{Mode, OFlags};
+
+use crate::defaults::TEMPORARY;
+use crate::policy::Access;
+
+/// An older kernel enforces the part that it knows.
+const LATEST: ABI = ABI::V9;
+/// Where libc asks for the names of users and hosts.
+const NAME_SERVICES: [&str; 4] = ["/run/nscd", "/run/systemd/resolve", "/run/systemd/userdb", "/var/lib/sss/pipes"];
+
+/// None if the kernel has no Landlock. Unless hidden paths are `covered` by mounts, the rules go round them.
+pub(crate) fn build(rules: &BTreeMap<PathBuf, Access>, covered: bool) -> io::Result<Option<OwnedFd>> {
+    let mut allowed = Vec::from(NAME_SERVICES.map(|path| (PathBuf::from(path), AccessFs::ResolveUnix.into())));
+    for (path, access) in rules {
+        match access {
+            Access::Hidden => {}
+            Access::Read if covered => allowed.push((path.clone(), AccessFs::from_read(LATEST))),
+            Access::Read => allow_around_hidden(path, rules, &mut allowed),
+            Access::Write => {
+                let mut rights = AccessFs::from_all(LATEST) & !(AccessFs::MakeBlock | AccessFs::MakeChar);
+                // A server with its socket there, such as tmux, would run anything.
+                if TEMPORARY.iter().any(|folder| path.starts_with(folder)) || path == Path::new("/dev") {
+                    rights.remove(AccessFs::ResolveUnix);
+                }
+                allowed.push((path.clone(), rights));
+            }
+        }
+    }
+    let handled = Ruleset::default().handle_access(AccessFs::from_all(LATEST)).and_then(|it| it.scope(Scope::Signal));
+    let mut ruleset = handled.and_then(Ruleset::create).map_err(io::Error::other)?;
+    for (path, rights) in allowed {
+        let Ok(file) = rustix::fs::open(&path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()) else {
+            continue;
+        };
+        // The crate drops the rights that only a folder can have.
+        ruleset = ruleset.add_rule(PathBeneath::new(file, rights)).map_err(io::Error::other)?;
+    }
+    Ok(ruleset.into())
+}
+
+fn allow_around_hidden(path: &Path, rules: &BTreeMap<PathBuf, Access>, all: &mut Vec<(PathBuf, BitFlags<AccessFs>)>) {
+    if !rules.iter().any(|(rule, access)| *access == Access::Hidden && rule.starts_with(path)) {
+        return all.push((path.into(), AccessFs::from_read(LATEST)));
+    }
+    all.push((path.into(), AccessFs::ReadDir.into()));
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
+    for entry in entries.filter(|entry| !rules.contains_key(entry) && !entry.is_symlink()) {
+        allow_around_hidden(&entry, rules, all);
+    }
+}
+
+/// Only makes a system call. The thread must already be unable to gain privileges.
+pub(crate) fn enter(ruleset: &OwnedFd) -> io::Result<()> {
+    // SAFETY: the call takes no pointer.
+    match unsafe { libc::syscall(libc::SYS_landlock_restrict_self, ruleset.as_raw_fd(), 0) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// From now on this thread and what it starts reach only the abstract sockets that they bind, if the kernel can see to that.
+pub fn scope_abstract_sockets() -> io::Result<()> {
+    let ruleset = Ruleset::default().scope(Scope::AbstractUnixSocket).and_then(Ruleset::create);
+    ruleset.and_then(|ruleset| ruleset.restrict_self()).map(drop).map_err(io::Error::other)
+}
