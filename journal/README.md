@@ -35,6 +35,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 
 **How it is checked**
 
+- [How `check` tells what a fault changed](check.md)
 - [The simulator](simulator.md)
 - [The solver and the testbed](testbed.md)
 - [The independent check](independent-check.md)

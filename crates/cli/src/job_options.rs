@@ -106,6 +106,10 @@ impl JobOptions {
         })
     }
 
+    pub fn unprotected(&self) -> JobOptions {
+        JobOptions { protect: Protection::None, checkpoint_every: None, go_back: false, ..self.clone() }
+    }
+
     /// Asks for a local pool in which machines can be lost: of `usual` machines, unless the user has said how many.
     pub fn spread_for_losses(&mut self, usual: u32) -> Result<()> {
         let machines = *self.machines.get_or_insert(usual);

@@ -10,6 +10,7 @@ mod journal;
 mod link;
 mod lull;
 mod readings;
+mod rerun;
 mod runtime;
 mod snapshot;
 mod streams;
@@ -94,7 +95,9 @@ pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
         assert!(!block, "the only rank waits for a message that nobody can send");
         return None;
     }
-    enter().choose(wanted, block)
+    let mut runtime = enter();
+    runtime.rerun.iter_mut().for_each(rerun::Rerun::note_choice);
+    runtime.choose(wanted, block)
 }
 
 /// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 254, is checked on replay.
@@ -109,7 +112,7 @@ pub fn outcome<const N: usize>(kind: u8, live: impl FnOnce() -> [u8; N]) -> [u8;
             runtime.record(kind, &bytes);
         }
     }
-    bytes
+    runtime.as_in_first_run(kind, 0, bytes)
 }
 
 /// As [`outcome`], of any length.
@@ -118,17 +121,20 @@ pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
     if let Some(length) = runtime.replayed(kind) {
         let mut bytes = vec![0; length];
         runtime.read_replayed(&mut bytes);
-        return bytes;
+        return runtime.as_in_first_run(kind, 0, bytes);
     }
     let bytes = live();
     runtime.record(kind, &bytes);
-    bytes
+    runtime.as_in_first_run(kind, 0, bytes)
 }
 
 /// As [`outcome`], for one of the caller's clocks. In a tight loop it may repeat its last reading for up to 20 µs.
 pub fn clock_reading(kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
     match try_enter() {
-        Some(mut runtime) => runtime.read_clock(kind, clock, live),
+        Some(mut runtime) => {
+            let own = runtime.read_clock(kind, clock, live);
+            runtime.as_in_first_run(kind, clock, own)
+        }
         None => live(),
     }
 }

@@ -10,6 +10,7 @@ use crate::journal::Journal;
 use crate::link::Link;
 use crate::lull::Lull;
 use crate::readings::Readings;
+use crate::rerun::Rerun;
 use crate::streams::Ports;
 use crate::{exec, hooks};
 
@@ -27,6 +28,7 @@ pub(crate) struct Runtime {
     pub ports: Ports,
     pub journal: Journal,
     pub readings: Readings,
+    pub rerun: Option<Rerun>,
     pub snapshot_wanted: bool,
     /// What the wanted snapshot waits for.
     pub lull: Option<Lull>,
@@ -100,6 +102,7 @@ fn join() -> World {
         ports: Ports::default(),
         journal: Journal::default(),
         readings: Readings::default(),
+        rerun: Rerun::from_environment(world.rank),
         snapshot_wanted: false,
         lull: None,
         snapshots_barred: false,

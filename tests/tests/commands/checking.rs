@@ -11,29 +11,81 @@ fn check(arguments: &str) -> Outcome {
     let lane = Lane::take();
     let site = Site::open(lane.cores());
     programs::compile("tests/programs/fickle.c", &site.path("work"));
-    let outcome = site.holdfast("check", &format!("-n 2 {arguments}")).finish();
+    let outcome = site.holdfast("check", arguments).finish();
     assert!(!site.path("work/result").exists(), "the user's directory was written to");
     assert_eq!(site.leftovers(), [""; 0]);
     outcome
 }
 
+#[track_caller]
+fn assert_verdict(arguments: &str, code: i32, words: &[&str]) {
+    let Outcome { code: got, stdout, stderr, .. } = check(arguments);
+    assert!(got == Some(code) && words.iter().all(|it| stdout.contains(it)), "{got:?}\n{stdout}{stderr}");
+}
+
 #[test]
 fn check_names_the_rank_that_does_not_replay() {
-    let outcome = check("./fickle counter");
-    assert!(outcome.code == Some(1) && outcome.stdout.starts_with("Not safe"), "{}", outcome.stdout);
-    assert!(outcome.stderr.contains("rank 0") && outcome.stderr.contains("deterministic"), "{}", outcome.stderr);
+    assert_verdict("-n 2 ./fickle counter", 1, &["Not safe", "rank ", "deterministic"]);
+}
+
+#[test]
+fn check_condemns_what_only_a_replay_from_the_start_shows() {
+    assert_verdict("-n 2 ./fickle seed", 1, &["Not safe", "deterministic"]);
+}
+
+#[test]
+fn check_condemns_a_result_that_only_faults_change() {
+    assert_verdict("-n 2 ./fickle pid", 1, &["Not safe", "the file result: line 2", "one process: 0"]);
+}
+
+#[test]
+fn check_condemns_state_outside_the_process() {
+    assert_verdict("-n 2 ./fickle segment", 1, &["Not safe", "shared"]);
 }
 
 #[test]
 fn check_names_the_file_and_line_that_differ_from_run_to_run() {
-    let outcome = check("./fickle timer");
-    assert!(outcome.code == Some(3) && outcome.stdout.contains("the file result: line 2"), "{}", outcome.stdout);
+    assert_verdict("-n 2 ./fickle noise", 3, &["Cannot tell", "the file result: line 2", "--ignore"]);
 }
 
 #[test]
-fn check_passes_a_program_whose_timers_are_ignored() {
-    let outcome = check("--ignore finished ./fickle timer").succeeded();
-    assert!(outcome.stdout.starts_with("Safe") && outcome.stdout.contains("2 of 2 ranks"), "{}", outcome.stdout);
+fn check_passes_a_program_whose_noise_is_ignored() {
+    assert_verdict("-n 2 --ignore answer ./fickle noise", 0, &["Safe", "2 of 2 ranks"]);
+}
+
+#[test]
+fn check_passes_timings_dates_and_process_ids_unasked_and_says_what_protection_costs() {
+    assert_verdict(
+        "-n 2 ./fickle timer",
+        0,
+        &["Safe", "byte for byte", "2 of 2 ranks", "times as long", "holdfast plan"],
+    );
+}
+
+#[test]
+fn check_does_not_blame_faults_for_the_order_of_wildcard_receives() {
+    assert_verdict("-n 3 ./fickle wildcard", 0, &["Safe", "was won by"]);
+}
+
+#[test]
+fn plan_prices_a_job_from_its_report_and_says_when_holdfast_is_the_worse_choice() {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    let ocean = format!("{} --profile small --grid-for 4 --steps 1000", programs::shipped("ocean"));
+    let options = "-n 4 --machines 4 --checkpoint-every 200ms --faults kill --every 1h --events run.events";
+    site.holdfast("chaos", &format!("{options} {ocean}")).finish().succeeded();
+    site.holdfast("report", "--events run.events -o run.html").finish().succeeded();
+    let plan = |job: &str, spot: &str| {
+        let options = format!("--report {job} --machines 64 --duration 72h --on-demand-price 1 --spot-price {spot}");
+        site.holdfast("plan", &options).finish().succeeded().stdout
+    };
+    let (cheap, dear) = (plan("run.html", "0.3"), plan("run.html", "0.95"));
+    assert_eq!(cheap, plan("run.events", "0.3"));
+    // 64 machines at 1 an hour, for 72 hours over the default slowdown of 1.1.
+    assert!(cheap.contains("4189.09") && cheap.contains("Holdfast is the cheapest"), "{cheap}");
+    assert!(dear.contains("the worse choice") && dear.contains("of \"on demand\""), "{dear}");
+    let calm = plan("run.html --loss-gap 1000h", "0.3");
+    assert!(calm.contains("the worse choice") && calm.contains("of \"spot, with restart files\""), "{calm}");
 }
 
 #[test]

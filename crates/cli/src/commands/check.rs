@@ -2,16 +2,20 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
+use super::plan;
 use crate::console::{print, say};
 use crate::job_options::JobOptions;
 use crate::trial::{Trial, Verdict};
+use crate::units::seconds;
 
-/// Find out whether a program is safe to run: compare an undisturbed run with one that loses every rank
+/// Find out whether a program is safe to run, and what protecting it costs
 ///
-/// Both run on a local pool, in copies of the current directory, which is left as it is. Choose an input that takes
-/// from ten seconds to a few minutes. The exit code is 0 if it is safe, 1 if it is not, and 3 if the runs prove nothing.
+/// It is run undisturbed, unprotected, and while every rank is lost, on a local pool and in copies of the current
+/// directory, which is left as it is. All runs are given the same clock readings and seeds, so timings and dates need no
+/// excuse. Choose an input that takes from ten seconds to a few minutes. The exit code is 0 if it is safe, 1 if it is not,
+/// and 3 if the runs prove nothing.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  holdfast check -n 8 --ignore 'Wall clock' ./model short.nml")]
+#[command(after_help = "Example:\n  holdfast check -n 8 ./model short.nml")]
 pub struct Check {
     /// Leave out the lines, and the files with names, that contain this text; may be repeated
     #[arg(long, value_name = "TEXT")]
@@ -25,11 +29,18 @@ impl Check {
         let program = self.job.program()?;
         let mut trial = Trial::new(self.job, program)?;
         let (text, code) = match trial.judge(&self.ignore, |step| say(step))? {
-            Verdict::Safe(why) => (format!("Safe to run: {why}."), 0),
+            Verdict::Safe(why) => (format!("Safe to run: {why}"), 0),
             Verdict::Unsafe(why) => (format!("Not safe to run: {why}"), 1),
             Verdict::Unknown(why) => (format!("Cannot tell: {why}"), 3),
         };
         print(text);
+        if let Some([protected, unprotected]) = trial.times {
+            let (ratio, protected, unprotected) = (protected / unprotected, seconds(protected), seconds(unprotected));
+            print(format!("Protected, it ran {ratio:.2} times as long: {protected} against {unprotected}, once each."));
+        }
+        if let Some(job) = trial.footprint.filter(|_| code != 1) {
+            [plan::outlook(job)].into_iter().chain(job.caveat()).for_each(print);
+        }
         if code != 0 {
             say(format!("the runs' output and events are kept in {}", trial.folder.keep().display()));
         }

@@ -133,7 +133,7 @@ fn trial_run() -> Result<String> {
     let ocean = std::env::current_exe()?.with_file_name("ocean");
     let mut words = ["doctor", "-n", "2"].map(Into::into).to_vec();
     words.push(ocean.into_os_string());
-    words.extend(["--profile", "small", "--steps", "3000"].map(Into::into));
+    words.extend(["--profile", "small", "--steps", "1500"].map(Into::into));
     let job =
         JobOptions::from_arg_matches(&JobOptions::augment_args(clap::Command::new("")).try_get_matches_from(words)?)?;
     let empty = tempfile::tempdir()?;

@@ -72,8 +72,8 @@ pub struct Mischief<'a> {
     pub pool: &'a mut LocalPool,
     pub tally: Tally,
     pub random: fastrand::Rng,
-    /// The job's warnings.
-    pub warnings: Vec<String>,
+    /// From then on the job counts as over.
+    pub deadline: Option<Instant>,
     pub is_over: bool,
     heard: Receiver<Record>,
     records: Sender<Record>,
@@ -83,24 +83,23 @@ impl<'a> Mischief<'a> {
     /// It hears the job's events on `heard`, and adds its own through `records`.
     pub fn new(pool: &'a mut LocalPool, heard: Receiver<Record>, records: Sender<Record>, seed: u64) -> Self {
         let (tally, random) = (Tally::default(), fastrand::Rng::with_seed(seed));
-        Mischief { pool, tally, random, warnings: Vec::new(), is_over: false, heard, records }
+        Mischief { pool, tally, random, deadline: None, is_over: false, heard, records }
     }
 
     /// Whether `condition` comes to hold in time, and before the job ends.
     pub fn wait(&mut self, limit: Duration, condition: impl Fn(&Tally) -> bool) -> bool {
         let began = Instant::now();
         while !self.is_over && !condition(&self.tally) {
-            match self.heard.recv_timeout(limit.saturating_sub(began.elapsed())) {
+            let left =
+                self.deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
+            let limit = limit.saturating_sub(began.elapsed());
+            match self.heard.recv_timeout(limit.min(left)) {
                 Ok(record) => {
                     self.tally.add(&record);
-                    match record.event {
-                        Event::Warning { message } => self.warnings.push(message),
-                        Event::Finished { .. } => self.is_over = true,
-                        _ => {}
-                    }
+                    self.is_over = matches!(record.event, Event::Finished { .. });
                 }
-                Err(RecvTimeoutError::Timeout) => return false,
-                Err(RecvTimeoutError::Disconnected) => self.is_over = true,
+                Err(RecvTimeoutError::Timeout) if limit < left => return false,
+                Err(_) => self.is_over = true,
             }
         }
         !self.is_over
@@ -116,6 +115,27 @@ impl<'a> Mischief<'a> {
 
     pub fn linger(&mut self, time: Duration) {
         self.wait(time, |_| false);
+    }
+
+    /// Lets ranks run a quarter of the time, so that a short job does not end before `condition` holds.
+    pub fn slow_ranks_until(&mut self, condition: impl Fn(&Tally) -> bool) {
+        const TURN: Duration = Duration::from_millis(50);
+        while !self.wait(TURN, &condition) && !self.is_over {
+            self.pool.set_ranks_frozen(true);
+            self.wait(3 * TURN, &condition);
+            self.pool.set_ranks_frozen(false);
+        }
+    }
+
+    /// Kills the processes of these ranks at once, and returns when all have new ones.
+    pub fn kill_ranks(&mut self, ranks: impl Iterator<Item = u32>) {
+        let old: Vec<_> = ranks.filter_map(|rank| Some((rank, self.tally.process(rank)?))).collect();
+        for (rank, (machine, pid)) in old.iter().filter(|_| !self.is_over) {
+            let event = Event::Injected { fault: Fault::Kill.name(), machine: machine.clone(), rank: Some(*rank) };
+            self.records.send(Record::now(event)).ok();
+            self.pool.kill_rank(machine, *pid);
+        }
+        self.wait(NOTICING_TIME, |tally| old.iter().all(|(rank, old)| tally.process(*rank).as_ref() != Some(old)));
     }
 
     /// Does `fault` to a rank or its machine, and returns once the pool has noticed.

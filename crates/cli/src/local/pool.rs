@@ -167,6 +167,13 @@ impl LocalPool {
         self.groups(name).into_iter().for_each(|group| _ = process::kill_process_group(group, signal));
     }
 
+    /// Likewise for the ranks of all machines, but not their agents.
+    pub fn set_ranks_frozen(&self, frozen: bool) {
+        let signal = if frozen { Signal::STOP } else { Signal::CONT };
+        let ranks = self.agents.keys().flat_map(|name| self.groups(name).into_iter().skip(1));
+        ranks.for_each(|group| _ = process::kill_process_group(group, signal));
+    }
+
     /// Has a machine drain.
     pub fn give_notice(&self, name: &str) {
         self.groups(name).first().inspect(|agent| _ = process::kill_process(**agent, Signal::TERM));

@@ -1,6 +1,7 @@
 //! One HTML page about a job, which needs nothing else to be read.
 
 mod charts;
+mod footprint;
 mod story;
 
 use std::time::{Duration, UNIX_EPOCH};
@@ -13,6 +14,7 @@ use plotters::style::RGBColor;
 
 use crate::units::{count, seconds};
 use charts::{Charts, IMAGES, LOGS, LOST, MOVED, PRESENT, colour};
+pub use footprint::Footprint;
 pub use story::Story;
 use story::{Stall, Wait};
 
@@ -32,6 +34,7 @@ pub fn page(story: &Story) -> Result<String> {
             meta name="viewport" content="width=device-width";
             title { "Holdfast job " (tally.job) }
             style { (PreEscaped(include_str!("page.css"))) }
+            @if let Some(footprint) = Footprint::of(story) { (PreEscaped(footprint.to_html())) }
             h1 { "Job " (tally.job) }
             p { (count(tally.ranks as usize, "rank")) ", launched " (began) ". " (outcome(story)) }
             .figures {

@@ -1,27 +1,35 @@
 //! Runs a program undisturbed and under faults, each time in a fresh copy of its directory, and judges the results.
 
+mod comparison;
 mod outputs;
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use holdfast_launcher::event::unix_time;
 use holdfast_wire::Program;
 use indicatif::HumanBytes;
 use tempfile::TempDir;
 
+use self::comparison::Finding;
 use self::outputs::{ByRank, Outputs, Product};
 use crate::job_options::JobOptions;
 use crate::launch::Output;
 use crate::local::mischief::{Fault, Mischief};
 use crate::progress::Progress;
+use crate::report::{Footprint, Story};
+use crate::tally::{Tally, read_events};
 use crate::units::{count, seconds};
 
 const MACHINES: u32 = 4;
 const COPY_MAX: u64 = 8 << 30;
 const DIFFERENCES_SHOWN: usize = 5;
+const CAUSES: &str = "Look for uninitialised memory, a race between threads, the processor's own counter or random \
+                      numbers, or state outside the process.";
 
 /// Whether the program is fit to run, and why.
 pub enum Verdict {
@@ -37,22 +45,19 @@ pub struct Trial {
     pub folder: TempDir,
     /// Every run has this same directory, beside the original, so that relative paths out of it still lead somewhere.
     workplace: TempDir,
+    /// Where the first run leaves its clock readings and seeds for the others: see `rank/src/rerun.rs`.
+    readings: TempDir,
+    /// The seconds of an undisturbed run with protection and without, once they are known.
+    pub times: Option<[f64; 2]>,
+    pub footprint: Option<Footprint>,
 }
 
 /// One run.
 struct Attempt {
     outputs: Outputs,
-    code: i32,
-    took: Duration,
-    harm: Harm,
-}
-
-#[derive(Default)]
-struct Harm {
-    losses: usize,
-    restored: usize,
-    from_checkpoints: usize,
-    warnings: Vec<String>,
+    /// None if the job was given up.
+    code: Option<i32>,
+    story: Story,
 }
 
 impl Trial {
@@ -72,55 +77,62 @@ impl Trial {
             let made = directory.parent().and_then(|parent| TempDir::with_prefix_in(prefix, parent).ok());
             made.map_or_else(|| TempDir::with_prefix(prefix), Ok).context("cannot make a folder for the runs")
         };
-        Ok(Trial { folder: beside("holdfast-check-")?, workplace: beside(".holdfast-check-")?, job, program })
+        Ok(Trial {
+            folder: beside("holdfast-check-")?,
+            workplace: beside(".holdfast-check-")?,
+            readings: TempDir::with_prefix("holdfast-readings-")?,
+            job,
+            program,
+            times: None,
+            footprint: None,
+        })
     }
 
     /// `say` is told of each step.
     pub fn judge(&mut self, ignored: &[String], say: impl Fn(&str)) -> Result<Verdict> {
         say("running the program undisturbed");
-        let calm = self.attempt("undisturbed", false)?;
-        if calm.code != 0 {
-            let why = format!("the program fails with code {} even undisturbed", calm.code);
-            return Ok(Verdict::Unknown(why + &last_words(&calm.outputs)));
-        }
-        self.job.checkpoint_every.get_or_insert((calm.took / 10).max(Duration::from_millis(200)));
-        say(&format!("that took {}; running it again while machines are lost", seconds(calm.took.as_secs_f64())));
-        let rough = self.attempt("disturbed", true)?;
-        let Harm { losses, restored, from_checkpoints, warnings } = &rough.harm;
-        if rough.code != 0 {
-            let why = format!("under faults the job fails with code {}, for the reason above", rough.code);
-            return Ok(Verdict::Unsafe(why));
-        }
-        let differences = calm.outputs.differences(&rough.outputs, ignored)?;
-        if !differences.is_empty() {
-            say("the output differs; running it undisturbed once more, to see whether it always does");
-            let unsteady = calm.outputs.differences(&self.attempt("undisturbed-again", false)?.outputs, ignored)?;
-            let (always, only_now) = differences.iter().partition::<Vec<_>, _>(|(it, _)| unsteady.contains_key(it));
-            return Ok(match only_now.is_empty() {
-                false => Verdict::Unsafe(format!("the faults changed the output{}", list(&only_now))),
-                true => Verdict::Unknown(format!(
-                    "the output differs even between undisturbed runs{}\n  If these are only timings or dates, leave them out with --ignore TEXT.",
-                    list(&always)
-                )),
+        let protected = self.attempt("undisturbed", &self.job, None)?;
+        if let Some(why) = protected.failure() {
+            return Ok(match why.contains("does not support") {
+                true => Verdict::Unsafe(format!("it {why}")),
+                false => {
+                    Verdict::Unknown(format!("even undisturbed it {why}\n  Mend that first, with `holdfast run`."))
+                }
             });
         }
-        let files = calm.outputs.products().iter().filter(|product| matches!(product, Product::File(_))).count();
-        Ok(match warnings.first() {
-            Some(warning) => Verdict::Unsafe(format!("the output is the same this time, but {warning}")),
-            None if *from_checkpoints == 0 => Verdict::Unknown(
-                "the program ended before a rank could be restored from a checkpoint; give it ten seconds of work"
-                    .into(),
-            ),
-            None => Verdict::Safe(format!(
-                "stdout and {} are the same with {} lost and {restored} of {} restored",
-                count(files, "file"),
-                count(*losses, "machine"),
-                count(self.program.ranks() as usize, "rank")
-            )),
-        })
+        fs::write(self.readings.path().join("complete"), "")?;
+        say(&format!("that took {}; running it without protection", seconds(protected.story.duration)));
+        let unprotected = self.attempt("unprotected", &self.job.unprotected(), None)?;
+        if let Some(why) = unprotected.failure() {
+            return Ok(Verdict::Unknown(format!(
+                "its second undisturbed run {why}\n  Find out why it fails at times."
+            )));
+        }
+        self.times = Some([&protected, &unprotected].map(|run| run.story.duration));
+
+        say("running it while ranks and machines are lost");
+        let (mut job, took) = (self.job.clone(), Duration::from_secs_f64(protected.story.duration));
+        job.checkpoint_every.get_or_insert((took / 10).max(Duration::from_millis(50)));
+        let disturbed = self.attempt("disturbed", &job, Some(20 * took + Duration::from_secs(120)))?;
+        self.footprint = Footprint::of(&disturbed.story).map(|slowed| slowed.done_in(protected.story.duration));
+        if let Some(why) = disturbed.failure() {
+            return Ok(match disturbed.code {
+                Some(_) => Verdict::Unsafe(format!("under faults it {why}")),
+                None => Verdict::Unknown(format!("under faults it {why}\n  Try fewer ranks, or an idle computer.")),
+            });
+        }
+        let mut findings = disturbed.outputs.findings(&[&protected.outputs, &unprotected.outputs], ignored)?;
+        if findings.values().any(|finding| matches!(finding, Finding::Changed(_))) {
+            say("the output differs; running it undisturbed once more, in case two runs agreed by chance");
+            let again = self.attempt("undisturbed-again", &self.job, None)?;
+            let undisturbed = [&protected.outputs, &unprotected.outputs, &again.outputs];
+            findings = disturbed.outputs.findings(&undisturbed, ignored)?;
+        }
+        Ok(verdict(&disturbed.story, &findings, self.readings.path().join("choices").exists()))
     }
 
-    fn attempt(&self, name: &str, disturbed: bool) -> Result<Attempt> {
+    /// One run. It has faults if it has `patience`, and is given up after that long.
+    fn attempt(&self, name: &str, job: &JobOptions, patience: Option<Duration>) -> Result<Attempt> {
         let (outputs, workplace) = (Outputs(self.folder.path().join(name)), self.workplace.path());
         let sink = |lane| fs::create_dir_all(outputs.0.join(lane)).map(|()| ByRank(outputs.0.join(lane)));
         copy(&self.program.directory, workplace)?;
@@ -128,43 +140,121 @@ impl Trial {
         rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(0)).ok();
         let mut program = Program { directory: workplace.into(), ..self.program.clone() };
         program.environment.insert("PWD".into(), workplace.into());
-        let progress =
-            Progress::new(vec![fs::File::create(self.folder.path().join(name).with_extension("events"))?], true);
+        program.environment.insert("HOLDFAST_READINGS".into(), self.readings.path().into());
+        let events = outputs.0.with_extension("events");
+        let progress = Progress::new(vec![fs::File::create(&events)?], true);
         let output = Output::direct(sink("stdout")?, sink("stderr")?);
-        let (mut pool, launch) = self.job.launch_locally(program, output, progress)?;
-        let (began, mut harm) = (Instant::now(), Harm::default());
+        let (mut pool, launch) = job.launch_locally(program, output, progress)?;
+        let mut is_stuck = false;
         let code = launch.run_beside(|heard, records| {
             let mut mischief = Mischief::new(&mut pool, heard, records, 0);
-            if disturbed {
-                self.lose_every_rank(&mut mischief)?;
+            if let Some(patience) = patience {
+                mischief.deadline = Some(Instant::now() + patience);
+                lose_every_rank(job, &mut mischief)?;
             }
             mischief.wait(Duration::MAX, |_| false);
-            let Mischief { tally, warnings, .. } = mischief;
-            let from_checkpoints = tally.restored.values().filter(|checkpoint| **checkpoint > 0).count();
-            harm = Harm { losses: tally.losses, restored: tally.restored.len(), from_checkpoints, warnings };
+            is_stuck = mischief.deadline.is_some_and(|deadline| Instant::now() >= deadline);
+            ensure!(!is_stuck, "the job does not end");
             Ok(())
-        })?;
-        let took = began.elapsed();
+        });
+        let code = if is_stuck { None } else { Some(code?) };
         drop(pool);
-        ensure!(code != 128 + libc::SIGINT && code != 128 + libc::SIGTERM, "the check was interrupted");
+        ensure!(
+            code.is_none_or(|code| ![libc::SIGINT, libc::SIGTERM].contains(&(code - 128))),
+            "the check was interrupted"
+        );
         fs::rename(workplace, outputs.0.join("files"))?;
-        Ok(Attempt { outputs, code, took, harm })
+        Ok(Attempt { outputs, code, story: Story::of(read_events(&events)?) })
     }
+}
 
-    /// Each rank goes back to a checkpoint once, with half an interval of work to replay.
-    fn lose_every_rank(&self, mischief: &mut Mischief) -> Result<()> {
-        let interval = self.job.checkpoint_every.expect("set by the undisturbed run");
-        while let Some(rank) = (0..self.program.ranks()).find(|rank| !mischief.tally.restored.contains_key(rank)) {
-            let since = holdfast_launcher::event::unix_time();
-            mischief.wait(Duration::MAX, |tally| tally.oldest_save().is_some_and(|time| time > since));
-            mischief.linger(interval / 2);
-            if mischief.is_over {
-                break;
-            }
-            mischief.inject(Fault::Destroy, rank)?;
+impl Attempt {
+    /// The end of a sentence about the program.
+    fn failure(&self) -> Option<String> {
+        let Some(code) = self.code else { return Some("did not end in twenty times its usual time".into()) };
+        let reason = self.story.ending.as_ref().and_then(|(_, reason)| reason.clone());
+        let words: String = reason.into_iter().chain(last_words(&self.outputs)).map(|it| format!("\n  {it}")).collect();
+        (code != 0).then(|| format!("fails with code {code}:{words}"))
+    }
+}
+
+/// Every rank replays from the program's start, then from a checkpoint, and then loses its machine.
+fn lose_every_rank(job: &JobOptions, mischief: &mut Mischief) -> Result<()> {
+    let interval = job.checkpoint_every.expect("set after the undisturbed run");
+    let kill_all = |mischief: &mut Mischief| {
+        mischief.linger(interval / 3);
+        // In two halves, since a replay is compared with what the survivors received.
+        for parity in 0..2 {
+            mischief.kill_ranks((parity..mischief.tally.ranks).step_by(2));
             mischief.wait_for_calm();
         }
-        Ok(())
+    };
+    let is_saved = |since: f64| move |tally: &Tally| tally.oldest_save().is_some_and(|time| time > since);
+    mischief.wait_for_calm();
+    kill_all(mischief);
+    mischief.slow_ranks_until(is_saved(unix_time()));
+    kill_all(mischief);
+    mischief.tally.restored.clear();
+    while let Some(rank) = (0..mischief.tally.ranks).find(|rank| !mischief.tally.restored.contains_key(rank)) {
+        mischief.linger(interval / 2);
+        if mischief.is_over {
+            break;
+        }
+        mischief.inject(Fault::Destroy, rank)?;
+        mischief.wait_for_calm();
+        mischief.wait(Duration::MAX, is_saved(unix_time()));
+    }
+    Ok(())
+}
+
+/// `has_wildcards` if the program has wildcard receives or polls, whose results may differ from run to run.
+fn verdict(
+    Story { tally, warnings, .. }: &Story,
+    findings: &BTreeMap<Product, Finding>,
+    has_wildcards: bool,
+) -> Verdict {
+    let changed = list(findings, |it| if let Finding::Changed(place) = it { Some(place) } else { None });
+    let varying = list(findings, |it| if let Finding::Varies(place) = it { Some(place) } else { None });
+    // The others are about machines.
+    let warnings: Vec<_> = warnings.iter().filter(|warning| warning.starts_with("rank ")).collect();
+    let causes: String = warnings.iter().take(DIFFERENCES_SHOWN).map(|it| format!("\n  - {it}")).collect();
+    let from_checkpoints = tally.restored.values().filter(|checkpoint| **checkpoint > 0).count();
+    if !changed.is_empty() && has_wildcards && causes.is_empty() {
+        Verdict::Unknown(format!(
+            "every replay was exact, but the output differs under faults{changed}\n  The program has wildcard receives \
+             or polls. If their order can explain this, leave it out with --ignore TEXT. If not: {CAUSES}"
+        ))
+    } else if !changed.is_empty() {
+        Verdict::Unsafe(format!("the faults changed the output{changed}{causes}\n  {CAUSES}"))
+    } else if !causes.is_empty() {
+        Verdict::Unsafe(format!("it does what a checkpoint or a replay cannot repeat{causes}"))
+    } else if from_checkpoints == 0 {
+        Verdict::Unknown(
+            "the program ended before a rank could be restored from a checkpoint.\n  Give it ten seconds of work, with MPI \
+             calls throughout."
+                .into(),
+        )
+    } else if !varying.is_empty() && !has_wildcards {
+        Verdict::Unknown(format!(
+            "the faults changed nothing that undisturbed runs agree on, but these differ in every run{varying}\n  \
+             If they may, leave them out with --ignore TEXT. If not: {CAUSES}"
+        ))
+    } else {
+        let files = findings.keys().filter(|product| matches!(product, Product::File(_))).count();
+        let is_exact = findings.values().all(|finding| *finding == Finding::Same);
+        let remark = match varying.is_empty() {
+            true => String::new(),
+            false => {
+                format!("\n  Some numbers differ even between undisturbed runs, as wildcard receives allow{varying}")
+            }
+        };
+        Verdict::Safe(format!(
+            "stdout and {} are the same{}, with {} lost and {from_checkpoints} of {} restored from checkpoints.{remark}",
+            count(files, "file"),
+            if is_exact { " byte for byte" } else { " but for what is ignored or differs without faults too" },
+            count(tally.losses, "machine"),
+            count(tally.ranks as usize, "rank")
+        ))
     }
 }
 
@@ -176,20 +266,21 @@ fn copy(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
-fn list(differences: &[(&Product, &String)]) -> String {
-    let shown = differences.iter().take(DIFFERENCES_SHOWN).map(|(product, place)| format!("\n  - {product}: {place}"));
-    let more = differences.len().checked_sub(DIFFERENCES_SHOWN).filter(|more| *more > 0);
-    shown.chain(more.map(|more| format!("\n  - and {more} more"))).collect()
+fn list(findings: &BTreeMap<Product, Finding>, place: impl Fn(&Finding) -> Option<&String>) -> String {
+    let lines = findings.iter().filter_map(|(product, finding)| Some(format!("\n  - {product}: {}", place(finding)?)));
+    let more = lines.clone().count().checked_sub(DIFFERENCES_SHOWN).filter(|more| *more > 0);
+    lines.take(DIFFERENCES_SHOWN).chain(more.map(|more| format!("\n  - and {more} more"))).collect()
 }
 
-/// The last line on the stderr of the lowest rank that has one.
-fn last_words(outputs: &Outputs) -> String {
-    let files: Vec<PathBuf> =
-        fs::read_dir(outputs.0.join("stderr")).into_iter().flatten().flatten().map(|it| it.path()).collect();
-    let text = files.iter().min_by_key(|path| (path.as_os_str().len(), *path)).and_then(|path| fs::read(path).ok());
-    String::from_utf8_lossy(&text.unwrap_or_default())
+/// The last line on the stderr of the lowest rank that has one, but for a backtrace.
+fn last_words(outputs: &Outputs) -> Option<String> {
+    let files = fs::read_dir(outputs.0.join("stderr")).ok()?.flatten().map(|it| it.path());
+    let text = fs::read(files.min_by_key(|path| (path.as_os_str().len(), path.clone()))?).ok()?;
+    let is_backtrace = |line: &str| {
+        ["#", "\tat ", "Could not print backtrace"].iter().any(|it| line.starts_with(it)) || line.contains("Backtrace")
+    };
+    String::from_utf8_lossy(&text)
         .lines()
-        .last()
-        .map(|line| format!(": {line}"))
-        .unwrap_or_default()
+        .rfind(|line| !line.trim().is_empty() && !is_backtrace(line))
+        .map(String::from)
 }

@@ -1,14 +1,13 @@
-//! All that one run of a program left behind, and how two such differ.
+//! All that one run of a program left behind.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, Write};
+use std::path::PathBuf;
 
 use holdfast_launcher::{Chunk, Sink};
 
-/// How much of a line that differs is shown.
-const QUOTED: usize = 100;
+use super::comparison::{Finding, compare};
 
 /// Writes each rank's output to a file of its own, since the order between ranks is a matter of timing.
 pub struct ByRank(pub PathBuf);
@@ -40,7 +39,7 @@ impl std::fmt::Display for Product {
 pub struct Outputs(pub PathBuf);
 
 impl Outputs {
-    pub fn products(&self) -> BTreeSet<Product> {
+    fn products(&self) -> BTreeSet<Product> {
         let ranks = fs::read_dir(self.0.join("stdout")).into_iter().flatten().flatten();
         let ranks = ranks.filter_map(|file| file.file_name().to_str()?.parse().ok()).map(Product::Stdout);
         let folder = self.0.join("files");
@@ -57,70 +56,18 @@ impl Outputs {
         }
     }
 
-    /// The first difference in each product, leaving out the lines and file names that contain an `ignored` text.
-    pub fn differences(&self, other: &Outputs, ignored: &[String]) -> io::Result<BTreeMap<Product, String>> {
-        let (ours, theirs, mut found) = (self.products(), other.products(), BTreeMap::new());
-        for product in ours.union(&theirs) {
-            let difference = match product {
-                Product::File(path) if mentions(path.as_os_str().as_encoded_bytes(), ignored) => None,
-                _ if !ours.contains(product) || !theirs.contains(product) => Some("only one run wrote it".into()),
-                _ => first_difference(&self.path(product), &other.path(product), ignored)?,
-            };
-            found.extend(difference.map(|difference| (product.clone(), difference)));
-        }
-        Ok(found)
-    }
-}
-
-fn mentions(bytes: &[u8], ignored: &[String]) -> bool {
-    !ignored.is_empty() && str::from_utf8(bytes).is_ok_and(|text| ignored.iter().any(|word| text.contains(word)))
-}
-
-/// The lines of a file that count. Where it is not text, they are merely pieces.
-struct Lines<'a> {
-    file: BufReader<File>,
-    ignored: &'a [String],
-    line: Vec<u8>,
-    number: u64,
-    offset: u64,
-}
-
-impl<'a> Lines<'a> {
-    fn open(path: &Path, ignored: &'a [String]) -> io::Result<Lines<'a>> {
-        Ok(Lines { file: BufReader::new(File::open(path)?), ignored, line: Vec::new(), number: 0, offset: 0 })
-    }
-
-    /// Leaves `line` empty at the end.
-    fn advance(&mut self) -> io::Result<()> {
-        loop {
-            (self.number, self.offset) = (self.number + 1, self.offset + self.line.len() as u64);
-            self.line.clear();
-            io::Read::take(&mut self.file, 1 << 20).read_until(b'\n', &mut self.line)?;
-            if self.line.is_empty() || !mentions(&self.line, self.ignored) {
-                return Ok(());
-            }
-        }
-    }
-
-    fn quoted(&self) -> Option<String> {
-        let text = str::from_utf8(&self.line).ok().filter(|text| !text.contains('\0'))?;
-        Some(if text.is_empty() { "(the end)".into() } else { text.trim_end().chars().take(QUOTED).collect() })
-    }
-}
-
-fn first_difference(one: &Path, other: &Path, ignored: &[String]) -> io::Result<Option<String>> {
-    let (mut one, mut other) = (Lines::open(one, ignored)?, Lines::open(other, ignored)?);
-    loop {
-        one.advance()?;
-        other.advance()?;
-        if one.line != other.line {
-            let alike = one.line.iter().zip(&other.line).take_while(|(a, b)| a == b).count() as u64;
-            return Ok(Some(match one.quoted().zip(other.quoted()) {
-                Some((first, second)) => format!("line {}\n      {first}\n      {second}", one.number),
-                None => format!("byte {}", one.offset + alike),
-            }));
-        } else if one.line.is_empty() {
-            return Ok(None);
-        }
+    /// How each product of any run compares. Lines, and files with names, that contain an `ignored` text are left out.
+    pub fn findings(&self, undisturbed: &[&Outputs], ignored: &[String]) -> io::Result<BTreeMap<Product, Finding>> {
+        let all: BTreeSet<_> = undisturbed.iter().chain([&self]).flat_map(|run| run.products()).collect();
+        let counts = |product: &Product| match product {
+            Product::File(path) => !ignored.iter().any(|text| path.to_string_lossy().contains(text)),
+            Product::Stdout(_) => true,
+        };
+        let find = |product| {
+            let paths: Vec<_> = undisturbed.iter().map(|run| run.path(&product)).collect();
+            let finding = compare(&Vec::from_iter(paths.iter().map(PathBuf::as_path)), &self.path(&product), ignored)?;
+            Ok((product, finding))
+        };
+        all.into_iter().filter(counts).map(find).collect()
     }
 }

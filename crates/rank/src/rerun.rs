@@ -1,0 +1,70 @@
+//! Gives several runs of one program the same clock readings, seeds and process ids, so that `holdfast check` can compare
+//! their output byte for byte, timings and dates included.
+//!
+//! The first run appends what it is told to files in the folder that `HOLDFAST_READINGS` names. Once that folder has a file
+//! `complete`, a run is told those values in the same order. They take the place of its own only after those have been
+//! recorded or replayed as in any job, so recovery is exercised in full. No file stays open, which would bar snapshots.
+
+use rustix::fs::{Mode, OFlags, open};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+/// A program that spins on a clock would fill the disk. Beyond this, each run has its own readings.
+const FILE_MAX: u64 = 16 << 20;
+
+pub(crate) struct Rerun {
+    folder: PathBuf,
+    rank: u32,
+    is_first: bool,
+    has_chosen: bool,
+    /// How far each file has been written or read, by the kind of determinant and the clock.
+    offsets: BTreeMap<(u8, i32), u64>,
+}
+
+impl Rerun {
+    pub fn from_environment(rank: u32) -> Option<Rerun> {
+        let folder = PathBuf::from(std::env::var_os("HOLDFAST_READINGS")?);
+        let is_first = rustix::fs::stat(folder.join("complete")).is_err();
+        Some(Rerun { folder, rank, is_first, has_chosen: false, offsets: BTreeMap::new() })
+    }
+
+    /// Wildcards and polls are not repeated. A file `choices` says that runs may differ because of them.
+    pub fn note_choice(&mut self) {
+        if !std::mem::replace(&mut self.has_chosen, true) {
+            open(self.folder.join("choices"), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC, Mode::RWXU).ok();
+        }
+    }
+
+    /// What the first run was told at this point. None in the first run, and when the first run asked less often.
+    #[cold]
+    pub fn exchange(&mut self, kind: u8, clock: i32, own: &[u8]) -> Option<Vec<u8>> {
+        let offset = self.offsets.entry((kind, clock)).or_default();
+        let start = std::mem::replace(offset, FILE_MAX);
+        if start >= FILE_MAX {
+            return None;
+        }
+        let flags = if self.is_first { OFlags::WRONLY | OFlags::CREATE } else { OFlags::RDONLY };
+        let path = self.folder.join(format!("{}.{kind}.{clock}", self.rank));
+        let file = open(path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR).ok()?;
+        if self.is_first {
+            let record = [&(own.len() as u32).to_le_bytes(), own].concat();
+            *offset = start + rustix::io::pwrite(&file, &record, start).ok()? as u64;
+            return None;
+        }
+        let mut length = [0; 4];
+        (rustix::io::pread(&file, &mut length, start) == Ok(4)).then_some(())?;
+        let mut value = vec![0; u32::from_le_bytes(length) as usize];
+        (rustix::io::pread(&file, &mut value[..], start + 4) == Ok(value.len())).then_some(())?;
+        *offset = start + 4 + value.len() as u64;
+        Some(value)
+    }
+}
+
+impl crate::runtime::Runtime {
+    /// `own`, unless this is a rerun.
+    #[inline]
+    pub fn as_in_first_run<T: AsRef<[u8]> + TryFrom<Vec<u8>>>(&mut self, kind: u8, clock: i32, own: T) -> T {
+        let first = self.rerun.as_mut().and_then(|rerun| rerun.exchange(kind, clock, own.as_ref()));
+        first.and_then(|value| value.try_into().ok()).unwrap_or(own)
+    }
+}
