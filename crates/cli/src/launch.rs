@@ -225,7 +225,7 @@ fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bo
         let session = session.clone();
         std::thread::spawn(move || {
             if cancelled {
-                session.end(cancellation(signal));
+                session.end(cancellation(signal, if signal == SIGINT { "Ctrl-C" } else { "SIGTERM to its launcher" }));
                 std::thread::sleep(CANCEL_TIME);
             }
             if !owns_pool {
@@ -239,8 +239,8 @@ fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bo
 }
 
 /// How a job ends that the user has stopped.
-pub fn cancellation(signal: i32) -> Ending {
-    Ending { code: 128 + signal, reason: Some(CANCELLED.into()) }
+pub fn cancellation(signal: i32, by: &str) -> Ending {
+    Ending { code: 128 + signal, reason: Some(format!("{CANCELLED} by {by}")) }
 }
 
 pub const CANCELLED: &str = "the job was cancelled";

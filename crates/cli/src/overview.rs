@@ -14,6 +14,7 @@ use crate::contact::Sight;
 use crate::launch::CANCELLED;
 
 pub const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
+const ENDED_SHOWN: usize = 5;
 
 #[derive(Serialize)]
 pub struct Overview {
@@ -92,13 +93,16 @@ impl Overview {
         Overview { machines: machines.collect(), jobs, majority: sight.in_touch, decrees: sight.pool.view }
     }
 
-    /// The machines, and the jobs that have not ended.
+    /// The machines, the jobs that have not ended, and the latest that have.
     pub fn text(&self) -> String {
         let heading = "MACHINE\tADDRESS\tZONE\tSTATE\tCOORDINATOR\tSLOTS\tCOPIES\tRANKS".to_owned();
         let machines = table([heading].into_iter().chain(self.machines.iter().map(MachineRow::cells)));
         let jobs = jobs_table(self.jobs.iter().filter(|job| job.exit_code.is_none()));
         let warning = if self.majority { String::new() } else { format!("This may be stale: {NO_MAJORITY}.\n\n") };
-        format!("{warning}{machines}\n\n{}", jobs.unwrap_or("No job is running.".into()))
+        let ended: Vec<_> = self.jobs.iter().filter(|job| job.exit_code.is_some()).collect();
+        let ended = jobs_table(ended[ended.len().saturating_sub(ENDED_SHOWN)..].iter().copied());
+        let ended = ended.map(|table| format!("\n\nThe latest jobs that have ended:\n{table}")).unwrap_or_default();
+        format!("{warning}{machines}\n\n{}{ended}", jobs.unwrap_or("No job is running.".into()))
     }
 }
 
@@ -117,7 +121,9 @@ impl JobRow {
         let pause = if sight.in_touch { job.pause(&sight.pool.members) } else { Some(NO_MAJORITY.into()) };
         let (state, reason) = match &job.ending {
             Some(ending) if ending.code == 0 => ("finished", ending.reason.clone()),
-            Some(ending) if ending.reason.as_deref() == Some(CANCELLED) => ("cancelled", None),
+            Some(ending) if ending.reason.as_ref().is_some_and(|reason| reason.starts_with(CANCELLED)) => {
+                ("cancelled", ending.reason.clone())
+            }
             Some(ending) => ("failed", ending.reason.clone()),
             None if job.is_suspended() => ("suspended", None),
             None if pause.is_some() => ("paused", pause),

@@ -25,6 +25,7 @@ extern "C" fn on_load() {
     holdfast_rank::set_hooks(Hooks {
         before_attach: stand_in::stand_in_late,
         after_attach,
+        when_attached: refuse_open_mpi,
         before_snapshot: clocks::before_snapshot,
         after_snapshot: clocks::after_snapshot,
         before_send: files::settle,
@@ -99,6 +100,16 @@ fn after_attach(world: World) {
     early_writes::report();
     // SAFETY: the handler does no more than a write to a file does.
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };
+}
+
+/// Such a program calls our functions, since they are preloaded, but with handles that mean nothing to them.
+fn refuse_open_mpi() {
+    if loaded::needs_any(&[c"libmpi.so.40", c"libmpi.so.20"]) {
+        holdfast_rank::abort(1, 
+            "the program, or a library of its, is built for Open MPI, and Holdfast has MPICH's binary interface; build \
+             it again with Holdfast's or MPICH's mpicc or mpifort",
+        );
+    }
 }
 
 fn arguments() -> Vec<Vec<u8>> {

@@ -51,7 +51,10 @@ impl Exits {
         let all = self.done == size && served;
         match &self.aborted {
             Some((ending, due)) => (all || now >= *due).then(|| ending.clone()),
-            None => all.then(|| Ending { code: self.failed.map_or(0, |(_, code)| code), reason: None }),
+            None => all.then(|| match self.failed {
+                Some((rank, code)) => Ending { code, reason: Some(format!("rank {rank} exited with code {code}")) },
+                None => Ending { code: 0, reason: None },
+            }),
         }
     }
 }
@@ -73,7 +76,7 @@ mod tests {
         assert_eq!(exits.ending(2, true, now), None);
         exits.settle(|_, _| 300, now);
         assert_eq!(exits.ending(2, false, now), None);
-        assert_eq!(exits.ending(2, true, now), Some(Ending { code: 3, reason: None }));
+        assert_eq!(exits.ending(2, true, now), Some(Ending { code: 3, reason: Some("rank 1 exited with code 3".into()) }));
     }
 
     #[test]

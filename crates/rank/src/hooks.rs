@@ -12,6 +12,8 @@ pub struct Hooks {
     pub before_attach: fn(),
     /// Runs once, when the process has joined a job under an agent.
     pub after_attach: fn(World),
+    /// Runs at the end of every [`attach`](crate::attach), and so in `MPI_Init` even if the process joined earlier.
+    pub when_attached: fn(),
     /// Runs inside the runtime, and must not call it.
     pub before_snapshot: fn(),
     /// Likewise. It runs in the process that goes on and in any that is restored, and is told which.

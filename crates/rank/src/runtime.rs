@@ -71,15 +71,42 @@ extern "C" fn detach_forked_child() {
 /// Joins the job, once. Outside `holdfast run` this is rank 0 of 1, and nothing is recorded.
 pub fn attach() -> World {
     static WORLD: OnceLock<World> = OnceLock::new();
-    *WORLD.get_or_init(|| {
+    let world = *WORLD.get_or_init(|| {
         if std::env::var_os("HOLDFAST_RANK").is_none() {
+            refuse_other_launchers();
             return World { rank: 0, size: 1 };
         }
         hooks::run(|hooks| (hooks.before_attach)());
         let world = join();
         hooks::run(|hooks| (hooks.after_attach)(world));
         world
-    })
+    });
+    hooks::run(|hooks| (hooks.when_attached)());
+    world
+}
+
+/// Each process of another MPI's launcher would run as a job of one rank, and all would write the same files.
+fn refuse_other_launchers() {
+    const SIZES: [(&str, &str); 5] = [
+        ("OMPI_COMM_WORLD_SIZE", "Open MPI's mpiexec"),
+        ("MV2_COMM_WORLD_SIZE", "MVAPICH's mpirun"),
+        ("SLURM_STEP_NUM_TASKS", "srun"),
+        ("PMI_SIZE", "another MPI's mpiexec"),
+        ("PALS_LOCAL_SIZE", "another MPI's mpiexec"),
+    ];
+    let number = |name| std::env::var(name).ok()?.parse::<u32>().ok();
+    let sized = SIZES.into_iter().find_map(|(name, launcher)| Some((launcher, number(name).filter(|size| *size > 1)?)));
+    // These tell a process only its rank.
+    let ranked = || number("PMIX_RANK").or(number("PMI_ID")).filter(|rank| *rank > 0).map(|_| "another MPI's launcher");
+    let Some(launcher) = sized.map(|(launcher, _)| launcher).or_else(ranked) else { return };
+    let size = sized.map_or("N".into(), |(_, size)| size.to_string());
+    let program = std::env::args_os().next().unwrap_or_default();
+    eprintln!(
+        "holdfast: {program} uses Holdfast's MPI library but was started by {launcher}, under which its ranks cannot find \
+         each other; start it with `holdfast run -n {size} {program}`, or with Holdfast's own mpiexec",
+        program = program.display()
+    );
+    exit(1)
 }
 
 /// Joins the job only to talk to the launcher, and then call [`crate::prepare_exec`]. No hook runs, and since no thread

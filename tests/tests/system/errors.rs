@@ -138,3 +138,51 @@ fn ctrl_c_ends_the_ranks_on_a_named_pool() {
     let gone = |rank: &holdfast_testbed::event::Incarnation| pool.host(&rank.machine).process(rank.pid).is_none();
     wait::until("every rank to end", || outcome.history.incarnations().all(gone));
 }
+
+#[test]
+fn another_mpis_launcher_is_refused() {
+    let (site, _lane) = site();
+    let misfit = programs::compile("tests/programs/misfit.c", &site.path("work"));
+    let ours = format!("LD_PRELOAD={}", programs::shipped("../lib/libmpich.so.12"));
+    for launcher in ["mpiexec.mpich -n 3 env", "env SLURM_STEP_NUM_TASKS=3", "env OMPI_COMM_WORLD_SIZE=3"] {
+        let mut command = site.command(&site.desk, "env");
+        let outcome = site.start("other", command.args(launcher.split(' ')).args([&ours, &misfit, "0"])).finish();
+        assert!(outcome.code != Some(0) && outcome.stderr.contains("holdfast run -n 3"), "{}", outcome.stderr);
+    }
+    // A batch script is not a step, and may run a program on its own.
+    site.start("alone", site.command(&site.desk, "env").args(["SLURM_NTASKS=3", &ours, &misfit, "0"])).finish().succeeded();
+}
+
+#[test]
+fn a_program_for_open_mpi_is_named_as_such_also_behind_a_script() {
+    let (site, _lane) = site();
+    let (work, source) = (site.path("work"), programs::repository().join("tests/programs/misfit.c"));
+    site.desk.script(&format!(
+        "cd '{}'; echo 'int ompi_mpi_comm_world;' | gcc -shared -fPIC -Wl,-soname,libmpi.so.40 -o libmpi.so.40 -x c -
+        mpicc.mpich -o misfit '{}' -Wl,--no-as-needed libmpi.so.40 -Wl,-rpath,$PWD; echo ./misfit 0 > job.sh",
+        work.display(),
+        source.display()
+    ));
+    assert_one_line(site.holdfast("run", "-n 2 ./misfit 0"), "Open MPI");
+    assert_one_line(site.holdfast("run", "-q -n 2 sh job.sh"), "Open MPI");
+}
+
+#[test]
+fn why_a_job_ended_is_on_record_and_an_unsupported_call_is_named_even_if_its_error_is_ignored() {
+    let lane = Lane::take();
+    let pool = pool(&lane, 3, hardware(&lane, 1));
+    let misfit = programs::compile("tests/programs/misfit.c", &pool.site.path("work"));
+    let ignored = pool.holdfast("run", &format!("-n 2 {misfit} ignored")).finish().succeeded();
+    assert!(ignored.stderr.contains("MPI_Open_port"), "{}", ignored.stderr);
+    for arguments in [format!("{misfit} fatal"), format!("{misfit} 3"), ocean(1_000_000, 1)] {
+        pool.holdfast("run", &format!("--detach -n 2 {arguments}")).finish().succeeded();
+    }
+    pool.holdfast("cancel", "4").finish().succeeded();
+    wait::until("the launchers to end", || pool.site.desk.processes().iter().all(|it| it.name != "holdfast"));
+    for (verb, options) in [("jobs", "--all --json"), ("status", "--json"), ("status", "")] {
+        let said = pool.holdfast(verb, options).finish().succeeded().stdout;
+        for reason in ["MPI_Open_port: Holdfast does not support", "rank 1 exited with code 3", "by `holdfast cancel`"] {
+            assert!(said.contains(reason), "`{verb} {options}` lacks `{reason}`:\n{said}");
+        }
+    }
+}

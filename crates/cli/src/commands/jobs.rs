@@ -62,7 +62,7 @@ impl Chosen {
     pub fn cancel(self) -> Result<()> {
         let (mut sight, jobs) = self.find()?;
         for id in jobs {
-            sight.enact(Decree::Job(id, JobDecree::End(cancellation(SIGTERM))), |pool| {
+            sight.enact(Decree::Job(id, JobDecree::End(cancellation(SIGTERM, "`holdfast cancel`"))), |pool| {
                 pool.jobs[&id].ending.is_some()
             })?;
         }

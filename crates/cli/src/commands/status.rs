@@ -4,7 +4,7 @@ use crate::console::{print, say};
 use crate::contact::PoolOptions;
 use crate::overview::Overview;
 
-/// Show the pool's machines and running jobs
+/// Show the pool's machines, its running jobs, and why the latest others have ended
 #[derive(clap::Args)]
 pub struct Status {
     #[command(flatten)]

@@ -39,6 +39,12 @@ pub fn raise(call: &str, comm: i32, error: Error) -> i32 {
     code
 }
 
+/// Whether the program goes on after an error on this communicator.
+pub fn returns_errors(comm: i32) -> bool {
+    let goes_on = |comm: Rc<Communicator>| !matches!(comm.errhandler.borrow().reaction.get(), Reaction::Abort);
+    is_running() && handles::find(comm).is_ok_and(goes_on)
+}
+
 /// The class, as MPICH exits with, unless the shell would see it as success.
 fn exit_code(code: i32) -> i32 {
     (errhandler::class_of(code) & 0xff).max(1)

@@ -1,12 +1,26 @@
 //! The calls that exist only so that programs load. Each fails with its name. `docs/supported-mpi.md` lists them.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
 use crate::abi;
 use crate::error::error;
 
 /// Uses the world's handler, which is fatal unless the program changed it. A file's own default is to return, and a
 /// program that ignored that would lose its output in silence.
 fn refuse(call: &str, feature: &str) -> i32 {
+    if super::errors::returns_errors(abi::COMM_WORLD) {
+        name_once(call, feature);
+    }
     super::raise(call, abi::COMM_WORLD, error!(Unsupported, "Holdfast does not support {feature}"))
+}
+
+/// A program that has errors returned to it may well ignore them, or report only a code.
+fn name_once(call: &str, feature: &str) {
+    static NAMED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    if NAMED.lock().expect("a panic aborts").insert(call.into()) {
+        eprintln!("holdfast: {call} has returned an error: Holdfast does not support {feature}");
+    }
 }
 
 /// The tool interface never calls a handler, and tools carry on without it.

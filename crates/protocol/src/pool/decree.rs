@@ -135,7 +135,7 @@ pub struct Crash {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ending {
     pub code: i32,
-    /// For the user. None if all ranks ended by themselves.
+    /// For the user. None if all ranks ended well.
     pub reason: Option<String>,
 }
 
