@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball test site-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale fuzz lint demo packages clean
+.PHONY: dist install tarball test site-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
@@ -72,6 +72,10 @@ build/witness-fortran: tests/independent/witness.f90 | packages
 SEEDS = 1000000
 simulate: | packages
 	cargo run --profile simulate -p holdfast-sim -- seeds $(SEEDS)
+
+# 10,000 jobs on one pool, a tenth of them with large environments.
+soak: dist
+	cargo test -p holdfast-testbed --test commands -- --ignored --nocapture ten_thousand_jobs
 
 FUZZ_SECONDS = 600
 fuzz:

@@ -1,4 +1,4 @@
-//! A machine with another program or library takes no ranks, the user is told why, and the job's bytes are right.
+//! A machine with another system library takes no ranks, the user is told why, and the job's bytes are right.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -12,6 +12,8 @@ use holdfast_testbed::{programs, promises};
 
 const RANKS: usize = 4;
 const ARGUMENTS: &str = "--profile small --grid-for 16 --seed 1 --steps 3000";
+/// The pool keeps no copy of this, as it does of a program and its own libraries.
+const SYSTEM_LIBRARY: &str = "/usr/lib/x86_64-linux-gnu/libm.so.6";
 
 /// Two machines' worth of ranks, and three spares.
 fn pool(lane: &Lane) -> Pool {
@@ -43,14 +45,14 @@ fn assert_right(outcome: &Outcome, lane: &Lane, pool: &Pool) {
 }
 
 #[test]
-fn machines_with_another_program_or_library_are_passed_over_at_launch() {
+fn machines_with_another_library_are_passed_over_at_launch() {
     let (lane, ocean) = (Lane::take(), programs::shipped("ocean"));
     let library = Path::new(&ocean).parent().unwrap().with_file_name("lib/libmpich.so.12").display().to_string();
     let pool = pool(&lane);
-    substitute(&pool, "m1", &ocean);
+    substitute(&pool, "m1", SYSTEM_LIBRARY);
     substitute(&pool, "m2", &library);
     let outcome = pool.holdfast("run", &format!("-n {RANKS} {ocean} {ARGUMENTS}")).finish().succeeded();
-    assert_passed_over(&outcome, "m1", &ocean);
+    assert_passed_over(&outcome, "m1", SYSTEM_LIBRARY);
     assert_passed_over(&outcome, "m2", &library);
     assert_right(&outcome, &lane, &pool);
 }
@@ -67,12 +69,12 @@ fn machines_that_cannot_restore_an_image_are_passed_over() {
     job.until_all_saved(RANKS);
 
     let spares: Vec<_> = pool.machines().into_iter().filter(|it| job.history().ranks_on(it).is_empty()).collect();
-    spares.iter().for_each(|spare| substitute(&pool, spare, &ocean));
+    spares.iter().for_each(|spare| substitute(&pool, spare, SYSTEM_LIBRARY));
     let victim = job.history().machine_of(0);
     pool.destroy(&[&victim]);
     let outcome = job.finish().succeeded();
     assert_eq!(spares.len(), 3);
-    spares.iter().for_each(|spare| assert_passed_over(&outcome, spare, &ocean));
+    spares.iter().for_each(|spare| assert_passed_over(&outcome, spare, SYSTEM_LIBRARY));
     assert_right(&outcome, &lane, &pool);
 }
 
@@ -80,13 +82,29 @@ fn machines_that_cannot_restore_an_image_are_passed_over() {
 fn a_live_rank_is_never_moved_to_an_unfit_machine() {
     let (lane, ocean) = (Lane::take(), programs::shipped("ocean"));
     let (pool, spares) = (pool(&lane), ["m3", "m4", "m5"]);
-    spares.iter().for_each(|spare| substitute(&pool, spare, &ocean));
+    spares.iter().for_each(|spare| substitute(&pool, spare, SYSTEM_LIBRARY));
     let mut job = pool.holdfast("run", &format!("-n {RANKS} {ocean} {ARGUMENTS}"));
     job.until_printed(2);
     pool.holdfast("drain", "m1").finish().succeeded();
     let outcome = job.finish().succeeded();
-    spares.iter().for_each(|spare| assert_passed_over(&outcome, spare, &ocean));
+    spares.iter().for_each(|spare| assert_passed_over(&outcome, spare, SYSTEM_LIBRARY));
     assert_eq!(outcome.history.restorations().count(), 0, "a rank lost its work");
     assert_eq!(outcome.history.ranks_on("m2").len(), RANKS);
     assert_right(&outcome, &lane, &pool);
+}
+
+#[test]
+fn a_job_that_no_machine_can_restore_names_the_file_and_resumes_when_that_is_put_right() {
+    let (lane, ocean) = (Lane::take(), programs::shipped("ocean"));
+    let mut pool = pool(&lane);
+    let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 1s {ocean} {ARGUMENTS}"));
+    job.until_all_saved(RANKS);
+    pool.machines().iter().for_each(|machine| substitute(&pool, machine, SYSTEM_LIBRARY));
+    let victim = job.history().machine_of(0);
+    pool.destroy(&[&victim]);
+    job.until_events("it paused", |history| history.pause().is_some());
+    let reason = job.history().pause().unwrap();
+    assert!(reason.contains("libm.so.6") && !reason.contains("memory"), "{reason}");
+    pool.machines().iter().for_each(|machine| pool.host(machine).script(&format!("umount --lazy {SYSTEM_LIBRARY}")));
+    assert_right(&job.finish().succeeded(), &lane, &pool);
 }

@@ -7,7 +7,7 @@
 //! records/N   job N's manifests and journals
 //! scratch/    spilled logs and ranks' private folders; of no use after a restart
 //! seats/ERA/  etcd's
-//! staged/     programs that were shipped with --stage
+//! staged/     running jobs' environments, programs and libraries
 //! ```
 
 use holdfast_protocol::host::Record;

@@ -3,6 +3,7 @@
 use holdfast_net::{Depot, Links, Scribe};
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::pool::{Decree, JobDecree};
 use holdfast_protocol::{JobId, Machine, MachineId, Millis, Standing};
 use holdfast_wire::{Incoming, Request, Response, Transport, encode, random_id};
 use mio::unix::SourceFd;
@@ -321,6 +322,9 @@ impl Agent {
         }
         self.host.coordination.tend(&mut self.machine, now);
         self.archiving.follow(&self.machine, &self.host.services.depot);
+        if self.standing == Standing::Member {
+            self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id, now);
+        }
         if now < self.tidied_at + TIDY_EVERY / 2 {
             return false;
         }
@@ -328,9 +332,7 @@ impl Agent {
         self.host.tidy();
         self.patience.follow_load(now);
         self.machine.set_patience(self.patience.get());
-        if self.standing == Standing::Member {
-            self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id);
-        }
+        self.retract_refusals();
         let prompt = self.host.ranks_have_cores();
         if std::mem::replace(&mut self.prompt, prompt) != prompt {
             vigil::set_prompt(prompt);
@@ -352,5 +354,15 @@ impl Agent {
         // A seat that has left goes on voting until the others have struck it off.
         let gone = self.standing != Standing::Member && !self.host.coordination.is_voting();
         gone || now >= since.max(self.needed_at) + IDLE_DRAIN_LIMIT
+    }
+
+    /// Tells the pool of the jobs that pass this machine over, although it can run their programs by now.
+    fn retract_refusals(&mut self) {
+        let me = self.machine.spec().id;
+        for (id, _) in self.host.jobs.iter().filter(|(_, job)| job.is_fit_again()) {
+            if self.machine.pool().jobs.get(id).is_some_and(|job| job.unfit.contains_key(&me)) {
+                self.machine.propose(Decree::Job(*id, JobDecree::Fit(me)));
+            }
+        }
     }
 }

@@ -49,6 +49,7 @@ impl Installation {
         environment.extend(numbers.map(|(name, number)| (name.into(), number.to_string().into())));
         environment.insert("HOLDFAST_APPNUM".into(), appnum.to_string().into());
         environment.insert("HOLDFAST_DIR".into(), program.directory_of(app).into());
+        pad(&mut environment, &app.path);
         let (path, arguments) = (app.path.clone(), app.arguments.clone());
         Invocation { path, arguments, environment: environment.into_iter().collect() }
     }
@@ -72,6 +73,14 @@ impl Installation {
         prepend(environment, "LD_LIBRARY_PATH", &self.libraries);
         prepend(environment, "LD_PRELOAD", &self.mpi);
     }
+}
+
+/// The environment lies at the top of the stack, and some paths in it are this machine's. A rank that replays from its start
+/// on another must get the same addresses, since pieces of them turn up in uninitialised bytes.
+fn pad(environment: &mut Environment, executable: &Path) {
+    let paths = ["LD_LIBRARY_PATH", "LD_PRELOAD", "HOLDFAST_STAGED"].map(|name| environment.get(OsStr::new(name)));
+    let length = executable.as_os_str().len() + paths.into_iter().flatten().map(|value| value.len()).sum::<usize>();
+    environment.insert("HOLDFAST_PADDING".into(), "-".repeat(length.next_multiple_of(4096) - length).into());
 }
 
 pub(crate) fn prepend(environment: &mut Environment, name: &str, path: &Path) {

@@ -1,57 +1,168 @@
 //! A job's program, and whether this machine can run it.
+//!
+//! Ranks start from the user's own files while those are what the job was started with, since a program may look for its
+//! data beside itself. Otherwise they start from the staged copies.
 
 use holdfast_platform::Processor;
+use holdfast_protocol::MachineId;
 use holdfast_wire::Program;
 use std::ffi::OsStr;
-use std::sync::{Arc, OnceLock};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use crate::installation::{Installation, prepend};
 use crate::staging::Stock;
 
 const SEARCH_PATH: &str = "LD_LIBRARY_PATH";
+/// How often a machine that cannot run the program looks whether that has been put right.
+const CHECK_AGAIN: Duration = Duration::from_secs(5);
 
 pub(crate) struct Runnable {
+    /// The summary that the cluster log has.
     pub program: Program,
+    /// Where this machine's copies are.
+    pub folder: PathBuf,
+    /// It has refused to run a rank, and would not now.
+    pub is_fit_again: AtomicBool,
+    /// Ends the threads that fetch and check.
+    pub has_ended: AtomicBool,
+    submitter: MachineId,
     installation: Arc<Installation>,
     stock: Arc<Stock>,
-    verdict: OnceLock<Result<(), String>>,
+    verdict: Mutex<Option<Result<Arc<Checked>, String>>>,
+    is_checking_again: AtomicBool,
+}
+
+/// What a machine that can restore the job's ranks has found.
+struct Checked {
+    /// With the paths from which ranks start here.
+    program: Arc<Program>,
+    /// A library with a fixed path has changed, so that only the restorer can be made to take its copy.
+    cannot_start: Option<String>,
+    /// Of the user's own files, from before they were read.
+    versions: Vec<Option<[i64; 4]>>,
+}
+
+fn versions(program: &Program) -> Vec<Option<[i64; 4]>> {
+    let paths = program.apps.iter().map(|app| &app.path).chain(program.staged.iter().map(|file| &file.origin));
+    let version = |file: std::fs::Metadata| [file.ino() as i64, file.size() as i64, file.ctime(), file.ctime_nsec()];
+    paths.map(|path| path.metadata().ok().map(version)).collect()
 }
 
 impl Runnable {
     /// Starts checking at once, so that a spare does not first read the files while a job waits for it. Only a pass is
     /// remembered from that: a newcomer's files may yet arrive.
-    pub fn new(mut program: Program, installation: Arc<Installation>, stock: Arc<Stock>) -> Arc<Runnable> {
-        if let Some(folder) = program.staged.first().map(|file| stock.folder_of(file.job)) {
-            // A script names its program as it is at the launcher.
-            program.environment.insert("HOLDFAST_STAGED".into(), folder.clone().into());
-            prepend(&mut program.environment, SEARCH_PATH, &folder);
-            for app in &mut program.apps {
-                if app.variables.contains_key(OsStr::new(SEARCH_PATH)) {
-                    prepend(&mut app.variables, SEARCH_PATH, &folder);
-                }
-                app.path = folder.join(app.path.file_name().unwrap_or_default());
-            }
-        }
-        let runnable = Arc::new(Runnable { program, installation, stock, verdict: OnceLock::new() });
+    pub fn new(
+        submitter: MachineId,
+        program: Program,
+        installation: Arc<Installation>,
+        stock: Arc<Stock>,
+    ) -> Arc<Runnable> {
+        let runnable = Arc::new(Runnable {
+            program,
+            folder: stock.folder_of(submitter),
+            is_fit_again: false.into(),
+            has_ended: false.into(),
+            submitter,
+            installation,
+            stock,
+            verdict: Mutex::default(),
+            is_checking_again: false.into(),
+        });
         let early = runnable.clone();
-        holdfast_net::spawn(c"fitness", move || _ = early.check().map(|()| early.verdict.set(Ok(()))));
+        holdfast_net::spawn(c"fitness", move || {
+            let mut verdict = early.verdict.lock().expect("a panic aborts");
+            if verdict.is_none() {
+                *verdict = early.check().ok().map(Ok);
+            }
+        });
         runnable
     }
 
-    /// Fails, with the reason, if this machine must be passed over. It may read files, so it is not for the event loop.
-    pub fn fitness(&self) -> Result<(), String> {
-        self.verdict.get_or_init(|| self.check()).clone()
+    /// The whole program, for a rank that is `restored` from an image or not. Fails, with the reason, if this machine must
+    /// be passed over. It may read files, so it is not for the event loop.
+    pub fn prepare(self: &Arc<Self>, restored: bool) -> Result<Arc<Program>, String> {
+        let mut verdict = self.verdict.lock().expect("a panic aborts");
+        let is_stale = |checked: &Arc<Checked>| !restored && checked.versions != versions(&checked.program);
+        verdict.take_if(|verdict| verdict.as_ref().is_ok_and(is_stale));
+        let prepared = verdict.get_or_insert_with(|| self.check()).clone().and_then(|checked| {
+            checked.cannot_start.clone().filter(|_| !restored).map_or(Ok(checked.program.clone()), Err)
+        });
+        if prepared.is_err() && !self.is_checking_again.swap(true, Relaxed) {
+            self.is_fit_again.store(false, Relaxed);
+            let runnable = self.clone();
+            holdfast_net::spawn(c"fitness", move || runnable.check_until_fit());
+        }
+        prepared
     }
 
-    fn check(&self) -> Result<(), String> {
-        self.stock.fetch(&self.program.staged)?;
-        self.program.apps.iter().try_for_each(|app| {
+    /// The restorer has found a file changed. If the check finds that too, it will also find when it is put right.
+    pub fn handle_failed_restore(self: &Arc<Self>) {
+        self.is_fit_again.store(false, Relaxed);
+        let runnable = self.clone();
+        holdfast_net::spawn(c"fitness", move || {
+            runnable.verdict.lock().expect("a panic aborts").take();
+            runnable.prepare(true).ok();
+        });
+    }
+
+    fn check_until_fit(&self) {
+        while !self.has_ended.load(Relaxed) {
+            std::thread::sleep(CHECK_AGAIN);
+            if let Some(checked) = self.check().ok().filter(|checked| checked.cannot_start.is_none()) {
+                let mut verdict = self.verdict.lock().expect("a panic aborts");
+                *verdict = Some(Ok(checked));
+                self.is_checking_again.store(false, Relaxed);
+                return self.is_fit_again.store(true, Relaxed);
+            }
+        }
+    }
+
+    fn check(&self) -> Result<Arc<Checked>, String> {
+        let own = self.stock.fetch_program(self.submitter, &self.has_ended)?;
+        let mut needs = own.apps.iter().filter_map(|app| app.needs.as_ref());
+        needs.try_for_each(|needs| needs.check_processor(Processor::here())).map_err(|unfit| unfit.to_string())?;
+        let (before, fetched) = (versions(&own), self.stock.fetch(&own.staged, &self.has_ended));
+        // With a full disk there are no copies, and the user's files may do.
+        if own.stage_also.is_none() && self.check_files(&own, &[]).is_ok() {
+            return Ok(Checked { program: own.into(), cannot_start: None, versions: before }.into());
+        }
+        fetched?;
+        let staged = self.staged(own);
+        let cannot_start = self.check_files(&staged, &[]).err();
+        if cannot_start.is_some() {
+            self.check_files(&staged, &Vec::from_iter(staged.staged.iter().map(|file| &*file.name)))?;
+        }
+        Ok(Checked { versions: versions(&staged), program: staged.into(), cannot_start }.into())
+    }
+
+    fn check_files(&self, program: &Program, excused: &[&str]) -> Result<(), String> {
+        program.apps.iter().try_for_each(|app| {
             let Some(needs) = &app.needs else { return Ok(()) };
-            let mut environment = self.program.environment_of(app);
+            let mut environment = program.environment_of(app);
             self.installation.add_library(&mut environment);
-            let checked =
-                needs.check_processor(Processor::here()).and_then(|()| needs.check_files(&app.path, &environment));
-            checked.map_err(|unfit| unfit.to_string())
+            needs.check_files_but(&app.path, &environment, excused).map_err(|unfit| unfit.to_string())
         })
+    }
+
+    /// The program as it starts from the copies.
+    fn staged(&self, mut program: Program) -> Program {
+        if program.stage_also.is_some() {
+            // A script names its program as it is at the launcher.
+            program.environment.insert("HOLDFAST_STAGED".into(), self.folder.clone().into());
+        }
+        prepend(&mut program.environment, SEARCH_PATH, &self.folder);
+        for app in &mut program.apps {
+            if app.variables.contains_key(OsStr::new(SEARCH_PATH)) {
+                prepend(&mut app.variables, SEARCH_PATH, &self.folder);
+            }
+            if let Some(copy) = program.staged.iter().find(|file| app.path.ends_with(&file.name)) {
+                app.path = self.folder.join(&copy.name);
+            }
+        }
+        program
     }
 }

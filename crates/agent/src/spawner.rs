@@ -1,6 +1,6 @@
 //! Starts ranks' processes, on a thread of its own: a start on a busy core can take longer than a machine may be silent.
 
-use holdfast_protocol::JobId;
+use holdfast_protocol::{JobId, MachineId};
 use holdfast_sandbox::{Access, Grants, Sandbox, Support};
 use holdfast_shm::descriptors;
 use holdfast_wire::Program;
@@ -66,8 +66,8 @@ impl Spawner {
         spawner
     }
 
-    pub fn runnable(&self, program: Program) -> Arc<Runnable> {
-        Runnable::new(program, self.installation.clone(), self.stock.clone())
+    pub fn runnable(&self, submitter: MachineId, program: Program) -> Arc<Runnable> {
+        Runnable::new(submitter, program, self.installation.clone(), self.stock.clone())
     }
 
     pub fn spawn(&self, spawn: Spawn) {
@@ -91,16 +91,15 @@ fn sandbox(spawn: &Spawn, installation: &Installation, secrets: &[PathBuf]) -> i
     let program = &spawn.runnable.program;
     let mut policy = installation.policy(&program.all_grants(), secrets);
     policy.allow(&spawn.scratch, Access::Write);
+    policy.allow(&spawn.runnable.folder, Access::Read);
     let (_, app) = program.app_of(spawn.rank);
-    app.path.parent().filter(|_| !program.staged.is_empty()).inspect(|staged| policy.allow(staged, Access::Read));
     let directory = program.directory_of(app);
     let is_here = directory.canonicalize().is_ok_and(|it| it.is_dir() && policy.access(&it) > Access::Hidden);
     Sandbox::new(&policy, if is_here { &directory } else { &spawn.scratch })
 }
 
 fn launch(spawn: Spawn, installation: &Installation, secrets: &[PathBuf], niceness: i32) -> Result<Child, String> {
-    spawn.runnable.fitness()?;
-    let program = &spawn.runnable.program;
+    let program = &*spawn.runnable.prepare(spawn.restored)?;
     let (_, app) = program.app_of(spawn.rank);
     let failed = |error: io::Error| format!("{} cannot be started: {error}", app.path.display());
     std::fs::create_dir_all(&spawn.scratch).map_err(failed)?;
@@ -108,7 +107,9 @@ fn launch(spawn: Spawn, installation: &Installation, secrets: &[PathBuf], nicene
     let mut placed: Vec<_> = spawn.inherited.iter().map(AsRawFd::as_raw_fd).zip(descriptors::ALL).collect();
     if spawn.restored {
         let (path, snapshot) = (installation.restorer.clone(), descriptors::SNAPSHOT.to_string());
-        let staged = app.path.parent().filter(|_| !program.staged.is_empty()).map(OsString::from);
+        // A machine whose disk was full has no copies.
+        let origins = program.staged.iter().filter_map(|file| file.origin.parent());
+        let staged = [&*spawn.runnable.folder].into_iter().chain(origins).map(OsString::from);
         let arguments = [path.clone().into(), snapshot.into()].into_iter().chain(staged).collect();
         command = Invocation { path, arguments, environment: Vec::new() };
     }

@@ -1,35 +1,48 @@
-//! Staged programs. A launcher gives a few machines the files, and every other fetches them from any that has them, so
+//! Staged descriptions, programs and libraries. A launcher gives a few machines the files, and every other fetches them from any that has them, so
 //! they outlive the launcher and the machines that had them first.
 
+use bytes::Bytes;
 use holdfast_net::RequestId;
 use holdfast_protocol::pool::Pool;
-use holdfast_protocol::{MachineId, View};
-use holdfast_wire::{PIECE, Request, Response, StagedFile, Staging, random_id, request};
+use holdfast_protocol::{MachineId, Millis, View};
+use holdfast_wire::{PIECE, Program, Request, Response, StagedFile, Staging, decode, random_id, request};
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use crate::mailbox::{Mailbox, News};
 
-const ASKING_TIME: Duration = Duration::from_secs(5);
+/// How long to wait for the first peer, which may be dead or out of reach, and at most for any.
+const ASKING_TIME: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(5);
 /// How long to look for a machine that has a file.
 const SEARCHING_TIME: Duration = Duration::from_secs(60);
 const PEERS_KNOWN: usize = 32;
 /// Files whose job has not been submitted in this time were left by a launcher that failed.
 const UNCLAIMED_TIME: Duration = Duration::from_secs(3600);
+/// Files may still arrive after their job has ended.
+const TIDY_EVERY: Millis = 5_000;
+/// The name of a job's [`Program`] among its files, none of which begins with a dot.
+const DESCRIPTION: &str = ".job";
 
 /// This machine's staged files. Its calls block.
 pub(crate) struct Stock {
     folder: PathBuf,
     secret: Vec<u8>,
+    /// The seats come first.
     peers: Mutex<Vec<String>>,
-    fetching: Mutex<()>,
+    /// Each job's encoded [`Program`], so that a machine with a full disk can run it too.
+    descriptions: Mutex<HashMap<MachineId, (Bytes, Instant)>>,
 }
+
+/// A machine to ask, and how long to wait for it.
+type Peer<'a> = Option<(&'a str, Duration)>;
 
 enum Chore {
     Answer(RequestId, Staging),
@@ -42,14 +55,15 @@ pub(crate) struct Stockkeeper {
     pub stock: Arc<Stock>,
     chores: Sender<Chore>,
     view: View,
-    /// How many jobs had ended at the last tidying.
-    ended: usize,
+    /// How many jobs there had been at the last tidying, and how many were running.
+    jobs: (u32, usize),
+    tidied_at: Millis,
 }
 
 impl Stockkeeper {
     pub fn start(folder: PathBuf, secret: &[u8], mailbox: Mailbox) -> Stockkeeper {
         let stock =
-            Arc::new(Stock { folder, secret: secret.into(), peers: Mutex::default(), fetching: Mutex::new(()) });
+            Arc::new(Stock { folder, secret: secret.into(), peers: Mutex::default(), descriptions: Mutex::default() });
         let ((chores, due), kept) = (channel(), stock.clone());
         std::thread::spawn(move || {
             for chore in due {
@@ -63,7 +77,7 @@ impl Stockkeeper {
                 }
             }
         });
-        Stockkeeper { stock, chores, view: 0, ended: 0 }
+        Stockkeeper { stock, chores, view: 0, jobs: (0, 0), tidied_at: 0 }
     }
 
     /// The response comes as [`News::Answered`].
@@ -71,8 +85,9 @@ impl Stockkeeper {
         self.chores.send(Chore::Answer(id, staging)).expect("the thread outlives the event loop");
     }
 
-    pub fn follow(&mut self, pool: &Pool, me: MachineId) {
-        if std::mem::replace(&mut self.view, pool.view) == pool.view {
+    pub fn follow(&mut self, pool: &Pool, me: MachineId, now: Millis) {
+        let is_due = now >= self.tidied_at + TIDY_EVERY;
+        if std::mem::replace(&mut self.view, pool.view) == pool.view && !is_due {
             return;
         }
         // The seats get files first. Ids are random, so the machines after this one are a fair sample of the rest.
@@ -80,8 +95,9 @@ impl Stockkeeper {
         let others = live.range(me..).chain(live.range(..me)).map(|(id, _)| id);
         let peers = pool.members.seats.iter().chain(others).filter(|id| **id != me).take(PEERS_KNOWN);
         *self.stock.peers.lock().expect("a panic aborts") = peers.map(|id| live[id].spec.address.clone()).collect();
-        let ended = pool.jobs.len() - pool.running().count();
-        if std::mem::replace(&mut self.ended, ended) != ended {
+        let jobs = (pool.jobs.last_key_value().map_or(0, |(id, _)| id.0), pool.running().count());
+        if std::mem::replace(&mut self.jobs, jobs) != jobs || is_due {
+            self.tidied_at = now;
             let jobs = pool.jobs.values().map(|job| (job.spec.submitter, job.ending.is_some())).collect();
             self.chores.send(Chore::Tidy(jobs)).expect("the thread outlives the event loop");
         }
@@ -94,14 +110,21 @@ impl Stock {
     }
 
     /// The name comes from the network.
-    fn path(&self, StagedFile { job, name }: &StagedFile) -> io::Result<PathBuf> {
+    fn path(&self, StagedFile { job, name, .. }: &StagedFile) -> io::Result<PathBuf> {
         let is_plain = !name.is_empty() && !name.starts_with('.') && !name.contains('/');
         is_plain.then(|| self.folder_of(*job).join(name)).ok_or(ErrorKind::InvalidFilename.into())
     }
 
     fn answer(&self, staging: Staging) -> io::Result<Response> {
         match staging {
-            Staging::Put(file, offset, piece) => self.put(&file, offset, &piece).map(|()| Response::Done),
+            Staging::PutProgram(job, description) => {
+                self.put_description(job, description);
+                Ok(Response::Done)
+            }
+            Staging::GetProgram(job) => self.description(job).map(Response::Piece),
+            Staging::Put(file, offset, piece) => {
+                put(&self.path(&file)?, "given", offset, &piece, piece.len() < PIECE).map(|()| Response::Done)
+            }
             Staging::Get(file, offset) => {
                 let (mut whole, mut piece) = (File::open(self.path(&file)?)?, Vec::new());
                 whole.seek(SeekFrom::Start(offset))?;
@@ -111,71 +134,130 @@ impl Stock {
         }
     }
 
-    /// The file gets its name only once it is whole and on the disk.
-    fn put(&self, file: &StagedFile, offset: u64, piece: &[u8]) -> io::Result<()> {
-        let (path, folder) = (self.path(file)?, self.folder_of(file.job));
-        fs::create_dir_all(&folder)?;
-        let draft = folder.join(format!(".{}", file.name));
+    fn description(&self, job: MachineId) -> io::Result<Bytes> {
+        let known = self.descriptions.lock().expect("a panic aborts").get(&job).map(|(bytes, _)| bytes.clone());
+        known.map_or_else(|| fs::read(self.folder_of(job).join(DESCRIPTION)).map(Bytes::from), Ok)
+    }
+
+    fn put_description(&self, job: MachineId, description: Bytes) {
+        let now = Instant::now();
+        let is_new =
+            self.descriptions.lock().expect("a panic aborts").insert(job, (description.clone(), now)).is_none();
+        if is_new && let Err(error) = put(&self.folder_of(job).join(DESCRIPTION), "given", 0, &description, true) {
+            tracing::warn!("a job's description is only in memory: {error}");
+        }
+    }
+
+    /// The whole of what a launcher has submitted. The error is for the user.
+    pub fn fetch_program(&self, job: MachineId, has_ended: &AtomicBool) -> Result<Program, String> {
+        let description = self.search(has_ended, |peer| {
+            self.description(job).or_else(|_| {
+                let description = self.ask(peer, Staging::GetProgram(job))?;
+                self.put_description(job, description.clone());
+                Ok(description)
+            })
+        });
+        let description =
+            description.map_err(|error| format!("no machine has given it the job's description: {error}"))?;
+        decode(&description).ok_or("the job is from another version of Holdfast".into())
+    }
+
+    /// Gets the files that this machine lacks, from where the launcher found them if they are the same here. The error is
+    /// for the user.
+    pub fn fetch(&self, files: &[StagedFile], has_ended: &AtomicBool) -> Result<(), String> {
+        files.iter().try_for_each(|file| {
+            let fetch = || {
+                let (path, writer) = (self.path(file)?, random_id().to_string());
+                let own = || fs::read(&file.origin).ok().filter(|own| holdfast_platform::hash(own) == file.hash);
+                match (!path.exists()).then(own).flatten() {
+                    Some(contents) => put(&path, &writer, 0, &contents, true),
+                    None => self.search(has_ended, |peer| self.fetch_from(peer, file, &writer)),
+                }?;
+                // The loader asks for a library by the name of a link, and a mapping has the name of the file.
+                let _ = fs::hard_link(&path, path.with_file_name(file.origin.file_name().unwrap_or_default()));
+                io::Result::Ok(())
+            };
+            fetch().map_err(|error| format!("it cannot get the staged file {}: {error}", file.name))
+        })
+    }
+
+    /// Tries peers at random, the seats first, until one will do or this machine's disk will not.
+    fn search<T>(&self, has_ended: &AtomicBool, attempt: impl Fn(Peer) -> io::Result<T>) -> io::Result<T> {
+        let (deadline, mut among) = (Instant::now() + SEARCHING_TIME, 2);
+        loop {
+            let peers = self.peers.lock().expect("a panic aborts").clone();
+            let peer = peers.get(random_id() as usize % peers.len().clamp(1, among));
+            let limit = (ASKING_TIME.start * among as u32 / 2).min(ASKING_TIME.end);
+            match attempt(peer.map(|peer| (peer.as_str(), limit))) {
+                Err(error) if error.kind() == ErrorKind::NotFound && Instant::now() < deadline => {}
+                result => return result,
+            }
+            if has_ended.load(Relaxed) {
+                return Err(io::Error::other("the job has ended"));
+            }
+            among += 2;
+            std::thread::sleep(Duration::from_millis(among.min(50) as u64));
+        }
+    }
+
+    /// Whatever goes wrong, that is not found there.
+    fn ask(&self, peer: Peer, staging: Staging) -> io::Result<Bytes> {
+        let not_found = |reason: String| io::Error::new(ErrorKind::NotFound, reason);
+        let (peer, limit) = peer.ok_or_else(|| not_found("it knows no peer".into()))?;
+        match request(peer, &self.secret, &Request::Staging(staging), limit) {
+            Ok(Response::Piece(piece)) => Ok(piece),
+            Ok(_) => Err(not_found(format!("{peer} runs another version of Holdfast"))),
+            Err(error) => Err(not_found(error.to_string())),
+        }
+    }
+
+    fn fetch_from(&self, peer: Peer, file: &StagedFile, writer: &str) -> io::Result<()> {
+        let (path, mut offset) = (self.path(file)?, 0);
+        while !path.exists() {
+            let piece = self.ask(peer, Staging::Get(file.clone(), offset))?;
+            put(&path, writer, offset, &piece, piece.len() < PIECE)?;
+            offset += piece.len() as u64;
+        }
+        Ok(())
+    }
+
+    fn tidy(&self, ended: &HashMap<MachineId, bool>) {
+        let is_over = |job, age| ended.get(&job).copied().unwrap_or(age > Some(UNCLAIMED_TIME));
+        self.descriptions
+            .lock()
+            .expect("a panic aborts")
+            .retain(|job, (_, since)| !is_over(*job, Some(since.elapsed())));
+        for folder in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            let job = folder.file_name().to_str().and_then(|name| name.parse().ok()).map(MachineId);
+            let age = || folder.metadata().ok()?.modified().ok()?.elapsed().ok();
+            if is_over(job.unwrap_or_default(), age()) {
+                let _ = fs::remove_dir_all(folder.path());
+            }
+        }
+    }
+}
+
+/// Adds a piece to that writer's draft. The file gets its name only once it is whole and on the disk.
+fn put(path: &Path, writer: &str, offset: u64, piece: &[u8], is_last: bool) -> io::Result<()> {
+    let (folder, draft) = (path.parent().expect("it is in a job's folder"), path.with_added_extension(writer));
+    let write = || {
+        fs::create_dir_all(folder)?;
         let partial = File::options().write(true).create(true).truncate(offset == 0).mode(0o700).open(&draft)?;
         if partial.metadata()?.len() != offset {
             return Err(io::Error::other("a piece came out of order"));
         }
         partial.write_all_at(piece, offset)?;
-        if piece.len() < PIECE {
+        if is_last {
             partial.sync_all()?;
             // A file that is open for writing cannot be run.
             drop(partial);
-            fs::rename(draft, path)?;
-            [&folder, &self.folder].into_iter().try_for_each(|folder| File::open(folder)?.sync_all())?;
+            // Ranks may have mapped the copy that another writer has finished.
+            if path.exists() { fs::remove_file(&draft) } else { fs::rename(&draft, path) }?;
+            folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
         }
         Ok(())
-    }
-
-    /// Gets the files that this machine lacks. The error is for the user.
-    pub fn fetch(&self, files: &[StagedFile]) -> Result<(), String> {
-        for file in files {
-            let deadline = Instant::now() + SEARCHING_TIME;
-            while let Err(error) = self.fetch_from_any(file) {
-                if Instant::now() >= deadline {
-                    return Err(format!("it cannot get the staged file {}: {error}", file.name));
-                }
-                std::thread::sleep(Duration::from_millis(20));
-            }
-        }
-        Ok(())
-    }
-
-    fn fetch_from_any(&self, file: &StagedFile) -> io::Result<()> {
-        let _alone = self.fetching.lock().expect("a panic aborts");
-        if self.path(file)?.exists() {
-            return Ok(());
-        }
-        let peers = self.peers.lock().expect("a panic aborts").clone();
-        let peer = peers.get(random_id() as usize % peers.len().max(1)).ok_or(io::Error::other("it knows no peer"))?;
-        let mut offset = 0;
-        loop {
-            let get = Request::Staging(Staging::Get(file.clone(), offset));
-            let Response::Piece(piece) = request(peer, &self.secret, &get, ASKING_TIME).map_err(io::Error::other)?
-            else {
-                return Err(ErrorKind::InvalidData.into());
-            };
-            self.put(file, offset, &piece)?;
-            offset += piece.len() as u64;
-            if piece.len() < PIECE {
-                return Ok(());
-            }
-        }
-    }
-
-    fn tidy(&self, ended: &HashMap<MachineId, bool>) {
-        for folder in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
-            let job = folder.file_name().to_str().and_then(|name| name.parse().ok()).map(MachineId);
-            let age = || folder.metadata().ok()?.modified().ok()?.elapsed().ok();
-            if job.and_then(|job| ended.get(&job).copied()).unwrap_or_else(|| age() > Some(UNCLAIMED_TIME)) {
-                let _ = fs::remove_dir_all(folder.path());
-            }
-        }
-    }
+    };
+    write().inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
 #[cfg(test)]
@@ -184,9 +266,15 @@ mod tests {
 
     #[test]
     fn a_name_from_the_network_cannot_leave_the_jobs_folder() {
-        let stock =
-            Stock { folder: "/data".into(), secret: Vec::new(), peers: Mutex::default(), fetching: Mutex::new(()) };
-        let path = |name: &str| stock.path(&StagedFile { job: MachineId(7), name: name.into() }).ok();
+        let stock = Stock {
+            folder: "/data".into(),
+            secret: Vec::new(),
+            peers: Mutex::default(),
+            descriptions: Mutex::default(),
+        };
+        let path = |name: &str| {
+            stock.path(&StagedFile { job: MachineId(7), name: name.into(), origin: "/".into(), hash: 0 }).ok()
+        };
         assert_eq!(path("model"), Some("/data/7/model".into()));
         assert_eq!(["", "..", "../x", "/etc/passwd", "a/../../b"].map(path), [const { None }; 5]);
     }

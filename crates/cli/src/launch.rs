@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use holdfast_launcher::event::Record;
-use holdfast_launcher::{Parting, Remote, Session, Settings, Sink, Task};
-use holdfast_protocol::pool::{Ending, Protect};
+use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task};
+use holdfast_protocol::pool::{Ending, Pool, Protect};
 use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
 use holdfast_sandbox::Policy;
+use holdfast_wire::Program;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -23,6 +24,7 @@ use crate::job_folder::{JobFolder, MAKE_WAY};
 use crate::program::rank_command;
 use crate::progress::Progress;
 use crate::spool::Spool;
+use crate::staging;
 
 /// How long a cancelled job's launcher waits for the pool to agree, and then for its last output to be read.
 const CANCEL_TIME: Duration = Duration::from_secs(5);
@@ -108,7 +110,9 @@ impl Launch {
     }
 
     fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>)) -> Result<i32> {
-        let Launch { contact: Contact { addresses, secret }, annals, task, policy, output, mut progress } = self;
+        let Launch { contact, annals, mut task, policy, output, mut progress } = self;
+        let rank_command = stage_task(&mut task, policy, &annals.pool, contact.clone())?;
+        let Contact { addresses, secret } = contact;
         let Output { stdout, stderr, folder, incomplete, .. } = output;
         if let Some(folder) = &folder {
             progress.continue_from(&folder.events(), append_to(&folder.events())?);
@@ -187,6 +191,21 @@ fn tell_parting(parting: Parting, pool: &str, made_way: bool) -> i32 {
             TAKEN_OVER
         }
     }
+}
+
+/// Stages the program of a new job, and leaves only its summary for the cluster log.
+fn stage_task(task: &mut Task, pool: &Pool, contact: Contact) -> Result<RankCommand> {
+    let mut known = None;
+    if let Task::Submit(spec) | Task::Restart(spec, ..) = task {
+        let mut program: Program = holdfast_wire::decode(&spec.program).context("another version described the job")?;
+        staging::stage(&mut program, spec.submitter, pool, &contact)?;
+        spec.program = holdfast_wire::encode(&program.summary()).into();
+        known = Some(program);
+    }
+    Ok(Box::new(move |job, spec, rank| {
+        let program = known.take().map_or_else(|| staging::fetch(spec.submitter, &contact), Ok);
+        rank_command(known.insert(program.map_err(std::io::Error::other)?), job, rank)
+    }))
 }
 
 /// `EX_TEMPFAIL`: a script must not take the job to be done.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, FromArgMatches, value_parser};
 use holdfast_launcher::event::unix_time;
 use holdfast_platform::{Level, Needs, Processor};
-use holdfast_protocol::pool::{JobSpec, MAX_RANKS};
+use holdfast_protocol::pool::MAX_RANKS;
 use holdfast_protocol::{JobId, Rank};
 use holdfast_wire::{App, Program};
 use rustix::fs::{Access, access};
@@ -87,6 +87,7 @@ pub fn describe(command_line: &AppOptions) -> Result<Program> {
         stack_limit: rustix::process::getrlimit(rustix::process::Resource::Stack).current,
         launched: unix_time(),
         log_budget: None,
+        stage_also: None,
         staged: Vec::new(),
         archive: None,
         grants: Default::default(),
@@ -107,10 +108,9 @@ pub fn fix_needs(program: &mut Program, processors: &[Processor], ceiling: Level
 }
 
 /// The command that starts `rank`, as it is on this machine.
-pub fn rank_command(job: JobId, spec: &JobSpec, rank: Rank) -> io::Result<Command> {
-    let program: Program = holdfast_wire::decode(&spec.program).ok_or(io::ErrorKind::InvalidData)?;
+pub fn rank_command(program: &Program, job: JobId, rank: Rank) -> io::Result<Command> {
     let installation = holdfast_agent::Installation::find().map_err(io::Error::other)?;
-    let mut command = Command::from(installation.rank_command(&program, job, rank.0, spec.size));
+    let mut command = Command::from(installation.rank_command(program, job, rank.0, program.ranks()));
     command.current_dir(program.directory_of(program.app_of(rank.0).1));
     Ok(command)
 }

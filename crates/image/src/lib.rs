@@ -10,6 +10,7 @@ mod attributes;
 mod buffer;
 mod context;
 mod descriptors;
+mod detach;
 mod draft;
 mod error;
 mod inheritance;
@@ -63,6 +64,15 @@ pub enum Capture {
 pub fn capture(buffer: BorrowedFd, exclusions: &Exclusions) -> Result<Capture, Error> {
     let standstill = Standstill::begin()?;
     let outcome = capture_still(&standstill, buffer, exclusions);
+    drop(standstill);
+    Ok(outcome?)
+}
+
+/// Makes the process independent of the files of the user's code that it has mapped so far. `staged` is a folder in
+/// which any machine that restores it will have copies of them, or of some.
+pub fn detach_from_files(staged: &std::path::Path) -> Result<(), Error> {
+    let standstill = Standstill::begin()?;
+    let outcome = detach::detach_from_files(staged.as_os_str().as_encoded_bytes());
     drop(standstill);
     Ok(outcome?)
 }

@@ -1,6 +1,13 @@
 //! The lines of `/proc/self/maps`.
 
 use holdfast_image_format::Span;
+use rustix::io::Errno;
+
+use crate::error::{Context, Failure};
+use crate::procfs;
+use crate::scratch::Scratch;
+
+const BYTES_MAX: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Mapping<'a> {
@@ -12,6 +19,12 @@ pub struct Mapping<'a> {
     /// Zero for anonymous private memory.
     pub inode: u64,
     pub name: &'a [u8],
+}
+
+pub fn read(scratch: &Scratch) -> Result<&[u8], Failure> {
+    procfs::read(c"/proc/self/maps", scratch.bytes(BYTES_MAX)?)
+        .and_then(|listing| if listing.len() < BYTES_MAX { Ok(listing) } else { Err(Errno::NOBUFS) })
+        .to("read /proc/self/maps")
 }
 
 pub fn parse(maps: &[u8]) -> impl Iterator<Item = Mapping<'_>> + Clone {

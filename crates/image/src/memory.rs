@@ -19,7 +19,6 @@ use crate::maps::{self, Mapping};
 use crate::pages::PageMap;
 use crate::procfs;
 
-const MAPS_BYTES_MAX: usize = 32 << 20;
 const BOUNCE_BYTES: usize = 256 << 10;
 const SYSTEM_FOLDERS: [&[u8]; 3] = [b"/usr/lib/", b"/usr/lib64/", b"/usr/share/"];
 
@@ -55,10 +54,7 @@ pub fn save(draft: &mut Draft, excluded: &[Range<usize>]) -> Result<(), Failure>
         first_mapped_source: draft.sources.len() as u64,
         draft,
     };
-    let listing = procfs::read(c"/proc/self/maps", scratch.bytes(MAPS_BYTES_MAX)?)
-        .and_then(|listing| if listing.len() < MAPS_BYTES_MAX { Ok(listing) } else { Err(Errno::NOBUFS) })
-        .to("read /proc/self/maps")?;
-    for mapping in maps::parse(listing) {
+    for mapping in maps::parse(maps::read(scratch)?) {
         let mut rest = mapping.addresses;
         while let Some(addresses) = first_included(rest, excluded) {
             let offset = mapping.offset + (addresses.start - mapping.addresses.start);

@@ -105,7 +105,8 @@ fn after_attach(world: World) {
 /// Such a program calls our functions, since they are preloaded, but with handles that mean nothing to them.
 fn refuse_open_mpi() {
     if loaded::needs_any(&[c"libmpi.so.40", c"libmpi.so.20"]) {
-        holdfast_rank::abort(1, 
+        holdfast_rank::abort(
+            1,
             "the program, or a library of its, is built for Open MPI, and Holdfast has MPICH's binary interface; build \
              it again with Holdfast's or MPICH's mpicc or mpifort",
         );

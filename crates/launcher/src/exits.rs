@@ -76,7 +76,10 @@ mod tests {
         assert_eq!(exits.ending(2, true, now), None);
         exits.settle(|_, _| 300, now);
         assert_eq!(exits.ending(2, false, now), None);
-        assert_eq!(exits.ending(2, true, now), Some(Ending { code: 3, reason: Some("rank 1 exited with code 3".into()) }));
+        assert_eq!(
+            exits.ending(2, true, now),
+            Some(Ending { code: 3, reason: Some("rank 1 exited with code 3".into()) })
+        );
     }
 
     #[test]

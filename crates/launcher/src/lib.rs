@@ -24,4 +24,4 @@ pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;
 pub use mailbox::Remote;
 pub use printer::Sink;
-pub use session::{Parting, Session, Settings, Task};
+pub use session::{Parting, RankCommand, Session, Settings, Task};

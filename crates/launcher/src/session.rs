@@ -50,7 +50,7 @@ pub enum Task {
 }
 
 /// Makes the command that starts a rank of a job, for a script that is to run at the launcher.
-pub type RankCommand = fn(JobId, &JobSpec, Rank) -> io::Result<std::process::Command>;
+pub type RankCommand = Box<dyn FnMut(JobId, &JobSpec, Rank) -> io::Result<std::process::Command> + Send>;
 
 /// What a session needs.
 pub struct Settings {
@@ -257,7 +257,7 @@ impl Session {
     fn parting(&self) -> Option<Parting> {
         let job = self.launcher.job();
         let id = job.map(|(id, _)| id).or(self.wanted);
-        let decreed = id.and_then(|id| self.launcher.pool().jobs[&id].ending.as_ref());
+        let decreed = id.and_then(|id| self.launcher.pool().jobs.get(&id)?.ending.as_ref());
         if let Some(ending) = decreed.or(self.ending.as_ref().filter(|_| self.owns_pool)) {
             Some(Parting::Ended(ending.clone()))
         } else if let Some((id, _)) = job.filter(|(_, job)| job.launcher.1 != self.me) {

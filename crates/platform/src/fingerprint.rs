@@ -52,15 +52,20 @@ impl Fingerprint {
         } else if !name.starts_with("libgfortran") && memchr::memmem::find(&contents, MATMUL).is_some() {
             self.self_choosing.get_or_insert_with(|| "gfortran's MATMUL".into());
         }
-        self.files.insert(name, twox_hash::XxHash3_64::oneshot(&contents));
+        self.files.insert(name, hash(&contents));
         Ok(contents)
     }
 
-    /// The name of a file that is not the same in both.
-    pub(crate) fn difference<'a>(&'a self, other: &'a Fingerprint) -> Option<&'a str> {
-        let mut names = self.files.keys().chain(other.files.keys());
-        names.find(|&name| self.files.get(name) != other.files.get(name)).map(String::as_str)
+    /// The names of the files that are not the same in both.
+    pub(crate) fn differences<'a>(&'a self, other: &'a Fingerprint) -> impl Iterator<Item = &'a str> {
+        let names = self.files.keys().chain(other.files.keys());
+        names.filter(|&name| self.files.get(name) != other.files.get(name)).map(String::as_str)
     }
+}
+
+/// Tells one file's contents from another's.
+pub fn hash(contents: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(contents)
 }
 
 /// The program that a script's first line names, looking through `env`.

@@ -68,8 +68,14 @@ impl Needs {
 
     /// Whether this machine has the job's program and libraries. `environment` is a rank's, before [`Self::confine`].
     pub fn check_files(&self, program: &Path, environment: &Environment) -> Result<(), Unfit> {
+        self.check_files_but(program, environment, &[])
+    }
+
+    /// Likewise, but the files of these names may differ.
+    pub fn check_files_but(&self, program: &Path, environment: &Environment, names: &[&str]) -> Result<(), Unfit> {
         let here = self.fingerprint_here(program, environment)?;
-        self.fingerprint.difference(&here).map_or(Ok(()), |name| Err(Unfit::Differs(name.into())))
+        let difference = self.fingerprint.differences(&here).find(|name| !names.contains(name));
+        difference.map_or(Ok(()), |name| Err(Unfit::Differs(name.into())))
     }
 
     fn fingerprint_here(&self, program: &Path, environment: &Environment) -> Result<Fingerprint, Unfit> {

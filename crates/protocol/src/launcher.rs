@@ -183,7 +183,10 @@ impl Launcher {
 
     /// Does all that can be done now. Returns when to call again at the latest.
     pub fn poll(&mut self, now: Millis, network: &mut dyn Network, tapes: &mut dyn Tapes) -> Millis {
-        while let Some(changes) = self.node.apply_next(network) {
+        // The pool forgets a job some time after its end.
+        while self.job().is_none_or(|(_, job)| job.ending.is_none())
+            && let Some(changes) = self.node.apply_next(network)
+        {
             self.follow(&changes, now, network, tapes);
             if !matches!(changes[..], [Change::Minor { .. }]) {
                 self.next_tick = now;

@@ -1,6 +1,6 @@
 //! Safe points: where the rank reads its mail, is captured, and wakes up restored.
 
-use holdfast_image::{Capture, Exclusions, RESTORE_FAILED, capture};
+use holdfast_image::{Capture, Exclusions, RESTORE_FAILED, capture, detach_from_files};
 use holdfast_shm::{Arena, Mail, Note, descriptors};
 use std::time::Duration;
 
@@ -61,7 +61,9 @@ impl Runtime {
         hooks::run(|hooks| (hooks.before_snapshot)());
         let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors::ALL };
         let began = seconds(ClockId::ThreadCPUTime);
-        let captured = capture(inherited(descriptors::SNAPSHOT), &exclusions);
+        // The program may have loaded more code since it joined.
+        let captured = detach_from_files(&self.link.ticket.staged)
+            .and_then(|()| capture(inherited(descriptors::SNAPSHOT), &exclusions));
         hooks::run(|hooks| (hooks.after_snapshot)(matches!(captured, Ok(Capture::Restored))));
         match captured {
             Ok(Capture::Taken { length }) => self.stand_still(length, seconds(ClockId::ThreadCPUTime) - began),

@@ -1,5 +1,5 @@
-//! `holdfast-restore FD [FOLDER]`: becomes the process whose image is readable at descriptor `FD`. A program or library
-//! that is not where the process had it is sought in `FOLDER`.
+//! `holdfast-restore FD [FOLDER...]`: becomes the process whose image is readable at descriptor `FD`. A program or library
+//! that is not where the process had it is sought in each `FOLDER`.
 //!
 //! It must unmap everything but itself, so it has no C library and no heap, and is linked inside the checkpointer's
 //! reserved addresses. It puts back descriptors and memory and jumps into the image, whose own code does the rest and
@@ -31,7 +31,7 @@ extern "C" fn restore(arguments: *const usize) -> ! {
     system::block_signals();
     system::raise_descriptor_limit();
     let given = argument(arguments, 1).and_then(|text| text.to_str().ok()?.parse::<Fd>().ok());
-    let given = given.unwrap_or_else(|| fail!("usage: holdfast-restore FD [FOLDER]"));
+    let given = given.unwrap_or_else(|| fail!("usage: holdfast-restore FD [FOLDER...]"));
     let bytes = system::view(given, IMAGES).or_fail(format_args!("cannot read an image at descriptor {given}"));
     let image = Image::decode(bytes).unwrap_or_else(|malformed| fail!("the image is damaged: {}", malformed.0));
 
@@ -43,7 +43,7 @@ extern "C" fn restore(arguments: *const usize) -> ! {
         system::close(given);
     }
 
-    let sources = Sources::open(&image, floor, argument(arguments, 2));
+    let sources = Sources::open(&image, floor, (2..).map_while(|index| argument(arguments, index)));
     memory::restore(&image, file, &sources);
     descriptors::restore(&image, &sources, &streams);
     sources.close();

@@ -17,14 +17,14 @@ pub struct Sources {
 
 impl Sources {
     /// Opens and checks every source, at descriptors from `floor` up.
-    pub fn open(image: &Image, floor: Fd, staged: Option<&CStr>) -> Sources {
+    pub fn open(image: &Image, floor: Fd, folders: impl Iterator<Item = &'static CStr> + Clone) -> Sources {
         let descriptors = table(image.source_count() as usize);
         for (descriptor, source) in descriptors.iter_mut().zip(image.sources()) {
             let name = image.name(source);
             let opened = match source.kind {
                 SourceKind::Path => continue,
                 SourceKind::Input => checked(source, name),
-                SourceKind::Installed => installed(source, name, staged),
+                SourceKind::Installed => installed(source, name, folders.clone()),
                 SourceKind::Nameless => nameless(image, source).map(Some),
                 SourceKind::Pipe => pipe(image, source).map(Some),
             };
@@ -91,14 +91,20 @@ fn checked(source: Source, path: &CStr) -> Result<Option<Fd>, Errno> {
 }
 
 /// Holdfast may be installed at another path on each machine, so its libraries are also sought beside this program.
-/// So may a `staged` program.
-fn installed(source: Source, name: &CStr, staged: Option<&CStr>) -> Result<Option<Fd>, Errno> {
+/// A staged file is sought in `folders`.
+fn installed(
+    source: Source,
+    name: &CStr,
+    mut folders: impl Iterator<Item = &'static CStr>,
+) -> Result<Option<Fd>, Errno> {
     let at_own_path = checked(source, name);
     if matches!(at_own_path, Ok(Some(_))) {
         return at_own_path;
     }
     let found = |path: Text| checked(source, path.path()).ok()?;
-    match staged.and_then(|folder| found(within(&[folder.to_bytes(), b"/"], name)?)).or_else(|| found(beside_us(name)?))
+    match folders
+        .find_map(|folder| found(within(&[folder.to_bytes(), b"/"], name)?))
+        .or_else(|| found(beside_us(name)?))
     {
         Some(descriptor) => Ok(Some(descriptor)),
         None => at_own_path,

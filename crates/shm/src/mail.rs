@@ -57,6 +57,8 @@ pub struct Ticket {
     pub launched: f64,
     /// A folder for this process alone, which the agent deletes after it.
     pub scratch: PathBuf,
+    /// This machine's copies of the job's program and libraries.
+    pub staged: PathBuf,
 }
 
 impl Ticket {

@@ -4,13 +4,16 @@ use holdfast_platform::{Environment, Needs};
 use holdfast_sandbox::{Access, Grants};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::StagedFile;
 
-/// The contents of `JobSpec::program`.
+/// Of each command line, so many bytes are in a summary.
+const COMMAND_SHOWN: usize = 1024;
+
+/// The contents of `JobSpec::program`. The cluster log has only its [`Program::summary`], and the whole is staged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
     /// At least one. Ranks are numbered through them in order, and an index here is the ranks' `MPI_APPNUM`.
@@ -25,7 +28,9 @@ pub struct Program {
     pub launched: f64,
     /// Memory for this job's logs on each machine, in place of the agent's own setting.
     pub log_budget: Option<u64>,
-    /// If any, the executables and their libraries, which agents fetch and run in place of those of the same names.
+    /// Under `--stage`, the further files to ship. Ranks then always start from the staged copies.
+    pub stage_also: Option<Vec<PathBuf>>,
+    /// The executables and their own libraries, of which every machine keeps a copy while the job lasts.
     pub staged: Vec<StagedFile>,
     /// None unless it was run with `--archive`.
     pub archive: Option<ArchiveTerms>,
@@ -51,6 +56,17 @@ pub struct App {
 }
 
 impl Program {
+    /// Without all that may be large or secret: the environment, the ends of long command lines, and the lists of files.
+    pub fn summary(&self) -> Program {
+        let app = |app: &App| {
+            let mut command = app.arguments.join(OsStr::new(" ")).to_string_lossy().into_owned();
+            command.truncate(command.floor_char_boundary(COMMAND_SHOWN));
+            App { arguments: vec![command.into()], variables: Environment::new(), needs: None, ..app.clone() }
+        };
+        let apps = self.apps.iter().map(app).collect();
+        Program { apps, environment: Environment::new(), staged: Vec::new(), ..self.clone() }
+    }
+
     /// The size of the job.
     pub fn ranks(&self) -> u32 {
         self.apps.iter().map(|app| app.ranks).sum()

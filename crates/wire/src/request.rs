@@ -66,7 +66,7 @@ pub enum Response {
     Refused(String),
     /// To [`Request::Vitals`].
     Vitals(Vitals),
-    /// To [`Staging::Get`].
+    /// To [`Staging::Get`] and [`Staging::GetProgram`].
     Piece(bytes::Bytes),
 }
 

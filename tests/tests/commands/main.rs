@@ -4,6 +4,7 @@ mod checking;
 mod documents;
 mod examples_shown;
 mod launchers;
+mod many_jobs;
 mod monitoring;
 mod pipes;
 mod staging;

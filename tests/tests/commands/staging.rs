@@ -1,8 +1,10 @@
-//! `--stage` runs a program that only the launcher's computer has.
+//! The pool keeps its own copy of a job's program, and `--stage` runs one that only the launcher's computer has.
 
 use std::fs;
 
 use holdfast_testbed::cores::Lane;
+use holdfast_testbed::job::Outcome;
+use holdfast_testbed::pool::Pool;
 use holdfast_testbed::{programs, wait};
 
 use crate::{hardware, pool};
@@ -17,9 +19,6 @@ fn a_staged_program_outlives_every_machine_that_was_given_it() {
     desk.script("cd /dev/shm; echo 'int own;' | gcc -shared -o libown.so -x c -");
     let link = "-Wl,--no-as-needed -L. -lown -Wl,-rpath,/dev/shm";
     desk.script(&format!("cd /dev/shm; mpicc.mpich -o logbook '{}' {link}", source.display()));
-
-    let refused = pool.holdfast("run", "-n 4 /dev/shm/logbook").finish();
-    assert!(refused.code == Some(1) && refused.stderr.contains("no machine can run"), "{}", refused.stderr);
 
     let mut job = pool.holdfast("run", "-n 4 --stage --checkpoint-every 500ms /dev/shm/logbook");
     for founder in pool.machines() {
@@ -67,4 +66,44 @@ fn a_scripts_program_and_a_library_that_it_loads_are_staged_and_restored() {
     let printed = job.finish().succeeded().stdout;
     assert!(printed == (0..printed.lines().count()).map(|step| format!("{}\n", 2 * step)).collect::<String>());
     assert_eq!(fs::read_to_string(pool.site.path("work/log")).unwrap(), "ended\n".repeat(4));
+}
+
+#[test]
+fn ranks_are_restored_on_a_newcomer_after_their_program_and_library_are_rebuilt_or_deleted() {
+    const IN_PLACE: &str = "echo 'int twice(int x) { return 3 * x; }' | gcc -shared -fPIC -o new.so -x c -
+        cat new.so > libplug.so; cp /bin/false new; mv new plugged";
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 4, "--slots 1");
+    let (work, source) = (pool.site.path("work"), programs::repository().join("tests/programs/plugged.c"));
+    let in_work = |pool: &Pool, script: &str| pool.site.desk.script(&format!("cd '{}'; {script}", work.display()));
+    for (command, linked, change) in [
+        ("1000s ./plugged", "-lplug", IN_PLACE),
+        ("500ms ./plugged", "-lplug", "rm plugged libplug.so"),
+        ("500ms sh job.sh", "", IN_PLACE),
+    ] {
+        in_work(
+            &pool,
+            "rm -f stop; echo 'int twice(int x) { return 2 * x; }' | gcc -shared -fPIC -o libplug.so -x c -",
+        );
+        let link = format!("-L. -Wl,--no-as-needed {linked} -Wl,-rpath,$PWD");
+        in_work(&pool, &format!("mpicc.mpich -o plugged '{}' {link}; echo ./plugged > job.sh", source.display()));
+        let mut job = pool.holdfast("run", &format!("-n 4 --checkpoint-every {command}"));
+        job.until_printed(2);
+        if command.starts_with("500ms") {
+            job.until_all_saved(4);
+        }
+        in_work(&pool, change);
+        job.until_printed(20);
+        let newcomer = pool.add(&hardware(&lane, "--slots 1"));
+        pool.until_status("the newcomer has a seat", |status| status.coordinators().len() == 5);
+        let victim = job.history().machine_of(0);
+        pool.destroy(&[&victim]);
+        job.until_recovered_from(&[&victim]);
+        job.until_events("the rank is on the newcomer", |history| history.machine_of(0) == newcomer);
+        job.until_printed(2);
+        fs::write(work.join("stop"), "").unwrap();
+        let Outcome { stdout, history, .. } = job.finish().succeeded();
+        assert!(stdout == (0..stdout.lines().count()).map(|step| format!("{}\n", 2 * step)).collect::<String>());
+        assert_eq!(history.restorations().count(), 1, "{command}");
+    }
 }

@@ -150,7 +150,9 @@ fn another_mpis_launcher_is_refused() {
         assert!(outcome.code != Some(0) && outcome.stderr.contains("holdfast run -n 3"), "{}", outcome.stderr);
     }
     // A batch script is not a step, and may run a program on its own.
-    site.start("alone", site.command(&site.desk, "env").args(["SLURM_NTASKS=3", &ours, &misfit, "0"])).finish().succeeded();
+    site.start("alone", site.command(&site.desk, "env").args(["SLURM_NTASKS=3", &ours, &misfit, "0"]))
+        .finish()
+        .succeeded();
 }
 
 #[test]
@@ -181,7 +183,8 @@ fn why_a_job_ended_is_on_record_and_an_unsupported_call_is_named_even_if_its_err
     wait::until("the launchers to end", || pool.site.desk.processes().iter().all(|it| it.name != "holdfast"));
     for (verb, options) in [("jobs", "--all --json"), ("status", "--json"), ("status", "")] {
         let said = pool.holdfast(verb, options).finish().succeeded().stdout;
-        for reason in ["MPI_Open_port: Holdfast does not support", "rank 1 exited with code 3", "by `holdfast cancel`"] {
+        for reason in ["MPI_Open_port: Holdfast does not support", "rank 1 exited with code 3", "by `holdfast cancel`"]
+        {
             assert!(said.contains(reason), "`{verb} {options}` lacks `{reason}`:\n{said}");
         }
     }

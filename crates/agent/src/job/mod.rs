@@ -71,7 +71,7 @@ impl Job {
             protected: spec.protect != Protect::None,
             rolls_back: spec.protect == Protect::Global,
             left_images: HashMap::new(),
-            runnable: decode(&spec.program).map(|program| services.spawner.runnable(program)),
+            runnable: decode(&spec.program).map(|program| services.spawner.runnable(spec.submitter, program)),
             services,
             arena: None,
             processes: BTreeMap::new(),
@@ -103,6 +103,11 @@ impl Job {
             self.arena = Some(Arc::new(Arena::create(self.log_budget(), spill, self.services.doorbell.try_clone()?)?));
         }
         Ok(self.arena.clone().expect("made above"))
+    }
+
+    /// Whether this machine has refused to run the program, and would not now.
+    pub fn is_fit_again(&self) -> bool {
+        self.runnable.as_ref().is_some_and(|runnable| runnable.is_fit_again.load(Relaxed))
     }
 
     pub fn processes(&self) -> usize {
@@ -183,6 +188,7 @@ impl Job {
 
 impl Drop for Job {
     fn drop(&mut self) {
+        self.runnable.iter().for_each(|runnable| runnable.has_ended.store(true, Relaxed));
         std::mem::take(&mut self.processes).into_values().for_each(|process| _ = process.kill(&self.services));
         self.drop_transfers();
         let memory = (self.arena.take(), std::mem::take(&mut self.fetches));

@@ -20,6 +20,7 @@ use super::tapes::made;
 use crate::child::{Child, Dying};
 use crate::idleness::idle_time;
 use crate::log::Log;
+use crate::runnable::Runnable;
 use crate::spawner::Spawn;
 
 /// The lanes that the agent writes for a rank.
@@ -99,6 +100,7 @@ impl Job {
                 polled: start.polled,
                 launched: runnable.program.launched,
                 scratch: process.scratch.clone(),
+                staged: runnable.folder.clone(),
             };
             let ticket_file = memfd_create("holdfast-ticket", MemfdFlags::CLOEXEC)?;
             rustix::io::write(&ticket_file, &ticket.encode())?;
@@ -166,6 +168,7 @@ impl Job {
         process.pipes.clear();
         if let Some(complaint) = process.restorers_complaint(ended.0) {
             process.state = State::Crashed;
+            self.runnable.iter().for_each(Runnable::handle_failed_restore);
             return self.reports.push_back(Report::CannotRun(rank, complaint));
         }
         match process.judge(rank, ended, progress) {

@@ -153,7 +153,8 @@ impl Job {
                 let _ = rustix::process::nice(10);
             }
             // A moving rank gives up its old process once this succeeds, so an unfit machine must say so now.
-            let fit = runnable.map_or(Ok(()), |runnable| runnable.fitness()).map_err(TransferError::Unfit);
+            let fit =
+                runnable.map_or(Ok(()), |runnable| runnable.prepare(true).map(drop)).map_err(TransferError::Unfit);
             let unpacked = |()| unpack(&arena, &mut logs, &sent, owed.map(File::from)).or(Err(TransferError::Unsound));
             let result = fit.and_then(unpacked);
             mailbox.send(News::Job(job, JobNews::Unpacked(serial, logs, result)))

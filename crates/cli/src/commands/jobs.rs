@@ -15,7 +15,7 @@ use crate::overview::{Overview, jobs_table};
 pub struct Jobs {
     #[command(flatten)]
     pool: PoolOptions,
-    /// List the jobs that have ended too
+    /// List the last 1,000 jobs that have ended too
     #[arg(short, long)]
     all: bool,
     /// Print a JSON array
@@ -63,7 +63,7 @@ impl Chosen {
         let (mut sight, jobs) = self.find()?;
         for id in jobs {
             sight.enact(Decree::Job(id, JobDecree::End(cancellation(SIGTERM, "`holdfast cancel`"))), |pool| {
-                pool.jobs[&id].ending.is_some()
+                pool.has_ended(id)
             })?;
         }
         Ok(())
@@ -76,7 +76,7 @@ impl Chosen {
             if job.is_suspended() != suspended {
                 let switches = job.switches;
                 sight.enact(Decree::Job(id, JobDecree::Switch { switches }), |pool| {
-                    pool.jobs[&id].switches > switches || pool.jobs[&id].ending.is_some()
+                    pool.has_ended(id) || pool.jobs[&id].switches > switches
                 })?;
             }
         }

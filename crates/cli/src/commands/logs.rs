@@ -51,7 +51,7 @@ impl Logs {
         let (mut stdout, mut looks_without_launcher) = (BufWriter::new(std::io::stdout().lock()), 0);
         loop {
             looks_without_launcher = if folder.has_launcher() { 0 } else { looks_without_launcher + 1 };
-            let is_last_look = !self.follow || looks_without_launcher > 0 && sight.pool.jobs[&id].ending.is_some();
+            let is_last_look = !self.follow || looks_without_launcher > 0 && sight.pool.has_ended(id);
             while let Some(chunk) = reader.next_chunk()? {
                 if self.rank.is_empty() || self.rank.contains(&chunk.rank) {
                     stdout.write_all(&chunk.bytes)?;

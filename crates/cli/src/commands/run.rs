@@ -15,7 +15,6 @@ use crate::detach::{self, Side};
 use crate::job_folder::JobFolder;
 use crate::job_options::{JobOptions, MACHINES_TO_SAVE};
 use crate::launch::{Launch, Output, Telling, exit_code};
-use crate::staging::stage;
 use crate::units::parse_duration;
 
 /// A pool that has had no newcomer for this long is taken to be complete.
@@ -87,9 +86,7 @@ impl Run {
         let members = sight.pool.members.live.values();
         let processors: Vec<_> = members.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
         let submitter = MachineId(holdfast_wire::random_id());
-        if self.stage {
-            program.staged = stage(&program, &self.stage_also, submitter, &sight.pool, &contact.secret)?;
-        }
+        program.stage_also = self.stage.then(|| self.stage_also.clone());
         let archive = self.archive.as_ref().map(std::path::absolute).transpose()?;
         program.archive = archive.clone().map(|folder| ArchiveTerms { folder, every: self.archive_every, seed: None });
         let grants = program.all_grants();

@@ -198,6 +198,8 @@ pub enum JobDecree {
     Unrestorable { rank: Rank, epoch: Epoch },
     /// The machine cannot run the program, and has not started the given rank.
     Unfit { machine: MachineId, rank: Option<(Rank, Epoch)>, reason: String },
+    /// The machine has found that it can run the program after all.
+    Fit(MachineId),
     /// Every rank's checkpoint of this generation is at its holders, so together they are saved.
     Commit { generation: Generation, layout: View, image_bytes: u64, slacks: Slacks },
     /// Find out whether the stranded ranks alone can go back to what their holders have returned with.

@@ -54,6 +54,8 @@ pub struct Job {
     /// Machines that cannot run the program, and why.
     pub unfit: BTreeMap<MachineId, String>,
     pub ending: Option<Ending>,
+    /// The index of the first submission after its end, which orders the jobs that are to be forgotten.
+    pub(super) ended_before: Option<View>,
     pub(super) inquests: BTreeMap<MachineId, Inquest>,
     /// The inquests need a canvass of this muster or a later one, and have not had it.
     pub(super) canvass_from: Option<View>,
@@ -89,6 +91,7 @@ impl Job {
             stranded: Vec::new(),
             unfit: BTreeMap::new(),
             ending: None,
+            ended_before: None,
             inquests: BTreeMap::new(),
             canvass_from: None,
             hearsay: Hearsay::default(),
@@ -160,7 +163,7 @@ impl Job {
         } else if self.short_in.is_some() {
             Some("enough machines have come, and the pool is making sure that all are alive".into())
         } else if self.posts.unplaced().any(|(_, post)| post.place == Place::Waiting) {
-            Some("no machine has the memory for the ranks that wait, or all are draining".into())
+            Some(self.why_unplaced(members))
         } else {
             None
         }
@@ -170,7 +173,7 @@ impl Job {
         self.ending.get_or_insert(ending);
         (self.posts, self.roster, self.stranded, self.halt) = Default::default();
         (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
-        (self.slacks, self.loans) = Default::default();
+        (self.slacks, self.loans, self.unfit, self.hearsay) = Default::default();
     }
 
     /// The post of a rank that still runs under `epoch`.
@@ -225,6 +228,7 @@ impl Job {
                 // It has not run there, so its holders are as current as they were.
                 post.map(|post| post.renew(Place::Waiting, origin(post), post.current_since)).is_some() || new
             }
+            JobDecree::Fit(machine) => self.unfit.remove(&machine).is_some(),
             JobDecree::Rescue { layout } if layout == self.layout && self.revival.is_none() => {
                 self.rescue.get_or_insert_with(|| Rescue::new(view, self.roster.clone()));
                 true

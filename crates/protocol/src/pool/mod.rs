@@ -36,6 +36,9 @@ use crate::ids::*;
 /// The most ranks that a job may have.
 pub const MAX_RANKS: u32 = 1 << 20;
 
+/// So many of the jobs that have ended stay on record.
+pub const ENDED_JOBS_KEPT: usize = 1_000;
+
 /// What a decree did that cannot be read off the state afterwards.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change {
@@ -59,7 +62,7 @@ const IGNORED: [Change; 1] = [Change::Minor { moved: false }];
 pub struct Pool {
     pub view: View,
     pub members: Members,
-    /// Those that have ended too.
+    /// With the last [`ENDED_JOBS_KEPT`] that have ended.
     pub jobs: BTreeMap<JobId, Job>,
 }
 
@@ -67,6 +70,11 @@ impl Pool {
     /// The jobs that have not ended.
     pub fn running(&self) -> impl Iterator<Item = (JobId, &Job)> {
         self.jobs.iter().filter(|(_, job)| job.ending.is_none()).map(|(id, job)| (*id, job))
+    }
+
+    /// Whether a job that was submitted has ended, and perhaps been forgotten.
+    pub fn has_ended(&self, id: JobId) -> bool {
+        self.jobs.get(&id).is_none_or(|job| job.ending.is_some())
     }
 
     /// The job that this launcher submitted.
@@ -103,7 +111,9 @@ impl Pool {
             // A rank may have arrived since the machine found itself empty.
             Decree::Left(machine) if self.is_idle(*machine) => self.remove(*machine, false, &mut changes),
             Decree::Submit(spec) if self.submitted_by(spec.submitter).is_none() && spec.size <= MAX_RANKS => {
-                self.jobs.insert(JobId(self.jobs.len() as u32 + 1), Job::new(spec.clone()));
+                let id = JobId(self.jobs.last_key_value().map_or(0, |(last, _)| last.0) + 1);
+                self.forget_an_ended_job();
+                self.jobs.insert(id, Job::new(spec.clone()));
             }
             Decree::Job(id, decree) => {
                 let Some(job) = self.jobs.get_mut(id).filter(|job| job.ending.is_none()) else { return IGNORED.into() };
@@ -129,6 +139,15 @@ impl Pool {
             self.settle(id, true, &mut changes);
         }
         changes
+    }
+
+    /// Makes room for one more, by dropping the job that ended first.
+    fn forget_an_ended_job(&mut self) {
+        let ended = self.jobs.iter_mut().filter(|(_, job)| job.ending.is_some());
+        let ended: Vec<_> = ended.map(|(id, job)| (*job.ended_before.get_or_insert(self.view), *id)).collect();
+        if let Some((_, first)) = ended.iter().min().filter(|_| ended.len() >= ENDED_JOBS_KEPT) {
+            self.jobs.remove(first);
+        }
     }
 
     /// Looks only at the ranks that a decree has changed, unless it has further consequences.
@@ -175,7 +194,8 @@ impl Pool {
         self.running().filter(|(other, _)| *other != id).for_each(|(_, job)| placement::count_homes(job, &mut loads));
         let (job, members) = (self.jobs.get_mut(&id).expect("running"), &self.members);
         // A job that has run before waits for a machine like the ones that it lost.
-        let hopeless = || job.losses == 0 && members.live.keys().all(|machine| job.unfit.contains_key(machine));
+        let is_new = || job.losses == 0 && job.posts.iter().all(|post| post.origin == Origin::Launch);
+        let hopeless = || is_new() && members.live.keys().all(|machine| job.unfit.contains_key(machine));
         if let Some(reason) = job.unfit.values().next().filter(|_| !members.live.is_empty() && hopeless()) {
             job.end(Ending::failure(format!("no machine can run the program: {reason}")));
             return;
@@ -222,5 +242,27 @@ impl Pool {
             (job.layout, job.muster) = (self.view, self.view);
             job.update_roster(members);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_jobs_that_ended_first_are_forgotten_and_no_number_is_used_twice() {
+        let mut pool = Pool::default();
+        let end = |id| Decree::Job(JobId(id), JobDecree::End(Ending { code: 0, reason: None }));
+        for id in 1..=3_000 {
+            pool.apply(&Decree::Submit(
+                JobSpec { submitter: MachineId(id.into()), size: 1, ..JobSpec::default() }.into(),
+            ));
+            assert_eq!(pool.submitted_by(MachineId(id.into())), Some(JobId(id)));
+            // The first job runs for long, and the second for ever.
+            pool.apply(&end(if id <= 2 { 0 } else { id }));
+            pool.apply(&end(if id == 2_500 { 1 } else { 0 }));
+        }
+        assert_eq!(pool.jobs.len(), ENDED_JOBS_KEPT + 1);
+        assert_eq!(Vec::from_iter(pool.jobs.keys().take(3).map(|id| id.0)), [1, 2, 2_002]);
     }
 }

@@ -58,6 +58,24 @@ impl Job {
         !member.draining && !self.unfit.contains_key(&id)
     }
 
+    /// Why some ranks wait for a machine.
+    pub(super) fn why_unplaced(&self, members: &Members) -> String {
+        let waiting = self.posts.unplaced().filter(|(_, post)| post.place == Place::Waiting);
+        let ranks = name_ranks(&Vec::from_iter(waiting.map(|(rank, _)| rank)));
+        let unfit = self.unfit.iter().find(|(id, _)| members.live.get(id).is_some_and(|member| !member.draining));
+        let unfit = unfit.map(|(id, reason)| format!("{} is passed over: {reason}", members.name(*id)));
+        match (members.live.iter().any(|(id, member)| self.can_host(*id, member)), unfit) {
+            (true, None) => format!("no machine has the memory for {ranks}; add one"),
+            (true, Some(unfit)) => {
+                format!("no machine that can run the program has the memory for {ranks}, and {unfit}")
+            }
+            (false, Some(unfit)) => {
+                format!("no machine can run {ranks}, for example {unfit}. Put that right, or add a machine")
+            }
+            (false, None) => format!("every machine is draining, so none can take {ranks}; add one"),
+        }
+    }
+
     /// How many ranks fit in a machine's memory, each with its snapshot, when a quarter is left to the logs.
     pub(super) fn memory_limit(&self, machine: &Member) -> u32 {
         (machine.spec.memory / 4 * 3 / (2 * self.image_bytes).max(1)).min(u32::MAX.into()) as u32

@@ -348,6 +348,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Secured(_) => "decree Secured",
             JobDecree::Unrestorable { .. } => "decree Unrestorable",
             JobDecree::Unfit { .. } => "decree Unfit",
+            JobDecree::Fit(_) => "decree Fit",
             JobDecree::Commit { .. } => "decree Commit",
             JobDecree::Rescue { .. } => "decree Rescue",
             JobDecree::Relied(_) => "decree Relied",
