@@ -23,6 +23,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The checkpointer](checkpointer.md)
 - [Files, clocks and seeds](files.md)
 - [Mixed machines](mixed-machines.md)
+- [Uninitialised bytes, and a second stack](second-stack.md)
+- [Keeping a job's program, and forgetting ended jobs](kept-programs.md)
 
 **Between machines, and at the launcher**
 

@@ -474,5 +474,5 @@ expected the job to stop. Since 5c3fefe [the job pauses instead](full-disks.md),
 error names every stranded rank, the lost ones among them. The ranks to name are those for which no *ready* holder's disk is back.
 
 **7ab60e7 and 0fe8df5 were withdrawn too.** A further reader agreed that the check was wrong about seed 640242, but found that for two saves after a missed
-`restored` event the mended one let a needless restore pass. So the check is again the stricter one, which can wrongly fail after a cold start. It should date each
-rank's home from its restored process's first tap.
+`restored` event the mended one let a needless restore pass. So the check was again the stricter one, which could wrongly fail after a cold start. It now dates each
+rank's home from its restored process's first tap, and a forgery restores such a rank again a millisecond later.
