@@ -333,6 +333,7 @@ impl Agent {
         self.patience.follow_load(now);
         self.machine.set_patience(self.patience.get());
         self.retract_refusals();
+        self.forget_old_launchers();
         let prompt = self.host.ranks_have_cores();
         if std::mem::replace(&mut self.prompt, prompt) != prompt {
             vigil::set_prompt(prompt);
@@ -354,6 +355,16 @@ impl Agent {
         // A seat that has left goes on voting until the others have struck it off.
         let gone = self.standing != Standing::Member && !self.host.coordination.is_voting();
         gone || now >= since.max(self.needed_at) + IDLE_DRAIN_LIMIT
+    }
+
+    /// A launcher may be heard from after its job has ended or another has taken over, which makes a link that nothing closes.
+    fn forget_old_launchers(&mut self) {
+        let (pool, transport) = (self.machine.pool(), &mut self.host.transport);
+        for peer in transport.links.absent_callers().into_iter().map(MachineId) {
+            if !pool.members.is_live(peer) && pool.running().all(|(_, job)| job.launcher.1 != peer) {
+                transport.forget(peer);
+            }
+        }
     }
 
     /// Tells the pool of the jobs that pass this machine over, although it can run their programs by now.

@@ -111,7 +111,7 @@ impl Launch {
 
     fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>)) -> Result<i32> {
         let Launch { contact, annals, mut task, policy, output, mut progress } = self;
-        let rank_command = stage_task(&mut task, policy, &annals.pool, contact.clone())?;
+        let rank_command = stage_task(&mut task, &annals.pool, contact.clone())?;
         let Contact { addresses, secret } = contact;
         let Output { stdout, stderr, folder, incomplete, .. } = output;
         if let Some(folder) = &folder {

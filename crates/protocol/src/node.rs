@@ -311,7 +311,8 @@ impl Node {
                 self.waiting.remove(&from);
             }
             if self.lineage.admits(era, sent_in) {
-                if !self.pool.members.has_departed(from) {
+                // Launchers never depart, so their entries would stay for ever.
+                if self.pool.members.is_live(from) {
                     self.heard_in.insert(from, sent_in);
                 }
                 return Some((from, job, frame));

@@ -220,6 +220,13 @@ impl Links {
         }
     }
 
+    /// The peers that have hung up, and that cannot be dialled.
+    pub fn absent_callers(&self) -> Vec<u64> {
+        let absent =
+            self.links.iter().filter(|(peer, link)| !link.is_connected() && !self.addresses.contains_key(peer));
+        absent.map(|(peer, _)| *peer).collect()
+    }
+
     /// Answers a request, at any time after it came. Does nothing if its client has left.
     pub fn reply(&mut self, RequestId(id): RequestId, reply: impl AsRef<[u8]>) {
         let reply = reply.as_ref();
