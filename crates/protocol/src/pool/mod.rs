@@ -112,7 +112,7 @@ impl Pool {
             Decree::Left(machine) if self.is_idle(*machine) => self.remove(*machine, false, &mut changes),
             Decree::Submit(spec) if self.submitted_by(spec.submitter).is_none() && spec.size <= MAX_RANKS => {
                 let id = JobId(self.jobs.last_key_value().map_or(0, |(last, _)| last.0) + 1);
-                self.forget_an_ended_job();
+                self.forget_ended_jobs();
                 self.jobs.insert(id, Job::new(spec.clone()));
             }
             Decree::Job(id, decree) => {
@@ -141,13 +141,12 @@ impl Pool {
         changes
     }
 
-    /// Makes room for one more, by dropping the job that ended first.
-    fn forget_an_ended_job(&mut self) {
+    /// Makes room for one more, by dropping the jobs that ended first.
+    fn forget_ended_jobs(&mut self) {
         let ended = self.jobs.iter_mut().filter(|(_, job)| job.ending.is_some());
-        let ended: Vec<_> = ended.map(|(id, job)| (*job.ended_before.get_or_insert(self.view), *id)).collect();
-        if let Some((_, first)) = ended.iter().min().filter(|_| ended.len() >= ENDED_JOBS_KEPT) {
-            self.jobs.remove(first);
-        }
+        let mut ended: Vec<_> = ended.map(|(id, job)| (*job.ended_before.get_or_insert(self.view), *id)).collect();
+        ended.sort();
+        ended.iter().rev().skip(ENDED_JOBS_KEPT - 1).for_each(|(_, id)| _ = self.jobs.remove(id));
     }
 
     /// Looks only at the ranks that a decree has changed, unless it has further consequences.

@@ -1,0 +1,35 @@
+# Keeping a job's program, and forgetting ended jobs
+
+**Decision.** Every job is staged. Its environment, its executables and their own libraries go to every machine as files, and the
+cluster log has only a summary of about a kilobyte. Ranks map the copies. The pool remembers its last 1,000 ended jobs.
+
+## The problems
+
+Restores read the user's files, so after a rebuild no machine could restore a rank, and the pause blamed memory. Overwriting
+a library in place also changed the code of running ranks. And each job's environment stayed in the cluster log, in every agent's
+state and on the coordinators' disks, so that about 40 environments of 1 MB killed a pool.
+
+## Options
+
+Only the chosen ones were built.
+
+| For the program | Against it |
+| --- | --- |
+| Put all code in every image | Every checkpoint of every rank pays for it. Kept for code that is found too late to be staged. |
+| Hold the old files open | It helps neither a newcomer nor against overwriting in place. |
+| Always start from the copies | Programs look for data beside `/proc/self/exe`, and for libraries at `$ORIGIN`. |
+| **Start from the user's files while they are unchanged, and then remap onto the copies** | A rank compares its code with the copy once. |
+
+| For the environment | Against it |
+| --- | --- |
+| Drop it from the state at the job's end | It would stay among the recent entries, and in etcd's write-ahead log. |
+| Encrypt it there | The size remains, and the key needs a place of its own. |
+| **Stage it with the program** | A launch waits for most coordinators' machines to store it. |
+
+A machine copies the files from the user's own path if their hash is right, and only otherwise asks a peer. With a full disk it keeps the
+description in memory and runs the user's files, as before.
+
+## What went wrong
+
+The first soak was stopped halfway, because an agent grew from 50 to 68 MiB between jobs 1,000 and 5,000. Reading the code showed that an agent forgot a launcher's link when the job
+ended, and that the launcher's next packet would make a new one. Agents now drop the links of launchers that have gone.
