@@ -77,7 +77,7 @@ static void bad_arguments_get_their_classes(void) {
   CHECK(MPI_Test(&stale, &flag, MPI_STATUS_IGNORE) == MPI_ERR_REQUEST);
   CHECK(MPI_Cartdim_get(world, &flag) == MPI_ERR_TOPOLOGY);
   CHECK(MPI_Comm_rank(world, NULL) == MPI_ERR_ARG);
-  CHECK(MPI_Win_fence(0, MPI_WIN_NULL) == MPI_ERR_UNSUPPORTED_OPERATION);
+  CHECK(MPI_Close_port("none") == MPI_ERR_UNSUPPORTED_OPERATION);
 
   /* The rest of a message that is too long is dropped, and the next one is whole. */
   int sent[2] = {me, -1}, right = (me + 1) % size, left = (me + size - 1) % size;

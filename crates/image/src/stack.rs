@@ -54,10 +54,6 @@ pub fn use_second_stacks() {
     install(MAIN_STACK);
 }
 
-pub(crate) fn is_in_use() -> bool {
-    KEY.get().is_some()
-}
-
 pub(crate) fn install_in_new_thread() {
     install(THREAD_STACK);
 }

@@ -1,7 +1,8 @@
 //! What is special about a Python interpreter: it loads MPI late, and it reads the clock when its threads contend.
 
-use std::ffi::{OsStr, c_int};
+use std::ffi::{CStr, OsStr, c_int};
 use std::io::Read;
+use std::mem::transmute;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
@@ -10,7 +11,10 @@ use crate::loaded;
 
 struct Interpreter {
     code: Range<usize>,
+    is_running: extern "C" fn() -> c_int,
     holds_lock: extern "C" fn() -> c_int,
+    release_lock: extern "C" fn() -> usize,
+    take_lock: extern "C" fn(usize),
 }
 
 static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
@@ -23,11 +27,36 @@ pub(crate) fn find() -> bool {
         return false;
     }
     // SAFETY: the name is a C string.
-    let function = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"PyGILState_Check".as_ptr()) } as usize;
+    let find = |name: &CStr| unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) } as usize;
+    let function = find(c"PyGILState_Check");
     let Some(code) = loaded::segment_around(function) else { return false };
-    // SAFETY: that is the function's type, and any thread may call it at any time.
-    let holds_lock = unsafe { std::mem::transmute::<usize, extern "C" fn() -> c_int>(function) };
-    INTERPRETER.set(Interpreter { code, holds_lock }).is_ok()
+    // SAFETY: every Python has these functions, with these types. Any thread may call the first two at any time.
+    let interpreter = unsafe {
+        Interpreter {
+            code,
+            is_running: transmute::<usize, extern "C" fn() -> c_int>(find(c"Py_IsInitialized")),
+            holds_lock: transmute::<usize, extern "C" fn() -> c_int>(function),
+            release_lock: transmute::<usize, extern "C" fn() -> usize>(find(c"PyEval_SaveThread")),
+            take_lock: transmute::<usize, extern "C" fn(usize)>(find(c"PyEval_RestoreThread")),
+        }
+    };
+    INTERPRETER.set(interpreter).is_ok()
+}
+
+/// Releases the interpreter's global lock if the caller has it, and gives what [`take_lock`] needs, or else 0.
+pub(crate) fn release_lock() -> usize {
+    INTERPRETER.get().filter(|python| python.is_locked_by_caller()).map_or(0, |python| (python.release_lock)())
+}
+
+pub(crate) fn take_lock(thread_state: usize) {
+    INTERPRETER.get().inspect(|python| (python.take_lock)(thread_state));
+}
+
+impl Interpreter {
+    /// Before the interpreter starts and after it ends, every thread is said to hold the lock.
+    fn is_locked_by_caller(&self) -> bool {
+        (self.is_running)() != 0 && (self.holds_lock)() != 0
+    }
 }
 
 pub(crate) fn is_found() -> bool {

@@ -29,6 +29,8 @@ extern "C" fn on_load() {
         before_snapshot: clocks::before_snapshot,
         after_snapshot: clocks::after_snapshot,
         before_send: files::settle,
+        before_blocking: python::release_lock,
+        after_blocking: python::take_lock,
     });
     let early = std::env::var_os("HOLDFAST_ATTACH").is_none_or(|when| when != "init");
     let is_python = python::find();

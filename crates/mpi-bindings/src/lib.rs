@@ -1,7 +1,8 @@
 //! Generates the C entry points of MPI calls, so that each call is written once, in Rust, with checked arguments.
 //!
 //! An entry point takes the `Raw` form of each parameter, decodes it through `calls::arguments::Argument`, runs the
-//! function, and gives any error to the handler of the call's first communicator. Each is exported as `MPI_` and `PMPI_`.
+//! function, and gives any error to the handler of the call's first communicator, window or session. Each is exported as
+//! `MPI_` and `PMPI_`.
 //!
 //! # Safety
 //! The `unsafe` blocks that are generated here only pass on the C caller's arguments. They are sound if it keeps the MPI
@@ -20,9 +21,20 @@ use syn::{FnArg, Ident, ItemFn, Token, parse_macro_input};
 /// `MPI_Finalize`. Names that have a prefix of their own, such as `MPII_`, are exported as they stand.
 #[proc_macro_attribute]
 pub fn call(names: TokenStream, function: TokenStream) -> TokenStream {
+    export(names, function, true)
+}
+
+/// As [`macro@call`], for a call that neither sends, receives nor waits. The order in which threads make these is not
+/// recorded.
+#[proc_macro_attribute]
+pub fn local(names: TokenStream, function: TokenStream) -> TokenStream {
+    export(names, function, false)
+}
+
+fn export(names: TokenStream, function: TokenStream, ordered: bool) -> TokenStream {
     let names = parse_macro_input!(names with Punctuated::<Ident, Token![,]>::parse_terminated);
     let function = parse_macro_input!(function as ItemFn);
-    let form = if names.iter().any(|name| name == "anytime") { Form::Anytime } else { Form::Plain };
+    let form = Form::Plain { ordered, anytime: names.iter().any(|name| name == "anytime") };
     let names = names.iter().filter(|name| *name != "anytime").map(Ident::to_string);
     let entries = names.enumerate().map(|(index, name)| match index {
         0 => both_widths(&function, &name, form),
@@ -31,24 +43,28 @@ pub fn call(names: TokenStream, function: TokenStream) -> TokenStream {
     quote!(#function #(#entries)*).into()
 }
 
-/// Exports a function that returns a future as a collective: `#[collective(Bcast)]` gives `MPI_Bcast`, which runs the
-/// future to its end, and `MPI_Ibcast`, which turns it into a request. Counts are as for [`macro@call`].
+/// Exports a function that returns an `Algorithm` as a collective: `#[collective(Bcast)]` gives `MPI_Bcast`, which runs
+/// it to its end, and `MPI_Ibcast` and `MPI_Bcast_init`, which turn it into requests. Counts are as for [`macro@call`].
 #[proc_macro_attribute]
 pub fn collective(name: TokenStream, function: TokenStream) -> TokenStream {
     let name = parse_macro_input!(name as Ident).to_string();
     let function = parse_macro_input!(function as ItemFn);
     let blocking = both_widths(&function, &name, Form::Blocking);
     let immediate = both_widths(&function, &format!("I{}", name.to_lowercase()), Form::Immediate);
-    quote!(#function #blocking #immediate).into()
+    let persistent = both_widths(&function, &format!("{name}_init"), Form::Persistent);
+    quote!(#function #blocking #immediate #persistent).into()
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Form {
-    Plain,
-    Anytime,
+    Plain { ordered: bool, anytime: bool },
     Blocking,
     Immediate,
+    Persistent,
 }
+
+/// The types of the parameters that have an error handler.
+const HANDLER_OWNERS: [&str; 3] = ["Comm", "Win", "Rc < Session >"];
 
 fn is_generic(function: &ItemFn) -> bool {
     !function.sig.generics.params.is_empty()
@@ -72,7 +88,7 @@ fn entry_point(function: &ItemFn, name: &str, form: Form) -> Tokens {
         .unzip();
     let mut raws: Vec<Ident> = (0..types.len()).map(|index| format_ident!("raw_{index}")).collect();
     let mut raw_types: Vec<Tokens> = types.iter().map(|ty| quote!(<#ty as Argument>::Raw)).collect();
-    let comm = types.iter().position(|ty| ty.to_string() == "Comm").map(|index| &raws[index]);
+    let comm = types.iter().position(|ty| HANDLER_OWNERS.contains(&&*ty.to_string())).map(|index| &raws[index]);
     let comm = comm.map_or(quote!(crate::abi::COMM_WORLD), Ident::to_token_stream);
 
     let count = if name.ends_with("_c") || name.ends_with("_x") { quote!(i64) } else { quote!(i32) };
@@ -81,19 +97,26 @@ fn entry_point(function: &ItemFn, name: &str, form: Form) -> Tokens {
     let target = &function.sig.ident;
     let called = quote!(self::#target #width(#(unsafe { decode::<#types>(#raws, #labels) }?),*));
     let body = match form {
-        Form::Plain | Form::Anytime => called,
-        Form::Blocking => quote!(crate::progress::run(#called?)),
-        Form::Immediate => {
+        Form::Plain { .. } => called,
+        Form::Blocking => quote!(crate::progress::run(crate::collective::Algorithm::run(&#called?))),
+        Form::Immediate | Form::Persistent => {
+            let mut publish = quote!(of_algorithm);
+            if form == Form::Persistent {
+                raws.push(format_ident!("_info"));
+                raw_types.push(quote!(i32));
+                publish = quote!(persistent_collective);
+            }
             raws.push(format_ident!("request"));
             raw_types.push(quote!(*mut i32));
             quote! {
                 let request = unsafe { decode::<crate::calls::arguments::Out<i32>>(request, "request") }?;
                 let comm = unsafe { decode::<crate::communicator::Comm>(#comm, "comm") }?;
-                request.set(crate::request::of_collective(comm, #called?))
+                request.set(crate::request::#publish(comm, #called?))
             }
         }
     };
-    let guard = (form != Form::Anytime).then(|| quote!(crate::calls::require_running()?;));
+    let guard = (!matches!(form, Form::Plain { anytime: true, .. })).then(|| quote!(crate::calls::require_running()?;));
+    let order = if matches!(form, Form::Plain { ordered: false, .. }) { quote!(local) } else { quote!(ordered) };
 
     let symbols =
         if name.contains("MPI") { vec![name.into()] } else { vec![format!("MPI_{name}"), format!("PMPI_{name}")] };
@@ -107,6 +130,7 @@ fn entry_point(function: &ItemFn, name: &str, form: Form) -> Tokens {
             use crate::calls::arguments::{Argument, decode};
             #alias
             unsafe fn entry(#parameters) -> i32 {
+                let _call = holdfast_rank::Call::#order();
                 match (|| -> crate::error::Result { #guard #body })() {
                     Ok(()) => 0,
                     Err(error) => crate::calls::raise(#shown, #comm, error),

@@ -1,4 +1,4 @@
-//! Values that a program caches on communicators and datatypes, with their copy and delete callbacks.
+//! Values that a program caches on communicators, datatypes and windows, with their copy and delete callbacks.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;

@@ -152,11 +152,11 @@ impl Buffer {
         }
     }
 
-    /// Gives the packed form to `write` in pieces, without ever holding all of it.
-    pub fn stream_out(&self, staging: &mut Vec<u8>, mut write: impl FnMut(&[u8])) {
+    /// Gives `prefix` and then the packed form to `write` in pieces, without ever holding all of it.
+    pub fn stream_out(&self, prefix: &[u8], staging: &mut Vec<u8>, mut write: impl FnMut(&[u8])) {
         staging.resize(STAGING_BYTES, 0);
         let mut staged = 0;
-        self.each_run(|run| {
+        let mut add = |run: &[u8]| {
             let long = run.len() >= LONG_RUN_BYTES;
             if staged > 0 && (long || staged + run.len() > STAGING_BYTES) {
                 write(&staging[..staged]);
@@ -167,7 +167,9 @@ impl Buffer {
             }
             copy(run, &mut staging[staged..][..run.len()]);
             staged += run.len();
-        });
+        };
+        add(prefix);
+        self.each_run(add);
         if staged > 0 {
             write(&staging[..staged]);
         }
@@ -219,6 +221,10 @@ pub struct Scratch {
 }
 
 impl Scratch {
+    pub fn new(count: usize, layout: Rc<Layout>) -> Scratch {
+        Scratch::like(&Buffer { base: ptr::null_mut(), count, layout })
+    }
+
     pub fn like(model: &Buffer) -> Scratch {
         const WORD: isize = size_of::<u128>() as isize;
         let (layout, extent) = (&model.layout, model.layout.extent());
@@ -273,7 +279,7 @@ mod tests {
             let mut source: Vec<u8> = (0..count * layout.extent() as usize).map(|index| (index % 251) as u8).collect();
             let (mut unpacked, mut streamed) = (vec![0; source.len()], vec![0; source.len()]);
             let (source, mut staging, mut sent) = (over(&mut source, count, &layout), Vec::new(), Vec::new());
-            source.stream_out(&mut staging, |piece| sent.extend_from_slice(piece));
+            source.stream_out(&[], &mut staging, |piece| sent.extend_from_slice(piece));
             prop_assert!(sent == source.pack());
 
             let mut unread = &sent[..sent.len().saturating_sub(cut)];

@@ -1,6 +1,7 @@
 //! Communicators, and the contexts that keep their messages apart.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use crate::abi::{self, Status};
@@ -9,7 +10,7 @@ use crate::errhandler::{ERRORS_ARE_FATAL, Errhandler};
 use crate::error::{Result, ensure, error};
 use crate::group::Members;
 use crate::handles::{self, Global, Handle, object};
-use crate::header::{Context, Header, Pattern};
+use crate::header::{Context, Header, Pattern, Traffic};
 use crate::info::Hints;
 use crate::topology::Topology;
 
@@ -17,14 +18,6 @@ use crate::topology::Topology;
 /// Names are unique without any agreement, so a new communicator costs one broadcast, and many can be made at once.
 #[derive(Clone, Copy)]
 pub struct Identity(pub u64);
-
-/// Each communicator has a context for each of these.
-pub enum Traffic {
-    Program,
-    Collective,
-    /// Calls that make a communicator among some of the ranks, under a tag that the program chose.
-    Tagged,
-}
 
 /// Serial numbers 0 and 1 are the world's and `MPI_COMM_SELF`'s.
 static NEXT_IDENTITY: Global<Cell<u64>> = Global::new(Cell::new(2));
@@ -49,6 +42,8 @@ pub struct Communicator {
     pub topology: Option<Rc<Topology>>,
     /// Collectives begun so far, which all ranks count alike.
     collectives: Cell<i32>,
+    /// Partitioned requests made so far, by whether they send, their peer and their tag.
+    pub partitioned: RefCell<BTreeMap<(bool, u32, i32), u64>>,
     pub errhandler: RefCell<Rc<Errhandler>>,
     pub name: RefCell<Vec<u8>>,
     pub hints: RefCell<Hints>,
@@ -92,6 +87,7 @@ impl Communicator {
             remote: who.remote,
             topology: who.topology,
             collectives: Cell::new(0),
+            partitioned: RefCell::default(),
             errhandler: errhandler.into(),
             name: RefCell::default(),
             hints: RefCell::default(),
@@ -121,7 +117,7 @@ impl Communicator {
     }
 
     pub fn context(&self, traffic: Traffic) -> Context {
-        Context(self.identity.get().0 << 2 | traffic as u64)
+        Context::new(self.identity.get().0, traffic)
     }
 
     pub fn next_collective(&self) -> i32 {

@@ -6,9 +6,10 @@ use crate::abi::UNDEFINED;
 use crate::collective::gather::{bundle_bytes, collect, collect_everywhere, deal, unbundle};
 use crate::collective::spread::{broadcast_bytes, swap};
 use crate::collective::{Round, Team};
-use crate::communicator::{Comm, Identity, Membership, Traffic};
+use crate::communicator::{Comm, Identity, Membership};
 use crate::error::{Result, ensure};
 use crate::group::Members;
+use crate::header::Traffic;
 use crate::progress::run;
 use crate::topology::{Adjacency, Edge};
 

@@ -1,14 +1,15 @@
 //! Error handlers, and the error classes and codes that a program adds.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
-use crate::error::{Result, describe, error};
-use crate::handles::{self, Global, Handle, object};
+use crate::error::{Result, describe, ensure, error};
+use crate::handles::{self, Global, Handle, Object, object};
 
 pub const ERRORS_ARE_FATAL: i32 = 0x5400_0000;
 
 pub type HandlerFn = unsafe extern "C" fn(*mut i32, *mut i32, ...);
-/// MPICH's C++ library calls the program's handler for us. The first argument is 0 for a communicator.
+/// MPICH's C++ library calls the program's handler for us. The first argument is 0 for a communicator and 2 for a window.
 pub type HandlerProxy = unsafe extern "C" fn(i32, *mut i32, *mut i32, HandlerFn);
 
 #[derive(Clone, Copy)]
@@ -21,14 +22,23 @@ pub enum Reaction {
 pub struct Errhandler {
     pub handle: Handle<Errhandler>,
     pub reaction: Cell<Reaction>,
+    /// The null handle of the kind of object that it is for. A predefined handler is for any.
+    pub owner_kind: Option<i32>,
 }
 object!(Errhandler, null: 0x1400_0000, Arg, "error handler");
+
+impl Errhandler {
+    pub fn suiting<T: Object>(self: Rc<Self>) -> Result<Rc<Self>> {
+        ensure!(self.owner_kind.is_none_or(|kind| kind == T::NULL), Arg, "the error handler is not for a {}", T::NOUN);
+        Ok(self)
+    }
+}
 
 pub fn install() {
     // The third is C++'s ERRORS_THROW_EXCEPTIONS, whose library throws when it sees the returned code.
     let reactions = [Reaction::Abort, Reaction::Return, Reaction::Return, Reaction::Abort];
     for (handle, reaction) in (ERRORS_ARE_FATAL..).zip(reactions) {
-        handles::predefine(handle, |handle| Errhandler { handle, reaction: reaction.into() });
+        handles::predefine(handle, |handle| Errhandler { handle, reaction: reaction.into(), owner_kind: None });
     }
 }
 

@@ -46,7 +46,18 @@ classes! {
     InfoNoKey = 31 "No such info key",
     NoMemory = 34 "Out of memory",
     Unsupported = 44 "Unsupported operation",
+    Win = 45 "Invalid window",
+    Base = 46 "Invalid base address",
+    LockType = 47 "Invalid lock type",
     Keyval = 48 "Invalid attribute key",
+    RmaSync = 50 "Wrong synchronisation of one-sided calls",
+    Size = 51 "Invalid size",
+    Disp = 52 "Invalid displacement",
+    Assert = 53 "Invalid assertion",
+    RmaRange = 55 "Target memory is not part of the window",
+    RmaShared = 57 "Memory cannot be shared",
+    RmaFlavor = 58 "Wrong kind of window",
+    Session = 75 "Invalid session",
 }
 
 /// A failed call. Boxed, so that the successful path moves one word.
@@ -57,7 +68,7 @@ pub struct Error(Box<Failure>);
 struct Failure {
     code: i32,
     detail: String,
-    /// The communicator whose handler must hear of it, where the call names only a request.
+    /// The communicator or window whose handler must hear of it, where the call names only a request.
     comm: Option<i32>,
 }
 

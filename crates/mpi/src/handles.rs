@@ -7,10 +7,10 @@ use std::rc::{Rc, Weak};
 
 use crate::error::{Class, Error, Result};
 
-/// A static that MPI's threading rule guards: up to `MPI_THREAD_SERIALIZED`, one thread is in the library at a time.
+/// A static that only the one thread which is in the library touches.
 pub struct Global<T>(T);
 
-// SAFETY: the program serialises its MPI calls, and nothing else touches these statics.
+// SAFETY: the program serialises its MPI calls, or else each entry point's `Call` does, and nothing else touches these statics.
 unsafe impl<T> Sync for Global<T> {}
 
 impl<T> Global<T> {

@@ -1,10 +1,51 @@
 //! What a message says of itself, and what a receive asks of it.
 
-use holdfast_rank::Envelope;
+use holdfast_rank::{Envelope, Lane, Port};
 
 /// Keeps the traffic of one communicator apart from all other.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Context(pub u64);
+
+/// Each communicator has a context for each of these.
+#[derive(Clone, Copy)]
+pub enum Traffic {
+    Program,
+    Collective,
+    /// Calls that make a communicator among some of the ranks, under a tag that the program chose.
+    Tagged,
+    Partitioned,
+    /// What a window's target serves in any call that waits or tests. No receive is posted for it.
+    Request,
+    Reply,
+}
+
+const TRAFFIC_BITS: u32 = 3;
+
+impl Context {
+    pub fn new(identity: u64, traffic: Traffic) -> Context {
+        Context(identity << TRAFFIC_BITS | traffic as u64)
+    }
+
+    pub fn identity(self) -> u64 {
+        self.0 >> TRAFFIC_BITS
+    }
+
+    #[inline]
+    pub fn carries(self, traffic: Traffic) -> bool {
+        self.0 % (1 << TRAFFIC_BITS) == traffic as u64
+    }
+
+    /// Requests and replies must not queue behind messages that the program has yet to ask for.
+    #[inline]
+    pub fn is_out_of_band(self) -> bool {
+        self.carries(Traffic::Request) || self.carries(Traffic::Reply)
+    }
+
+    #[inline]
+    pub fn port(self, peer: u32) -> Port {
+        Port { peer, lane: if self.is_out_of_band() { Lane::Ack } else { Lane::Data } }
+    }
+}
 
 /// What a receive or probe accepts. Peers are world ranks, and `None` is a wildcard.
 #[derive(Clone, Copy)]

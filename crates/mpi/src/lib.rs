@@ -1,4 +1,4 @@
-//! MPI-3.1 with MPICH's binary interface, as deterministic code above [`holdfast_rank`].
+//! MPI-4.0 with MPICH's binary interface, as deterministic code above [`holdfast_rank`].
 //!
 //! This crate knows nothing of faults. It keeps one rule that makes recovery possible: *what a rank sends is a function
 //! of the program's calls and of what the runtime returned*. So there are no clocks, no randomly seeded maps, and no
@@ -9,8 +9,9 @@
 //! | Modules | Hold |
 //! | --- | --- |
 //! | `calls` | The C interface: each call once, with checked arguments |
+//! | `window`, `partitioned` | One-sided and partitioned communication |
 //! | `request`, `collective`, `creation` | Requests; collective algorithms; agreeing on new communicators |
-//! | `communicator`, `topology`, `group`, `errhandler`, `info` | MPI's objects |
+//! | `communicator`, `topology`, `group`, `errhandler`, `info`, `session` | MPI's objects |
 //! | `progress`, `matching` | Which port to read next; which receive takes which message |
 //! | `synchronous`, `header` | How a synchronous send ends; what messages and receives say of themselves |
 //! | `reduction`, `buffer`, `datatype`, `attributes` | The program's memory and how to walk and combine it |
@@ -31,8 +32,11 @@ mod handles;
 mod header;
 mod info;
 mod matching;
+mod partitioned;
 mod progress;
 mod reduction;
 mod request;
+mod session;
 mod synchronous;
 mod topology;
+mod window;

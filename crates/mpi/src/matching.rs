@@ -12,13 +12,13 @@ use slab::Slab;
 
 use crate::buffer::Buffer;
 use crate::error::{Error, error};
-use crate::header::{Header, Pattern};
+use crate::header::{Context, Header, Pattern, Traffic};
 use crate::synchronous::{Signal, Tokens};
 
 /// A message that was taken from its port before a receive wanted it.
 pub struct Message {
     pub header: Header,
-    payload: Vec<u8>,
+    pub payload: Vec<u8>,
     arrival: u64,
 }
 
@@ -77,6 +77,8 @@ pub struct Matcher {
     named: FxHashMap<u32, VecDeque<Posted>>,
     wildcards: VecDeque<Posted>,
     unexpected: BTreeMap<u32, VecDeque<Message>>,
+    /// One-sided requests that have arrived and are yet to be served.
+    pub requests: Vec<Message>,
     /// Synchronous sends by peer and token.
     unacknowledged: BTreeMap<(u32, u32), Ticket>,
     tokens: Tokens,
@@ -93,6 +95,7 @@ impl Matcher {
             named: FxHashMap::with_hasher(FxBuildHasher),
             wildcards: VecDeque::new(),
             unexpected: BTreeMap::new(),
+            requests: Vec::new(),
             unacknowledged: BTreeMap::new(),
             tokens: Tokens::new(),
             clock: 0,
@@ -150,19 +153,26 @@ impl Matcher {
         if header.peer == self.me {
             return self.arrive_from_self(header, payload.to_vec());
         }
-        runtime::send(Port { peer: header.peer, lane: Lane::Data }, header.envelope(), payload);
+        runtime::send(header.context.port(header.peer), header.envelope(), payload);
     }
 
     pub fn send(&mut self, header: Header, data: &Buffer) {
-        if let Some(payload) = data.contiguous() {
-            return self.send_bytes(header, payload);
+        match data.contiguous() {
+            Some(payload) => self.send_bytes(header, payload),
+            None => self.send_after(header, &[], data),
         }
+    }
+
+    /// Sends `prefix` and `data` as one message.
+    pub fn send_after(&mut self, header: Header, prefix: &[u8], data: &Buffer) {
         if header.peer == self.me {
-            return self.arrive_from_self(header, data.pack());
+            let mut payload = prefix.to_vec();
+            data.append_to(&mut payload);
+            return self.arrive_from_self(header, payload);
         }
-        let port = Port { peer: header.peer, lane: Lane::Data };
+        let port = header.context.port(header.peer);
         let mut envelope = Some(header.envelope());
-        data.stream_out(&mut self.staging, |piece| match envelope.take() {
+        data.stream_out(prefix, &mut self.staging, |piece| match envelope.take() {
             Some(envelope) => runtime::send(port, envelope, piece),
             None => runtime::send_more(port, piece),
         });
@@ -257,6 +267,9 @@ impl Matcher {
 
     /// Removes the earliest posted receive that accepts a message, and gives its ticket and buffer.
     fn take_posted(&mut self, header: &Header) -> Option<(Ticket, Option<Buffer>)> {
+        if header.context.carries(Traffic::Request) {
+            return None;
+        }
         let first_in = |queue: &VecDeque<Posted>| {
             let place = queue.iter().position(|posted| posted.pattern.accepts(header))?;
             Some((queue[place].order, place))
@@ -273,11 +286,8 @@ impl Matcher {
 
     /// Takes the next message from a port that has one.
     pub fn deliver(&mut self, port: Port) {
-        if port.lane == Lane::Ack {
-            let (signal, token) = Signal::of(runtime::next(port));
-            return self.handle_signal(port.peer, signal, token);
-        }
-        let Some(header) = self.next_header(port) else { return };
+        let header = if port.lane == Lane::Ack { self.next_out_of_band(port) } else { self.next_header(port) };
+        let Some(header) = header else { return };
         match self.take_posted(&header) {
             Some((ticket, Some(buffer))) => {
                 self.read_into(port, &header, &buffer);
@@ -317,6 +327,17 @@ impl Matcher {
         None
     }
 
+    /// None for a signal, which is handled.
+    fn next_out_of_band(&mut self, port: Port) -> Option<Header> {
+        let envelope = runtime::next(port);
+        if Context(envelope.context).is_out_of_band() {
+            return Some(Header::of(port.peer, envelope));
+        }
+        let (signal, token) = Signal::of(envelope);
+        self.handle_signal(port.peer, signal, token);
+        None
+    }
+
     #[inline]
     fn read_into(&mut self, port: Port, header: &Header, buffer: &Buffer) {
         let stored = header.bytes.min(buffer.bytes());
@@ -340,6 +361,7 @@ impl Matcher {
                 let receipt = self.consume(message, into);
                 self.complete(ticket, receipt);
             }
+            None if header.context.carries(Traffic::Request) => self.requests.push(message),
             None => self.unexpected.entry(header.peer).or_default().push_back(message),
         }
     }
@@ -395,7 +417,7 @@ impl Matcher {
         match &self.operations[ticket.0].state {
             State::Done(_) => Need::Nothing,
             State::Running => Need::Choice,
-            State::Unacknowledged(peer, _) => self.need_from(*peer, Lane::Ack),
+            State::Unacknowledged(peer, _) => self.need_from(Port { peer: *peer, lane: Lane::Ack }),
             State::Receiving(posted, _) => self.need_to_match(posted.pattern, posted.order),
         }
     }
@@ -408,15 +430,17 @@ impl Matcher {
     fn need_to_match(&self, pattern: Pattern, order: u64) -> Need {
         let mut earlier = self.wildcards.iter().take_while(|wildcard| wildcard.order < order);
         match pattern.peer {
+            // A lock on this rank's own window comes when some other rank gives it up.
+            Some(peer) if peer == self.me && pattern.context.is_out_of_band() => Need::Choice,
             Some(peer) if !earlier.any(|wildcard| wildcard.pattern.overlaps(&pattern)) => {
-                self.need_from(peer, Lane::Data)
+                self.need_from(pattern.context.port(peer))
             }
             _ => Need::Choice,
         }
     }
 
-    fn need_from(&self, peer: u32, lane: Lane) -> Need {
-        if peer == self.me { Need::Itself } else { Need::Port(Port { peer, lane }) }
+    fn need_from(&self, port: Port) -> Need {
+        if port.peer == self.me { Need::Itself } else { Need::Port(port) }
     }
 }
 

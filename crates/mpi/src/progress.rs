@@ -6,6 +6,10 @@
 //!
 //! A collective is a future that suspends only in [`finished`]. [`run`] drives one to its end, and [`spawn`] leaves it
 //! to be driven by later waits and tests.
+//!
+//! A window's target serves requests whenever it waits or tests, and nowhere else. A replay finds requests that the
+//! survivors sent long afterwards, and must not serve those in a wait that first ended without them. So while a request
+//! could change this rank's memory, the runtime is told of every wait that has ended.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::pin::{Pin, pin};
@@ -23,6 +27,11 @@ static MATCHER: Global<RefCell<Matcher>> = Global::new(RefCell::new(Matcher::new
 static TASKS: Global<RefCell<Vec<Task>>> = Global::new(RefCell::new(Vec::new()));
 /// Where a future that suspends leaves the ticket that it waits for.
 static AWAITED: Global<Cell<Option<Ticket>>> = Global::new(Cell::new(None));
+
+/// Serves what it can of [`Matcher::requests`], and says whether there was any such.
+pub static SERVER: Global<Cell<fn() -> bool>> = Global::new(Cell::new(|| false));
+/// Whether a request that is served in a wait could change this rank's memory.
+pub static EXPOSED: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 /// The rank's one matcher. It is never held across a wait or a call into the program.
 #[inline]
@@ -86,14 +95,42 @@ fn drive(ticket: Ticket, mut future: Pin<Box<dyn Future<Output = Result>>>) {
     }
 }
 
-/// Takes one message, and carries forward the collective that waited for it.
-fn deliver(port: Port) {
-    matcher().deliver(port);
-    let ready = TASKS.borrow().iter().position(|task| is_done(task.awaited));
-    if let Some(place) = ready {
+/// Carries forward the tasks whose messages have come.
+pub fn advance() {
+    let ready = || TASKS.borrow().iter().position(|task| is_done(task.awaited));
+    while let Some(place) = ready() {
         let task = TASKS.borrow_mut().remove(place);
         drive(task.ticket, task.future);
     }
+}
+
+#[inline]
+fn serve() -> bool {
+    let is_asked = !MATCHER.borrow().requests.is_empty();
+    is_asked && SERVER.get()()
+}
+
+/// For when requests that came early may be served. Another thread that is waiting would not look at them again.
+pub fn serve_for_other_threads() {
+    if runtime::among_threads() {
+        serve();
+    }
+}
+
+/// Takes one message, and does what waited for it.
+fn deliver(port: Port) {
+    matcher().deliver(port);
+    serve();
+    advance();
+}
+
+#[inline]
+fn wait_for(port: Port) -> Port {
+    let ready = runtime::wait_for(port, &expected);
+    if EXPOSED.get() {
+        runtime::publish_event_index();
+    }
+    ready
 }
 
 fn expected(port: Port) -> bool {
@@ -104,11 +141,21 @@ fn expected_or_probed(pattern: Pattern) -> impl Fn(Port) -> bool {
     move |port| (port.lane == Lane::Data && pattern.peer.is_none_or(|peer| peer == port.peer)) || expected(port)
 }
 
-/// Blocks for one message. `alone` says that no collective but the awaited one is under way.
-fn step(need: Need, alone: bool, wanted: &dyn Fn(Port) -> bool) {
+/// Blocks for one message. `alone` says that no collective but the awaited one is under way. Among threads it
+/// also ends if another makes `done` hold.
+fn step(need: Need, alone: bool, wanted: &dyn Fn(Port) -> bool, done: &dyn Fn() -> bool) {
+    if serve() {
+        return;
+    }
+    if runtime::among_threads() {
+        let usual = if let Need::Port(port) = need { Some(port) } else { None };
+        return runtime::wait_among_threads(done, usual, wanted).into_iter().for_each(deliver);
+    }
     let port = match need {
-        Need::Itself => runtime::abort(1, "this rank waits for a send or receive of its own that it has not started"),
-        Need::Port(port) if alone => runtime::wait_for(port, &expected),
+        Need::Itself if alone => {
+            runtime::abort(1, "this rank waits for a send or receive of its own that it has not started")
+        }
+        Need::Port(port) if alone => wait_for(port),
         _ => runtime::choose(wanted, true).expect("a blocking choice gives a port"),
     };
     deliver(port);
@@ -124,7 +171,7 @@ pub fn wait(ticket: Ticket) {
         let need = MATCHER.borrow().need(awaited);
         match need {
             Need::Nothing => return,
-            need => step(need, alone, &expected),
+            need => step(need, alone, &expected, &|| is_done(ticket)),
         }
     }
 }
@@ -132,14 +179,16 @@ pub fn wait(ticket: Ticket) {
 /// A blocking receive. Most have no rival for their port, and go there directly.
 #[inline]
 pub fn receive(pattern: Pattern, into: Buffer) -> Receipt {
-    let uncontested = MATCHER.borrow().uncontested(pattern).filter(|_| TASKS.borrow().is_empty());
+    let uncontested =
+        MATCHER.borrow().uncontested(pattern).filter(|_| TASKS.borrow().is_empty() && !runtime::among_threads());
     let Some(port) = uncontested else {
         let ticket = matcher().post(pattern, Some(into));
         wait(ticket);
         return matcher().collect(ticket);
     };
     loop {
-        let ready = runtime::wait_for(port, &expected);
+        serve();
+        let ready = wait_for(port);
         if ready != port {
             deliver(ready);
         } else if let Some(receipt) = matcher().deliver_to(port, pattern, &into) {
@@ -148,13 +197,17 @@ pub fn receive(pattern: Pattern, into: Buffer) -> Receipt {
     }
 }
 
+fn is_here(pattern: Pattern) -> bool {
+    MATCHER.borrow().peek_unexpected(pattern).is_some()
+}
+
 /// Blocks until an unexpected message matches.
 pub fn wait_for_message(pattern: Pattern) {
     loop {
         let (need, alone) = (MATCHER.borrow().need_to_probe(pattern), TASKS.borrow().is_empty());
         match need {
             Need::Nothing => return,
-            need => step(need, alone, &expected_or_probed(pattern)),
+            need => step(need, alone, &expected_or_probed(pattern), &|| is_here(pattern)),
         }
     }
 }
@@ -162,12 +215,15 @@ pub fn wait_for_message(pattern: Pattern) {
 /// Delivers messages that unfinished operations can use, as they come, until `done` holds.
 pub fn wait_until(done: impl Fn() -> bool) {
     while !done() {
-        step(Need::Choice, false, &expected);
+        step(Need::Choice, false, &expected, &done);
     }
 }
 
 fn poll_ports(wanted: &dyn Fn(Port) -> bool, done: impl Fn() -> bool) -> bool {
     while !done() {
+        if serve() {
+            continue;
+        }
         let Some(port) = runtime::choose(wanted, false) else { return false };
         deliver(port);
     }
@@ -181,5 +237,5 @@ pub fn poll(done: impl Fn() -> bool) -> bool {
 
 /// As [`poll`], until an unexpected message matches.
 pub fn poll_for_message(pattern: Pattern) -> bool {
-    poll_ports(&expected_or_probed(pattern), || MATCHER.borrow().peek_unexpected(pattern).is_some())
+    poll_ports(&expected_or_probed(pattern), || is_here(pattern))
 }

@@ -1,5 +1,6 @@
 //! Requests: the program's handles on operations under way.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -7,6 +8,7 @@ use slab::Slab;
 
 use crate::abi::{self, Status};
 use crate::buffer::Buffer;
+use crate::collective::Algorithm;
 use crate::communicator::Comm;
 use crate::error::{Error, Result, ensure, error};
 use crate::handles::{Global, Object};
@@ -82,13 +84,22 @@ pub trait Generalised {
     fn use_fortran_convention(&self);
 }
 
-type Starter = Rc<dyn Fn() -> Result<Work>>;
+/// What a persistent request does each time that it is started.
+pub trait Persistent: Any {
+    fn start(&self) -> Result<Work>;
+}
+
+impl<F: Fn() -> Result<Work> + 'static> Persistent for F {
+    fn start(&self) -> Result<Work> {
+        self()
+    }
+}
 
 #[derive(Clone)]
 enum Request {
     Once { comm: Comm, work: Work },
     Collective { comm: Comm, ticket: Ticket },
-    Persistent { comm: Comm, start: Starter, work: Option<Work> },
+    Persistent { comm: Comm, start: Rc<dyn Persistent>, work: Option<Work> },
     Generalised { callbacks: Rc<dyn Generalised>, complete: bool, freed: bool },
 }
 
@@ -135,7 +146,27 @@ pub fn of_collective(comm: Comm, algorithm: impl Future<Output = Result> + 'stat
     publish(Request::Collective { comm, ticket: progress::spawn(algorithm) })
 }
 
-pub fn persistent(comm: Comm, start: impl Fn() -> Result<Work> + 'static) -> i32 {
+pub fn of_algorithm(comm: Comm, algorithm: impl Algorithm) -> i32 {
+    of_collective(comm, async move { algorithm.run().await })
+}
+
+pub fn persistent_collective(comm: Comm, algorithm: impl Algorithm) -> i32 {
+    let algorithm = Rc::new(algorithm);
+    persistent(comm, move || {
+        let algorithm = algorithm.clone();
+        Ok(Work::Ticket(progress::spawn(async move { algorithm.run().await })))
+    })
+}
+
+/// What a persistent request was made from, if that is a `T`.
+pub fn persistent_as<T: Persistent>(handle: i32) -> Result<Option<Rc<T>>> {
+    with(handle, |request| match request {
+        Request::Persistent { start, .. } => (start.clone() as Rc<dyn Any>).downcast().ok(),
+        _ => None,
+    })
+}
+
+pub fn persistent(comm: Comm, start: impl Persistent) -> i32 {
     publish(Request::Persistent { comm, start: Rc::new(start), work: None })
 }
 
@@ -175,7 +206,9 @@ pub fn finish(handle: &mut i32) -> Result<Outcome> {
     let request = with(*handle, |request| request.clone())?;
     let outcome = match &request {
         Request::Generalised { callbacks, complete, .. } => {
-            ensure!(*complete, Request, "nothing can complete this generalised request while its only thread waits");
+            let may_complete = *complete || holdfast_rank::among_threads();
+            ensure!(may_complete, Request, "nothing can complete this generalised request while its only thread waits");
+            progress::wait_until(|| !matches!(phase(*handle), Ok(Phase::Pending)));
             let Outcome { status, result } = query(&**callbacks);
             Outcome { status, result: result.and(Error::from_callback(callbacks.free(), "free function")) }
         }
@@ -216,7 +249,7 @@ pub fn start(handle: i32) -> Result {
     let Request::Persistent { comm, start, work: None } = with(handle, |request| request.clone())? else {
         return Err(error!(Request, "only a persistent request that is not active can be started"));
     };
-    let work = Some(start().map_err(|error| error.on(Some(comm.handle())))?);
+    let work = Some(start.start().map_err(|error| error.on(Some(comm.handle())))?);
     with(handle, |request| *request = Request::Persistent { comm, start, work })
 }
 

@@ -52,7 +52,8 @@ impl Rank {
 pub enum Lane {
     /// MPI messages.
     Data,
-    /// Acknowledgements of synchronous sends. When they are sent, relative to data, depends on timing.
+    /// Acknowledgements of synchronous sends, and one-sided requests and replies. When they are sent, relative to data,
+    /// depends on timing.
     Ack,
     /// Requests to the launcher's file service, and its replies.
     Files,

@@ -20,6 +20,11 @@ pub struct Hooks {
     pub after_snapshot: fn(restored: bool),
     /// Runs before the first message that is sent after [`arm_before_send`].
     pub before_send: fn(),
+    /// Runs before a thread waits for another's MPI call, to release a lock that the other may need. Unless it gives 0,
+    /// the next runs with what it gave, when the thread's own call is over.
+    pub before_blocking: fn() -> usize,
+    /// Takes that lock again.
+    pub after_blocking: fn(usize),
 }
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();

@@ -14,6 +14,8 @@ use crate::runtime::Runtime;
 
 /// The kind of a record that names a port.
 const CHOICE: u8 = 0;
+/// The kind of a record that names a thread.
+const TURN: u8 = 254;
 /// A rank that records faster than this is slowed down, since its agent must carry it all to two holders and still
 /// answer pings.
 const MOST_BYTES_A_SECOND: f64 = 16e6;
@@ -27,6 +29,8 @@ pub(crate) struct Journal {
     pub offset: Offset,
     /// Where the tape stood when its pace was last looked at, and when.
     pub paced: (Offset, f64),
+    /// The thread that had the last turn.
+    pub thread: Option<u64>,
 }
 
 impl Journal {
@@ -113,6 +117,32 @@ impl Runtime {
     /// Whether the journal says that the next choice was made, and left no record.
     pub fn was_usual(&self) -> bool {
         self.journal.index < self.next_record().map_or(self.link.ticket.polled, |header| header.index)
+    }
+
+    /// The thread that had the next turn, unless that is yet to be decided.
+    pub fn past_turn(&mut self) -> Option<u64> {
+        if self.was_usual() {
+            return self.journal.thread.or_else(|| self.diverged());
+        }
+        let mut name = [0; 8];
+        if self.replayed(TURN)? != name.len() {
+            self.diverged();
+        }
+        let mut replay = self.link.ticket.replay;
+        OutcomeHeader::read(&mut replay, &self.link.arena);
+        replay.read(&self.link.arena, &mut name);
+        Some(u64::from_le_bytes(name))
+    }
+
+    pub fn pass_turn_to(&mut self, thread: u64) {
+        if self.journal.thread.replace(thread) == Some(thread) {
+            self.chose_as_usual();
+            self.vouch_for_choices();
+        } else if self.replayed(TURN).is_some() {
+            self.read_replayed(&mut [0; 8]);
+        } else {
+            self.record(TURN, &thread.to_le_bytes());
+        }
     }
 
     pub fn record_choice(&mut self, port: Port) {

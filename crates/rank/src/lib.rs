@@ -1,8 +1,9 @@
 //! The runtime inside a rank's process: streams to other ranks, recorded choices, and safe points.
 //!
 //! Whatever is built on these functions alone is deterministic, and so survives a restore without knowing of it.
-//! One thread calls them at a time. A snapshot may be taken in any that sends, waits or chooses.
+//! One thread calls them at a time, which a [`Call`] can see to. A snapshot may be taken in any that sends, waits or chooses.
 
+mod deadlock;
 mod exec;
 mod heap;
 mod hooks;
@@ -14,6 +15,7 @@ mod rerun;
 mod runtime;
 mod snapshot;
 mod streams;
+mod turns;
 mod waiting;
 
 pub use exec::{luggage, prepare_exec};
@@ -24,6 +26,7 @@ pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
 pub use hooks::{Hooks, arm_before_send, heard, set_hooks};
 pub use runtime::{Caller, World, attach, attach_until_exec, caller, recording, under_agent};
+pub use turns::{Call, allow_threads, among_threads, wait_among_threads};
 
 use holdfast_protocol::Rank;
 use holdfast_shm::Note;
@@ -89,6 +92,21 @@ pub fn wait_for(port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
     enter().wait_for(port, posted)
 }
 
+/// Says whether other ranks may at any time send requests on the `Ack` lane, for which [`wait_for`] must then watch.
+pub fn expect_requests(expected: bool) {
+    if under_agent() {
+        enter().ports.expects_requests = expected;
+    }
+}
+
+/// Makes every [`wait_for`] so far a determinant: a replay will end each on the port that it first did.
+#[inline]
+pub fn publish_event_index() {
+    if under_agent() {
+        enter().vouch_for_choices();
+    }
+}
+
 /// A `wanted` port that has a message, or none if there is none and not `block`. Recorded and replayed.
 pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
     if !under_agent() {
@@ -100,7 +118,7 @@ pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
     runtime.choose(wanted, block)
 }
 
-/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 254, is checked on replay.
+/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 253, is checked on replay.
 pub fn outcome<const N: usize>(kind: u8, live: impl FnOnce() -> [u8; N]) -> [u8; N] {
     let Some(mut runtime) = try_enter() else { return live() };
     let mut bytes = [0; N];
@@ -141,6 +159,7 @@ pub fn clock_reading(kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> [u
 
 /// Seconds on a job-wide clock that never runs backwards, even across restores. Recorded.
 pub fn wall_time() -> f64 {
+    turns::record_this_thread();
     let seconds = f64::from_le_bytes(clock_reading(WALL_TIME, 0, || link::CLOCK.now().to_le_bytes()));
     link::CLOCK.saw(seconds);
     seconds

@@ -5,6 +5,7 @@ use std::cell::UnsafeCell;
 use std::ops::{Deref, DerefMut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
+use std::time::Duration;
 
 use crate::journal::Journal;
 use crate::link::Link;
@@ -12,6 +13,7 @@ use crate::lull::Lull;
 use crate::readings::Readings;
 use crate::rerun::Rerun;
 use crate::streams::Ports;
+use crate::turns::{self, Call};
 use crate::{exec, hooks};
 
 /// This process's place in its job.
@@ -45,6 +47,9 @@ struct Shared {
     busy: AtomicUsize,
     /// The thread whose outcomes are recorded: the last to use MPI.
     thread: AtomicUsize,
+    /// How many threads wait to get in, and the futex on which they can wake the one inside, or 0.
+    visitors: AtomicUsize,
+    futex: AtomicUsize,
     runtime: UnsafeCell<Option<Runtime>>,
 }
 
@@ -55,6 +60,8 @@ static SHARED: Shared = Shared {
     attached: AtomicBool::new(false),
     busy: AtomicUsize::new(0),
     thread: AtomicUsize::new(0),
+    visitors: AtomicUsize::new(0),
+    futex: AtomicUsize::new(0),
     runtime: UnsafeCell::new(None),
 };
 
@@ -166,7 +173,8 @@ pub enum Caller {
     Outsider,
     /// The runtime itself.
     Runtime,
-    /// The program, on the thread that last used MPI. Only its outcomes are recorded.
+    /// The program, on the thread that last used MPI, or under `MPI_THREAD_MULTIPLE` on any that has. Only such a
+    /// thread's outcomes are recorded.
     MpiThread,
     /// The program, on any other thread.
     OtherThread,
@@ -180,7 +188,7 @@ pub fn caller() -> Caller {
     }
     match this_thread() {
         thread if SHARED.busy.load(Relaxed) == thread => Caller::Runtime,
-        thread if SHARED.thread.load(Relaxed) == thread => Caller::MpiThread,
+        thread if turns::is_recorded().unwrap_or(SHARED.thread.load(Relaxed) == thread) => Caller::MpiThread,
         _ => Caller::OtherThread,
     }
 }
@@ -192,17 +200,46 @@ pub fn recording() -> bool {
 }
 
 /// Sole use of the runtime.
-pub(crate) struct Entered(&'static mut Runtime);
+pub(crate) struct Entered {
+    runtime: &'static mut Runtime,
+    /// The turn that an outcome is recorded in. It ends after the runtime is let go.
+    turn: Option<Call>,
+}
 
 /// Enters without becoming the thread whose outcomes are recorded.
 #[inline]
 pub(crate) fn visit() -> Entered {
     assert!(under_agent(), "MPI was used in a forked child, or before MPI_Init");
-    while SHARED.busy.compare_exchange(0, this_thread(), Acquire, Relaxed).is_err() {
-        rustix::thread::sched_yield();
+    if !try_to_get_in() {
+        wait_to_get_in();
     }
     // SAFETY: `busy` has just been taken.
-    Entered(unsafe { &mut *SHARED.runtime.get() }.as_mut().expect("attached"))
+    Entered { runtime: unsafe { &mut *SHARED.runtime.get() }.as_mut().expect("attached"), turn: None }
+}
+
+#[inline]
+fn try_to_get_in() -> bool {
+    SHARED.busy.compare_exchange(0, this_thread(), Acquire, Relaxed).is_ok()
+}
+
+#[cold]
+fn wait_to_get_in() {
+    SHARED.visitors.fetch_add(1, SeqCst);
+    while !try_to_get_in() {
+        if let futex @ 1.. = SHARED.futex.load(Relaxed) {
+            // SAFETY: waking a futex touches no memory, so it does no harm if a restore has left the address unmapped.
+            unsafe { libc::syscall(libc::SYS_futex, futex, libc::FUTEX_WAKE, 1) };
+        }
+        rustix::thread::sched_yield();
+    }
+    SHARED.visitors.fetch_sub(1, SeqCst);
+}
+
+/// Keeps a thread that has just left the runtime from getting back in ahead of those that wait.
+pub(crate) fn let_visitors_in() {
+    while SHARED.visitors.load(SeqCst) > 0 && SHARED.busy.load(Relaxed) == 0 {
+        rustix::thread::sched_yield();
+    }
 }
 
 #[inline]
@@ -214,7 +251,12 @@ pub(crate) fn enter() -> Entered {
 
 #[inline]
 pub(crate) fn try_enter() -> Option<Entered> {
-    recording().then(visit)
+    recording().then(|| {
+        let turn = Call::ordered();
+        let mut entered = visit();
+        entered.turn = Some(turn);
+        entered
+    })
 }
 
 impl Deref for Entered {
@@ -222,14 +264,14 @@ impl Deref for Entered {
 
     #[inline]
     fn deref(&self) -> &Runtime {
-        self.0
+        self.runtime
     }
 }
 
 impl DerefMut for Entered {
     #[inline]
     fn deref_mut(&mut self) -> &mut Runtime {
-        self.0
+        self.runtime
     }
 }
 
@@ -246,6 +288,13 @@ pub(crate) fn exit(code: i32) -> ! {
 }
 
 impl Runtime {
+    /// As [`Runtime::wait`] for any source, but ends as soon as another thread wants the runtime.
+    pub fn wait_unless_visited(&mut self, timeout: Duration, ready: impl Fn(&Self) -> bool) {
+        SHARED.futex.store(self.link.berth().futex_address(), Relaxed);
+        self.wait(None, timeout, |runtime| SHARED.visitors.load(SeqCst) > 0 || ready(runtime));
+        SHARED.futex.store(0, Relaxed);
+    }
+
     pub fn abort(&mut self, code: i32, message: &str) -> ! {
         self.link.note(&Note::Abort { code, message: message.into() });
         exit(code)

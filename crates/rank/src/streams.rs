@@ -73,6 +73,8 @@ pub(crate) struct Ports {
     turn: usize,
     /// Whether this rank has ever sent or answered a synchronous send.
     synchronous: bool,
+    /// See [`crate::expect_requests`].
+    pub expects_requests: bool,
     empty_polls: u64,
     /// The count of choices and outcomes, and of messages received, at this process's last file request.
     pub known_at_request: Option<(u64, u64)>,
@@ -143,7 +145,7 @@ impl Runtime {
     }
 
     #[inline]
-    fn available(&self, source: usize) -> u64 {
+    pub fn available(&self, source: usize) -> u64 {
         let Some(cursor) = &self.ports.sources.all[source].cursor else { return 0 };
         cursor.prefetch(&self.link.arena, 0);
         cursor.prefetch(&self.link.arena, Envelope::SIZE + 7);
@@ -205,9 +207,9 @@ impl Runtime {
                 Past::Unknown => {}
             }
             // Where synchronous sends are in use, one that waits at another port may be what holds this port up.
-            let watchful = self.ports.synchronous;
+            let watchful = self.ports.synchronous || self.ports.expects_requests;
             let urgent =
-                |runtime: &Self, other| other != source && (port.lane == Lane::Ack || runtime.is_synchronous(other));
+                |runtime: &Self, other| other != source && (port.lane == Lane::Ack || runtime.is_awaited(other));
             let stirred = |runtime: &Self| {
                 let mut others = 0..runtime.ports.sources.all.len();
                 runtime.available(source) > 0
@@ -264,6 +266,34 @@ impl Runtime {
         None
     }
 
+    /// As [`Self::choose`] without blocking, but what needs no record is `usual`, if that has a message.
+    pub fn choose_at_once(&mut self, usual: Option<Port>, wanted: &dyn Fn(Port) -> bool) -> Option<Port> {
+        const NONE: Port = Port { peer: u32::MAX, lane: Lane::Data };
+        let Some(usual) = usual else { return self.choose(wanted, false) };
+        self.safe_point();
+        let source = self.ports.sources.index(usual);
+        let port = match self.past_choice() {
+            Past::Chose(port) => port,
+            Past::Unknown if self.available(source) == 0 => {
+                let port = self.ready_source(wanted, |_, _| true).unwrap_or(NONE);
+                self.record_choice(port);
+                port
+            }
+            Past::Unknown | Past::Usual => {
+                self.chose_as_usual();
+                self.vouch_for_choices();
+                usual
+            }
+        };
+        (port != NONE).then_some(port)
+    }
+
+    /// The indices of the `wanted` sources of messages.
+    pub fn sources_of(&self, wanted: &dyn Fn(Port) -> bool) -> impl Iterator<Item = usize> {
+        let ports = self.ports.sources.all.iter().map(|end| end.port).enumerate();
+        ports.filter(|&(_, port)| port.lane != Lane::Files && wanted(port)).map(|(source, _)| source)
+    }
+
     fn is_ready(&self, source: usize, wanted: &dyn Fn(Port) -> bool) -> bool {
         let port = self.ports.sources.all[source].port;
         port.lane != Lane::Files && self.available(source) > 0 && wanted(port)
@@ -276,8 +306,11 @@ impl Runtime {
         Some(self.ports.sources.all[source].port)
     }
 
-    /// Whether the sender of the next message from `source` waits for an acknowledgement.
-    fn is_synchronous(&self, source: usize) -> bool {
+    /// Whether the sender of the next message from `source` waits for an acknowledgement or a reply.
+    fn is_awaited(&self, source: usize) -> bool {
+        if self.ports.expects_requests && self.ports.sources.all[source].port.lane == Lane::Ack {
+            return true;
+        }
         let Some(mut cursor) = self.ports.sources.all[source].cursor else { return false };
         let mut header = [0; Envelope::SIZE];
         if cursor.available(&self.link.arena) >= header.len() as u64 {

@@ -166,6 +166,11 @@ impl Berth {
         self.asleep_on.0.store(0, Relaxed);
     }
 
+    /// The address of the futex in [`Self::sleep`], for the rank's other threads to end that early.
+    pub fn futex_address(&self) -> usize {
+        self.asleep_on.0.as_ptr() as usize
+    }
+
     /// Wakes the rank if it waits for `tape`; with `None`, whatever it waits for. A fence must come first.
     #[inline]
     pub(crate) fn wake(&self, tape: Option<TapeId>) {

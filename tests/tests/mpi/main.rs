@@ -1,6 +1,7 @@
 //! MPI as programs see it: the interface, the commands, the examples, and programs that were written elsewhere.
 
 mod commands;
+mod epochs;
 mod examples;
 mod interface;
 mod outside;

@@ -38,14 +38,18 @@ pub fn build(site: &Site, compiler: &str, source: &str, options: &str) -> String
 /// Six machines of two slots, for jobs of up to eight ranks that lose two machines.
 pub struct Stage {
     pub pool: Pool,
-    _lane: Lane,
+    lane: Lane,
 }
 
 impl Stage {
     pub fn new() -> Stage {
         let lane = Lane::take();
         let hardware = Hardware { cores: lane.cores().to_vec(), agent_options: "--slots 2".into(), disk_size: None };
-        Stage { pool: Pool::found(Site::open(lane.cores()), &vec![hardware; 6]), _lane: lane }
+        Stage { pool: Pool::found(Site::open(lane.cores()), &vec![hardware; 6]), lane }
+    }
+
+    pub fn cores(&self) -> &[usize] {
+        self.lane.cores()
     }
 
     fn start(&self, name: &str, options: &str, ranks: usize, command_line: &str) -> Job {

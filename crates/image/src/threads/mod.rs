@@ -7,6 +7,7 @@ mod attendance;
 mod frame;
 mod interrupted;
 mod mask;
+pub mod names;
 mod own_state;
 mod tids;
 

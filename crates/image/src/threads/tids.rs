@@ -13,6 +13,7 @@ use libc::{cpu_set_t, pthread_attr_t, pthread_t};
 
 use super::attendance::THREADS_MAX;
 use super::mask::SignalMask;
+use super::names;
 use crate::context::thread_pointer;
 use crate::stack;
 
@@ -177,7 +178,7 @@ export! {
 type Routine = unsafe extern "C-unwind" fn(*mut c_void) -> *mut c_void;
 
 /// The kernel may give a new thread the id that a restored one has cached, and each would then take the other's locks
-/// for its own. So in a restored process a new thread checks its id first. It also gets its second stack.
+/// for its own. So in a restored process a new thread checks its id first. It also gets its name and its second stack.
 ///
 /// # Safety
 /// As for libc's.
@@ -191,10 +192,7 @@ unsafe fn pthread_create(
     // SAFETY: the caller keeps to the C function's contract, and `begin` takes the box that is made here.
     unsafe {
         let glibc = next!(c"pthread_create" as Function);
-        if renamed().is_empty() && !stack::is_in_use() {
-            return glibc(thread, attributes, routine, argument);
-        }
-        let start = Box::into_raw(Box::new(Start { routine, argument }));
+        let start = Box::into_raw(Box::new((Start { routine, argument }, names::name_next_child())));
         let result = glibc(thread, attributes, begin, start.cast());
         if result != 0 {
             drop(Box::from_raw(start));
@@ -212,7 +210,7 @@ struct Start {
 /// Jumps to the routine, so that `pthread_exit` and cancellation have no Rust frame to unwind.
 ///
 /// # Safety
-/// `start` must be a boxed [`Start`], which this takes.
+/// `start` must be a boxed [`Start`] and name, which this takes.
 #[unsafe(naked)]
 unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
     std::arch::naked_asm!(
@@ -226,12 +224,13 @@ unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
     )
 }
 
-extern "C" fn prepare_thread(start: Box<Start>) -> Start {
+extern "C" fn prepare_thread(start: Box<(Start, u64)>) -> Start {
+    names::adopt(start.1);
     stack::install_in_new_thread();
     if !renamed().is_empty() {
         avoid_cached_ids();
     }
-    *start
+    start.0
 }
 
 fn avoid_cached_ids() {

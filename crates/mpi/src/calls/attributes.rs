@@ -1,9 +1,9 @@
-//! Attribute keys, and attributes of communicators and datatypes.
+//! Attribute keys, and attributes of communicators, datatypes and windows.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
-use holdfast_mpi_bindings::call;
+use holdfast_mpi_bindings::local;
 
 use super::arguments::{Callback, Out};
 use crate::attributes::{AS_POINTER, Attributes, CopyFn, CopyProxy, DeleteFn, DeleteProxy, Keyval};
@@ -11,6 +11,7 @@ use crate::communicator::{Comm, Communicator};
 use crate::datatype::{Datatype, Type};
 use crate::error::{Result, ensure};
 use crate::handles::{self, Global, Object};
+use crate::window::{Win, Window};
 use crate::{abi, errhandler};
 
 /// `MPI_TAG_UB`. The other predefined keys follow, each with Fortran's number for it one above C's.
@@ -40,45 +41,25 @@ fn free<T: Object>(key: Out<i32>) -> Result {
     key.set(Keyval::NULL)
 }
 
-fn get(attributes: &Attributes, key: &Keyval, value: Out<usize>, found: Out<i32>, passed_as: i32) -> Result {
+fn get<T: Object>(attributes: &Attributes, key: &Keyval, value: Out<usize>, found: Out<i32>, passed_as: i32) -> Result {
+    require_kind::<T>(key)?;
     found.set(attributes.get(key, passed_as).map(|stored| value.put(stored)).is_some().into())
 }
 
 /// `MPI_DUP_FN`.
-#[call(MPIR_Dup_fn)]
+#[local(MPIR_Dup_fn)]
 fn dup_fn(_owner: i32, _key: i32, _state: usize, value: usize, copy: Out<usize>, keep: Out<i32>) -> Result {
     copy.put(value);
     keep.set(1)
 }
 
-#[call(MPII_Keyval_set_proxy)]
+#[local(MPII_Keyval_set_proxy)]
 fn keyval_set_proxy(key: Rc<Keyval>, copy: Callback<CopyProxy>, delete: Callback<DeleteProxy>) -> Result {
     key.proxies.set(copy.0.zip(delete.0));
     Ok(())
 }
 
-#[call(Comm_create_keyval, Keyval_create)]
-fn comm_create_keyval(copy: Callback<CopyFn>, delete: Callback<DeleteFn>, key: Out<i32>, state: usize) -> Result {
-    create::<Communicator>(copy, delete, state, key)
-}
-
-#[call(Comm_free_keyval, Keyval_free)]
-fn comm_free_keyval(key: Out<i32>) -> Result {
-    free::<Communicator>(key)
-}
-
-#[call(MPII_Comm_set_attr)]
-fn comm_set_attr_as(comm: Comm, key: Rc<Keyval>, value: usize, passed_as: i32) -> Result {
-    require_kind::<Communicator>(&key)?;
-    comm.attributes.set(comm.handle(), key, value, passed_as)
-}
-
-#[call(Comm_set_attr, Attr_put)]
-fn comm_set_attr(comm: Comm, key: Rc<Keyval>, value: usize) -> Result {
-    comm_set_attr_as(comm, key, value, AS_POINTER)
-}
-
-#[call(MPII_Comm_get_attr)]
+#[local(MPII_Comm_get_attr)]
 fn comm_get_attr_as(comm: Comm, key: i32, value: Out<usize>, found: Out<i32>, passed_as: i32) -> Result {
     let index = key.wrapping_sub(FIRST_PREDEFINED) as u32 as usize / 2;
     if let Some(cell) = PREDEFINED.get(index) {
@@ -89,56 +70,91 @@ fn comm_get_attr_as(comm: Comm, key: i32, value: Out<usize>, found: Out<i32>, pa
         value.put(if passed_as == AS_POINTER { cell.as_ptr() as usize } else { cell.get() as usize });
         return found.set(1);
     }
-    let key = handles::find(key)?;
-    require_kind::<Communicator>(&key)?;
-    get(&comm.attributes, &key, value, found, passed_as)
+    get::<Communicator>(&comm.attributes, &*handles::find(key)?, value, found, passed_as)
 }
 
-#[call(Comm_get_attr, Attr_get)]
+#[local(Comm_get_attr, Attr_get)]
 fn comm_get_attr(comm: Comm, key: i32, value: Out<usize>, found: Out<i32>) -> Result {
     comm_get_attr_as(comm, key, value, found, AS_POINTER)
 }
 
-#[call(Comm_delete_attr, Attr_delete)]
-fn comm_delete_attr(comm: Comm, key: Rc<Keyval>) -> Result {
-    require_kind::<Communicator>(&key)?;
-    comm.attributes.delete(comm.handle(), &key)
+/// `MPI_WIN_BASE`. The other predefined keys of windows follow in the same way.
+const FIRST_OF_WINDOWS: i32 = 0x6600_0001;
+
+#[local(MPII_Win_get_attr)]
+fn win_get_attr_as(window: Win, key: i32, value: Out<usize>, found: Out<i32>, passed_as: i32) -> Result {
+    const UNIFIED_MODEL: &usize = &2;
+    let memory = &window.memory;
+    // C reads an `int` through the last three pointers, which is the first half of a little-endian word.
+    let number = match key.wrapping_sub(FIRST_OF_WINDOWS) as u32 / 2 {
+        0 => return found.set(1).and(value.set(memory.base)),
+        1 => &memory.size,
+        2 => &memory.unit,
+        3 => &memory.flavor,
+        4 => UNIFIED_MODEL,
+        _ => return get::<Window>(&window.attributes, &*handles::find(key)?, value, found, passed_as),
+    };
+    value.put(if passed_as == AS_POINTER { std::ptr::from_ref(number) as usize } else { *number });
+    found.set(1)
 }
 
-#[call(Type_create_keyval)]
-fn type_create_keyval(copy: Callback<CopyFn>, delete: Callback<DeleteFn>, key: Out<i32>, state: usize) -> Result {
-    create::<Datatype>(copy, delete, state, key)
+#[local(Win_get_attr)]
+fn win_get_attr(window: Win, key: i32, value: Out<usize>, found: Out<i32>) -> Result {
+    win_get_attr_as(window, key, value, found, AS_POINTER)
 }
 
-#[call(Type_free_keyval)]
-fn type_free_keyval(key: Out<i32>) -> Result {
-    free::<Datatype>(key)
-}
-
-#[call(MPII_Type_set_attr)]
-fn type_set_attr_as(datatype: Type, key: Rc<Keyval>, value: usize, passed_as: i32) -> Result {
-    require_kind::<Datatype>(&key)?;
-    datatype.attributes.set(datatype.handle(), key, value, passed_as)
-}
-
-#[call(Type_set_attr)]
-fn type_set_attr(datatype: Type, key: Rc<Keyval>, value: usize) -> Result {
-    type_set_attr_as(datatype, key, value, AS_POINTER)
-}
-
-#[call(MPII_Type_get_attr)]
+#[local(MPII_Type_get_attr)]
 fn type_get_attr_as(datatype: Type, key: Rc<Keyval>, value: Out<usize>, found: Out<i32>, passed_as: i32) -> Result {
-    require_kind::<Datatype>(&key)?;
-    get(&datatype.attributes, &key, value, found, passed_as)
+    get::<Datatype>(&datatype.attributes, &key, value, found, passed_as)
 }
 
-#[call(Type_get_attr)]
+#[local(Type_get_attr)]
 fn type_get_attr(datatype: Type, key: Rc<Keyval>, value: Out<usize>, found: Out<i32>) -> Result {
     type_get_attr_as(datatype, key, value, found, AS_POINTER)
 }
 
-#[call(Type_delete_attr)]
-fn type_delete_attr(datatype: Type, key: Rc<Keyval>) -> Result {
-    require_kind::<Datatype>(&key)?;
-    datatype.attributes.delete(datatype.handle(), &key)
+/// The calls that are alike for each kind of object.
+macro_rules! attribute_calls {
+    ($($kind:ident as $parameter:ty:
+        ($($create:ident),+), ($($free:ident),+), $set_as:ident, ($($set:ident),+), ($($delete:ident),+);
+    )*) => {$(
+        #[allow(non_snake_case, reason = "named as the MPI call is")]
+        mod $set_as {
+            use super::*;
+
+            #[local($($create),+)]
+            fn create_key(copy: Callback<CopyFn>, delete: Callback<DeleteFn>, key: Out<i32>, state: usize) -> Result {
+                create::<$kind>(copy, delete, state, key)
+            }
+
+            #[local($($free),+)]
+            fn free_key(key: Out<i32>) -> Result {
+                free::<$kind>(key)
+            }
+
+            #[local($set_as)]
+            fn set_as(owner: $parameter, key: Rc<Keyval>, value: usize, passed_as: i32) -> Result {
+                require_kind::<$kind>(&key)?;
+                owner.attributes.set(owner.handle(), key, value, passed_as)
+            }
+
+            #[local($($set),+)]
+            fn set(owner: $parameter, key: Rc<Keyval>, value: usize) -> Result {
+                set_as(owner, key, value, AS_POINTER)
+            }
+
+            #[local($($delete),+)]
+            fn delete(owner: $parameter, key: Rc<Keyval>) -> Result {
+                require_kind::<$kind>(&key)?;
+                owner.attributes.delete(owner.handle(), &key)
+            }
+        }
+    )*};
+}
+
+attribute_calls! {
+    Communicator as Comm: (Comm_create_keyval, Keyval_create), (Comm_free_keyval, Keyval_free), MPII_Comm_set_attr,
+        (Comm_set_attr, Attr_put), (Comm_delete_attr, Attr_delete);
+    Datatype as Type: (Type_create_keyval), (Type_free_keyval), MPII_Type_set_attr, (Type_set_attr), (Type_delete_attr);
+    Window as Win: (Win_create_keyval), (Win_free_keyval), MPII_Win_set_attr, (Win_set_attr), (Win_delete_attr);
 }

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
-use holdfast_mpi_bindings::call;
+use holdfast_mpi_bindings::{call, local};
 use rustc_hash::FxBuildHasher;
 
 use super::arguments::{Array, Nullable, Out, Text};
@@ -24,37 +24,37 @@ pub fn publish(comm: Option<Comm>, new: Out<i32>) -> Result {
     new.set(comm.as_ref().map_or(abi::COMM_NULL, handles::give))
 }
 
-#[call(Comm_rank)]
+#[local(Comm_rank)]
 fn rank(comm: i32, rank: Out<i32>) -> Result {
     rank.set(handles::peek(comm, |comm: &Communicator| comm.rank as i32)?)
 }
 
-#[call(Comm_size)]
+#[local(Comm_size)]
 fn size(comm: i32, size: Out<i32>) -> Result {
     size.set(handles::peek(comm, |comm: &Communicator| comm.local.size() as i32)?)
 }
 
-#[call(Comm_test_inter)]
+#[local(Comm_test_inter)]
 fn test_inter(comm: Comm, flag: Out<i32>) -> Result {
     flag.set(comm.remote.is_some().into())
 }
 
-#[call(Comm_remote_size)]
+#[local(Comm_remote_size)]
 fn remote_size(comm: Comm, size: Out<i32>) -> Result {
     size.set(comm.require_inter()?.size() as i32)
 }
 
-#[call(Comm_group)]
+#[local(Comm_group)]
 fn local_group(comm: Comm, group: Out<i32>) -> Result {
     group.set(group::publish(comm.local.clone()))
 }
 
-#[call(Comm_remote_group)]
+#[local(Comm_remote_group)]
 fn remote_group(comm: Comm, group: Out<i32>) -> Result {
     group.set(group::publish(comm.require_inter()?.clone()))
 }
 
-#[call(Comm_compare)]
+#[local(Comm_compare)]
 fn compare(first: Comm, second: Comm, result: Out<i32>) -> Result {
     result.set(if Rc::ptr_eq(&first, &second) {
         abi::IDENT
@@ -204,12 +204,12 @@ fn disconnect(comm: Out<i32>) -> Result {
     free(comm)
 }
 
-#[call(Comm_set_name)]
+#[local(Comm_set_name)]
 fn set_name(comm: Comm, name: Text) -> Result {
     name.name().map(|name| drop(comm.name.replace(name)))
 }
 
-#[call(Comm_get_name)]
+#[local(Comm_get_name)]
 fn get_name(comm: Comm, name: Array<u8>, length: Out<i32>) -> Result {
     length.set(name.write_text(abi::MAX_OBJECT_NAME, &comm.name.borrow())?)
 }
@@ -229,7 +229,7 @@ fn set_info(comm: Comm, info: Nullable<Info>) -> Result {
     Ok(())
 }
 
-#[call(Comm_get_info)]
+#[local(Comm_get_info)]
 fn get_info(comm: Comm, info: Out<i32>) -> Result {
     info.set(info::publish(comm.hints.borrow().clone()))
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use holdfast_mpi_bindings::call;
+use holdfast_mpi_bindings::{call, local};
 
 use super::arguments::{Array, Callback, Count, Out, Statuses};
 use super::point_to_point::report;
@@ -37,7 +37,7 @@ fn wait(request: Out<i32>, status: Statuses) -> Result {
     editing(request, |handle| report(request::finish(handle)?, status))
 }
 
-fn has_ended(handle: i32) -> Result<bool> {
+pub fn has_ended(handle: i32) -> Result<bool> {
     request::phase(handle)?;
     Ok(progress::poll(|| !is(Phase::Pending, handle)))
 }
@@ -239,30 +239,30 @@ fn grequest_complete(request: i32) -> Result {
     request::complete_generalised(request)
 }
 
-#[call(Get_count)]
+#[local(Get_count)]
 fn get_count<C: Count>(status: Out<Status>, datatype: Type, count: Out<C>) -> Result {
     let (bytes, size) = (status.read()?.bytes(), datatype.layout.size);
     count.set(C::or_undefined(bytes.is_multiple_of(size).then(|| bytes / size.max(1))))
 }
 
-#[call(Get_elements, Get_elements_x)]
+#[local(Get_elements, Get_elements_x)]
 fn get_elements<C: Count>(status: Out<Status>, datatype: Type, count: Out<C>) -> Result {
     count.set(C::or_undefined(datatype.layout.elements_in(status.read()?.bytes())))
 }
 
-#[call(Status_set_elements, Status_set_elements_x)]
+#[local(Status_set_elements, Status_set_elements_x)]
 fn status_set_elements<C: Count>(status: Out<Status>, datatype: Type, count: C) -> Result {
     let bytes =
         datatype.layout.bytes_in(count.count()?).ok_or_else(|| error!(Count, "the datatype has no elements"))?;
     status.set(status.read()?.with_bytes(bytes))
 }
 
-#[call(Status_set_cancelled)]
+#[local(Status_set_cancelled)]
 fn status_set_cancelled(status: Out<Status>, cancelled: bool) -> Result {
     status.set(status.read()?.with_cancelled(cancelled))
 }
 
-#[call(Test_cancelled)]
+#[local(Test_cancelled)]
 fn test_cancelled(status: Out<Status>, flag: Out<i32>) -> Result {
     flag.set(status.read()?.cancelled().into())
 }

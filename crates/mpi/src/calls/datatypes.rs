@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use holdfast_mpi_bindings::call;
+use holdfast_mpi_bindings::local;
 
 use super::arguments::{Array, Count, Out, Text};
 use crate::abi;
@@ -25,7 +25,7 @@ fn in_bytes(items: i64, of: &Type) -> isize {
     (items as isize).wrapping_mul(of.layout.extent())
 }
 
-#[call(Type_contiguous)]
+#[local(Type_contiguous)]
 fn contiguous<C: Count>(count: C, old: Type, new: Out<i32>) -> Result {
     let layout = Layout::of([Block::array(0, count.count()?, &old.layout)]);
     publish(layout, Recipe::new(Combiner::Contiguous, &[&[count.into()]], &[], &[old]), new)
@@ -37,13 +37,13 @@ fn strided(count: impl Count, length: impl Count, stride: isize, old: &Type) -> 
     Ok(Layout::of((length > 0).then_some(Block { offset: 0, count, stride, of })))
 }
 
-#[call(Type_vector)]
+#[local(Type_vector)]
 fn vector<C: Count>(count: C, length: C, stride: C, old: Type, new: Out<i32>) -> Result {
     let layout = strided(count, length, in_bytes(stride.into(), &old), &old)?;
     publish(layout, Recipe::new(Combiner::Vector, &[&[count, length, stride].map(C::into)], &[], &[old]), new)
 }
 
-#[call(Type_create_hvector, Type_hvector)]
+#[local(Type_create_hvector, Type_hvector)]
 fn hvector<C: Count>(count: C, length: C, stride: isize, old: Type, new: Out<i32>) -> Result {
     let layout = strided(count, length, stride, &old)?;
     publish(layout, Recipe::new(Combiner::Hvector, &[&[count, length].map(C::into)], &[stride], &[old]), new)
@@ -55,35 +55,35 @@ fn listed(lengths: &[i64], offsets: impl Iterator<Item = isize>, old: &Type) -> 
     Ok(Layout::of(blocks.collect::<Result<Vec<_>>>()?))
 }
 
-#[call(Type_indexed)]
+#[local(Type_indexed)]
 fn indexed<C: Count>(count: C, lengths: Array<C>, places: Array<C>, old: Type, new: Out<i32>) -> Result {
     let (lengths, places) = (widened(lengths, count.count()?)?, widened(places, count.count()?)?);
     let layout = listed(&lengths, places.iter().map(|&place| in_bytes(place, &old)), &old)?;
     publish(layout, Recipe::new(Combiner::Indexed, &[&[count.into()], &lengths, &places], &[], &[old]), new)
 }
 
-#[call(Type_create_hindexed, Type_hindexed)]
+#[local(Type_create_hindexed, Type_hindexed)]
 fn hindexed<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, old: Type, new: Out<i32>) -> Result {
     let (lengths, offsets) = (widened(lengths, count.count()?)?, offsets.read(count.count()?)?);
     let layout = listed(&lengths, offsets.iter().copied(), &old)?;
     publish(layout, Recipe::new(Combiner::Hindexed, &[&[count.into()], &lengths], offsets, &[old]), new)
 }
 
-#[call(Type_create_indexed_block)]
+#[local(Type_create_indexed_block)]
 fn indexed_block<C: Count>(count: C, length: C, places: Array<C>, old: Type, new: Out<i32>) -> Result {
     let places = widened(places, count.count()?)?;
     let layout = listed(&[length.into()], places.iter().map(|&place| in_bytes(place, &old)), &old)?;
     publish(layout, Recipe::new(Combiner::IndexedBlock, &[&[count, length].map(C::into), &places], &[], &[old]), new)
 }
 
-#[call(Type_create_hindexed_block)]
+#[local(Type_create_hindexed_block)]
 fn hindexed_block<C: Count>(count: C, length: C, offsets: Array<isize>, old: Type, new: Out<i32>) -> Result {
     let offsets = offsets.read(count.count()?)?;
     let layout = listed(&[length.into()], offsets.iter().copied(), &old)?;
     publish(layout, Recipe::new(Combiner::HindexedBlock, &[&[count, length].map(C::into)], offsets, &[old]), new)
 }
 
-#[call(Type_create_struct, Type_struct)]
+#[local(Type_create_struct, Type_struct)]
 fn structure<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, types: Array<i32>, new: Out<i32>) -> Result {
     let (lengths, offsets) = (widened(lengths, count.count()?)?, offsets.read(count.count()?)?);
     let types: Vec<Type> =
@@ -102,7 +102,7 @@ fn structure<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, types
     publish(layout.resized(lower, upper - lower), recipe, new)
 }
 
-#[call(Type_create_resized, Type_create_resized_c)]
+#[local(Type_create_resized, Type_create_resized_c)]
 fn resized(old: Type, lower: isize, extent: isize, new: Out<i32>) -> Result {
     publish(old.layout.resized(lower, extent), Recipe::new(Combiner::Resized, &[], &[lower, extent], &[old]), new)
 }
@@ -112,7 +112,7 @@ fn dimension_count(dimensions: i32) -> Result<usize> {
     Ok(dimensions as usize)
 }
 
-#[call(Type_create_subarray)]
+#[local(Type_create_subarray)]
 fn subarray<C: Count>(
     dimensions: i32,
     sizes: Array<C>,
@@ -130,7 +130,7 @@ fn subarray<C: Count>(
     publish(layout, Recipe::new(Combiner::Subarray, &integers, &[], &[old]), new)
 }
 
-#[call(Type_create_darray)]
+#[local(Type_create_darray)]
 fn darray<C: Count>(
     size: i32,
     rank: i32,
@@ -159,7 +159,7 @@ fn darray<C: Count>(
     publish(layout, Recipe::new(Combiner::Darray, &integers, &[], &[old]), new)
 }
 
-#[call(Type_dup)]
+#[local(Type_dup)]
 fn dup(old: Type, new: Out<i32>) -> Result {
     let recipe = Recipe::new(Combiner::Dup, &[], &[], std::slice::from_ref(&old));
     let copy = handles::create(|handle| Datatype::new(handle, old.layout.clone(), recipe));
@@ -169,12 +169,12 @@ fn dup(old: Type, new: Out<i32>) -> Result {
     new.set(handles::give(&copy))
 }
 
-#[call(Type_commit)]
+#[local(Type_commit)]
 fn commit(datatype: Out<i32>) -> Result {
     handles::find::<Datatype>(datatype.get()).map(|datatype| datatype.committed.set(true))
 }
 
-#[call(Type_free)]
+#[local(Type_free)]
 fn free(datatype: Out<i32>) -> Result {
     datatype.free::<Datatype>(|datatype| {
         ensure!(!handles::is_permanent(datatype), Type, "a predefined datatype cannot be freed");
@@ -182,45 +182,45 @@ fn free(datatype: Out<i32>) -> Result {
     })
 }
 
-#[call(Type_size, Type_size_x)]
+#[local(Type_size, Type_size_x)]
 fn size<C: Count>(datatype: Type, size: Out<C>) -> Result {
     size.set(C::or_undefined(Some(datatype.layout.size)))
 }
 
-#[call(Type_get_extent, Type_get_extent_x, Type_get_extent_c)]
+#[local(Type_get_extent, Type_get_extent_x, Type_get_extent_c)]
 fn get_extent(datatype: Type, lower: Out<isize>, extent: Out<isize>) -> Result {
     lower.put(datatype.layout.bounds.start);
     extent.set(datatype.layout.extent())
 }
 
-#[call(Type_get_true_extent, Type_get_true_extent_x, Type_get_true_extent_c)]
+#[local(Type_get_true_extent, Type_get_true_extent_x, Type_get_true_extent_c)]
 fn get_true_extent(datatype: Type, lower: Out<isize>, extent: Out<isize>) -> Result {
     let bounds = &datatype.layout.true_bounds;
     lower.put(bounds.start);
     extent.set(bounds.end - bounds.start)
 }
 
-#[call(Type_extent)]
+#[local(Type_extent)]
 fn extent(datatype: Type, extent: Out<isize>) -> Result {
     extent.set(datatype.layout.extent())
 }
 
-#[call(Type_lb)]
+#[local(Type_lb)]
 fn lower_bound(datatype: Type, bound: Out<isize>) -> Result {
     bound.set(datatype.layout.bounds.start)
 }
 
-#[call(Type_ub)]
+#[local(Type_ub)]
 fn upper_bound(datatype: Type, bound: Out<isize>) -> Result {
     bound.set(datatype.layout.bounds.end)
 }
 
-#[call(Type_set_name)]
+#[local(Type_set_name)]
 fn set_name(datatype: Type, name: Text) -> Result {
     name.name().map(|name| drop(datatype.name.replace(name)))
 }
 
-#[call(Type_get_name)]
+#[local(Type_get_name)]
 fn get_name(datatype: Type, name: Array<u8>, length: Out<i32>) -> Result {
     length.set(name.write_text(abi::MAX_OBJECT_NAME, &datatype.name.borrow())?)
 }
@@ -239,7 +239,7 @@ fn envelope<C: Count>(
     combiner.set(recipe.combiner as i32)
 }
 
-#[call(Type_get_envelope)]
+#[local(Type_get_envelope)]
 fn get_envelope(
     datatype: Type,
     integers: Out<i32>,
@@ -251,7 +251,7 @@ fn get_envelope(
 }
 
 /// A type is described in the classic form whichever constructor made it.
-#[call(Type_get_envelope_c)]
+#[local(Type_get_envelope_c)]
 fn get_envelope_large(
     datatype: Type,
     integers: Out<i64>,
@@ -264,7 +264,7 @@ fn get_envelope_large(
     envelope(&datatype, integers, addresses, types, combiner)
 }
 
-#[call(Type_get_contents)]
+#[local(Type_get_contents)]
 fn get_contents(
     datatype: Type,
     integer_room: i32,
@@ -277,7 +277,7 @@ fn get_contents(
     contents(&datatype.recipe, [integer_room, address_room, type_room].map(i64::from), integers, addresses, types)
 }
 
-#[call(Type_get_contents_c)]
+#[local(Type_get_contents_c)]
 fn get_contents_large(
     datatype: Type,
     integer_room: i64,
@@ -312,7 +312,7 @@ fn contents(
     types.fill(needed[2], recipe.types.iter().map(handles::give))
 }
 
-#[call(Type_match_size)]
+#[local(Type_match_size)]
 fn match_size(class: i32, size: i32, datatype: Out<i32>) -> Result {
     let class = ["REAL", "INTEGER", "COMPLEX"].get((class as usize).wrapping_sub(1));
     let found = class.and_then(|class| predefined::by_name(&format!("MPI_{class}{size}")));
@@ -341,20 +341,20 @@ fn real_kind(precision: i32, range: i32, names: [&str; 4]) -> Option<&str> {
     limits.iter().position(|limit| precision <= limit.0 && range <= limit.1).map(|kind| names[kind])
 }
 
-#[call(Type_create_f90_real)]
+#[local(Type_create_f90_real)]
 fn f90_real(precision: i32, range: i32, new: Out<i32>) -> Result {
     let model = real_kind(precision, range, ["MPI_REAL4", "MPI_REAL8", "MPI_LONG_DOUBLE", "MPI_REAL16"]);
     fortran_kind(Combiner::F90Real, &[precision.into(), range.into()], model, new)
 }
 
-#[call(Type_create_f90_complex)]
+#[local(Type_create_f90_complex)]
 fn f90_complex(precision: i32, range: i32, new: Out<i32>) -> Result {
     let model =
         real_kind(precision, range, ["MPI_COMPLEX8", "MPI_COMPLEX16", "MPI_C_LONG_DOUBLE_COMPLEX", "MPI_COMPLEX32"]);
     fortran_kind(Combiner::F90Complex, &[precision.into(), range.into()], model, new)
 }
 
-#[call(Type_create_f90_integer)]
+#[local(Type_create_f90_integer)]
 fn f90_integer(range: i32, new: Out<i32>) -> Result {
     let kinds = [(2, "MPI_INTEGER1"), (4, "MPI_INTEGER2"), (9, "MPI_INTEGER4"), (18, "MPI_INTEGER8")];
     let model = kinds.iter().find(|kind| range <= kind.0).map(|kind| kind.1);

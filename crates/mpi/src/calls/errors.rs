@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use holdfast_mpi_bindings::call;
+use holdfast_mpi_bindings::local;
 
 use super::arguments::{Array, Callback, Out, Text};
 use super::environment::is_running;
@@ -12,26 +12,38 @@ use crate::communicator::{Comm, Communicator};
 use crate::errhandler::{self, Errhandler, HandlerFn, HandlerProxy, Reaction};
 use crate::error::{Error, Result};
 use crate::handles::{self, Global, Object};
+use crate::session::Session;
+use crate::window::{Win, Window};
 
 /// Codes are plain classes, which programs like to compare. The latest failure's detail is kept for `MPI_Error_string`.
 static LATEST: Global<RefCell<Option<(i32, String)>>> = Global::new(RefCell::new(None));
 
-/// Gives a failure to the communicator's handler, or else the world's, and returns the code for the caller.
+fn handler_of(owner: i32) -> Option<Rc<Errhandler>> {
+    let of_comm = handles::find(owner).map(|comm: Comm| comm.errhandler.borrow().clone());
+    let of_window = |_| handles::find(owner).map(|window: Win| window.errhandler.borrow().clone());
+    let of_session = |_| handles::find(owner).map(|session: Rc<Session>| session.errhandler.borrow().clone());
+    of_comm.or_else(of_window).or_else(of_session).ok()
+}
+
+/// Gives a failure to the handler of a communicator, window or session, or else the world's, and returns the code for
+/// the caller.
 #[cold]
-pub fn raise(call: &str, comm: i32, error: Error) -> i32 {
+pub fn raise(call: &str, owner: i32, error: Error) -> i32 {
     let (mut code, detail) = (error.code(), format!("{call}: {}", error.detail()));
-    let comm = handles::find::<Communicator>(error.comm().unwrap_or(comm)).or_else(|_| handles::find(abi::COMM_WORLD));
-    let Some(comm) = comm.ok().filter(|_| is_running()) else { holdfast_rank::abort(1, &detail) };
-    let (reaction, mut handle) = (comm.errhandler.borrow().reaction.get(), comm.handle());
+    let owners = [error.comm().unwrap_or(owner), abi::COMM_WORLD];
+    let found = owners.into_iter().find_map(|owner| Some((owner, handler_of(owner)?))).filter(|_| is_running());
+    let Some((mut handle, errhandler)) = found else { holdfast_rank::abort(1, &detail) };
+    let reaction = errhandler.reaction.get();
     LATEST.replace(Some((code, detail)));
     match reaction {
         Reaction::Abort => holdfast_rank::abort(exit_code(code), &String::from_utf8_lossy(&explain(code))),
         Reaction::Return => {}
-        // SAFETY: the program registered the function as a communicator's error handler.
+        // SAFETY: the program registered the function as an error handler for this kind of object.
         Reaction::Call(handler, None) => unsafe { handler(&mut handle, &mut code) },
         Reaction::Call(handler, Some(proxy)) => {
+            let kind = if errhandler.owner_kind == Some(Window::NULL) { 2 } else { 0 };
             // SAFETY: the C++ library gave this proxy for the handlers that it registers.
-            unsafe { proxy(0, &mut handle, &mut code, handler) };
+            unsafe { proxy(kind, &mut handle, &mut code, handler) };
             // That library would call the handler again for any code that came back.
             return 0;
         }
@@ -60,13 +72,49 @@ fn explain(code: i32) -> Vec<u8> {
     }
 }
 
-#[call(Comm_create_errhandler, Errhandler_create)]
-fn comm_create_errhandler(function: Callback<HandlerFn>, errhandler: Out<i32>) -> Result {
-    let reaction = Reaction::Call(function.required()?, None).into();
-    errhandler.set(handles::give(&handles::create(|handle| Errhandler { handle, reaction })))
+/// The four calls that each kind of object with a handler has.
+macro_rules! handler_calls {
+    ($($kind:ident as $parameter:ty: ($($create:ident),+), ($($set:ident),+), ($($get:ident),+), $call:ident;)*) => {$(
+        #[allow(non_snake_case, reason = "named as the MPI call is")]
+        mod $call {
+            use super::*;
+
+            #[local($($create),+, anytime)]
+            fn create(function: Callback<HandlerFn>, errhandler: Out<i32>) -> Result {
+                let (reaction, owner_kind) = (Reaction::Call(function.required()?, None).into(), Some($kind::NULL));
+                errhandler.set(handles::give(&handles::create(|handle| Errhandler { handle, reaction, owner_kind })))
+            }
+
+            #[local($($set),+)]
+            fn set(owner: $parameter, errhandler: Rc<Errhandler>) -> Result {
+                owner.errhandler.replace(errhandler.suiting::<$kind>()?);
+                Ok(())
+            }
+
+            #[local($($get),+)]
+            fn get(owner: $parameter, errhandler: Out<i32>) -> Result {
+                errhandler.set(handles::give(&owner.errhandler.borrow()))
+            }
+
+            #[local($call)]
+            fn invoke(owner: $parameter, code: i32) -> Result {
+                let error = Error::with_code(code, format_args!("the program raised {code}"));
+                raise(concat!("MPI_", stringify!($call)), owner.handle(), error);
+                Ok(())
+            }
+        }
+    )*};
 }
 
-#[call(MPII_Errhandler_set_cxx)]
+handler_calls! {
+    Communicator as Comm: (Comm_create_errhandler, Errhandler_create), (Comm_set_errhandler, Errhandler_set),
+        (Comm_get_errhandler, Errhandler_get), Comm_call_errhandler;
+    Window as Win: (Win_create_errhandler), (Win_set_errhandler), (Win_get_errhandler), Win_call_errhandler;
+    Session as Rc<Session>: (Session_create_errhandler), (Session_set_errhandler), (Session_get_errhandler),
+        Session_call_errhandler;
+}
+
+#[local(MPII_Errhandler_set_cxx)]
 fn errhandler_set_cxx(errhandler: Rc<Errhandler>, proxy: Callback<HandlerProxy>) -> Result {
     if let Reaction::Call(function, _) = errhandler.reaction.get() {
         errhandler.reaction.set(Reaction::Call(function, proxy.0));
@@ -74,55 +122,38 @@ fn errhandler_set_cxx(errhandler: Rc<Errhandler>, proxy: Callback<HandlerProxy>)
     Ok(())
 }
 
-#[call(Comm_set_errhandler, Errhandler_set)]
-fn comm_set_errhandler(comm: Comm, errhandler: Rc<Errhandler>) -> Result {
-    comm.errhandler.replace(errhandler);
-    Ok(())
-}
-
 /// C++ programs set the default for files whether or not they use any. No file can be opened, so it has no effect.
-#[call(File_set_errhandler)]
+#[local(File_set_errhandler)]
 fn file_set_errhandler(_file: usize, _errhandler: Rc<Errhandler>) -> Result {
     Ok(())
 }
 
-#[call(Comm_get_errhandler, Errhandler_get)]
-fn comm_get_errhandler(comm: Comm, errhandler: Out<i32>) -> Result {
-    errhandler.set(handles::give(&comm.errhandler.borrow()))
-}
-
-#[call(Comm_call_errhandler)]
-fn comm_call_errhandler(comm: Comm, code: i32) -> Result {
-    raise("MPI_Comm_call_errhandler", comm.handle(), Error::with_code(code, format_args!("the program raised {code}")));
-    Ok(())
-}
-
-#[call(Errhandler_free)]
+#[local(Errhandler_free, anytime)]
 fn errhandler_free(errhandler: Out<i32>) -> Result {
     errhandler.free::<Errhandler>(|_| Ok(()))
 }
 
-#[call(Error_class, anytime)]
+#[local(Error_class, anytime)]
 fn error_class(code: i32, class: Out<i32>) -> Result {
     class.set(errhandler::class_of(code))
 }
 
-#[call(Error_string, anytime)]
+#[local(Error_string, anytime)]
 fn error_string(code: i32, text: Array<u8>, length: Out<i32>) -> Result {
     length.set(text.write_text(abi::MAX_ERROR_STRING, &explain(code))?)
 }
 
-#[call(Add_error_class)]
+#[local(Add_error_class)]
 fn add_error_class(class: Out<i32>) -> Result {
     class.set(errhandler::add_code(None))
 }
 
-#[call(Add_error_code)]
+#[local(Add_error_code)]
 fn add_error_code(class: i32, code: Out<i32>) -> Result {
     code.set(errhandler::add_code(Some(class)))
 }
 
-#[call(Add_error_string)]
+#[local(Add_error_string)]
 fn add_error_string(code: i32, text: Text) -> Result {
     errhandler::set_text(code, text.bytes()?)
 }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use holdfast_mpi_bindings::call;
+use holdfast_mpi_bindings::local;
 
 use super::arguments::{Array, Count, Out};
 use crate::abi;
@@ -11,18 +11,18 @@ use crate::error::{Result, ensure};
 use crate::group::{Group, Members, publish};
 use crate::handles;
 
-#[call(Group_size)]
+#[local(Group_size)]
 fn size(group: Rc<Group>, size: Out<i32>) -> Result {
     size.set(group.members.size() as i32)
 }
 
-#[call(Group_rank)]
+#[local(Group_rank)]
 fn rank(group: Rc<Group>, rank: Out<i32>) -> Result {
     let me = handles::peek(abi::COMM_WORLD, Communicator::me)?;
     rank.set(i32::or_undefined(group.members.rank_of(me)))
 }
 
-#[call(Group_compare)]
+#[local(Group_compare)]
 fn compare(first: Rc<Group>, second: Rc<Group>, result: Out<i32>) -> Result {
     result.set(first.members.compare(&second.members))
 }
@@ -32,7 +32,7 @@ fn member(rank: i64, members: &Members) -> Result<usize> {
     Ok(rank as usize)
 }
 
-#[call(Group_translate_ranks)]
+#[local(Group_translate_ranks)]
 fn translate_ranks(from: Rc<Group>, count: i32, ranks: Array<i32>, to: Rc<Group>, translated: Array<i32>) -> Result {
     let translate = |&rank: &i32| match rank {
         abi::PROC_NULL => Ok(rank),
@@ -46,17 +46,17 @@ fn without(all: &Members, left_out: &Members) -> Members {
     all.peers().filter(|&peer| !left_out.contains(peer)).collect()
 }
 
-#[call(Group_union)]
+#[local(Group_union)]
 fn union(first: Rc<Group>, second: Rc<Group>, new: Out<i32>) -> Result {
     new.set(publish(first.members.peers().chain(without(&second.members, &first.members).peers()).collect()))
 }
 
-#[call(Group_intersection)]
+#[local(Group_intersection)]
 fn intersection(first: Rc<Group>, second: Rc<Group>, new: Out<i32>) -> Result {
     new.set(publish(first.members.peers().filter(|&peer| second.members.contains(peer)).collect()))
 }
 
-#[call(Group_difference)]
+#[local(Group_difference)]
 fn difference(first: Rc<Group>, second: Rc<Group>, new: Out<i32>) -> Result {
     new.set(publish(without(&first.members, &second.members)))
 }
@@ -91,27 +91,27 @@ fn in_ranges(members: &Members, count: i32, ranges: Array<[i32; 3]>) -> Result<M
     )
 }
 
-#[call(Group_incl)]
+#[local(Group_incl)]
 fn include(group: Rc<Group>, count: i32, ranks: Array<i32>, new: Out<i32>) -> Result {
     new.set(publish(listed(&group.members, count, ranks)?))
 }
 
-#[call(Group_excl)]
+#[local(Group_excl)]
 fn exclude(group: Rc<Group>, count: i32, ranks: Array<i32>, new: Out<i32>) -> Result {
     new.set(publish(without(&group.members, &listed(&group.members, count, ranks)?)))
 }
 
-#[call(Group_range_incl)]
+#[local(Group_range_incl)]
 fn include_ranges(group: Rc<Group>, count: i32, ranges: Array<[i32; 3]>, new: Out<i32>) -> Result {
     new.set(publish(in_ranges(&group.members, count, ranges)?))
 }
 
-#[call(Group_range_excl)]
+#[local(Group_range_excl)]
 fn exclude_ranges(group: Rc<Group>, count: i32, ranges: Array<[i32; 3]>, new: Out<i32>) -> Result {
     new.set(publish(without(&group.members, &in_ranges(&group.members, count, ranges)?)))
 }
 
-#[call(Group_free)]
+#[local(Group_free)]
 fn free(group: Out<i32>) -> Result {
     group.free::<Group>(|_| Ok(()))
 }

@@ -16,11 +16,16 @@ mod errors;
 mod groups;
 mod info;
 mod movement;
+mod one_sided;
 mod packing;
+mod partitioned;
 mod point_to_point;
 mod reductions;
+mod sessions;
+mod tools;
 mod topologies;
 mod unsupported;
+mod windows;
 
 use environment::require_running;
 use errors::raise;

@@ -6,14 +6,10 @@ use super::arguments::{Address, Array, Count};
 use crate::abi;
 use crate::buffer::Buffer;
 use crate::collective::exchange::{self, Neighbours};
-use crate::collective::{Blocks, Round, gather, spread};
+use crate::collective::{Algorithm, Blocks, Round, gather, spread};
 use crate::communicator::Comm;
 use crate::error::{Result, ensure, error};
 use crate::topology::Topology;
-
-/// A collective whose arguments are checked and whose turn is taken.
-pub trait Algorithm: Future<Output = Result> + 'static {}
-impl<F: Future<Output = Result> + 'static> Algorithm for F {}
 
 /// What the `root` argument makes of this rank.
 #[derive(Clone, Copy)]
@@ -124,14 +120,14 @@ pub fn distinct(input: &Buffer, output: &Buffer) -> Result {
 
 #[collective(Barrier)]
 fn barrier(comm: Comm) -> Result<impl Algorithm> {
-    Ok(Round::next(&comm).run(spread::barrier))
+    Ok(Round::next(&comm).plan(spread::barrier))
 }
 
 #[collective(Bcast)]
 fn bcast<C: Count>(buffer: Address, count: C, datatype: i32, root: i32, comm: Comm) -> Result<impl Algorithm> {
     let role = Role::of(root, &comm)?;
     let data = (role.contributes() || role.is_root(&comm)).then(|| buffer.items(count, datatype)).transpose()?;
-    Ok(Round::next(&comm).run(async move |round| match (role, &data) {
+    Ok(Round::next(&comm).plan(async move |round| match (role, &data) {
         (Role::Member(root), Some(data)) => spread::broadcast(round.local(), root, data).await,
         (Role::Root, Some(data)) => round.others().send(0, data),
         (Role::Facing(root), Some(data)) => {
@@ -154,16 +150,16 @@ fn rooted<C: Count>(all: Spec<C>, own: Own<C>, role: Role, comm: &Comm) -> Resul
 fn gather_any<C: Count>(own: Own<C>, all: Spec<C>, root: i32, comm: Comm) -> Result<impl Algorithm> {
     let role = Role::of(root, &comm)?;
     let (blocks, own) = rooted(all, own, role, &comm)?;
-    Ok(Round::next(&comm).run(async move |round| match (role, own, blocks) {
-        (Role::Member(root), Some(own), blocks) => gather::gather(round.local(), root, &own, blocks.as_ref()).await,
+    Ok(Round::next(&comm).plan(async move |round| match (role, &own, &blocks) {
+        (Role::Member(root), Some(own), blocks) => gather::gather(round.local(), root, own, blocks.as_ref()).await,
         (Role::Facing(root), Some(own), _) => {
-            let bundle = gather::collect(round.local(), 0, gather::bundle([own])).await;
+            let bundle = gather::collect(round.local(), 0, gather::bundle([own.clone()])).await;
             if round.local().me == 0 {
                 round.others().send_bytes(root, &bundle);
             }
         }
         (Role::Root, _, Some(blocks)) => {
-            gather::unbundle_into(round.others(), &round.others().receive_bytes(0).await, &blocks);
+            gather::unbundle_into(round.others(), &round.others().receive_bytes(0).await, blocks);
         }
         _ => {}
     }))
@@ -174,12 +170,12 @@ fn scatter_any<C: Count>(all: Spec<C>, own: Own<C>, root: i32, comm: Comm) -> Re
     let (blocks, own) = rooted(all, own, role, &comm)?;
     // The block that stays in place may be in memory that cannot be written.
     let own = own.filter(|_| !(in_place && role.is_root(&comm)));
-    Ok(Round::next(&comm).run(async move |round| match (role, own, blocks) {
+    Ok(Round::next(&comm).plan(async move |round| match (role, &own, &blocks) {
         (Role::Member(root), own, blocks) => gather::scatter(round.local(), root, blocks.as_ref(), own.as_ref()).await,
         (Role::Facing(root), Some(own), _) => {
             let team = round.local();
             let bundle = if team.me == 0 { round.others().receive_bytes(root).await } else { Vec::new() };
-            team.unpack(&gather::deal(team, 0, bundle).await, &own);
+            team.unpack(&gather::deal(team, 0, bundle).await, own);
         }
         (Role::Root, _, Some(blocks)) => {
             round.others().send_bytes(0, &gather::bundle((0..round.others().size).map(|rank| blocks.get(rank))));
@@ -191,7 +187,7 @@ fn scatter_any<C: Count>(all: Spec<C>, own: Own<C>, root: i32, comm: Comm) -> Re
 fn allgather_any<C: Count>(own: Own<C>, all: Spec<C>, comm: Comm) -> Result<impl Algorithm> {
     let blocks = all.blocks(comm.others().size())?;
     let own = own.resolve(Some(&blocks), &comm)?;
-    Ok(Round::next(&comm).run(async move |round| gather::allgather(round, &own, &blocks).await))
+    Ok(Round::next(&comm).plan(async move |round| gather::allgather(round, &own, &blocks).await))
 }
 
 fn alltoall_any<C: Count>(send: Spec<C>, receive: Spec<C>, comm: Comm) -> Result<impl Algorithm> {
@@ -200,7 +196,7 @@ fn alltoall_any<C: Count>(send: Spec<C>, receive: Spec<C>, comm: Comm) -> Result
     if !in_place && comm.remote.is_none() {
         distinct(&outgoing.get(comm.rank), &incoming.get(comm.rank))?;
     }
-    Ok(Round::next(&comm).run(async move |round| exchange::alltoall(round.others(), &outgoing, &incoming).await))
+    Ok(Round::next(&comm).plan(async move |round| exchange::alltoall(round.others(), &outgoing, &incoming).await))
 }
 
 fn neighbor_any<C: Count>(send: Spec<C>, receive: Spec<C>, comm: Comm) -> Result<impl Algorithm> {
@@ -209,7 +205,7 @@ fn neighbor_any<C: Count>(send: Spec<C>, receive: Spec<C>, comm: Comm) -> Result
     let (outgoing, incoming) = (send.blocks(destinations.len())?, receive.blocks(sources.len())?);
     let neighbours = Neighbours { sources, destinations, cartesian: matches!(topology, Topology::Cartesian(_)) };
     Ok(Round::next(&comm)
-        .run(async move |round| exchange::with_neighbours(round.local(), &neighbours, &outgoing, &incoming).await))
+        .plan(async move |round| exchange::with_neighbours(round.local(), &neighbours, &outgoing, &incoming).await))
 }
 
 /// These calls differ only in how they describe their two buffers.

@@ -1,6 +1,6 @@
 //! Packing into and out of the program's own byte buffers.
 
-use holdfast_mpi_bindings::call;
+use holdfast_mpi_bindings::local;
 
 use super::arguments::{Address, Array, Count, Out, Text, committed};
 use crate::communicator::Comm;
@@ -16,7 +16,7 @@ fn advance<C: Count>(packed: &mut Array<u8>, size: C, position: Out<C>, bytes: u
     Ok(window)
 }
 
-#[call(Pack)]
+#[local(Pack)]
 fn pack<C: Count>(
     data: Address,
     count: C,
@@ -31,7 +31,7 @@ fn pack<C: Count>(
 }
 
 /// As in MPICH, a packed buffer that ends early fills what it can.
-#[call(Unpack)]
+#[local(Unpack)]
 fn unpack<C: Count>(
     mut packed: Array<u8>,
     size: C,
@@ -46,7 +46,7 @@ fn unpack<C: Count>(
     advance(&mut packed, size, position, bytes).map(|window| data.unpack(window))
 }
 
-#[call(Pack_size)]
+#[local(Pack_size)]
 fn pack_size<C: Count>(count: C, datatype: i32, _comm: Comm, size: Out<C>) -> Result {
     size.set(C::or_undefined(count.count()?.checked_mul(committed(datatype)?.layout.size)))
 }
@@ -56,7 +56,7 @@ fn external_bytes(representation: &Text, count: impl Count, datatype: i32) -> Re
     Ok(count.count()? * committed(datatype)?.layout.measure(external::size))
 }
 
-#[call(Pack_external)]
+#[local(Pack_external)]
 fn pack_external<C: Count>(
     representation: Text,
     data: Address,
@@ -74,7 +74,7 @@ fn pack_external<C: Count>(
     Ok(())
 }
 
-#[call(Unpack_external)]
+#[local(Unpack_external)]
 fn unpack_external<C: Count>(
     representation: Text,
     mut packed: Array<u8>,
@@ -92,7 +92,7 @@ fn unpack_external<C: Count>(
     Ok(())
 }
 
-#[call(Pack_external_size)]
+#[local(Pack_external_size)]
 fn pack_external_size<C: Count>(representation: Text, count: C, datatype: i32, size: Out<usize>) -> Result {
     size.set(external_bytes(&representation, count, datatype)?)
 }

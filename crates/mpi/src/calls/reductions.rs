@@ -1,23 +1,23 @@
 //! Operations, and the collectives that apply them.
 
-use holdfast_mpi_bindings::{call, collective};
+use holdfast_mpi_bindings::{collective, local};
 
 use super::arguments::{Address, Array, Callback, Count, Out, committed};
-use super::movement::{Algorithm, Role, distinct};
+use super::movement::{Role, distinct};
 use crate::buffer::{Buffer, Scratch};
-use crate::collective::{Blocks, Round, gather, reduce as algorithms, spread};
+use crate::collective::{Algorithm, Blocks, Round, gather, reduce as algorithms, spread};
 use crate::communicator::Comm;
 use crate::error::{Result, ensure};
 use crate::handles;
 use crate::reduction::{Function, Op, Operation, Reduction, UserFn, UserProxy};
 
-#[call(Op_create, Op_create_c)]
+#[local(Op_create, Op_create_c)]
 fn op_create(function: Callback<UserFn>, commutative: bool, op: Out<i32>) -> Result {
     let function = Function::User(function.required()?, None).into();
     op.set(handles::give(&handles::create(|handle| Operation { handle, function, commutative })))
 }
 
-#[call(MPII_Op_set_cxx)]
+#[local(MPII_Op_set_cxx)]
 fn op_set_cxx(op: Op, proxy: Callback<UserProxy>) -> Result {
     if let Function::User(function, _) = op.function.get() {
         op.function.set(Function::User(function, proxy.0));
@@ -25,7 +25,7 @@ fn op_set_cxx(op: Op, proxy: Callback<UserProxy>) -> Result {
     Ok(())
 }
 
-#[call(Op_free)]
+#[local(Op_free)]
 fn op_free(op: Out<i32>) -> Result {
     op.free::<Operation>(|op| {
         ensure!(!handles::is_permanent(op), Op, "a predefined operation cannot be freed");
@@ -33,7 +33,7 @@ fn op_free(op: Out<i32>) -> Result {
     })
 }
 
-#[call(Op_commutative)]
+#[local(Op_commutative)]
 fn op_commutative(op: Op, commutative: Out<i32>) -> Result {
     commutative.set(op.commutative.into())
 }
@@ -98,7 +98,7 @@ reductions! {
     Exscan = exscan(count: C);
 }
 
-#[call(Reduce_local)]
+#[local(Reduce_local)]
 fn reduce_local<C: Count>(input: Address, output: Address, count: C, datatype: i32, op: i32) -> Result {
     let (input, output) = (input.items(count, datatype)?, output.items(count, datatype)?);
     distinct(&input, &output)?;
@@ -110,16 +110,16 @@ fn reduce<C: Count>(terms: Terms, count: C, root: i32, comm: Comm) -> Result<imp
     let output = role.is_root(&comm).then(|| terms.output(count)).transpose()?;
     let input = || if output.is_some() { terms.input(count, &comm) } else { terms.send.items(count, terms.datatype) };
     let input = if role.contributes() { Some((input()?, terms.reduction()?)) } else { None };
-    Ok(Round::next(&comm).run(async move |round| match (role, input, output) {
+    Ok(Round::next(&comm).plan(async move |round| match (role, &input, &output) {
         (Role::Member(root), Some((input, reduction)), output) => {
-            let total = algorithms::reduce(round.local(), root, &input, &reduction).await;
-            total.zip(output).into_iter().for_each(|(total, output)| output.copy_from(&total));
+            let total = algorithms::reduce(round.local(), root, input, reduction).await;
+            total.zip(output.as_ref()).into_iter().for_each(|(total, output)| output.copy_from(&total));
         }
         (Role::Facing(root), Some((input, reduction)), _) => {
-            let total = algorithms::reduce(round.local(), 0, &input, &reduction).await;
+            let total = algorithms::reduce(round.local(), 0, input, reduction).await;
             total.into_iter().for_each(|total| round.others().send(root, &total));
         }
-        (Role::Root, _, Some(output)) => round.others().receive(0, &output).await,
+        (Role::Root, _, Some(output)) => round.others().receive(0, output).await,
         _ => {}
     }))
 }
@@ -137,7 +137,7 @@ async fn total_at_first(round: &Round, input: &Buffer, reduction: &Reduction) ->
 fn allreduce<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> {
     let (input, output) = (terms.input(count, &comm)?, terms.output(count)?);
     let reduction = terms.reduction()?;
-    Ok(Round::next(&comm).run(async move |round| {
+    Ok(Round::next(&comm).plan(async move |round| {
         if round.remote().is_none() {
             return algorithms::allreduce(round.local(), &input, &output, &reduction).await;
         }
@@ -149,7 +149,7 @@ fn allreduce<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algori
 fn reduce_and_scatter(terms: Terms, counts: Vec<usize>, comm: Comm) -> Result<impl Algorithm> {
     let input = terms.input(counts.iter().sum::<usize>() as i64, &comm)?;
     let (output, reduction) = (terms.output(counts[comm.rank] as i64)?, terms.reduction()?);
-    Ok(Round::next(&comm).run(async move |round| {
+    Ok(Round::next(&comm).plan(async move |round| {
         let total = total_at_first(round, &input, &reduction).await;
         let blocks = total.as_ref().map(|total| {
             let ranges = counts.iter().scan(0, |end, count| Some(std::mem::replace(end, *end + count)..*end));
@@ -172,7 +172,7 @@ fn scan<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> 
     comm.require_intra()?;
     let (input, output) = (terms.input(count, &comm)?, terms.output(count)?);
     let reduction = terms.reduction()?;
-    Ok(Round::next(&comm).run(async move |round| {
+    Ok(Round::next(&comm).plan(async move |round| {
         output.copy_from(&algorithms::scan(round.local(), &input, &reduction).await.inclusive);
     }))
 }
@@ -181,8 +181,8 @@ fn exscan<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm
     comm.require_intra()?;
     let (input, reduction) = (terms.input(count, &comm)?, terms.reduction()?);
     let output = (comm.rank > 0).then(|| terms.output(count)).transpose()?;
-    Ok(Round::next(&comm).run(async move |round| {
+    Ok(Round::next(&comm).plan(async move |round| {
         let below = algorithms::scan(round.local(), &input, &reduction).await.exclusive;
-        below.zip(output).into_iter().for_each(|(below, output)| output.copy_from(&below));
+        below.zip(output.as_ref()).into_iter().for_each(|(below, output)| output.copy_from(&below));
     }))
 }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use holdfast_mpi_bindings::call;
+use holdfast_mpi_bindings::{call, local};
 
 use super::arguments::{Array, Count, Nullable, Out};
 use super::communicators::publish;
@@ -69,7 +69,7 @@ fn adjacency(comm: &Comm) -> Result<&Adjacency> {
     }
 }
 
-#[call(Topo_test)]
+#[local(Topo_test)]
 fn topo_test(comm: Comm, kind: Out<i32>) -> Result {
     kind.set(match comm.topology.as_deref() {
         Some(Topology::Graph(_)) => 1,
@@ -79,7 +79,7 @@ fn topo_test(comm: Comm, kind: Out<i32>) -> Result {
     })
 }
 
-#[call(Dims_create)]
+#[local(Dims_create)]
 fn dims_create(size: i32, dimensions: i32, mut lengths: Array<i32>) -> Result {
     topology::balance(size, lengths.edit(dimensions.length()?)?)
 }
@@ -127,12 +127,12 @@ fn cart_sub(comm: Comm, keep: Array<i32>, new: Out<i32>) -> Result {
     arrange(&comm, comm.local.subset(ranks), Topology::Cartesian(slice), new)
 }
 
-#[call(Cartdim_get)]
+#[local(Cartdim_get)]
 fn cartdim_get(comm: Comm, dimensions: Out<i32>) -> Result {
     dimensions.set(grid(&comm)?.axes.len() as i32)
 }
 
-#[call(Cart_get)]
+#[local(Cart_get)]
 fn cart_get(comm: Comm, room: i32, lengths: Array<i32>, periodic: Array<i32>, coordinates: Array<i32>) -> Result {
     let axes = &grid(&comm)?.axes;
     cart_coords(comm.clone(), comm.rank as i32, room, coordinates)?;
@@ -140,7 +140,7 @@ fn cart_get(comm: Comm, room: i32, lengths: Array<i32>, periodic: Array<i32>, co
     periodic.fill(axes.len(), axes.iter().map(|axis| axis.periodic.into()))
 }
 
-#[call(Cart_coords)]
+#[local(Cart_coords)]
 fn cart_coords(comm: Comm, rank: i32, room: i32, coordinates: Array<i32>) -> Result {
     let grid = grid(&comm)?;
     comm.peer(rank)?;
@@ -148,7 +148,7 @@ fn cart_coords(comm: Comm, rank: i32, room: i32, coordinates: Array<i32>) -> Res
     coordinates.fill(grid.axes.len(), grid.coordinates(rank as usize).map(|at| at as i32))
 }
 
-#[call(Cart_rank)]
+#[local(Cart_rank)]
 fn cart_rank(comm: Comm, coordinates: Array<i32>, rank: Out<i32>) -> Result {
     let grid = grid(&comm)?;
     let point = coordinates.read(grid.axes.len())?;
@@ -156,7 +156,7 @@ fn cart_rank(comm: Comm, coordinates: Array<i32>, rank: Out<i32>) -> Result {
     rank.set(found.ok_or_else(|| error!(Arg, "{point:?} is outside the grid"))? as i32)
 }
 
-#[call(Cart_shift)]
+#[local(Cart_shift)]
 fn cart_shift(comm: Comm, axis: i32, by: i32, source: Out<i32>, destination: Out<i32>) -> Result {
     let grid = grid(&comm)?;
     ensure!((axis as usize) < grid.axes.len(), Arg, "a grid of {} dimensions has no direction {axis}", grid.axes.len());

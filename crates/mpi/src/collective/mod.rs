@@ -1,10 +1,11 @@
-//! Collective algorithms, each written once as a future for both the blocking and the non-blocking call.
+//! Collective algorithms, each written once as a future for the blocking, non-blocking and persistent calls.
 //!
 //! Sends are eager, so an algorithm only ever waits for one named message. Which algorithm runs depends on the
 //! communicator's size and the call's arguments alone. Costs are given for `p` ranks and `n` bytes.
 
 pub mod exchange;
 pub mod gather;
+pub mod notify;
 pub mod reduce;
 pub mod spread;
 mod tiers;
@@ -13,10 +14,10 @@ mod tree;
 use std::cell::Cell;
 
 use crate::buffer::Buffer;
-use crate::communicator::{Comm, Traffic};
+use crate::communicator::Comm;
 use crate::error::{Error, Result};
 use crate::group::Members;
-use crate::header::{Context, Header, Pattern};
+use crate::header::{Context, Header, Pattern, Traffic};
 use crate::matching::{Receipt, truncation};
 use crate::progress::{finished, matcher};
 
@@ -47,6 +48,11 @@ impl Round {
         self.failure.take().map_or(Ok(output), Err)
     }
 
+    /// As [`Round::run`], any number of times. Every run has the same tag, and messages keep their order.
+    pub fn plan(self, steps: impl AsyncFn(&Round) + 'static) -> impl Algorithm {
+        (self, steps)
+    }
+
     pub fn local(&self) -> Team<'_> {
         Team { round: self, members: &self.local, first: 0, stride: 1, size: self.local.size(), me: self.rank }
     }
@@ -66,6 +72,19 @@ impl Round {
         if error.is_some() {
             self.failure.set(self.failure.take().or(error));
         }
+    }
+}
+
+/// A collective whose arguments are checked and whose turn is taken.
+pub trait Algorithm: 'static {
+    async fn run(&self) -> Result;
+}
+
+impl<F: AsyncFn(&Round) + 'static> Algorithm for (Round, F) {
+    async fn run(&self) -> Result {
+        let (round, steps) = self;
+        steps(round).await;
+        round.failure.take().map_or(Ok(()), Err)
     }
 }
 

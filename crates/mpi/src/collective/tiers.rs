@@ -49,6 +49,12 @@ impl Tiers {
         }
     }
 
+    /// The ranks that `leader` stands for, itself included.
+    pub fn block(self, leader: usize) -> Range<usize> {
+        let led = self.mergings().map(|(_, merged)| merged).take_while(|&merged| leader.is_multiple_of(merged));
+        leader..leader + led.last().unwrap_or(1)
+    }
+
     /// None at the summit.
     pub fn parent(self) -> Option<usize> {
         self.mergings().map(|(_, merged)| self.me / merged * merged).find(|leader| *leader != self.me)

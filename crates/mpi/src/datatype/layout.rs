@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::rc::Rc;
 
+use serde::{Deserialize, Serialize};
+
 /// A basic element, as far as moving it is concerned.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Element {
     /// So many bytes, which external32 stores in the opposite order.
     Plain(usize),
@@ -48,7 +50,7 @@ impl Block {
 }
 
 #[derive(Clone, Debug)]
-enum Shape {
+pub(super) enum Shape {
     /// One basic element to MPI, made of so many parts: two for a complex number.
     Basic(Element, usize),
     Blocks(Vec<Block>),
@@ -56,7 +58,7 @@ enum Shape {
 
 #[derive(Clone, Debug)]
 pub struct Layout {
-    shape: Shape,
+    pub(super) shape: Shape,
     /// Bytes of data in one item.
     pub size: usize,
     /// Basic elements in one item.

@@ -1,6 +1,7 @@
 //! Datatypes: a [`Layout`] that says where the bytes are, and the recipe by which the program built it.
 
 pub mod arrays;
+mod description;
 pub mod external;
 mod layout;
 mod operand;
@@ -9,6 +10,7 @@ pub mod predefined;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+pub use description::Description;
 pub use layout::{Block, Element, Layout};
 pub use operand::{Family, Operand, Scalar};
 
@@ -38,6 +40,18 @@ impl Datatype {
         };
         let (committed, name, attributes) = Default::default();
         Datatype { handle, layout, recipe, operands, committed, name, attributes }
+    }
+
+    /// What all of its data are, if they are of one predefined type, as an accumulate needs.
+    pub fn sole_operand(&self) -> Option<Operand> {
+        if let Some((operand, _)) = self.operands {
+            return Some(operand);
+        }
+        // A structure's first integer is its count of blocks, and their lengths follow.
+        let is_used = |block: usize| self.recipe.combiner != Combiner::Struct || self.recipe.integers[block + 1] > 0;
+        let parts =
+            self.recipe.types.iter().enumerate().filter(|(block, part)| is_used(*block) && part.layout.size > 0);
+        parts.map(|(_, part)| part.sole_operand()).reduce(|one, other| one.filter(|_| one == other))?
     }
 }
 

@@ -1,7 +1,9 @@
 //! What the predefined reductions see in a datatype.
 
+use serde::{Deserialize, Serialize};
+
 /// A kind of number in memory.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Scalar {
     I8,
     I16,
@@ -31,7 +33,7 @@ impl Scalar {
 }
 
 /// Decides which predefined operations apply.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Family {
     Integer,
     Real,
@@ -46,7 +48,7 @@ pub enum Family {
 }
 
 /// What a predefined operation combines.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Operand {
     pub family: Family,
     pub scalar: Scalar,

@@ -104,6 +104,15 @@ fn pair_layout(name: &str, value: Scalar, index: Scalar) -> Rc<Layout> {
     ])
 }
 
+/// One operand as the predefined operations expect it in memory.
+pub fn layout_of(Operand { family, scalar }: Operand) -> Rc<Layout> {
+    match family {
+        Family::Indexed => pair_layout("", scalar, I32),
+        Family::Twin => pair_layout("", scalar, scalar),
+        _ => basic_layout("", family, scalar),
+    }
+}
+
 fn named(handle: Handle<Datatype>, name: &str, layout: Rc<Layout>, operand: Operand) -> Datatype {
     let recipe = Recipe::new(Combiner::Named, &[], &[], &[]);
     let (operands, name) = (Some((operand, 1)), Vec::from(name).into());

@@ -5,13 +5,15 @@ mod kernels;
 use std::cell::Cell;
 use std::rc::Rc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::buffer::Buffer;
-use crate::datatype::Type;
+use crate::datatype::{Operand, Type};
 use crate::error::{Result, error};
 use crate::handles::{self, Handle, Object, object};
 
 /// In the order of their handles.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Predefined {
     Max,
     Min,
@@ -68,12 +70,17 @@ impl Reduction {
     pub fn new(op: &Operation, datatype: &Type) -> Result<Reduction> {
         match op.function.get() {
             Function::User(function, proxy) => Ok(Reduction::User { function, proxy, datatype: datatype.clone() }),
-            Function::Predefined(op) => (datatype.operands)
-                .and_then(|(operand, n)| {
-                    Some(Reduction::Kernel { kernel: kernels::find(op, operand)?, operands_per_item: n })
-                })
-                .ok_or_else(|| error!(Op, "MPI_{} is not defined for this datatype", format!("{op:?}").to_uppercase())),
+            Function::Predefined(op) => Reduction::predefined(op, datatype.operands),
         }
+    }
+
+    /// For items of so many operands each.
+    pub fn predefined(op: Predefined, operands: Option<(Operand, usize)>) -> Result<Reduction> {
+        operands
+            .and_then(|(operand, n)| {
+                Some(Reduction::Kernel { kernel: kernels::find(op, operand)?, operands_per_item: n })
+            })
+            .ok_or_else(|| error!(Op, "MPI_{} is not defined for this datatype", format!("{op:?}").to_uppercase()))
     }
 
     /// Sets `right` to `left` combined with `right`. Both are of this reduction's datatype and of equal length.

@@ -1,0 +1,125 @@
+//! Passive targets, as the target sees them: the requests that it serves whenever it waits or tests.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::{FREED, Operation, WINDOWS, Window};
+use crate::error::Error;
+use crate::handles::Global;
+use crate::header::Traffic;
+use crate::matching::Message;
+use crate::progress::{EXPOSED, matcher};
+
+#[derive(Serialize, Deserialize)]
+pub struct Request {
+    /// It waits until the target has posted the window to this origin so many times.
+    pub posts: u64,
+    pub kind: Kind,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Kind {
+    /// It waits until the target has these windows, and has returned from so many fences on each.
+    Lock {
+        lock: Lock,
+        fences: Vec<(u64, u64)>,
+    },
+    Access(Operation),
+    Flush,
+    Unlock,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Lock {
+    Exclusive,
+    Shared,
+    /// A shared lock of `MPI_Win_lock_all`. Origins take those in any order, which could deadlock if they queued behind
+    /// exclusive ones.
+    OfAll,
+}
+
+/// By world rank.
+#[derive(Default)]
+pub struct Origins {
+    holders: BTreeSet<u32>,
+    /// Of the lock that the holders have.
+    is_exclusive: bool,
+    waiting: VecDeque<(u32, Lock)>,
+    /// The first failure since each origin's last answer.
+    failures: BTreeMap<u32, Error>,
+}
+
+impl Origins {
+    /// The next origin that can have the lock, which it now has.
+    fn grant(&mut self) -> Option<u32> {
+        let can_have = |(place, &(_, lock)): (usize, &(u32, Lock))| {
+            self.holders.is_empty()
+                || (!self.is_exclusive && (lock == Lock::OfAll || (lock, place) == (Lock::Shared, 0)))
+        };
+        let (origin, lock) = self.waiting.remove(self.waiting.iter().enumerate().position(can_have)?)?;
+        self.holders.insert(origin);
+        self.is_exclusive = lock == Lock::Exclusive;
+        Some(origin)
+    }
+}
+
+static LOCKED: Global<Cell<bool>> = Global::new(Cell::new(false));
+
+/// Whether another rank has ever been let in to lock one of this rank's windows.
+pub fn has_been_locked() -> bool {
+    LOCKED.get()
+}
+
+/// Serves the requests whose time has come, and says whether there were any.
+pub fn serve() -> bool {
+    let mut requests = std::mem::take(&mut matcher().requests);
+    let count = requests.len();
+    requests.retain(|message| try_to_serve(message).is_none());
+    let has_served = requests.len() < count;
+    matcher().requests = requests;
+    has_served
+}
+
+fn try_to_serve(Message { header, payload, .. }: &Message) -> Option<()> {
+    let (windows, origin) = (WINDOWS.borrow(), header.peer);
+    let window = windows.get(&header.context.identity())?;
+    let (Request { posts, kind }, data) = postcard::take_from_bytes(payload).expect("it is a request");
+    if posts > window.active.posts.borrow().get(&origin).copied().unwrap_or(0) {
+        return None;
+    }
+    let mut origins = window.origins.borrow_mut();
+    match kind {
+        Kind::Lock { lock, fences } => {
+            let is_passed = |(id, count): &(u64, u64)| {
+                FREED.borrow().contains(id) || windows.get(id).is_some_and(|it| it.active.fences.get() >= *count)
+            };
+            fences.iter().all(is_passed).then(|| origins.waiting.push_back((origin, lock)))?;
+            if origin != window.comm.me() {
+                LOCKED.set(true);
+                EXPOSED.set(true);
+            }
+        }
+        Kind::Access(operation) => {
+            if let Err(failure) = window.apply(&operation, data, Traffic::Reply, origin, 0) {
+                origins.failures.entry(origin).or_insert(failure);
+            }
+        }
+        Kind::Flush => window.answer(origin, &mut origins),
+        Kind::Unlock => {
+            origins.holders.remove(&origin);
+            window.answer(origin, &mut origins);
+        }
+    }
+    while let Some(origin) = origins.grant() {
+        window.answer(origin, &mut origins);
+    }
+    Some(())
+}
+
+impl Window {
+    fn answer(&self, origin: u32, origins: &mut Origins) {
+        self.send(Traffic::Reply, origin, 0, &origins.failures.remove(&origin).as_ref().map(Error::detail), None);
+    }
+}

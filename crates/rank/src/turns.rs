@@ -1,0 +1,242 @@
+//! `MPI_THREAD_MULTIPLE`: threads take turns in the library, and a replay gives them their turns in the same order.
+//!
+//! One lock guards the library. A call that sends, receives or records also needs a *turn*, which is a choice like any
+//! other. Its default result is the thread that had the last one, so only a change of thread leaves a record. A thread
+//! that must wait for a message gives up both, and one such thread watches the ports for all.
+//!
+//! Nothing is recorded until the program has started a second thread.
+
+use std::cell::Cell;
+use std::mem::ManuallyDrop;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::*};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use holdfast_shm::Port;
+use rustix::thread::futex;
+
+use crate::runtime::{self, Entered, under_agent, visit};
+use crate::{deadlock, hooks};
+
+/// A watch ends after this long, in case its thread has missed a wake-up.
+const WATCH: Duration = Duration::from_millis(100);
+/// A thread that polls lets the others in after so many calls. Each change of thread is a record.
+const CALLS_IN_A_ROW: u32 = 32;
+
+static ALLOWED: AtomicBool = AtomicBool::new(false);
+static LOCK: Mutex<()> = Mutex::new(());
+/// Threads that wait for the lock, and calls that have ended while any did.
+static CONTENDERS: AtomicU32 = AtomicU32::new(0);
+static CONTENDED_CALLS: AtomicU32 = AtomicU32::new(0);
+/// Counts the ends of turns. It is a futex, on which so many threads sleep.
+static CHANGES: AtomicU32 = AtomicU32::new(0);
+static SLEEPERS: AtomicU32 = AtomicU32::new(0);
+/// Threads in [`wait_among_threads`], and whether one of them watches the ports.
+static WAITERS: AtomicUsize = AtomicUsize::new(0);
+static WATCHED: AtomicBool = AtomicBool::new(false);
+
+#[derive(Default)]
+struct Thread {
+    /// Never dropped with the thread, since registering a destructor would allocate from the program's heap.
+    lock: Cell<Option<ManuallyDrop<MutexGuard<'static, ()>>>>,
+    is_in_call: Cell<bool>,
+    has_turn: Cell<bool>,
+    is_recorded: Cell<bool>,
+    /// What [`hooks::Hooks::before_blocking`] gave in this call, or 0.
+    released: Cell<usize>,
+}
+
+thread_local!(static THREAD: Thread = Thread::default());
+
+/// From now on any number of threads may be in MPI calls.
+pub fn allow_threads() {
+    record_this_thread();
+    ALLOWED.store(true, SeqCst);
+}
+
+/// Where threads are allowed, the clocks and the like of each that has called this, or taken a turn, are recorded.
+pub(crate) fn record_this_thread() {
+    THREAD.with(|thread| thread.is_recorded.set(true));
+}
+
+/// Whether the caller's outcomes are recorded, where threads are allowed.
+#[inline]
+pub(crate) fn is_recorded() -> Option<bool> {
+    ALLOWED.load(Relaxed).then(|| THREAD.with(|thread| thread.is_recorded.get()))
+}
+
+/// Whether another thread may be in an MPI call, so that the caller must wait in [`wait_among_threads`] alone.
+#[inline]
+pub fn among_threads() -> bool {
+    // Without an agent the library may have been loaded too late to see threads start.
+    ALLOWED.load(Relaxed) && (holdfast_image::has_started_threads() || !under_agent())
+}
+
+/// Sole use of the library. Calls nest, since the library calls the program back.
+pub struct Call {
+    is_outermost: bool,
+}
+
+impl Call {
+    /// For a call whose effect on messages does not depend on when other threads make theirs.
+    #[inline]
+    pub fn local() -> Call {
+        Call { is_outermost: ALLOWED.load(Relaxed) && THREAD.with(Thread::begin_call) }
+    }
+
+    /// For any other. It waits for a turn.
+    #[inline]
+    pub fn ordered() -> Call {
+        if ALLOWED.load(Relaxed) { Call::in_turn() } else { Call { is_outermost: false } }
+    }
+
+    fn in_turn() -> Call {
+        let call = Call::local();
+        THREAD.with(|thread| {
+            if among_threads() && !thread.has_turn.get() {
+                thread.take_turn(&|| true, &|_| false);
+            }
+        });
+        call
+    }
+}
+
+impl Drop for Call {
+    #[inline]
+    fn drop(&mut self) {
+        if self.is_outermost {
+            THREAD.with(Thread::end_call);
+        }
+    }
+}
+
+/// Lets other threads have turns until `done` holds or a `wanted` port has a message, and gives that port. It records
+/// nothing if that is `usual` and no other thread came between.
+pub fn wait_among_threads(done: &dyn Fn() -> bool, usual: Option<Port>, wanted: &dyn Fn(Port) -> bool) -> Option<Port> {
+    WAITERS.fetch_add(1, Relaxed);
+    let wanted = |port| WAITERS.load(Relaxed) > 1 || Some(port) == usual || wanted(port);
+    THREAD.with(|thread| {
+        thread.end_turn();
+        thread.take_turn(done, &wanted);
+    });
+    let port = (under_agent() && !done()).then(|| visit().choose_at_once(usual, &wanted)).flatten();
+    WAITERS.fetch_sub(1, Relaxed);
+    port
+}
+
+fn announce_change() {
+    CHANGES.fetch_add(1, SeqCst);
+    if SLEEPERS.load(SeqCst) > 0 {
+        let _ = futex::wake(&CHANGES, futex::Flags::PRIVATE, i32::MAX as u32);
+    }
+}
+
+impl Thread {
+    /// False if the thread is in a call already.
+    fn begin_call(&self) -> bool {
+        let is_outermost = !self.is_in_call.replace(true);
+        if is_outermost {
+            self.lock();
+        }
+        is_outermost
+    }
+
+    fn end_call(&self) {
+        self.end_turn();
+        self.unlock();
+        self.is_in_call.set(false);
+        if CONTENDERS.load(Relaxed) > 0 && CONTENDED_CALLS.fetch_add(1, Relaxed).is_multiple_of(CALLS_IN_A_ROW) {
+            rustix::thread::sched_yield();
+        }
+        if self.released.get() != 0 {
+            hooks::run(|hooks| (hooks.after_blocking)(self.released.take()));
+        }
+    }
+
+    fn lock(&self) {
+        let guard = LOCK.try_lock().unwrap_or_else(|_| {
+            self.prepare_to_block();
+            CONTENDERS.fetch_add(1, Relaxed);
+            let guard = LOCK.lock().expect("a panic ends the process");
+            CONTENDERS.fetch_sub(1, Relaxed);
+            guard
+        });
+        self.lock.set(Some(ManuallyDrop::new(guard)));
+    }
+
+    fn unlock(&self) {
+        drop(self.lock.take().map(ManuallyDrop::into_inner));
+    }
+
+    fn prepare_to_block(&self) {
+        if self.released.get() == 0 {
+            hooks::run(|hooks| self.released.set((hooks.before_blocking)()));
+        }
+    }
+
+    fn end_turn(&self) {
+        if self.has_turn.take() {
+            announce_change();
+        }
+    }
+
+    /// The first time, takes a turn once `done` holds or a `wanted` port has a message. On replay, where it did then.
+    fn take_turn(&self, done: &dyn Fn() -> bool, wanted: &dyn Fn(Port) -> bool) {
+        let me = holdfast_image::thread_name();
+        loop {
+            let is_done = done();
+            if !under_agent() && is_done {
+                break;
+            }
+            if !under_agent() || (WATCHED.load(Relaxed) && !is_done) {
+                self.sleep();
+                continue;
+            }
+            let mut runtime = visit();
+            match runtime.past_turn() {
+                Some(thread) if thread != me => {
+                    drop(runtime);
+                    if !self.sleep() && deadlock::all_others_wait(&CHANGES) && !self.sleep() {
+                        visit().abort(1, &deadlock::explanation());
+                    }
+                }
+                None if !is_done && runtime.sources_of(wanted).all(|source| runtime.available(source) == 0) => {
+                    self.watch(runtime, wanted);
+                }
+                _ => break runtime.pass_turn_to(me),
+            }
+        }
+        self.has_turn.set(true);
+        self.is_recorded.set(true);
+    }
+
+    /// Lets go of the lock until some turn ends. False if none has for some seconds.
+    fn sleep(&self) -> bool {
+        let seen = CHANGES.load(SeqCst);
+        self.prepare_to_block();
+        SLEEPERS.fetch_add(1, SeqCst);
+        self.unlock();
+        let slept =
+            futex::wait(&CHANGES, futex::Flags::PRIVATE, seen, Some(&futex::Timespec { tv_sec: 2, tv_nsec: 0 }));
+        SLEEPERS.fetch_sub(1, SeqCst);
+        self.lock();
+        slept != Err(rustix::io::Errno::TIMEDOUT) || CHANGES.load(SeqCst) != seen
+    }
+
+    /// Lets go of the lock until a message comes. A turn needs the runtime, so any other thread's ends this too.
+    fn watch(&self, mut runtime: Entered, wanted: &dyn Fn(Port) -> bool) {
+        let sources: Vec<usize> = runtime.sources_of(wanted).collect();
+        self.prepare_to_block();
+        WATCHED.store(true, Relaxed);
+        self.unlock();
+        runtime.wait_unless_visited(WATCH, |runtime| sources.iter().any(|&source| runtime.available(source) > 0));
+        let is_restored = runtime.past_turn().is_some();
+        drop(runtime);
+        runtime::let_visitors_in();
+        self.lock();
+        WATCHED.store(false, Relaxed);
+        if is_restored {
+            announce_change();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+/* Two threads hold one lock across their sends. Once the file that the argument names exists, they take it in the other
+ * order, as timing might have it in a replay. It never ends by itself. */
+
+#include <mpi.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static int me, first;
+
+static void *work(void *thread) {
+  if ((long)thread != first) usleep(300000);
+  pthread_mutex_lock(&lock);
+  MPI_Send(NULL, 0, MPI_INT, 2, (long)thread, MPI_COMM_WORLD);
+  pthread_mutex_unlock(&lock);
+  return NULL;
+}
+
+/* Asks the kernel directly, so that the answer is not recorded. */
+static int exists(const char *path) {
+  long result;
+  __asm__ volatile("syscall" : "=a"(result) : "a"(SYS_access), "D"(path), "S"(F_OK) : "rcx", "r11", "memory");
+  return result == 0;
+}
+
+int main(int argc, char **argv) {
+  int level;
+  pthread_t other;
+  MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
+  MPI_Comm_rank(MPI_COMM_WORLD, &me);
+  if (me == 0) {
+    first = exists(argv[1]);
+    pthread_create(&other, NULL, work, (void *)1);
+    work(0);
+    pthread_join(other, NULL);
+  }
+  if (me == 2) {
+    for (int tag = 0; tag < 2; tag++) MPI_Recv(NULL, 0, MPI_INT, 0, tag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    puts("sent"), fflush(stdout);
+  }
+  while (me == 2) sleep(1);
+  MPI_Finalize();
+}
