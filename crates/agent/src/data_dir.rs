@@ -17,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::Error;
@@ -38,6 +38,12 @@ impl DataDir {
         let _ = fs::remove_dir_all(path.join("scratch"));
         DirBuilder::new().mode(0o700).create(path.join("scratch")).map_err(failed)?;
         Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, _lock: lock })
+    }
+
+    /// The same for all agents of one computer whose folders are on one file system.
+    pub fn volume(&self) -> u64 {
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().zip(fs::metadata(&self.path).ok());
+        boot.map_or(0, |(boot, folder)| u64::from(crc32fast::hash(&boot)) << 32 ^ folder.dev())
     }
 
     pub fn records(&self) -> Vec<(JobId, Vec<Record>)> {

@@ -103,6 +103,7 @@ fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> Machi
     MachineSpec {
         id,
         disk: data.disk,
+        volume: data.volume(),
         process: id,
         name: config.name.clone(),
         address: config.advertise.clone().unwrap_or(address),

@@ -1,7 +1,7 @@
 //! A stream's log, as the agent finds its way on the tape.
 
 use holdfast_protocol::Offset;
-use holdfast_shm::{Arena, Cursor, Pressure};
+use holdfast_shm::{Arena, Cursor, Extent, Pressure, Segment};
 use std::ops::Range;
 
 pub(crate) struct Log {
@@ -12,11 +12,15 @@ pub(crate) struct Log {
     ahead: Cursor,
     /// The end, as long as it is the agent that writes.
     pub tail: Cursor,
+    /// In the last block that has been spilled, unless the head is further on.
+    spilled: Cursor,
+    /// A write of some of its blocks is under way.
+    pub is_spilling: bool,
 }
 
 impl Log {
     pub fn new(head: Cursor) -> Log {
-        Log { head, recent: head, ahead: head, tail: head }
+        Log { head, recent: head, ahead: head, tail: head, spilled: head, is_spilling: false }
     }
 
     pub fn append(&mut self, arena: &Arena, bytes: &[u8]) {
@@ -32,6 +36,21 @@ impl Log {
     pub fn read(&mut self, arena: &Arena, range: Range<Offset>) -> Vec<u8> {
         self.ahead = self.seek(arena, range.start);
         self.ahead.read_to_vec(arena, (range.end - range.start) as usize)
+    }
+
+    /// All blocks after this one are in memory.
+    pub fn spilled(&self) -> Cursor {
+        if self.spilled.offset >= self.head.offset { self.spilled } else { self.head }
+    }
+
+    /// Puts an extent's copy in its place. False if the log has been trimmed that far since it was chosen.
+    pub fn replace(&mut self, arena: &Arena, extent: &Extent, segment: &Segment) -> bool {
+        let Some(spilled) = self.spilled().replace_next(arena, extent, segment) else { return false };
+        if extent.range.contains(&self.recent.offset) {
+            self.recent = self.spilled();
+        }
+        self.spilled = spilled;
+        true
     }
 
     pub fn seek(&mut self, arena: &Arena, offset: Offset) -> Cursor {

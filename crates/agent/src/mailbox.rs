@@ -16,6 +16,7 @@ pub(crate) enum JobNews {
     Spawned(u64, Result<Child, String>),
     Unarchived(u64, io::Result<holdfast_archive::Unpacked>),
     Unpacked(u64, Vec<(Stream, Log)>, Result<(), TransferError>),
+    Spilled(u64, io::Result<()>),
 }
 
 /// What other threads have done.

@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use std::os::fd::BorrowedFd;
 use std::sync::{LazyLock, Mutex};
 
-use holdfast_launcher::{Chunk, Sink};
+use holdfast_launcher::{Chunk, Retry, Sink};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -33,8 +33,8 @@ impl Outlet {
     }
 
     /// Writes all of `bytes`, unbuffered, above the live line.
-    pub fn write(self, bytes: &[u8]) -> io::Result<()> {
-        self.write_by(bytes, |descriptor| write_all(descriptor, bytes))
+    pub fn write(self, bytes: &[u8], retry: Retry) -> io::Result<()> {
+        self.write_by(bytes, |descriptor| write_all(descriptor, bytes, retry))
     }
 
     /// Makes room above the live line while `write` writes `bytes`.
@@ -56,21 +56,21 @@ impl Outlet {
 }
 
 /// Whoever shares the descriptor may have made it non-blocking.
-fn write_all(descriptor: BorrowedFd, mut bytes: &[u8]) -> io::Result<()> {
+pub fn write_all(descriptor: BorrowedFd, mut bytes: &[u8], retry: Retry) -> io::Result<()> {
     while !bytes.is_empty() {
         match rustix::io::write(descriptor, bytes) {
             Ok(written) => bytes = &bytes[written..],
             Err(Errno::AGAIN) => _ = poll(&mut [PollFd::new(&descriptor, PollFlags::OUT)], None),
             Err(Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
+            Err(error) => retry(error.into())?,
         }
     }
     Ok(())
 }
 
 impl Sink for Outlet {
-    fn publish(&mut self, chunks: &[Chunk]) -> io::Result<()> {
-        let written = self.write(&chunks.iter().map(|chunk| &chunk.bytes[..]).collect::<Vec<_>>().concat());
+    fn publish(&mut self, chunks: &[Chunk], retry: Retry) -> io::Result<()> {
+        let written = self.write(&chunks.iter().map(|chunk| &chunk.bytes[..]).collect::<Vec<_>>().concat(), retry);
         // A job is not stopped for want of a place to complain.
         if *self == Outlet::Stderr { Ok(()) } else { written }
     }
@@ -78,12 +78,12 @@ impl Sink for Outlet {
 
 /// Tells the user one line, on stderr.
 pub fn say(line: impl Display) {
-    Outlet::Stderr.write(format!("holdfast: {line}\n").as_bytes()).ok();
+    Outlet::Stderr.write(format!("holdfast: {line}\n").as_bytes(), &mut Err).ok();
 }
 
 /// Prints a command's result. A reader that has seen enough is no error.
 pub fn print(text: impl Display) {
-    Outlet::Stdout.write(format!("{text}\n").as_bytes()).ok();
+    Outlet::Stdout.write(format!("{text}\n").as_bytes(), &mut Err).ok();
 }
 
 /// Shows the live line, if stderr is a terminal.

@@ -42,6 +42,9 @@ pub struct JobOptions {
     /// Memory for the job's message logs on each machine, such as 2G [default: each agent's own]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_budget: Option<u64>,
+    /// Disk for the older part of those logs [default: as much as --log-budget, or else six times each agent's own]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    log_disk: Option<u64>,
     /// Give up after this long without any copy of some rank [default: pause until one returns]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     wait_for_copies: Option<Duration>,
@@ -75,7 +78,7 @@ impl JobOptions {
     pub fn program(&self) -> Result<Program> {
         let program = program::describe(&self.programs)?;
         let grants = Grants([confinement::implied_grants(&program).0, self.confinement.grants()?.0].concat());
-        Ok(Program { log_budget: self.log_budget, grants, ..program })
+        Ok(Program { log_budget: self.log_budget, log_disk: self.log_disk, grants, ..program })
     }
 
     /// The job, for a pool of these machines.

@@ -88,6 +88,7 @@ pub fn describe(command_line: &AppOptions) -> Result<Program> {
         launched: unix_time(),
         log_budget: None,
         stage_also: None,
+        log_disk: None,
         staged: Vec::new(),
         archive: None,
         grants: Default::default(),

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::File;
+use std::io::ErrorKind::{Interrupted, QuotaExceeded, StorageFull};
 use std::io::Write;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
@@ -23,8 +24,8 @@ const WARNINGS_MAX: usize = 20;
 
 #[derive(Default)]
 pub struct Progress {
-    /// Where events are appended.
-    files: Vec<File>,
+    /// Where events are appended, and what each file has had no room for yet.
+    files: Vec<(File, Vec<u8>)>,
     /// Only warnings and pauses are told.
     quiet: bool,
     tally: Tally,
@@ -40,7 +41,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn new(files: Vec<File>, quiet: bool) -> Progress {
-        Progress { files, quiet, ..Progress::default() }
+        Progress { files: files.into_iter().map(|file| (file, Vec::new())).collect(), quiet, ..Progress::default() }
     }
 
     /// Counts in the events of the job's earlier launchers, and adds to them.
@@ -49,7 +50,7 @@ impl Progress {
         // Some may have caught up while nobody listened.
         self.tally.recovering.clear();
         self.tally.pause = None;
-        self.files.push(appending);
+        self.files.push((appending, Vec::new()));
     }
 
     /// Follows a session to its end.
@@ -59,7 +60,7 @@ impl Progress {
             match records.recv_timeout(REDRAW) {
                 Ok(record @ Record { event: Event::Finished { .. }, .. }) => return self.take(&record),
                 Ok(record) => self.take(&record),
-                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Timeout) => self.append(&[]),
                 Err(RecvTimeoutError::Disconnected) => return console::hide_live(),
             }
             if drawn.elapsed() >= REDRAW {
@@ -69,12 +70,27 @@ impl Progress {
         }
     }
 
+    fn append(&mut self, bytes: &[u8]) {
+        self.files.retain_mut(|(file, unwritten)| {
+            unwritten.extend_from_slice(bytes);
+            while !unwritten.is_empty() {
+                match file.write(unwritten) {
+                    Ok(written) => _ = unwritten.drain(..written),
+                    Err(error) if error.kind() == Interrupted => {}
+                    Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => break,
+                    Err(error) => {
+                        say(format!("no more events are recorded: {error}"));
+                        return false;
+                    }
+                }
+            }
+            true
+        });
+    }
+
     fn take(&mut self, record: &Record) {
         let line = serde_json::to_string(record).expect("an event is plain data") + "\n";
-        self.files.retain_mut(|file| {
-            let written = file.write_all(line.as_bytes());
-            written.inspect_err(|error| say(format!("no more events are recorded: {error}"))).is_ok()
-        });
+        self.append(line.as_bytes());
         self.listener.iter().for_each(|listener| _ = listener.send(record.clone()));
         let restorations = self.tally.restorations;
         self.tally.add(record);

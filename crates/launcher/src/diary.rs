@@ -15,6 +15,7 @@ use holdfast_protocol::{Lane, Offset, Stamp, Stream};
 use holdfast_wire::encode;
 use serde::{Deserialize, Serialize};
 
+use crate::printer::lacks_room;
 use crate::tapes::{MemoryTapes, Stretch};
 
 /// The diary is written afresh once it has grown by this much more than its size.
@@ -39,6 +40,8 @@ struct Book {
     file: Option<File>,
     size: u64,
     failure: Option<io::Error>,
+    /// The failure was for want of room, so it is written afresh as soon as it fits.
+    lacks_room: bool,
 }
 
 impl Book {
@@ -58,7 +61,9 @@ impl Book {
     }
 
     fn check(&mut self, outcome: io::Result<()>) {
+        self.lacks_room = outcome.as_ref().is_err_and(lacks_room);
         if let Err(error) = outcome {
+            fs::remove_file(self.path.with_extension("new")).ok();
             (self.file, self.failure) = (None, Some(error));
             fs::remove_file(&self.path).ok();
         }
@@ -76,7 +81,7 @@ pub(crate) struct Diary {
 impl Diary {
     /// Goes on with the diary at `path`, after its last whole entry.
     pub fn open(path: PathBuf, sound_length: u64, files: &mut FileService) -> Diary {
-        let mut book = Book { path, file: None, size: 0, failure: None };
+        let mut book = Book { path, file: None, size: 0, failure: None, lacks_room: false };
         let opened = File::options().append(true).create(true).open(&book.path);
         let opened = opened.and_then(|file| book.file.insert(file).set_len(sound_length));
         book.check(opened);
@@ -106,16 +111,17 @@ impl Diary {
         self.served.insert(stream, offset);
     }
 
-    /// Writes down what has been noted. Until then no rank may hear of it. Fails at most once.
+    /// Writes down what has been noted. Until then no rank may hear of it. Fails at most once, but for want of room.
     pub fn commit(&mut self, files: &FileService, tapes: &MemoryTapes) -> io::Result<()> {
         let mut book = self.book.borrow_mut();
         let (replies, served) = (std::mem::take(&mut self.replies), std::mem::take(&mut self.served));
-        let rewrite = book.size >= self.rewrite_at;
-        if book.file.is_some() && (rewrite || !replies.is_empty() || !served.is_empty()) {
+        let rewrite = book.size >= self.rewrite_at || book.lacks_room;
+        if (book.file.is_some() || book.lacks_room) && (rewrite || !replies.is_empty() || !served.is_empty()) {
             let (snapshot, doubts) = files.snapshot();
             let commit = |replies, served| Entry::Commit { replies, served, files: snapshot.into(), doubts };
             if rewrite {
                 let served = tapes.all_published().filter(|(stream, _)| stream.lane == Lane::Files);
+                book.failure = None;
                 book.replace(&commit(tapes.logs().collect(), served.collect()));
                 book.append(&Entry::ReliedOn(self.relied_on));
                 self.rewrite_at = 2 * book.size + SLACK;

@@ -16,6 +16,7 @@ mod lines;
 mod mailbox;
 mod printer;
 mod session;
+mod shortage;
 mod tapes;
 mod transcript;
 
@@ -23,5 +24,5 @@ pub use echoes::unconfirmed;
 pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;
 pub use mailbox::Remote;
-pub use printer::Sink;
+pub use printer::{Retry, Sink};
 pub use session::{Parting, RankCommand, Session, Settings, Task};

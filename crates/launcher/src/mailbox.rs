@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use holdfast_protocol::pool::Ending;
-use holdfast_protocol::{Offset, Stream};
+use holdfast_protocol::{Lane, Offset, Stream};
 use holdfast_wire::Survey;
 use mio::Waker;
 
 pub(crate) enum Mail {
     /// So many more bytes of each stream have been printed.
     Printed(Vec<(Stream, Offset)>),
+    /// The printer waits for room, after this error.
+    NoRoom(Lane, String),
     CannotPrint(io::Error),
     Survey(Survey),
     /// The number of a generation that is now in the archive.

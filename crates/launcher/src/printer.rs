@@ -1,7 +1,7 @@
 //! Prints one lane of all ranks, on a thread of its own.
 
 use std::io;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -15,10 +15,22 @@ const FLOOD: usize = 1 << 20;
 /// Ample time for a sender to use a window that has opened.
 const LULL: Duration = Duration::from_secs(1);
 
+/// How often a full disk is tried.
+pub(crate) const RETRY_EVERY: Duration = Duration::from_millis(250);
+
+/// Is given the error of a write. If that may pass, it pauses the job, waits a little and says to try again.
+pub type Retry<'a> = &'a mut dyn FnMut(io::Error) -> io::Result<()>;
+
+/// Whether a write may work once somebody has freed some space.
+pub(crate) fn lacks_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// Where the job's stdout or stderr goes.
 pub trait Sink: Send {
-    /// Takes as long as it needs. Afterwards the ranks are free to forget these bytes. An error ends the job.
-    fn publish(&mut self, chunks: &[Chunk]) -> io::Result<()>;
+    /// Takes as long as it needs. Afterwards the ranks are free to forget these bytes. An error ends the job,
+    /// so a write that fails is first put to `retry`.
+    fn publish(&mut self, chunks: &[Chunk], retry: Retry) -> io::Result<()>;
 }
 
 pub(crate) struct Printer {
@@ -26,6 +38,9 @@ pub(crate) struct Printer {
     /// Bounded by the streams' windows, which open only as chunks are printed.
     queue: Sender<Vec<Chunk>>,
     thread: JoinHandle<()>,
+    patience: Sender<()>,
+    /// Why the lines that were last handed over cannot be written for now.
+    pub no_room: Option<String>,
     arrived: usize,
     stirred: Instant,
 }
@@ -33,17 +48,27 @@ pub(crate) struct Printer {
 impl Printer {
     pub fn start(lane: Lane, mut sink: Box<dyn Sink>, session: Remote) -> Printer {
         let (queue, batches) = channel::<Vec<Chunk>>();
+        // Nothing is sent: it is dropped when the session is over.
+        let (patience, impatient) = channel::<()>();
         let thread = std::thread::spawn(move || {
             while let Ok(mut chunks) = batches.recv() {
                 chunks.extend(batches.try_iter().flatten());
-                if let Err(error) = sink.publish(&chunks) {
+                let mut retry = |error: io::Error| {
+                    if lacks_room(&error) {
+                        session.post(Mail::NoRoom(lane, error.to_string()));
+                    }
+                    let waits =
+                        lacks_room(&error) && impatient.recv_timeout(RETRY_EVERY) == Err(RecvTimeoutError::Timeout);
+                    if waits { Ok(()) } else { Err(error) }
+                };
+                if let Err(error) = sink.publish(&chunks, &mut retry) {
                     return session.post(Mail::CannotPrint(error));
                 }
                 let stream = |chunk: &Chunk| Stream::to_launcher(Rank(chunk.rank), lane);
                 session.post(Mail::Printed(chunks.iter().map(|it| (stream(it), it.bytes.len() as u64)).collect()));
             }
         });
-        Printer { lines: Lines::default(), queue, thread, arrived: 0, stirred: Instant::now() }
+        Printer { lines: Lines::default(), queue, thread, patience, no_room: None, arrived: 0, stirred: Instant::now() }
     }
 
     pub fn push(&mut self, rank: u32, bytes: &[u8], now: Instant) {
@@ -53,7 +78,7 @@ impl Printer {
 
     pub fn printed(&mut self, rank: u32, length: usize, now: Instant) {
         self.lines.printed(rank, length);
-        self.stirred = now;
+        (self.stirred, self.no_room) = (now, None);
     }
 
     /// Whether ranks that have exited have no more to send, for a lane whose end they do not tell. Their last bytes
@@ -74,7 +99,7 @@ impl Printer {
     /// Waits until all that was handed over is printed.
     pub fn finish(mut self) {
         self.flush(Instant::now());
-        drop(self.queue);
+        drop((self.queue, self.patience));
         self.thread.join().expect("a panic aborts");
     }
 }

@@ -25,6 +25,7 @@ use crate::exits::Exits;
 use crate::legacy::Legacy;
 use crate::mailbox::{Mail, Remote};
 use crate::printer::{Printer, Sink};
+use crate::shortage::Shortage;
 use crate::tapes::MemoryTapes;
 use crate::transcript::{self, Transcript};
 
@@ -144,6 +145,7 @@ pub struct Session {
     chronicle: Chronicle,
     /// Streams whose senders have yet to hear how far they are published.
     newly_published: BTreeMap<Stream, Offset>,
+    shortage: Shortage,
     owns_pool: bool,
     ending: Option<Ending>,
     leaving: bool,
@@ -212,6 +214,7 @@ impl Session {
             exits: Exits::default(),
             chronicle: Chronicle::new(settings.records),
             newly_published: BTreeMap::new(),
+            shortage: Shortage::default(),
             owns_pool: settings.owns_pool,
             ending: None,
             leaving: false,
@@ -303,6 +306,7 @@ impl Session {
         self.follow_archive();
         self.take_arrivals();
         self.serve_files();
+        self.launcher.handle_no_room(self.shortage.reason(&self.files, [&self.stdout, &self.stderr]));
         self.look_for_the_end();
         let now = Instant::now();
         self.stdout.flush(now);
@@ -329,6 +333,8 @@ impl Session {
                         self.publish(stream, length);
                     }
                 }
+                Mail::NoRoom(Lane::Stdout, error) => self.stdout.no_room = Some(error),
+                Mail::NoRoom(_, error) => self.stderr.no_room = Some(error),
                 Mail::CannotPrint(error) if error.kind() == ErrorKind::BrokenPipe => {
                     self.end(Ending { code: BROKEN_PIPE, reason: Some("the reader of stdout has gone".into()) });
                 }
@@ -381,8 +387,10 @@ impl Session {
     fn take_arrivals(&mut self) {
         let now = Instant::now();
         let arrivals = self.echoes.sift(std::mem::take(&mut self.tapes.arrivals));
-        for (stream, bytes) in arrivals.map_err(|reason| self.end(Ending::failure(reason))).unwrap_or_default() {
+        let arrivals = arrivals.map_err(|reason| self.end(Ending::failure(reason))).unwrap_or_default();
+        for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
             match stream.lane {
+                Lane::Files if self.files.no_room().is_some() => self.shortage.requests.push((stream, bytes)),
                 Lane::Stdout => self.stdout.push(stream.from.0, &bytes, now),
                 Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
                 Lane::Files => {
@@ -404,7 +412,14 @@ impl Session {
         if self.launcher.job().is_none() {
             return;
         }
-        while let Some(rank) = self.launcher.next_flushed() {
+        if let Some(rank) = self.shortage.retry(&mut self.files) {
+            // The attempt has left a doubt in the diary, which a commit settles.
+            let stream = Stream::file_requests(Rank(rank));
+            self.diary.iter_mut().for_each(|diary| diary.note_served(stream, self.tapes.published(stream)));
+        }
+        while self.shortage.is_over(&self.files)
+            && let Some(rank) = self.launcher.next_flushed()
+        {
             self.files.flushed(rank.0);
         }
         while let Some(action) = self.files.poll() {
@@ -433,7 +448,8 @@ impl Session {
                 Action::Failed(reason) => self.end(Ending::failure(reason)),
             }
         }
-        if let Some(Err(error)) = self.diary.as_mut().map(|diary| diary.commit(&self.files, &self.tapes)) {
+        let committed = self.diary.as_mut().map_or(Ok(()), |diary| diary.commit(&self.files, &self.tapes));
+        if let Err(error) = self.shortage.note_diary(committed) {
             self.chronicle.warn(format!("no other launcher will be able to attach: cannot keep the diary: {error}"));
         }
     }
@@ -461,7 +477,10 @@ impl Session {
         }
         let now = Instant::now();
         self.exits.settle(published, now);
-        let served = self.files.is_idle() && self.echoes.is_empty() && self.stderr.has_run_dry(now);
+        let served = self.files.is_idle()
+            && self.shortage.requests.is_empty()
+            && self.echoes.is_empty()
+            && self.stderr.has_run_dry(now);
         if let Some(ending) = self.exits.ending(size, served, now) {
             self.end(ending);
         }

@@ -27,7 +27,7 @@ mod worker;
 pub use bytes::Bytes;
 pub use channel::BulkStream;
 pub use client::{AskError, ask};
-pub use depot::{Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source};
+pub use depot::{Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage};
 pub use links::{LinkEvent, Links, RequestId};
 pub use scribe::{Scribe, Synced};
 pub use worker::spawn;

@@ -206,6 +206,8 @@ pub struct Call {
     pub interval: Millis,
     /// Transfers are to take what they need, and not to wait for idle time.
     pub haste: bool,
+    /// As the last call found.
+    pub computing: bool,
 }
 
 /// Comes back up the tree. Each field is the most that any machine says.
@@ -225,6 +227,8 @@ pub struct Tally {
     pub unsealed: bool,
     /// A log is filling, or a snapshot is left over from a generation that a loss broke off.
     pub wants_generation: bool,
+    /// A rank needs no other for now, or is being restored or repaired. So the job is not deadlocked.
+    pub computing: bool,
     /// Somebody waits for the next call.
     pub hurry: bool,
     /// What the last checkpoint cost a core.
@@ -247,6 +251,7 @@ impl Tally {
         self.unpledged |= other.unpledged;
         self.unsealed |= other.unsealed;
         self.wants_generation |= other.wants_generation;
+        self.computing |= other.computing;
         self.hurry |= other.hurry;
         self.cost = self.cost.max(other.cost);
         self.image_bytes = self.image_bytes.max(other.image_bytes);

@@ -87,6 +87,10 @@ pub trait Processes {
     fn warm(&mut self, _bytes: u64) {}
     /// What the job uses now.
     fn gauges(&mut self) -> Gauges;
+    /// What the job has, and could have, of the disk.
+    fn space(&self) -> Space;
+    /// Holds until the next call. Before the first, the logs keep to their budget of memory.
+    fn limit_logs(&mut self, limits: LogLimits);
     /// About how large the ranks' images would be, all together.
     fn state_bytes(&self) -> u64;
     /// How long each of the machine's cores has been idle so far, on average.
@@ -100,6 +104,36 @@ pub struct Gauges {
     pub log_budget: u64,
     /// Processor time spent so far on snapshots and their transfer.
     pub checkpoint_work: Millis,
+}
+
+/// A machine's disk and one job's logs there. Sizes are in bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Space {
+    /// The memory and the disk that the logs are meant to keep to.
+    pub log_budget: u64,
+    pub log_disk: u64,
+    /// What is free, less a reserve for small writes.
+    pub free: u64,
+    /// What checkpoints take, with the files that are kept for the next ones; and what the logs take.
+    pub checkpoints: u64,
+    pub logs: u64,
+    /// The size of the last parcel to be stored, if it did not fit.
+    pub refused: u64,
+    /// The logs are at their limit, so ranks wait before they send.
+    pub is_full: bool,
+    /// Some rank has neither waited nor polled for the last [`COMPUTING_AFTER`].
+    pub is_computing: bool,
+}
+
+/// A rank that waits shows so more often than this.
+pub const COMPUTING_AFTER: Millis = 2_500;
+
+/// How far a machine's logs may grow, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LogLimits {
+    pub on_disk: u64,
+    /// In memory and on disk together. From here on, no rank begins a message.
+    pub in_all: u64,
 }
 
 /// One line of a holder's file for a job. Applied in order, the records give back what it held.

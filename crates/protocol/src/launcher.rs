@@ -56,6 +56,8 @@ pub struct Launcher {
     /// The machines that this launcher has heard from. A power cut ends their ids.
     heard: BTreeSet<MachineId>,
     pause: Option<String>,
+    /// What the driver cannot write for now.
+    no_room: Option<String>,
     passed_over: BTreeSet<MachineId>,
     /// The machines whose disks have been said to be full.
     full: BTreeSet<MachineId>,
@@ -85,6 +87,7 @@ impl Launcher {
             consents_to: None,
             heard: BTreeSet::new(),
             pause: None,
+            no_room: None,
             passed_over: BTreeSet::new(),
             full: BTreeSet::new(),
             pinged: BTreeMap::new(),
@@ -121,6 +124,13 @@ impl Launcher {
     pub fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         self.next_tick = 0;
+    }
+
+    /// Pauses the job for this reason while the driver has no room for its output.
+    pub fn handle_no_room(&mut self, reason: Option<String>) {
+        if std::mem::replace(&mut self.no_room, reason) != self.no_room {
+            self.next_tick = 0;
+        }
     }
 
     /// The user agrees that survivors go back, if the job is halted when this launcher takes it over. No later halt counts.
@@ -286,6 +296,8 @@ impl Launcher {
         let relied = untold.map(|_| JobDecree::Relied(self.streams.relied_on));
         let halt = job.and_then(Job::halted_in).filter(|view| self.consents_to == Some(*view));
         let request = ending.map(JobDecree::End).or(relied).or(halt.map(|halted_in| JobDecree::GoBack { halted_in }));
+        let is_news = job.is_some_and(|job| job.ending.is_none() && job.no_room.get(&me) != self.no_room.as_ref());
+        let request = request.or_else(|| is_news.then(|| JobDecree::NoRoom { node: me, reason: self.no_room.clone() }));
         let wish = match (&self.errand, self.job) {
             (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {
                 Some(Decree::Submit(Arc::new(JobSpec { submitter: me, ..spec.clone() })))
@@ -300,6 +312,8 @@ impl Launcher {
             true => Some("no majority of the coordinators can be reached".into()),
             false => job.or(coming).and_then(|job| job.pause(&pool.members)),
         };
+        // The job may end before the ledger has heard that there is room again.
+        let pause = pause.filter(|it| self.no_room.is_some() || job.and_then(|job| job.no_room.get(&me)) != Some(it));
         if pause != self.pause && job.is_none_or(|job| job.ending.is_none()) {
             self.news.ready.push_back(pause.clone().map_or(Event::Resumed, Event::Paused));
             self.pause = pause;

@@ -34,6 +34,7 @@ mod lineage;
 mod machine;
 mod news;
 mod node;
+mod quota;
 mod roll_call;
 mod rope;
 mod schedule;

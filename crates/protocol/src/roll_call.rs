@@ -224,6 +224,7 @@ impl RollCall {
             order,
             interval,
             haste: tally.wants_haste,
+            computing: tally.computing || tally.unsettled || tally.insecure && !tally.replaying,
         };
         (chair.closed, chair.due) = (number, Some(context.now + pause + restraint(context)));
     }

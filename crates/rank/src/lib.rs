@@ -38,12 +38,15 @@ const FILES: Port = Port { peer: Rank::LAUNCHER.0, lane: Lane::Files };
 /// The outcome kind of [`wall_time`].
 const WALL_TIME: u8 = 255;
 
-/// Starts a message; `payload` is its first bytes, usually all. Never waits for the receiver.
+/// Starts a message; `payload` is its first bytes, usually all. It waits only while the logs are full.
 #[inline]
 pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
     hooks::before_send();
     let mut runtime = enter();
     runtime.safe_point();
+    if port.lane == Lane::Data {
+        runtime.await_room();
+    }
     runtime.send(port, envelope, payload);
 }
 
@@ -168,7 +171,11 @@ pub fn wall_time() -> f64 {
 /// Appends to the stream that the launcher's file service reads. It sees each byte once, when every outcome before
 /// it is durable. Any thread may call this and [`from_launcher`].
 pub fn to_launcher(bytes: &[u8]) {
-    visit().request(FILES, bytes);
+    let barred = !recording();
+    let mut runtime = visit();
+    runtime.snapshots_barred = barred;
+    runtime.request(FILES, bytes);
+    runtime.snapshots_barred = false;
 }
 
 /// Waits for the file service's replies, which replay. This is a safe point for the thread that uses MPI.

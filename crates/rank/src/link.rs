@@ -72,6 +72,12 @@ impl Link {
         LEFT_WORD.store(true, Relaxed);
     }
 
+    /// Lets the agent see that the rank needs another to go on.
+    #[inline]
+    pub fn note_waiting(&self) {
+        self.berth().has_waited.store(true, Relaxed);
+    }
+
     /// Whether the agent has yet to read some note of this rank's.
     #[inline]
     pub fn is_unheard(&self) -> bool {

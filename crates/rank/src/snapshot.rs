@@ -41,11 +41,14 @@ impl Runtime {
                 Mail::Source(port, cursor) => {
                     let index = self.ports.sources.index(port);
                     let end = &mut self.ports.sources.all[index];
-                    let cursor = cursor.at(&self.link.arena, end.offset);
+                    let (cursor, is_awaited) = cursor.tape.scanning(&self.link.arena, || {
+                        let cursor = cursor.at(&self.link.arena, end.offset);
+                        (cursor, cursor.report_consumed(&self.link.arena))
+                    });
                     if let Some(left) = end.cursor.replace(cursor) {
                         self.link.note(&Note::Left(left.tape));
                     }
-                    if cursor.report_consumed(&self.link.arena) {
+                    if is_awaited {
                         self.link.note(&Note::Consumed(port));
                     }
                 }

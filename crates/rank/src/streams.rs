@@ -2,7 +2,7 @@
 
 use holdfast_protocol::envelope::Envelope;
 use holdfast_protocol::{Lane, Offset};
-use holdfast_shm::{Cursor, Note, Port, Pressure, Spinning};
+use holdfast_shm::{Arena, Cursor, Note, Port, Pressure, READ_STEP, Spinning};
 use rustix::time::ClockId;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -98,6 +98,14 @@ impl Runtime {
         self.write(port, &header, payload);
     }
 
+    /// Waits, between two messages, while the machine's logs are full. Checkpoints go on meanwhile, and trim them.
+    #[inline]
+    pub fn await_room(&mut self) {
+        while self.link.arena.is_full() && self.unsent == 0 && !(self.snapshot_wanted && self.snapshots_barred) {
+            self.sleep(None, PATIENCE, |runtime| !runtime.link.arena.is_full());
+        }
+    }
+
     pub fn send_more(&mut self, port: Port, payload: &[u8]) {
         self.unsent -= payload.len() as u64;
         self.write(port, &[], payload);
@@ -128,6 +136,7 @@ impl Runtime {
     }
 
     pub fn request(&mut self, port: Port, bytes: &[u8]) {
+        self.await_room();
         self.write(port, &[], bytes);
         let index = self.ports.logs.index(port);
         let (known, end) = ((self.journal.index, crate::heard()), self.ports.logs.all[index].offset);
@@ -181,7 +190,7 @@ impl Runtime {
                 self.wait(Some(source), PATIENCE, |runtime| runtime.available(source) > 0);
                 continue;
             }
-            let (piece, rest) = into.split_at_mut(into.len().min(available as usize));
+            let (piece, rest) = into.split_at_mut(into.len().min(available as usize).min(READ_STEP));
             let end = &mut self.ports.sources.all[source];
             let cursor = end.cursor.as_mut().expect("it has bytes");
             cursor.read(&self.link.arena, piece);
@@ -252,6 +261,7 @@ impl Runtime {
             if !block {
                 // Even a core of its own may be shared with ranks that the agent does not know of.
                 self.ports.empty_polls += 1;
+                self.link.note_waiting();
                 self.link.call_agent();
                 if self.link.arena.spinning() == Spinning::Never || self.ports.empty_polls.is_multiple_of(64) {
                     rustix::thread::sched_yield();
@@ -322,22 +332,28 @@ impl Runtime {
     /// The same of any later message. Serving a port out of turn is an outcome, which ties the ranks' recoveries together,
     /// so a mere stall should not cause one.
     fn may_hide_synchronous(&self, source: usize) -> bool {
-        let (arena, mut header) = (&self.link.arena, [0; Envelope::SIZE]);
-        let Some(mut cursor) = self.ports.sources.all[source].cursor else { return false };
-        if cursor.available(arena) >= BACKLOG || self.ports.sources.all[source].port.lane != Lane::Data {
+        let (arena, end) = (&self.link.arena, &self.ports.sources.all[source]);
+        end.cursor.is_some_and(|cursor| {
+            cursor.available(arena) >= BACKLOG
+                || end.port.lane != Lane::Data
+                || cursor.tape.scanning(arena, || has_synchronous(arena, cursor))
+        })
+    }
+}
+
+/// Whether any message from `cursor` on is a synchronous send.
+fn has_synchronous(arena: &Arena, mut cursor: Cursor) -> bool {
+    let mut header = [0; Envelope::SIZE];
+    while cursor.available(arena) >= header.len() as u64 {
+        cursor.read(arena, &mut header);
+        let envelope = Envelope::decode(&header).1;
+        if envelope.token != 0 {
             return true;
         }
-        while cursor.available(arena) >= header.len() as u64 {
-            cursor.read(arena, &mut header);
-            let envelope = Envelope::decode(&header).1;
-            if envelope.token != 0 {
-                return true;
-            }
-            if envelope.length > cursor.available(arena) {
-                break;
-            }
-            cursor = cursor.at(arena, cursor.offset + envelope.length);
+        if envelope.length > cursor.available(arena) {
+            break;
         }
-        false
+        cursor = cursor.at(arena, cursor.offset + envelope.length);
     }
+    false
 }

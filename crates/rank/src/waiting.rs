@@ -64,6 +64,7 @@ impl Runtime {
             attention => attention == Attention::Wanted,
         };
         berth.set_spinning(cursor);
+        self.link.note_waiting();
         let found = 'spinning: loop {
             for glance in 0..GLANCES {
                 for _ in 0..GLANCE {
@@ -137,6 +138,7 @@ impl Runtime {
     pub fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
         let tape: Option<TapeId> = source.and_then(|at| self.ports.sources.all[at].cursor).map(|cursor| cursor.tape);
         self.link.call_agent();
+        self.link.note_waiting();
         self.link.berth().sleep(tape, timeout, || ready(self) || self.link.has_mail());
         self.safe_point();
     }

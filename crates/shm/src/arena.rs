@@ -1,6 +1,6 @@
 //! The mapping, its blocks, and the bells that wake ranks and the agent.
 
-use rustix::fs::{FallocateFlags, MemfdFlags};
+use rustix::fs::MemfdFlags;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::thread::futex;
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 use std::time::Duration;
 
 use crate::doorbell::{Doorbell, DoorbellState};
+use crate::supply::Supply;
 use crate::tape::{Cursor, TapeHeader, TapeId};
 
 /// Tapes grow and shrink by this many bytes.
@@ -19,8 +20,11 @@ const BERTHS: usize = 1 << 14;
 const TAPES: usize = 1 << 21;
 /// Memory and spill together: 1 TiB.
 const BLOCKS: usize = 1 << 26;
-/// A writer is slowed no further once this many budgets have spilled.
-const MOST_EXCESS: u32 = 50;
+/// Blocks from this one on lie in the spill file.
+pub(crate) const FIRST_ON_DISK: u32 = BLOCKS as u32 / 2;
+/// The spill file is written and freed in segments of this many blocks: 1 MiB.
+pub const SEGMENT_BLOCKS: u32 = 64;
+pub(crate) const SEGMENTS: usize = BLOCKS / 2 / SEGMENT_BLOCKS as usize;
 /// The most blocks that are touched before they are needed: 256 MiB.
 const WARM_AHEAD: u32 = 1 << 14;
 
@@ -28,7 +32,9 @@ const BERTHS_AT: usize = 4096;
 const TAPES_AT: usize = BERTHS_AT + BERTHS * size_of::<Berth>();
 const TAPE_LINKS_AT: usize = TAPES_AT + TAPES * size_of::<TapeHeader>();
 const BLOCK_LINKS_AT: usize = TAPE_LINKS_AT + TAPES * 4;
-const BLOCKS_AT: usize = (BLOCK_LINKS_AT + BLOCKS * 4).next_multiple_of(2 << 20);
+const SEGMENTS_AT: usize = BLOCK_LINKS_AT + BLOCKS * 4;
+const BLOCKS_AT: usize = (SEGMENTS_AT + SEGMENTS * 4).next_multiple_of(2 << 20);
+const MEMORY_SPAN: usize = BLOCKS_AT + FIRST_ON_DISK as usize * BLOCK;
 const SPAN: usize = BLOCKS_AT + BLOCKS * BLOCK;
 
 /// Asks for a cache line.
@@ -39,67 +45,15 @@ pub(crate) fn prefetch(address: *const u8) {
     unsafe { _mm_prefetch(address.cast(), _MM_HINT_T0) }
 }
 
-/// A lock-free supply of numbers: those given back first, then fresh ones. Zero means none.
-#[repr(C, align(64))]
-struct Supply {
-    /// The top of the stack, and above it a count of changes that defeats ABA.
-    top: AtomicU64,
-    fresh: AtomicU32,
-    used: AtomicU32,
-}
-
-impl Supply {
-    /// The first of up to `most` numbers that were given back, which `links` chains, and how many they are.
-    fn reuse(&self, links: &[AtomicU32], most: u32) -> Option<(u32, u32)> {
-        let mut count = 0;
-        let popped = self.top.fetch_update(AcqRel, Acquire, |top| {
-            let mut rest = top as u32;
-            count = 0;
-            while rest != 0 && count < most {
-                (rest, count) = (links[rest as usize].load(Relaxed), count + 1);
-            }
-            (count > 0).then(|| Self::changed(top, rest))
-        });
-        let first = popped.ok()? as u32;
-        self.used.fetch_add(count, Relaxed);
-        Some((first, count))
-    }
-
-    /// As [`Self::reuse`], for consecutive numbers below `limit` that have never been taken.
-    fn take_fresh(&self, links: &[AtomicU32], limit: u32, most: u32) -> Option<(u32, u32)> {
-        let after = |fresh: u32| (fresh < limit).then_some(limit.min(fresh + most));
-        let first = self.fresh.fetch_update(Relaxed, Relaxed, after).ok()?;
-        let end = after(first)?;
-        (first + 1..end).for_each(|number| links[number as usize - 1].store(number, Relaxed));
-        self.used.fetch_add(end - first, Relaxed);
-        Some((first, end - first))
-    }
-
-    fn take(&self, links: &[AtomicU32], limit: u32, most: u32) -> Option<(u32, u32)> {
-        self.reuse(links, most).or_else(|| self.take_fresh(links, limit, most))
-    }
-
-    /// Gives back `count` numbers, which `links` already chains from `first` to `last`.
-    fn give_back(&self, links: &[AtomicU32], (first, last): (u32, u32), count: u32) {
-        let _ = self.top.fetch_update(AcqRel, Acquire, |top| {
-            links[last as usize].store(top as u32, Relaxed);
-            Some(Self::changed(top, first))
-        });
-        self.used.fetch_sub(count, Relaxed);
-    }
-
-    fn changed(top: u64, number: u32) -> u64 {
-        (top >> 32).wrapping_add(1) << 32 | u64::from(number)
-    }
-}
-
 #[repr(C, align(64))]
 struct Line(AtomicU32);
 
 #[repr(C)]
 struct Header {
+    /// The blocks within the budget; and those beyond it, which have pages until they are released.
     memory: Supply,
-    spill: Supply,
+    excess: Supply,
+    released: Supply,
     tapes: Supply,
     doorbell: DoorbellState,
     round: Line,
@@ -107,7 +61,12 @@ struct Header {
     warmed: Line,
     memory_blocks: AtomicU32,
     spinning: AtomicU32,
-    saving: AtomicBool,
+    /// Ranks take no block while so many are in use.
+    allowance: AtomicU32,
+    /// Ranks begin no message.
+    full: AtomicBool,
+    /// How many segments of the spill file have a block in use.
+    segments: AtomicU32,
 }
 
 /// Which berth a rank's process has in the arena. Never zero.
@@ -131,6 +90,8 @@ pub struct Berth {
     pub polled: AtomicU64,
     /// The process that took the berth.
     pub pid: AtomicU32,
+    /// The rank has waited or polled in vain since the agent last took this.
+    pub has_waited: AtomicBool,
 }
 
 impl Berth {
@@ -185,9 +146,9 @@ impl Berth {
 /// What a writer does when the log's memory is used up.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Pressure {
-    /// Spill at once. The agent must never wait.
+    /// Go beyond the budget, and leave it to be spilled later. The agent must never wait.
     Spill,
-    /// Slow down first, so that checkpoints can catch up and free memory.
+    /// Wait until the agent has spilled some, or allows more. That takes no other rank, and so cannot deadlock.
     SlowDown,
 }
 
@@ -202,7 +163,7 @@ pub enum Spinning {
     Freely,
 }
 
-/// One job's shared memory on one machine. Blocks beyond the budget lie in a spill file.
+/// One job's shared memory on one machine. Old blocks move to a spill file, which is mapped behind the memory.
 pub struct Arena {
     base: *mut u8,
     memory: OwnedFd,
@@ -223,15 +184,16 @@ impl Arena {
 
     /// A new arena with `budget` bytes of memory for tapes. Ranks wake the agent through the eventfd `doorbell`.
     pub fn create(budget: u64, spill: OwnedFd, doorbell: OwnedFd) -> io::Result<Arena> {
-        let blocks = (budget as usize / BLOCK).clamp(64, BLOCKS / 2);
+        let blocks = (budget as usize / BLOCK).clamp(64, BLOCKS / 4);
         let memory = rustix::fs::memfd_create("holdfast-log", MemfdFlags::CLOEXEC)?;
-        rustix::fs::ftruncate(&memory, (BLOCKS_AT + blocks * BLOCK) as u64)?;
+        rustix::fs::ftruncate(&memory, MEMORY_SPAN as u64)?;
         let arena = Self::map(None, memory, spill, doorbell)?;
         let header = arena.header();
         header.memory_blocks.store(blocks as u32, Relaxed);
         header.memory.fresh.store(1, Relaxed);
         header.tapes.fresh.store(1, Relaxed);
-        header.spill.fresh.store(blocks as u32, Relaxed);
+        header.released.fresh.store(blocks as u32, Relaxed);
+        header.allowance.store(blocks as u32, Relaxed);
         Ok(arena)
     }
 
@@ -241,16 +203,17 @@ impl Arena {
     }
 
     fn map(at: Option<usize>, memory: OwnedFd, spill: OwnedFd, doorbell: OwnedFd) -> io::Result<Arena> {
-        let size = rustix::fs::fstat(&memory)?.st_size as usize;
         let access = ProtFlags::READ | ProtFlags::WRITE;
         let shared = MapFlags::SHARED | MapFlags::NORESERVE;
         let placed = if at.is_some() { MapFlags::FIXED_NOREPLACE } else { MapFlags::empty() };
         // SAFETY: the first mapping replaces nothing, and the second only the tail of the first.
         let base = unsafe {
             let base = rustix::mm::mmap(at.unwrap_or(0) as _, SPAN, access, shared | placed, &memory, 0)?;
-            rustix::mm::mmap(base.add(size), SPAN - size, access, shared | MapFlags::FIXED, &spill, 0)?;
-            // Otherwise the kernel ranks each page by its use when a process ends, which takes 0.4 s a GiB.
-            let _ = rustix::mm::madvise(base, size, Advice::Sequential);
+            let fixed = shared | MapFlags::FIXED;
+            rustix::mm::mmap(base.add(MEMORY_SPAN), SPAN - MEMORY_SPAN, ProtFlags::READ, fixed, &spill, 0)?;
+            // Otherwise the kernel ranks each page by its use when a process ends, which takes 0.4 s a GiB. It also has
+            // the spill file read ahead.
+            let _ = rustix::mm::madvise(base, SPAN, Advice::Sequential);
             base
         };
         Ok(Arena { base: base.cast(), memory, spill, doorbell })
@@ -288,6 +251,19 @@ impl Arena {
         self.table(BLOCK_LINKS_AT, BLOCKS)
     }
 
+    /// For each segment of the spill file, how many of its blocks are in use.
+    pub(crate) fn segments(&self) -> &[AtomicU32] {
+        self.table(SEGMENTS_AT, SEGMENTS)
+    }
+
+    pub(crate) fn segments_in_use(&self) -> &AtomicU32 {
+        &self.header().segments
+    }
+
+    pub(crate) fn spill_file(&self) -> BorrowedFd<'_> {
+        self.spill.as_fd()
+    }
+
     #[inline]
     pub(crate) fn block(&self, block: u32) -> *mut u8 {
         assert!((1..BLOCKS).contains(&(block as usize)), "a tape's chain of blocks is damaged");
@@ -307,6 +283,10 @@ impl Arena {
     pub(crate) fn take_blocks(&self, most: u32, pressure: Pressure) -> (u32, u32) {
         let header = self.header();
         let memory_blocks = header.memory_blocks.load(Relaxed);
+        while pressure == Pressure::SlowDown && self.blocks_in_memory() >= header.allowance.load(Relaxed) {
+            self.doorbell().ring();
+            std::thread::sleep(Duration::from_micros(500));
+        }
         if let Some(chain) = header.memory.reuse(self.block_links(), most) {
             return chain;
         }
@@ -317,26 +297,24 @@ impl Arena {
             }
             return (first, count);
         }
-        // A rank never waits for room outright, since its receiver may be waiting for this very rank. It only slows
-        // down, the more the further it is over budget.
-        let spilled = header.spill.used.load(Relaxed);
-        if pressure == Pressure::SlowDown && spilled.is_multiple_of(16) {
-            // With relief on its way it all but stops, which also leaves the core to the transfer.
-            let awaits_relief = spilled >= memory_blocks / 2 && header.saving.load(Relaxed);
-            let excess = if awaits_relief { MOST_EXCESS } else { (spilled / memory_blocks).min(MOST_EXCESS) };
-            std::thread::sleep(Duration::from_millis(2 + 2 * u64::from(excess)));
+        let excess = header.excess.reuse(self.block_links(), most);
+        let excess = excess.or_else(|| header.released.take(self.block_links(), FIRST_ON_DISK, most));
+        excess.expect("a machine's logs have less than 512 GiB in memory")
+    }
+
+    /// Gives the kernel back the pages of the free blocks that lie beyond the budget. This takes a while.
+    pub fn release_excess(&self) {
+        let (header, links) = (self.header(), self.block_links());
+        while let Some((block, _)) = header.excess.reuse(links, 1) {
+            // SAFETY: the block is mapped, and ours until it is given back.
+            let _ = unsafe { rustix::mm::madvise(self.block(block).cast(), BLOCK, Advice::LinuxRemove) };
+            header.released.give_back(links, (block, block), 1);
         }
-        let (block, _) = header.spill.take(self.block_links(), BLOCKS as u32, 1).expect("a log holds at most 1 TiB");
-        let at = u64::from(block - memory_blocks) * BLOCK as u64;
-        while let Err(error) = rustix::fs::fallocate(&self.spill, FallocateFlags::empty(), at, BLOCK as u64) {
-            assert!(pressure == Pressure::SlowDown, "the log is over its budget and cannot spill to disk: {error}");
-            std::thread::sleep(Duration::from_millis(50));
-            if let Some(freed) = header.memory.take(self.block_links(), memory_blocks, most) {
-                self.give_back_blocks(block, 1);
-                return freed;
-            }
-        }
-        (block, 1)
+    }
+
+    /// Whether [`Self::release_excess`] has anything to do.
+    pub fn has_excess(&self) -> bool {
+        !self.header().excess.is_empty()
     }
 
     /// Readies a block of one's own for writing.
@@ -353,15 +331,19 @@ impl Arena {
     /// Frees a chain of `count` blocks. They keep their order, and go in one step where writers would contend for each.
     pub(crate) fn give_back_blocks(&self, mut first: u32, mut count: u32) {
         let (header, links) = (self.header(), self.block_links());
-        let in_memory = |block: u32| block < header.memory_blocks.load(Relaxed);
+        let budget = header.memory_blocks.load(Relaxed);
         let after = |block: u32| links[block as usize].load(Relaxed);
         while count > 0 {
             let (mut last, mut run) = (first, 1);
-            while run < count && in_memory(after(last)) == in_memory(first) {
+            while run < count && first < budget && after(last) < budget {
                 (last, run) = (after(last), run + 1);
             }
-            let (supply, next) = (if in_memory(first) { &header.memory } else { &header.spill }, after(last));
-            supply.give_back(links, (first, last), run);
+            let next = after(last);
+            match first {
+                FIRST_ON_DISK.. => self.give_back_spilled(first),
+                _ if first < budget => header.memory.give_back(links, (first, last), run),
+                _ => header.excess.give_back(links, (first, last), run),
+            }
             (first, count) = (next, count - run);
         }
     }
@@ -393,15 +375,36 @@ impl Arena {
         true
     }
 
-    /// Says whether every rank here has a checkpoint on its way to being saved.
-    pub fn set_saving(&self, saving: bool) {
-        self.header().saving.store(saving, Relaxed);
+    /// A block may be taken from one supply and given back to another, so only the sum of their counts means anything.
+    fn blocks_in_memory(&self) -> u32 {
+        let Header { memory, excess, released, .. } = self.header();
+        let sum = [memory, excess, released].iter().map(|supply| supply.used.load(Relaxed)).fold(0, u32::wrapping_add);
+        (sum as i32).max(0) as u32
+    }
+
+    /// Bytes of memory that tapes hold.
+    pub fn in_memory(&self) -> u64 {
+        u64::from(self.blocks_in_memory()) * BLOCK as u64
     }
 
     /// Bytes that tapes hold, spilled ones included.
     pub fn used(&self) -> u64 {
-        let header = self.header();
-        u64::from(header.memory.used.load(Relaxed) + header.spill.used.load(Relaxed)) * BLOCK as u64
+        self.in_memory() + self.on_disk()
+    }
+
+    /// Lets ranks take blocks while tapes hold less than `bytes` of memory, and begin messages unless the logs are `full`.
+    pub fn allow(&self, bytes: u64, full: bool) {
+        let (header, blocks) = (self.header(), (bytes / BLOCK as u64) as u32);
+        if header.allowance.load(Relaxed) != blocks || self.is_full() != full {
+            header.full.store(full, SeqCst);
+            header.allowance.store(blocks, SeqCst);
+        }
+    }
+
+    /// Whether ranks must wait before they begin a message.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.header().full.load(Relaxed)
     }
 
     /// What a waiting rank may do with its core.

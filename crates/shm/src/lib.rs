@@ -7,12 +7,15 @@ mod copying;
 mod doorbell;
 mod mail;
 mod outcomes;
+mod spill;
 mod stash;
+mod supply;
 mod tape;
 
-pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure, Spinning};
+pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure, SEGMENT_BLOCKS, Spinning};
 pub use doorbell::{Attention, Doorbell};
 pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};
 pub use outcomes::{OutcomeHeader, collect_outcomes};
+pub use spill::{Extent, READ_STEP, SEGMENT, Segment};
 pub use stash::Stash;
 pub use tape::{Cursor, TapeId};

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::arena::{Arena, Pressure};
+use crate::arena::{Arena, FIRST_ON_DISK, Pressure};
 
 /// The most blocks that are kept: 4 MiB.
 const MOST: usize = 256;
@@ -17,7 +17,7 @@ pub struct Stash(Vec<u32>);
 impl Stash {
     /// Takes over a chain of `count` blocks, and frees what it has no room for.
     pub(crate) fn put(&mut self, arena: &Arena, mut first: u32, mut count: u32) {
-        while count > 0 && self.0.len() < MOST {
+        while count > 0 && self.0.len() < MOST && first < FIRST_ON_DISK {
             self.0.push(first);
             (first, count) = (arena.block_links()[first as usize].load(Relaxed), count - 1);
         }

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 
 use crate::arena::{Arena, BLOCK, BerthId, Pressure, prefetch};
 use crate::copying::{self, LONG};
+use crate::spill::READ_STEP;
 use crate::stash::Stash;
 
 /// Which tape of an arena. Never zero.
@@ -34,6 +35,8 @@ struct ReaderSide {
     consumed: AtomicU64,
     /// The agent wants a note once `consumed` gets here.
     report_at: AtomicU64,
+    /// The reader may be looking at any byte from `consumed` on.
+    scanning: AtomicBool,
 }
 
 #[repr(C)]
@@ -49,7 +52,7 @@ pub struct Cursor {
     pub tape: TapeId,
     /// From the start of the stream, however much has been trimmed.
     pub offset: Offset,
-    block: u32,
+    pub(crate) block: u32,
 }
 
 impl Cursor {
@@ -283,9 +286,24 @@ impl TapeId {
         arena.tape(self).reader.consumed.load(SeqCst)
     }
 
+    /// Runs `scan`, in which the reading rank may go further than [`READ_STEP`] beyond what it has reported.
+    pub fn scanning<T>(self, arena: &Arena, scan: impl FnOnce() -> T) -> T {
+        arena.tape(self).reader.scanning.store(true, SeqCst);
+        let found = scan();
+        arena.tape(self).reader.scanning.store(false, SeqCst);
+        found
+    }
+
+    /// Whether the reading rank may be in the blocks that held `range` until a moment ago.
+    pub fn may_be_reading(self, arena: &Arena, range: &Range<Offset>) -> bool {
+        let (scanning, consumed) = (arena.tape(self).reader.scanning.load(SeqCst), self.consumed(arena));
+        consumed < range.end && (scanning || consumed + READ_STEP as u64 >= range.start)
+    }
+
     /// Has the writer wake `berth`, which has read up to `consumed`, from now on.
     pub fn set_reader(self, arena: &Arena, berth: BerthId, consumed: Offset) {
         arena.tape(self).reader.consumed.store(consumed, SeqCst);
+        arena.tape(self).reader.scanning.store(false, SeqCst);
         arena.tape(self).writer.reader.store(berth.0, SeqCst);
     }
 
@@ -322,19 +340,21 @@ mod tests {
     }
 
     #[test]
-    fn a_tape_beyond_its_budget_spills_without_dropping_and_gives_all_back() {
+    fn a_tape_beyond_its_budget_drops_nothing_and_gives_all_back() {
         let arena = small_arena();
         let bytes: Vec<u8> = (0..3u32 << 20).map(|index| (index % 251) as u8).collect();
         let head = Cursor::new_tape(&arena, 12_345);
         let (mut writer, mut reader) = (head, head);
-        writer.write(&arena, &bytes, Pressure::SlowDown);
+        writer.write(&arena, &bytes, Pressure::Spill);
         assert_eq!(reader.available(&arena), 0);
         assert!(writer.publish(&arena));
         let mut read = vec![0; bytes.len()];
         reader.read(&arena, &mut read);
         assert!(read == bytes);
         head.free(&arena);
+        arena.release_excess();
         assert_eq!(arena.used(), 0);
+        assert!(rustix::fs::fstat(arena.descriptors()[0]).unwrap().st_blocks * 512 < 3 << 19, "it has kept the pages");
     }
 
     #[test]
@@ -360,7 +380,7 @@ mod tests {
     }
 
     #[test]
-    fn tapes_that_reuse_trimmed_blocks_of_memory_and_spill_never_share_one() {
+    fn tapes_that_reuse_trimmed_blocks_within_and_beyond_the_budget_never_share_one() {
         let arena = small_arena();
         let mut tapes = [7, 70_000].map(|offset| [Cursor::new_tape(&arena, offset); 2]);
         let byte = |tape: usize, offset: Offset| (offset % 251) as u8 ^ tape as u8;
@@ -374,7 +394,7 @@ mod tests {
             assert!((head.offset..).zip(&read).all(|(offset, got)| *got == byte(tape, offset)));
             head.trim(&arena, head.offset + read.len() as u64 / 4);
         }
-        assert!(arena.used() > 1 << 20, "nothing spilled");
+        assert!(arena.used() > 1 << 20, "it kept within the budget");
         tapes.into_iter().for_each(|[head, _]| head.free(&arena));
         assert_eq!(arena.used(), 0);
     }

@@ -120,6 +120,13 @@ impl Scenario {
             self.faults.push((When::At(at + rng.u64(..span)), Fault::Meddle(target(rng), rng.u64(500..4_000))));
         }
         self.repair_grace = pick(rng, &[0, 2_000]);
+        if self.log_budget < 1 << 20 && rng.u32(..3) == 0 {
+            self.log_disk = Some(pick(rng, &[0, 2_000, 12_000]));
+            self.log_budget = pick(rng, &[self.log_budget, 300]);
+            if rng.bool() {
+                self.faults.push((When::At(during(rng)), Fault::FillDisk(target(rng), rng.u64(8_000..20_000))));
+            }
+        }
     }
 
     /// As [`Scenario::random`], but always with a store, and faults for that.

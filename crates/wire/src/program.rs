@@ -28,6 +28,8 @@ pub struct Program {
     pub launched: f64,
     /// Memory for this job's logs on each machine, in place of the agent's own setting.
     pub log_budget: Option<u64>,
+    /// Disk for the older part of those logs, if not the usual amount.
+    pub log_disk: Option<u64>,
     /// Under `--stage`, the further files to ship. Ranks then always start from the staged copies.
     pub stage_also: Option<Vec<PathBuf>>,
     /// The executables and their own libraries, of which every machine keeps a copy while the job lasts.

@@ -16,4 +16,5 @@ mod placement;
 mod promptness;
 mod replay;
 mod security;
+mod space;
 mod trial;

@@ -2,6 +2,7 @@
 
 mod process;
 mod processes;
+mod spilling;
 mod storage;
 mod tapes;
 
@@ -28,8 +29,11 @@ use crate::mailbox::JobNews;
 use crate::runnable::Runnable;
 use crate::services::Services;
 use process::Process;
+use spilling::Spilling;
 use storage::Fetch;
 use tapes::Inbox;
+
+const LOG_DISK_TO_BUDGET: u64 = 6;
 
 pub(crate) struct Job {
     id: JobId,
@@ -46,6 +50,7 @@ pub(crate) struct Job {
     logs: FxHashMap<Stream, Log>,
     inboxes: FxHashMap<Stream, Inbox>,
     stash: Stash,
+    spilling: Spilling,
     /// Inboxes that a rank has been told to leave.
     abandoned: HashMap<TapeId, (Rank, Cursor)>,
     /// The heads of tapes, and the berths, that a killed process may touch until it is gone.
@@ -78,6 +83,7 @@ impl Job {
             logs: FxHashMap::default(),
             inboxes: FxHashMap::default(),
             stash: Stash::default(),
+            spilling: Spilling::default(),
             abandoned: HashMap::new(),
             graveyard: Vec::new(),
             vacated: Vec::new(),
@@ -95,6 +101,12 @@ impl Job {
 
     fn log_budget(&self) -> u64 {
         self.runnable.as_ref().and_then(|runnable| runnable.program.log_budget).unwrap_or(self.services.log_budget)
+    }
+
+    /// A job that sets its own budget wants short logs. Otherwise they have room for minutes of a busy solver's messages.
+    fn log_disk(&self) -> u64 {
+        let own = self.runnable.as_ref().and_then(|it| it.program.log_disk.or(it.program.log_budget));
+        own.unwrap_or(LOG_DISK_TO_BUDGET * self.services.log_budget)
     }
 
     fn make_arena(&mut self) -> io::Result<Arc<Arena>> {
@@ -124,6 +136,7 @@ impl Job {
             JobNews::Spawned(serial, result) => self.handle_spawned(serial, result),
             JobNews::Unarchived(serial, result) => self.handle_unarchived(serial, result),
             JobNews::Unpacked(serial, logs, result) => self.handle_unpacked(serial, logs, result),
+            JobNews::Spilled(serial, result) => self.handle_spilled(serial, result),
         }
     }
 
@@ -173,9 +186,8 @@ impl Job {
 
     /// Frees memory that is no longer used.
     pub fn tidy(&mut self) {
+        self.tidy_spill();
         let Some(arena) = &self.arena else { return };
-        let saving: BTreeSet<Rank> = self.published.iter().map(|parcel| parcel.rank).collect();
-        arena.set_saving(self.processes.keys().all(|rank| saving.contains(rank)));
         self.stash.release(arena);
         self.inboxes.values_mut().for_each(|inbox| inbox.trim(arena));
         self.processes.values_mut().for_each(|process| process.trim(arena));

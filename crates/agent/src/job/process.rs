@@ -12,6 +12,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::ExitStatus;
+use std::time::Instant;
 
 use crate::child::{Child, Dying, signal_group};
 use crate::promptness::PRECEDENCE;
@@ -77,6 +78,8 @@ pub(super) struct Process {
     pub pipes: Vec<(Lane, OwnedFd)>,
     /// A pipe was left unfinished, so that one rank's output does not hold up the loop.
     pub has_output: bool,
+    /// When it was last seen to wait or poll.
+    pub waited_at: Instant,
     pub last_words: Vec<u8>,
     /// The buffer for snapshots, and the length of the last.
     pub snapshot: (OwnedFd, u64),

@@ -1,6 +1,6 @@
 //! Starting ranks, listening to them, and ending them.
 
-use holdfast_protocol::host::{Exit, Gauges, Processes, Report, Start};
+use holdfast_protocol::host::{Exit, Gauges, LogLimits, Processes, Report, Space, Start};
 use holdfast_protocol::manifest::Snapshot;
 use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
 use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port, Pressure, Ticket, collect_outcomes};
@@ -13,6 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 use super::Job;
 use super::process::{Channel, Process, ProcessToken, State};
@@ -73,6 +74,7 @@ impl Job {
             replay,
             pipes: Vec::new(),
             has_output: false,
+            waited_at: Instant::now(),
             last_words: Vec::new(),
             // Fresh pages are dear, so the image that it is restored from becomes its buffer.
             snapshot: (image.map_or_else(|| memfd_create("holdfast-snapshot", sealable), Ok)?, 0),
@@ -217,6 +219,7 @@ impl Job {
 
     /// Turns what the ranks have noted and printed into reports.
     pub fn listen_to_ranks(&mut self) {
+        self.make_room();
         let Some(arena) = &self.arena else { return };
         let talkative = self.processes.iter().filter(|(_, process)| process.has_news(arena));
         let talkative = talkative.inspect(|(_, process)| {
@@ -225,7 +228,7 @@ impl Job {
         });
         for (rank, has_output) in talkative.map(|(rank, process)| (*rank, process.has_output)).collect::<Vec<_>>() {
             self.read_notes(rank);
-            if has_output {
+            if has_output && !self.holds_back_output(rank) {
                 self.read_output(rank);
             }
         }
@@ -347,6 +350,14 @@ impl Processes for Job {
         if let Ok(arena) = self.make_arena() {
             self.services.janitor.see_to(move || arena.warm(bytes));
         }
+    }
+
+    fn limit_logs(&mut self, limits: LogLimits) {
+        self.spilling.limits = Some(limits);
+    }
+
+    fn space(&self) -> Space {
+        self.measure_space()
     }
 
     fn state_bytes(&self) -> u64 {

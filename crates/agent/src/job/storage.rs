@@ -212,11 +212,13 @@ impl Storage for Job {
             let log = self.logs.get_mut(stream).expect("open");
             pieces.extend(log.seek(arena, range.start).lend(arena, range.end - range.start));
         }
+        self.spilling.lent.insert(parcel, ranges.to_vec());
         self.publish(parcel, Source::Ranges(pieces));
     }
 
     fn withdraw(&mut self, parcel: Parcel) {
         self.published.remove(&parcel);
+        self.spilling.lent.remove(&parcel);
         self.services.depot.withdraw(&name(self.id, parcel));
     }
 

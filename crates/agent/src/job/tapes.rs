@@ -21,7 +21,7 @@ impl Inbox {
         self.cursor().tape.consumed(arena)
     }
 
-    fn cursor(&self) -> Cursor {
+    pub fn cursor(&self) -> Cursor {
         let (Inbox::Own { head: cursor, .. } | Inbox::Shared(cursor)) = self;
         *cursor
     }

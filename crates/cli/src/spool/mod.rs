@@ -7,19 +7,19 @@ mod shelter;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use holdfast_launcher::{Chunk, Sink};
+use holdfast_launcher::{Chunk, Retry, Sink};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use self::shelter::sheltered;
-use crate::console::{Outlet, say};
+use crate::console::{Outlet, say, write_all};
 
 /// A pipe takes this much whole or not at all.
 const PIPE_BUF: usize = 4096;
@@ -157,7 +157,7 @@ impl Spool {
                     (*at + found as u64, spool.cursor.shown + found as u64, &unseen[found..]);
                 interrupted.take_if(|_| !unseen.is_empty());
             }
-            spool.show(unseen)?;
+            spool.show(unseen, &mut Err)?;
             total += bytes.len() as u64;
             *lengths.entry(rank).or_default() += bytes.len() as u64;
         }
@@ -167,12 +167,14 @@ impl Spool {
     }
 
     /// Fails only if the cursor cannot be kept.
-    fn show(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn show(&mut self, bytes: &[u8], retry: Retry) -> io::Result<()> {
         let Some(outlet) = self.outlet.filter(|_| !bytes.is_empty()) else { return Ok(()) };
         let written = if let Some(target) = &self.target {
             let size = rustix::fs::fstat(outlet.descriptor())?.st_size as u64;
-            self.cursor.record(Some((target.clone(), size)))?;
-            let written = outlet.write(bytes);
+            while let Err(error) = self.cursor.record(Some((target.clone(), size))) {
+                retry(error)?;
+            }
+            let written = outlet.write(bytes, retry);
             if written.is_ok() {
                 self.cursor.shown += bytes.len() as u64;
                 self.cursor.record(None)?;
@@ -209,21 +211,24 @@ fn already_in(file: &File, at: u64, bytes: &[u8]) -> usize {
 }
 
 impl Sink for Spool {
-    fn publish(&mut self, chunks: &[Chunk]) -> io::Result<()> {
+    fn publish(&mut self, chunks: &[Chunk], retry: Retry) -> io::Result<()> {
         let (mut framed, mut plain) = (Vec::new(), Vec::new());
         for Chunk { rank, bytes } in chunks {
             framed.extend([rank.to_le_bytes(), (bytes.len() as u32).to_le_bytes()].as_flattened());
             framed.extend_from_slice(bytes);
             plain.extend_from_slice(bytes);
         }
-        self.file.write_all(&framed)?;
-        self.show(&plain)
+        let mut in_spool =
+            |error: io::Error| retry(io::Error::new(error.kind(), format!("{error}, in HOLDFAST_STATE_DIR")));
+        write_all(self.file.as_fd(), &framed, &mut in_spool)?;
+        self.show(&plain, retry)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::io::Write;
 
     #[test]
     fn a_launcher_killed_in_mid_write_leaves_an_exact_account() {
@@ -231,14 +236,14 @@ mod tests {
         let (path, users_file) = (folder.path().join("stdout"), folder.path().join("out"));
         let chunk = |rank, text: &str| Chunk { rank, bytes: text.into() };
         let (mut spool, _) = Spool::open(&path, None, Arc::default()).unwrap();
-        spool.publish(&[chunk(0, "one\n"), chunk(5, "two\n"), chunk(0, "three\n")]).unwrap();
+        spool.publish(&[chunk(0, "one\n"), chunk(5, "two\n"), chunk(0, "three\n")], &mut Err).unwrap();
         spool.cursor.record(Some((users_file.clone(), 3))).unwrap();
         fs::write(&users_file, "oldone\ntw").unwrap();
         spool.file.write_all(&[5, 0, 0, 0, 9, 0, 0, 0, b'x']).unwrap();
 
         let (mut spool, lengths) = Spool::open(&path, None, Arc::default()).unwrap();
         assert_eq!((spool.cursor.shown, lengths), (6, BTreeMap::from([(0, 10), (5, 4)])));
-        spool.publish(&[chunk(5, "four\n")]).unwrap();
+        spool.publish(&[chunk(5, "four\n")], &mut Err).unwrap();
         assert_eq!(Spool::open(&path, None, Arc::default()).unwrap().1[&5], 9);
     }
 
@@ -247,7 +252,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (path, (_reader, writer)) = (folder.path().join("stdout.shown"), io::pipe().unwrap());
         let (mut cursor, ..) = Cursor::open(&path).unwrap();
-        cursor.pour(std::os::fd::AsFd::as_fd(&writer), b"one\n").unwrap().unwrap();
+        cursor.pour(writer.as_fd(), b"one\n").unwrap().unwrap();
         assert_eq!(Cursor::open(&path).unwrap().1, 0);
         cursor.record_doubt(6).unwrap();
         let (cursor, doubtful, _) = Cursor::open(&path).unwrap();

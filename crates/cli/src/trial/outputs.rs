@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use holdfast_launcher::{Chunk, Sink};
+use holdfast_launcher::{Chunk, Retry, Sink};
 
 use super::comparison::{Finding, compare};
 
@@ -13,7 +13,7 @@ use super::comparison::{Finding, compare};
 pub struct ByRank(pub PathBuf);
 
 impl Sink for ByRank {
-    fn publish(&mut self, chunks: &[Chunk]) -> io::Result<()> {
+    fn publish(&mut self, chunks: &[Chunk], _: Retry) -> io::Result<()> {
         let append = |rank: u32| File::options().append(true).create(true).open(self.0.join(rank.to_string()));
         chunks.iter().try_for_each(|chunk| append(chunk.rank)?.write_all(&chunk.bytes))
     }

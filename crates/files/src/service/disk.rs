@@ -158,8 +158,17 @@ pub(super) fn write(file: &File, offset: Option<u64>, mut bytes: &[u8]) -> Resul
     if let Some(offset) = offset {
         return file.write_all_at(bytes, offset).map_err(errno);
     }
+    let length = bytes.len();
     while !bytes.is_empty() {
-        bytes = &bytes[rustix::io::pwritev2(file, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND)?..];
+        match rustix::io::pwritev2(file, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND) {
+            Ok(written) => bytes = &bytes[written..],
+            Err(error) if bytes.len() == length => return Err(error),
+            // The part that did fit is taken back, so that the whole can be appended later.
+            Err(error) => {
+                let before = (fs::fstat(file)?.st_size as u64).saturating_sub((length - bytes.len()) as u64);
+                return Err(fs::ftruncate(file, before).map_or(Errno::IO, |()| error));
+            }
+        }
     }
     Ok(())
 }

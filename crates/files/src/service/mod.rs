@@ -12,6 +12,7 @@ use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use holdfast_sandbox::{Policy, Support};
 use rustix::fs::OFlags;
+use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::wire::script::{Cue, Progress};
@@ -56,6 +57,9 @@ pub struct FileService {
     witness: Option<Box<dyn FnMut(Doubt)>>,
     tells_touches: bool,
     has_run_commands: bool,
+    /// The ranks whose requests wait for room on a disk, or behind one that does, in order; and what the first has met.
+    blocked: Vec<u32>,
+    no_room: String,
 }
 
 /// One rank's requests.
@@ -96,6 +100,8 @@ impl FileService {
             witness: None,
             tells_touches: false,
             has_run_commands: false,
+            blocked: Vec::new(),
+            no_room: String::new(),
         }
     }
 
@@ -154,6 +160,17 @@ impl FileService {
         new.map(|(rank, text)| format!("rank {rank} {text}")).collect()
     }
 
+    /// The rank whose request waits for room on a disk, with its file and the error. All later requests wait too, so the
+    /// caller should neither [`Self::feed`] any nor call [`Self::flushed`].
+    pub fn no_room(&self) -> Option<(u32, &str)> {
+        self.blocked.first().map(|rank| (*rank, self.no_room.as_str()))
+    }
+
+    /// Tries that request again.
+    pub fn retry(&mut self) {
+        std::mem::take(&mut self.blocked).into_iter().for_each(|rank| self.advance(rank));
+    }
+
     fn stream(&mut self, rank: u32) -> &mut Stream {
         self.streams.entry(rank).or_default()
     }
@@ -177,8 +194,12 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
+            if !self.blocked.is_empty() || !self.carry_out(rank, &request) {
+                self.stream(rank).held = true;
+                self.blocked.push(rank);
+                break;
+            }
             done = end;
-            self.carry_out(rank, &request);
         }
         inbox.drain(..done);
         let stream = self.stream(rank);
@@ -207,8 +228,10 @@ impl FileService {
         awaited.map(|owner| self.stream(owner).waiters.insert(rank)).is_some()
     }
 
-    fn carry_out(&mut self, rank: u32, request: &Request) {
+    /// False if the disk has no room, and the request has had no effect that repeating it would not have.
+    fn carry_out(&mut self, rank: u32, request: &Request) -> bool {
         self.announce(rank, request);
+        let actions = self.actions.len();
         if self.tells_touches {
             self.actions.extend(touches::of(&self.files, rank, request).into_iter().map(Action::Touched));
         }
@@ -250,6 +273,12 @@ impl FileService {
                     (None, _) => {}
                 }
                 match outcome {
+                    // After a failed sync the kernel has dropped the bytes, and another would only hide that.
+                    Err(error @ (Errno::NOSPC | Errno::DQUOT)) if !matches!(request, Request::Persist { .. }) => {
+                        self.no_room = format!("{} for rank {rank}: {error}", self.files.name(rank, request));
+                        self.actions.truncate(actions);
+                        return false;
+                    }
                     _ if !request.is_one_way() => self.reply(rank, &outcome.map_err(|error| error.raw_os_error())),
                     Ok(_) => {}
                     // The rank was told long ago that this worked, so all that is left is to stop.
@@ -260,6 +289,7 @@ impl FileService {
                 }
             }
         }
+        true
     }
 
     fn hold_for_errand(&mut self, rank: u32, request: &Request) {

@@ -145,8 +145,11 @@ impl OpenFiles {
     }
 
     /// The name under which the file of `request` was opened.
-    pub fn name(&self, rank: u32, request: &Request) -> &str {
-        self.opened_by(rank, request).map_or("a file that is not open", |opened| &opened.name)
+    pub fn name(&self, rank: u32, request: &Request) -> String {
+        match *request {
+            Request::Open { path, .. } | Request::MakeFolder { path, .. } => String::from_utf8_lossy(path).into(),
+            _ => self.opened_by(rank, request).map_or("a file".into(), |opened| opened.name.clone()),
+        }
     }
 
     /// What the user should know about the last request.

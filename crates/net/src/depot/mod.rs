@@ -49,6 +49,18 @@ const PULLING_PER_ORIGIN_MAX: usize = 2;
 /// as Rust programs do.
 pub struct Depot(Arc<Shared>);
 
+/// A depot's disk, in bytes.
+pub struct Usage {
+    /// What is free, less a reserve for small writes.
+    pub free: u64,
+    /// The parcels.
+    pub stored: u64,
+    /// Files that are kept for later parcels to overwrite.
+    pub spare: u64,
+    /// The length of the last parcel to be begun, if it did not fit.
+    pub refused: u64,
+}
+
 struct Shared {
     key: Key,
     encrypted: AtomicBool,
@@ -186,6 +198,13 @@ impl Depot {
         let mut names: Vec<_> = lock(&self.0.state).stored.keys().cloned().collect();
         names.sort();
         names
+    }
+
+    /// What the depot has, and could have, of its disk.
+    pub fn usage(&self) -> Usage {
+        let (shelf, stored) = (&self.0.shelf, lock(&self.0.state).stored.values().sum());
+        let (free, spare) = (shelf.free_bytes().unwrap_or(0), shelf.spare_bytes());
+        Usage { free, stored, spare, refused: shelf.refused.load(Ordering::Relaxed) }
     }
 
     /// A handle for reading stored parcels on another thread.

@@ -37,6 +37,8 @@ pub(super) struct Shelf {
     scratch_count: AtomicU64,
     /// Paths with their sizes, oldest first.
     spares: Mutex<Vec<(PathBuf, u64)>>,
+    /// The length of the last parcel to be begun, if it did not fit.
+    pub refused: AtomicU64,
 }
 
 /// A parcel being written. Its file is deleted unless it gets a name.
@@ -82,7 +84,10 @@ impl Shelf {
                 stored.insert(name, entry.metadata()?.len());
             }
         }
-        Ok((Self { folder, scratch_count: AtomicU64::new(0), spares: Mutex::default() }, stored))
+        Ok((
+            Self { folder, scratch_count: AtomicU64::new(0), spares: Mutex::default(), refused: AtomicU64::new(0) },
+            stored,
+        ))
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -115,10 +120,25 @@ impl Shelf {
 
     /// A file with room for `length` bytes, so that a full disk shows before they are sent.
     pub fn draft(&self, length: u64) -> io::Result<Draft> {
-        self.try_draft(length + TRAILER_LEN).or_else(|_| {
+        let draft = self.try_draft(length + TRAILER_LEN).or_else(|_| {
             self.trim_spares(0);
             self.try_draft(length + TRAILER_LEN)
-        })
+        });
+        self.refused.store(if draft.is_ok() { 0 } else { length }, Ordering::Relaxed);
+        draft
+    }
+
+    /// How many more bytes of parcels the disk takes, beside those that fit in spares.
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        let reserve = RESERVE_MAX.min(disk.f_blocks.saturating_mul(disk.f_frsize) / 50);
+        let free = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(reserve);
+        // Some file systems do not say how large they are.
+        Ok(if disk.f_blocks == 0 { 1 << 48 } else { free.min(1 << 48) })
+    }
+
+    pub fn spare_bytes(&self) -> u64 {
+        lock(&self.spares).iter().map(|(_, size)| size).sum()
     }
 
     fn try_draft(&self, size: u64) -> io::Result<Draft> {
@@ -126,10 +146,10 @@ impl Shelf {
         let file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         let draft = Draft { file, path: Some(path) };
         // A failing `fallocate` would first take every free block, and so fail the journals' writes too.
-        let disk = rustix::fs::fstatvfs(&draft.file)?;
-        let reserve = RESERVE_MAX.min(disk.f_blocks.saturating_mul(disk.f_frsize) / 50);
         let growth = size.saturating_sub(draft.file.metadata()?.len());
-        if growth > 0 && disk.f_blocks > 0 && growth + reserve > disk.f_bavail.saturating_mul(disk.f_frsize) {
+        // New blocks take the place of spares that were of no use, so that the two never add up.
+        self.trim_spares(self.spare_bytes().saturating_sub(growth - growth % SPARE_MIN));
+        if growth > self.free_bytes()? {
             return Err(ErrorKind::StorageFull.into());
         }
         draft.file.set_len(size)?;

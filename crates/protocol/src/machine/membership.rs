@@ -60,7 +60,7 @@ impl Machine {
         self.disk_full_since = member.disk_full.then(|| self.disk_full_since.unwrap_or(now));
         // Its records must be current again, since it may have been excused from roll calls.
         let has_room = self.disk_full_since.zip(self.disk_retry).is_some_and(|(since, (_, wait))| now >= since + wait)
-            && self.shares.values().all(|share| share.keep.can_write());
+            && self.shares.values().all(|share| share.keep.can_write() && share.quota.has_room(now));
         let wishes = [
             (*serving && has_seat && !member.seated, Decree::Seated(me)),
             (self.draining && !member.draining, Decree::Drain(me)),

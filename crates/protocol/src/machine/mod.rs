@@ -340,6 +340,7 @@ impl Machine {
                     let too_few = context.members.live.len() < context.job.spec.min_machines as usize;
                     let job = context.job;
                     let held = job.is_suspended() || !job.stranded.is_empty() || job.short_in.is_some();
+                    let held = held || job.awaits_launcher();
                     share.advance(context, host, no_majority || too_few || held || job.awaits_room(context.members));
                 }
                 share.carry(context, host);

@@ -14,6 +14,8 @@ use crate::slack::Slacks;
 pub struct MachineSpec {
     pub id: MachineId,
     pub disk: DiskId,
+    /// Agents that keep their folders on one file system have the same number here. Zero if unknown.
+    pub volume: u64,
     /// The id that this agent's process first had. While it is the same, what the agent held in memory is still there.
     pub process: MachineId,
     pub name: String,
@@ -220,6 +222,8 @@ pub enum JobDecree {
     GiveUp { layout: View },
     /// The job has had its minimum of machines again for long enough that a death would have been noticed.
     Counted { short_in: View },
+    /// Why the job cannot go on for want of room at this machine or launcher; or that it can again.
+    NoRoom { node: MachineId, reason: Option<String> },
     /// The first of these counts.
     End(Ending),
     /// The user suspends a job that runs, or resumes one that is suspended, having seen so many switches.

@@ -53,6 +53,8 @@ pub struct Job {
     pub stranded: Vec<Rank>,
     /// Machines that cannot run the program, and why.
     pub unfit: BTreeMap<MachineId, String>,
+    /// The machines and the launcher at which it waits for room, and what for.
+    pub(crate) no_room: BTreeMap<MachineId, String>,
     pub ending: Option<Ending>,
     /// The index of the first submission after its end, which orders the jobs that are to be forgotten.
     pub(super) ended_before: Option<View>,
@@ -90,6 +92,7 @@ impl Job {
             switches: 0,
             stranded: Vec::new(),
             unfit: BTreeMap::new(),
+            no_room: BTreeMap::new(),
             ending: None,
             ended_before: None,
             inquests: BTreeMap::new(),
@@ -146,6 +149,11 @@ impl Job {
         self.spec.protect != Protect::None && members.lacks_room()
     }
 
+    /// Whether the launcher has no room for the job's output. Ranks then stand still, and do not fill their logs with it.
+    pub(crate) fn awaits_launcher(&self) -> bool {
+        self.no_room.contains_key(&self.launcher.1)
+    }
+
     /// Why the job must stand still, as far as the ledger knows.
     pub fn pause(&self, members: &Members) -> Option<String> {
         let (alive, minimum) = (members.live.len(), self.spec.min_machines);
@@ -160,6 +168,8 @@ impl Job {
         } else if self.awaits_room(members) {
             let full = members.name_full_disks();
             Some(format!("the disks of {full} are full, and the job needs room on two machines; free some or add one"))
+        } else if let Some(reason) = self.no_room.values().next() {
+            Some(reason.clone())
         } else if self.short_in.is_some() {
             Some("enough machines have come, and the pool is making sure that all are alive".into())
         } else if self.posts.unplaced().any(|(_, post)| post.place == Place::Waiting) {
@@ -185,6 +195,7 @@ impl Job {
     pub(super) fn lose(&mut self, machine: MachineId, members: &Members, view: View) -> bool {
         // It may have passed on what it depended on to a machine that has given its account already.
         self.rescue = None;
+        self.no_room.remove(&machine);
         self.posts.reindex();
         self.posts.note_departure(machine);
         let hosted = self.posts.hosted_by(machine).to_vec();
@@ -207,6 +218,7 @@ impl Job {
     pub(super) fn apply(&mut self, decree: &JobDecree, members: &Members, view: View) -> bool {
         match *decree {
             JobDecree::Attach { launcher, epoch } if epoch == self.launcher.0 => {
+                self.no_room.remove(&self.launcher.1);
                 self.launcher = (Epoch(epoch.0 + 1), launcher);
                 true
             }
@@ -247,6 +259,12 @@ impl Job {
                     "every sound copy of {ranks} is lost, so the job cannot go on; start it again, or from its archive"
                 )));
                 true
+            }
+            JobDecree::NoRoom { node, ref reason } => {
+                self.no_room.remove(&node);
+                let is_ours = members.is_live(node) || node == self.launcher.1;
+                self.no_room.extend(reason.clone().filter(|_| is_ours).map(|reason| (node, reason)));
+                false
             }
             JobDecree::End(ref ending) => {
                 self.end(ending.clone());

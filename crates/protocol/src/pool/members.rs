@@ -67,6 +67,11 @@ impl Members {
         self.can_protect() && self.staying().filter(|member| !member.disk_full).nth(1).is_none()
     }
 
+    /// Whether full disks leave fewer than three machines with room.
+    pub(crate) fn is_short_of_disks(&self) -> bool {
+        self.live.values().any(|member| member.disk_full) && self.staying().filter(|it| !it.disk_full).nth(2).is_none()
+    }
+
     /// The first few machines whose disks are full, for the user.
     pub(super) fn name_full_disks(&self) -> String {
         self.name_all(self.staying().filter(|member| member.disk_full).map(|member| member.spec.id))

@@ -76,7 +76,9 @@ impl Share {
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
             wants_generation: self.is_outgrown(context, host)
-                || gauges.log_bytes > schedule::log_limit(gauges.log_budget, log_floor, self.meter.sent_while_saving),
+                || gauges.log_bytes > schedule::log_limit(self.quota.capacity, log_floor, self.meter.sent_while_saving)
+                || self.quota.wants_generation(),
+            computing: self.quota.is_computing,
             hurry: self.gate.is_awaited(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
             wants_haste: self.meter.wants_haste,

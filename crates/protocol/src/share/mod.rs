@@ -19,6 +19,7 @@ use crate::host::{Gauges, JobHost, Report};
 use crate::ids::*;
 use crate::keep::Keep;
 use crate::pool::Protect;
+use crate::quota::{Activity, Quota};
 use crate::roll_call::RollCall;
 use crate::schedule;
 use crate::streams::Streams;
@@ -31,6 +32,7 @@ const LOG_TO_IMAGE: u64 = 5;
 #[derive(Default)]
 pub(crate) struct Share {
     pub keep: Keep,
+    pub quota: Quota,
     tenants: BTreeMap<Rank, Tenant>,
     restores: BTreeMap<Rank, Restore>,
     door: Door,
@@ -165,6 +167,7 @@ impl Share {
         let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.roll_call.committed();
+            self.quota.committed();
             if !context.job.roster.contains(&context.me) {
                 let slots = context.members.live[&context.me].spec.slots.min(context.job.spec.size);
                 host.warm(LOG_TO_IMAGE * context.job.image_bytes * u64::from(slots));
@@ -336,6 +339,8 @@ impl Share {
             self.gate.advance(context.now);
             self.streams.inherit(self.roll_call.call.relied_on);
         }
+        let activity = Activity { call: self.roll_call.call, paused, replaying: self.is_replaying() };
+        self.quota.advance(context, host, activity);
         if std::mem::take(&mut self.roll_call.fresh_order) {
             host.hasten(self.roll_call.call.haste);
             self.meter.ordered(reading(&self.streams, context, host));

@@ -37,6 +37,7 @@ pub(crate) struct Body {
     /// A job's `program` begins with an index into these.
     pub programs: Vec<Program>,
     pub log_budget: u64,
+    pub log_disk: Option<u64>,
     pub unfit: bool,
     pub folds: Folds,
     /// The last generation of each job that it has offered to the archive.
@@ -79,7 +80,14 @@ impl Network for Body {
 
 impl Host for Body {
     fn job(&mut self, id: JobId, spec: &JobSpec) -> &mut dyn JobHost {
-        let new = || Wing::new(self.programs[spec.program[0] as usize], spec.protect, self.log_budget, self.unfit);
+        let new = || {
+            Wing::new(
+                self.programs[spec.program[0] as usize],
+                spec.protect,
+                (self.log_budget, self.log_disk),
+                self.unfit,
+            )
+        };
         self.wings.entry(id).or_insert_with(new)
     }
 

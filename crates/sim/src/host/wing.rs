@@ -1,7 +1,7 @@
 //! One job's part of one machine's memory.
 
 use bytes::Bytes;
-use holdfast_protocol::host::{Gauges, Processes, Record, Report, Start, Storage, Tapes};
+use holdfast_protocol::host::{Gauges, LogLimits, Processes, Record, Report, Space, Start, Storage, Tapes};
 use holdfast_protocol::manifest::{Manifest, Parcel, Seed, Snapshot};
 use holdfast_protocol::pool::{MachineSpec, Protect};
 use holdfast_protocol::{Epoch, MachineId, Offset, Rank, Stream};
@@ -45,6 +45,11 @@ pub(crate) struct Wing {
     program: Program,
     protected: bool,
     log_budget: u64,
+    log_disk: Option<u64>,
+    limits: Option<LogLimits>,
+    pub disk_is_full: bool,
+    /// Some rank has waited for room in the logs, and must be woken.
+    pub has_rested: bool,
     pub unfit: bool,
     pub memory: Memory,
     pub processes: BTreeMap<Rank, Process>,
@@ -65,11 +70,15 @@ pub(crate) struct Wing {
 }
 
 impl Wing {
-    pub fn new(program: Program, protect: Protect, log_budget: u64, unfit: bool) -> Wing {
+    pub fn new(program: Program, protect: Protect, (log_budget, log_disk): (u64, Option<u64>), unfit: bool) -> Wing {
         Wing {
             program,
             protected: protect != Protect::None,
             log_budget,
+            log_disk,
+            limits: None,
+            disk_is_full: false,
+            has_rested: false,
             unfit,
             memory: Memory::default(),
             processes: BTreeMap::new(),
@@ -91,6 +100,10 @@ impl Wing {
 
     fn process(&mut self, rank: Rank) -> &mut Process {
         self.processes.get_mut(&rank).unwrap_or_else(|| panic!("rank {rank} has no process here"))
+    }
+
+    pub fn logs_are_full(&self) -> bool {
+        self.log_disk.is_some() && self.memory.log_bytes() >= self.limits.map_or(self.log_budget, |it| it.in_all)
     }
 
     /// Takes the snapshot that was asked for.
@@ -210,6 +223,24 @@ impl Processes for Wing {
                 take(*rank, bytes, recorder.polled);
                 bytes.clear();
             }
+        }
+    }
+
+    fn space(&self) -> Space {
+        Space {
+            log_budget: self.log_budget,
+            log_disk: self.log_disk.unwrap_or(0),
+            free: if self.disk_is_full { 0 } else { 1 << 40 },
+            is_full: self.logs_are_full(),
+            is_computing: self.processes.values().any(|process| process.state == State::Starting),
+            ..Space::default()
+        }
+    }
+
+    fn limit_logs(&mut self, limits: LogLimits) {
+        self.limits = Some(limits);
+        if !self.logs_are_full() && std::mem::take(&mut self.has_rested) {
+            self.memory.woken.extend(self.processes.keys());
         }
     }
 

@@ -29,6 +29,7 @@ impl World<'_> {
         let spec = MachineSpec {
             id,
             disk: self.sites[site].disk.id,
+            volume: 0,
             process: id,
             name: self.name(site),
             address: self.name(site),
@@ -48,6 +49,7 @@ impl World<'_> {
         let body = Body {
             programs: scenario.jobs.iter().map(|job| job.program).collect(),
             log_budget: scenario.log_budget,
+            log_disk: scenario.log_disk,
             unfit: scenario.unfit == Some(site - self.machines().start),
             folds: self.ledger.folds.clone(),
             ..Body::default()
@@ -117,8 +119,10 @@ impl World<'_> {
 
     pub(super) fn poll(&mut self, site: SiteId) {
         let slack = self.scenario.slack(site, self.now);
+        let is_full = self.sites[site].full_until > self.now;
         let (now, node) = (self.clock(site), self.node(site));
         node.body.idle_until(now, slack);
+        node.body.wings.values_mut().for_each(|wing| wing.disk_is_full = is_full);
         let view_before = node.role.view();
         let (next, adrift, standing) = match &mut node.role {
             Role::Agent(machine) => {

@@ -361,6 +361,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::GiveUp { .. } => "decree GiveUp",
             JobDecree::End(_) => "decree End",
             JobDecree::Switch { .. } => "decree Switch",
+            JobDecree::NoRoom { .. } => "decree NoRoom",
         },
     }
 }

@@ -87,8 +87,14 @@ impl World<'_> {
         if wing.frozen {
             return;
         }
-        if process.snapshot_wanted && process.image.toy.is_at_safe_point() && entropy.bool() {
+        // A rank waits for room only between two messages, where it can be captured.
+        let (snapshot_wanted, can_stop) = (process.snapshot_wanted, process.image.toy.is_at_safe_point());
+        let rests = can_stop && wing.logs_are_full();
+        wing.has_rested |= rests;
+        if snapshot_wanted && can_stop && (rests || entropy.bool()) {
             self.take_snapshot(site, job, rank, flaky);
+        } else if rests {
+            self.mark(site, "a rank waits for room in the logs");
         } else {
             self.run_rank(site, job, rank, flaky, &mut entropy);
         }

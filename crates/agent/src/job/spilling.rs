@@ -1,0 +1,205 @@
+//! Keeps a job's logs within their limits: writes their older blocks to disk, and holds the ranks back meanwhile.
+
+use holdfast_protocol::host::{COMPUTING_AFTER, LogLimits, Space};
+use holdfast_protocol::manifest::Parcel;
+use holdfast_protocol::{Lane, Offset, Rank, Stream};
+use holdfast_shm::{Arena, BLOCK, Extent, SEGMENT, SEGMENT_BLOCKS, Segment, TapeId};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use super::Job;
+use super::process::State;
+use super::tapes::made;
+use crate::mailbox::{JobNews, News};
+
+/// The most that is written at one go. Writing begins when the budget has room for no more than two of these.
+const BATCH: u64 = 16 * SEGMENT;
+/// After a failed write, the disk is taken to be full for this long.
+const RETRY: Duration = Duration::from_secs(1);
+/// While the logs are full, a rank's pipes are left unread once the launcher is this far behind.
+const UNPUBLISHED: u64 = 4 << 20;
+
+type Filled = (Segment, Vec<(Stream, Extent)>);
+
+#[derive(Default)]
+pub(super) struct Spilling {
+    pub limits: Option<LogLimits>,
+    /// The stretches of logs that published parcels are made of.
+    pub lent: BTreeMap<Parcel, Vec<(Stream, Range<Offset>)>>,
+    /// What a thread is doing to the file, with its serial.
+    writing: Option<(u64, Vec<Filled>)>,
+    /// Blocks of memory that are on disk now, and that a rank or a transfer may still be reading.
+    replaced: Vec<(Stream, TapeId, Extent)>,
+    failed_at: Option<Instant>,
+    /// The memory that ranks may fill, if that is more than the budget.
+    allowed: u64,
+    /// Some pipe has been left unread since the last tidying.
+    has_held_back: bool,
+}
+
+impl Spilling {
+    fn has_failed(&self) -> bool {
+        self.failed_at.is_some_and(|at| at.elapsed() < RETRY)
+    }
+}
+
+impl Job {
+    fn limits(&self) -> LogLimits {
+        self.spilling.limits.unwrap_or(LogLimits { on_disk: 0, in_all: self.log_budget() })
+    }
+
+    /// Starts a write if the memory is nearly used up, and tells the ranks how far they may go.
+    pub(super) fn make_room(&mut self) {
+        let Some(arena) = &self.arena else { return };
+        let (budget, in_memory) = (self.log_budget().max(SEGMENT), arena.in_memory());
+        let batch = (budget / 8).clamp(SEGMENT, BATCH);
+        if in_memory + 2 * batch < budget && self.spilling.allowed == 0 && !arena.is_full() {
+            return;
+        }
+        if in_memory + 2 * batch >= budget && self.spilling.writing.is_none() && !self.spilling.has_failed() {
+            self.begin_spilling(batch);
+        }
+        let (arena, was_full) = (made(&self.arena), made(&self.arena).is_full());
+        let is_writing = self.spilling.writing.is_some();
+        // With nothing to wait for, a rank must still be able to finish its message.
+        let is_stuck = !is_writing && in_memory >= budget;
+        self.spilling.allowed = if is_stuck { in_memory + SEGMENT } else { 0 };
+        let is_full = in_memory >= budget && arena.used() >= self.limits().in_all;
+        arena.allow(budget.max(self.spilling.allowed), is_full);
+        if was_full && !is_full {
+            self.processes.values().for_each(|process| process.berth.wake(arena));
+        }
+    }
+
+    /// Fills segments from the logs that have most in memory, oldest bytes first.
+    fn begin_spilling(&mut self, batch: u64) {
+        let arena = made(&self.arena).clone();
+        let segments: Vec<_> = arena.free_segments(self.limits().on_disk).take((batch / SEGMENT) as usize).collect();
+        if segments.is_empty() {
+            return;
+        }
+        let mut logs: Vec<_> = self.logs.iter().map(|(stream, log)| (*stream, log.spilled())).collect();
+        let mut filled: Vec<Filled> = Vec::new();
+        for mut segment in segments {
+            logs.retain(|(_, after)| after.whole_blocks_ahead(&arena) > 0);
+            logs.sort_by_cached_key(|(_, after)| Reverse(after.whole_blocks_ahead(&arena)));
+            logs.truncate((batch / BLOCK as u64) as usize);
+            if logs.iter().map(|(_, after)| after.whole_blocks_ahead(&arena)).sum::<u64>() < SEGMENT_BLOCKS.into() {
+                break;
+            }
+            let extents = logs.iter_mut().map_while(|(stream, after)| Some((*stream, segment.add(&arena, after)?)));
+            let extents = extents.collect();
+            filled.push((segment, extents));
+        }
+        for (stream, _) in filled.iter().flat_map(|(_, extents)| extents) {
+            self.logs.get_mut(stream).expect("chosen above").is_spilling = true;
+        }
+        let writers: Vec<_> = filled.iter().map(|(segment, _)| segment.writer()).collect();
+        if !filled.is_empty() {
+            self.change_file(filled, |arena| writers.into_iter().try_for_each(|write| write(arena)));
+        }
+    }
+
+    fn change_file(&mut self, filled: Vec<Filled>, change: impl FnOnce(&Arena) -> io::Result<()> + Send + 'static) {
+        let (arena, mailbox) = (made(&self.arena).clone(), self.services.mailbox.clone());
+        let (job, serial) = (self.id, self.services.serial());
+        self.spilling.writing = Some((serial, filled));
+        let work = move || mailbox.send(News::Job(job, JobNews::Spilled(serial, change(&arena))));
+        if let Err(error) = std::thread::Builder::new().name("spill".into()).spawn(work) {
+            self.handle_spilled(serial, Err(error));
+        }
+    }
+
+    pub(super) fn handle_spilled(&mut self, serial: u64, result: io::Result<()>) {
+        let Some((_, filled)) = self.spilling.writing.take_if(|(of, _)| *of == serial) else { return };
+        let arena = made(&self.arena);
+        let streams: Vec<_> = filled.iter().flat_map(|(_, extents)| extents).map(|(stream, _)| *stream).collect();
+        for (segment, extents) in filled.into_iter().filter(|_| result.is_ok()) {
+            for (stream, extent) in extents {
+                // The stream may have another log by now.
+                let Some(log) = self.logs.get_mut(&stream).filter(|log| log.is_spilling) else { continue };
+                if log.replace(arena, &extent, &segment) {
+                    let earlier = self.spilling.replaced.iter().filter(|(_, tape, _)| *tape == log.head.tape);
+                    earlier.for_each(|(.., earlier)| earlier.lead_to(arena, &extent, &segment));
+                    self.spilling.replaced.push((stream, log.head.tape, extent));
+                }
+            }
+        }
+        streams.into_iter().for_each(|stream| _ = self.logs.entry(stream).and_modify(|log| log.is_spilling = false));
+        if let Err(error) = &result
+            && self.spilling.failed_at.is_none()
+        {
+            tracing::warn!("cannot write logs to disk: {error}");
+        }
+        self.spilling.failed_at = result.is_err().then(Instant::now);
+        self.free_replaced();
+        self.make_room();
+    }
+
+    fn free_replaced(&mut self) {
+        let (arena, Spilling { replaced, lent, .. }) = (made(&self.arena), &mut self.spilling);
+        let is_in_use = |stream: Stream, tape: TapeId, range: &Range<Offset>| {
+            let has_reader = self.inboxes.get(&stream).is_some_and(|inbox| inbox.cursor().tape == tape)
+                || self.abandoned.contains_key(&tape);
+            let mut loans = lent.iter().filter(|(parcel, _)| parcel.rank == stream.from).flat_map(|(_, loans)| loans);
+            has_reader && tape.may_be_reading(arena, range)
+                || loans.any(|(of, loan)| *of == stream && loan.start < range.end && range.start < loan.end)
+        };
+        let unused = replaced.extract_if(.., |(stream, tape, extent)| !is_in_use(*stream, *tape, &extent.range));
+        unused.for_each(|(.., extent)| extent.free(arena));
+    }
+
+    /// Whether the rank should block in its writes to stdout and stderr. Only the launcher is needed to end that.
+    pub(super) fn holds_back_output(&mut self, rank: Rank) -> bool {
+        let arena = made(&self.arena);
+        let logs = [Lane::Stdout, Lane::Stderr].map(|lane| self.logs.get(&Stream::to_launcher(rank, lane)));
+        let holds_back = arena.is_full() && logs.iter().flatten().any(|log| log.head.available(arena) > UNPUBLISHED);
+        self.processes.entry(rank).and_modify(|process| process.has_output &= !holds_back);
+        self.spilling.has_held_back |= holds_back;
+        holds_back
+    }
+
+    pub(super) fn tidy_spill(&mut self) {
+        let Some(arena) = self.arena.as_ref().map(Arc::clone) else { return };
+        for process in self.processes.values_mut() {
+            if arena.berth(process.berth).has_waited.swap(false, Relaxed) {
+                process.waited_at = Instant::now();
+            }
+            // Its pipes may have been left unread, and will not say so again.
+            process.has_output |= self.spilling.has_held_back;
+        }
+        self.spilling.has_held_back = false;
+        self.free_replaced();
+        let limit = self.limits().on_disk;
+        if self.spilling.writing.is_none() && arena.spill_length() > limit + BATCH {
+            let length = arena.spill_end().max(limit);
+            if length < arena.spill_length() {
+                self.change_file(Vec::new(), move |arena| arena.cut_spill(length));
+            }
+        }
+        self.make_room();
+        if arena.has_excess() && arena.in_memory() + BATCH.min(self.log_budget() / 2) < self.log_budget() {
+            self.services.janitor.see_to(move || arena.release_excess());
+        }
+    }
+
+    pub(super) fn measure_space(&self) -> Space {
+        let (usage, arena) = (self.services.depot.usage(), self.arena.as_ref());
+        let mut running = self.processes.values().filter(|process| !matches!(process.state, State::Exited));
+        Space {
+            log_budget: self.log_budget(),
+            log_disk: self.log_disk(),
+            free: if self.spilling.has_failed() { 0 } else { usage.free },
+            checkpoints: usage.stored + usage.spare,
+            logs: arena.map_or(0, |arena| arena.spill_length()),
+            refused: usage.refused,
+            is_full: arena.is_some_and(|arena| arena.is_full()),
+            is_computing: running.any(|process| process.waited_at.elapsed() > Duration::from_millis(COMPUTING_AFTER)),
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! A full disk at the launcher: what waits for room, and why the job is paused meanwhile.
+
+use std::io;
+use std::time::Instant;
+
+use holdfast_files::FileService;
+use holdfast_protocol::Stream;
+
+use crate::printer::{Printer, RETRY_EVERY, lacks_room};
+
+#[derive(Default)]
+pub(crate) struct Shortage {
+    /// File requests that came while an earlier one waited, in order. The streams' windows bound them.
+    pub requests: Vec<(Stream, Vec<u8>)>,
+    retried_at: Option<Instant>,
+    diary: Option<io::Error>,
+}
+
+impl Shortage {
+    /// Whether every file request that has come has been given to the service, and none waits for room there.
+    pub fn is_over(&self, files: &FileService) -> bool {
+        self.requests.is_empty() && files.no_room().is_none()
+    }
+
+    /// Tries again the request that waits for room, if that is due. Returns its rank.
+    pub fn retry(&mut self, files: &mut FileService) -> Option<u32> {
+        let (rank, _) = files.no_room().filter(|_| self.retried_at.is_none_or(|at| at.elapsed() >= RETRY_EVERY))?;
+        self.retried_at = Some(Instant::now());
+        files.retry();
+        Some(rank)
+    }
+
+    /// Passes on only an error that more room would not mend.
+    pub fn note_diary(&mut self, committed: io::Result<()>) -> io::Result<()> {
+        let mut error = committed.err();
+        self.diary = error.take_if(|error| lacks_room(error));
+        error.map_or(Ok(()), Err)
+    }
+
+    pub fn reason(&self, files: &FileService, printers: [&Printer; 2]) -> Option<String> {
+        let output = || printers.iter().find_map(|it| Some(format!("the job's output: {}", it.no_room.as_ref()?)));
+        let diary = || Some(format!("its records of the job in HOLDFAST_STATE_DIR: {}", self.diary.as_ref()?));
+        let what = files.no_room().map(|(_, what)| what.to_owned()).or_else(output).or_else(diary)?;
+        Some(format!("the launcher cannot write {what}; free some space on that disk"))
+    }
+}

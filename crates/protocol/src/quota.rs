@@ -1,0 +1,188 @@
+//! How a machine divides its disk between one job's checkpoints and its sender logs, and what it does when those are full.
+//!
+//! Checkpoints come first. The logs get their memory, and of the rest of the disk at most what they are meant to keep to.
+//! At that limit ranks wait before they send, until a checkpoint trims the logs. If every rank of the job waits and a
+//! checkpoint has not helped, the program needs more messages in transit than that, so the limit doubles. When the disk
+//! allows no more, the job says that it is paused.
+
+use crate::context::Context;
+use crate::event::RankEvent;
+use crate::frame::Call;
+use crate::host::{COMPUTING_AFTER, JobHost, LogLimits, Space};
+use crate::ids::*;
+use crate::marks::mark;
+use crate::pool::{COPIES, JobDecree, Protect};
+
+const MEASURE_EVERY: Millis = 100;
+/// For so long every rank must have waited, with the logs full, before that is taken for a deadlock.
+const DEADLOCK_AFTER: Millis = COMPUTING_AFTER + 500;
+/// So many generations are waited for first. The snapshots of the first may be older than the wait.
+const TRIES: u32 = 2;
+/// A holder has a rank's last checkpoint until the next is saved.
+const GENERATIONS: u64 = 2;
+/// Logs leave this much of the disk, or an eighth of what they could have, to records and coordinators.
+const RESERVE: u64 = 256 << 20;
+/// What checkpoints need is reckoned from the largest image, and may be far too much. So a disk that has room for one
+/// image is tried after this long in any case, and twice as late each time.
+const RETRY_ANYWAY: Millis = 600_000;
+
+/// What the job is doing, as far as this machine knows.
+pub(crate) struct Activity {
+    pub call: Call,
+    pub paused: bool,
+    /// Some rank here has yet to catch up.
+    pub replaying: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Quota {
+    /// What the logs may hold, in memory and on disk, before the limit is raised.
+    pub capacity: u64,
+    pub is_computing: bool,
+    next_at: Millis,
+    doublings: u32,
+    /// Since when the logs have been full, with no rank computing and no checkpoint on its way.
+    blocked_since: Option<Millis>,
+    /// How many generations have been committed since the logs have been full and no rank has computed.
+    tries: u32,
+    /// The disk does not allow the limit to be raised.
+    is_exhausted: bool,
+    /// While the disk is known to be full and too small, when it is tried again nevertheless.
+    retry_at: Option<Millis>,
+    retries: u32,
+    has_warned: bool,
+}
+
+/// The agents that share this machine's file system, and what they need of it for the job's checkpoints.
+struct Need {
+    sharers: u64,
+    image: u64,
+    checkpoints: u64,
+}
+
+impl Need {
+    fn reckon(context: &Context, host: &dyn JobHost, space: &Space) -> Need {
+        let (job, live) = (context.job, &context.members.live);
+        let spec = &live[&context.me].spec;
+        let sharers =
+            if spec.volume == 0 { 1 } else { live.values().filter(|it| it.spec.volume == spec.volume).count() };
+        let hosted = job.posts.hosted_by(context.me).len().max(1) as u64;
+        let image = match job.image_bytes {
+            _ if job.spec.protect == Protect::None => 0,
+            0 => space.refused.max(host.state_bytes() / hosted),
+            bytes => bytes,
+        };
+        let size = u64::from(job.spec.size);
+        let each = size.div_ceil(live.len() as u64).max(spec.slots.into());
+        let held = (COPIES as u64 * size.min(sharers as u64 * each)).min(sharers as u64 * size);
+        Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * held * image }
+    }
+}
+
+fn mebibytes(bytes: u64) -> String {
+    format!("{} MiB", bytes.div_ceil(1 << 20))
+}
+
+impl Quota {
+    /// Whether a checkpoint is what the job waits for.
+    pub fn wants_generation(&self) -> bool {
+        self.blocked_since.is_some() && self.tries < TRIES
+    }
+
+    pub fn committed(&mut self) {
+        self.blocked_since.take_if(|_| self.tries < TRIES);
+        self.tries += 1;
+    }
+
+    /// Whether a disk that was full is worth trying again.
+    pub fn has_room(&self, now: Millis) -> bool {
+        self.retry_at.is_none_or(|at| now >= at)
+    }
+
+    pub fn advance(&mut self, context: &mut Context, host: &mut dyn JobHost, activity: Activity) {
+        if context.now < self.next_at {
+            return;
+        }
+        self.next_at = context.now + MEASURE_EVERY;
+        let space = host.space();
+        let need = Need::reckon(context, host, &space);
+        // Agents that share a file system are taken to use it alike.
+        let usable = space.free + need.sharers * (space.checkpoints + space.logs);
+        let for_logs = |checkpoints: u64| {
+            let rest = usable.saturating_sub(checkpoints.max(need.sharers * space.checkpoints));
+            (rest - RESERVE.min(rest / 8)) / need.sharers
+        };
+        let on_disk = space.log_disk.min(for_logs(need.checkpoints + need.checkpoints / 8));
+        self.capacity = space.log_budget + on_disk;
+        self.is_computing = space.is_computing;
+        // In need, the logs take the room of the next checkpoints, and their memory a second time.
+        let most = LogLimits { on_disk: for_logs(0), in_all: for_logs(0) + 2 * space.log_budget };
+        self.watch_for_deadlock(context, &space, &activity, self.capacity << self.doublings >= most.in_all);
+        if self.doublings > 0 && host.gauges().log_bytes < self.capacity / 2 {
+            self.doublings = 0;
+        }
+        // No generation is saved before a replay has ended, and the whole job waits for that.
+        let in_all = (self.capacity << self.doublings.max(activity.replaying.into())).min(most.in_all);
+        host.limit_logs(LogLimits { on_disk: most.on_disk.min(in_all - space.log_budget), in_all });
+
+        self.tell_of_pause(context, in_all);
+        self.plan_retry(context, &need, usable >= need.checkpoints && space.free >= space.refused.max(1), space.free);
+        if usable < need.checkpoints + u64::from(on_disk == 0 && space.log_disk > 0) {
+            self.warn(context, &need, usable, space.log_disk);
+        }
+    }
+
+    fn watch_for_deadlock(&mut self, context: &Context, space: &Space, activity: &Activity, is_at_most: bool) {
+        // Short of disks, roll calls and checkpoints may never end, so the last call is not believed.
+        let call = if space.is_full && context.members.is_short_of_disks() { Call::default() } else { activity.call };
+        let all_wait = space.is_full && !space.is_computing && !call.computing && !activity.paused;
+        let (is_saving, now) = (self.tries < TRIES && call.order.is_some_and(|order| order.pack), context.now);
+        self.tries = if all_wait { self.tries } else { 0 };
+        self.is_exhausted &= space.is_full;
+        self.blocked_since = (all_wait && !is_saving).then(|| self.blocked_since.unwrap_or(now));
+        if self.blocked_since.take_if(|since| now >= *since + DEADLOCK_AFTER).is_some() {
+            match is_at_most {
+                true => mark("full logs pause a job"),
+                false => mark("the limit of the logs is raised"),
+            }
+            (self.is_exhausted, self.doublings) = (is_at_most, self.doublings + u32::from(!is_at_most));
+        }
+    }
+
+    fn tell_of_pause(&self, context: &mut Context, limit: u64) {
+        if self.is_exhausted != context.job.no_room.contains_key(&context.me) {
+            let (name, limit) = (context.members.name(context.me), mebibytes(limit));
+            let reason = format!(
+                "the message logs on machine {name} have reached {limit}, no checkpoint can trim them, and its disk \
+                 has no room for more; free some"
+            );
+            context.propose(JobDecree::NoRoom { node: context.me, reason: self.is_exhausted.then_some(reason) });
+        }
+    }
+
+    fn plan_retry(&mut self, context: &Context, need: &Need, fits: bool, free: u64) {
+        let is_full = context.members.has_full_disk(context.me);
+        self.retries += u32::from(!is_full && self.retry_at.is_some_and(|at| context.now >= at));
+        let later = context.now + (RETRY_ANYWAY << self.retries.min(16));
+        let is_hopeless = free < need.image.max(1);
+        self.retry_at = (is_full && !fits).then(|| self.retry_at.filter(|_| !is_hopeless).unwrap_or(later));
+    }
+
+    fn warn(&mut self, context: &mut Context, need: &Need, usable: u64, log_disk: u64) {
+        let Some(&rank) = context.job.posts.hosted_by(context.me).first() else { return };
+        if std::mem::replace(&mut self.has_warned, true) {
+            return;
+        }
+        let shared =
+            if need.sharers > 1 { format!(" for the {} machines that share it", need.sharers) } else { "".into() };
+        let warning = format!(
+            "its machine {} has {} of disk{shared}. Checkpoints need four times the ranks' memory ({} so far), and \
+             message logs can use {} more; free some, or the job may pause",
+            context.members.name(context.me),
+            mebibytes(usable),
+            mebibytes(need.checkpoints),
+            mebibytes(need.sharers * log_disk),
+        );
+        context.tell_launcher(rank, context.post(rank).epoch, RankEvent::Warning(warning));
+    }
+}

@@ -1,0 +1,165 @@
+//! Moving old blocks of tapes to the spill file.
+//!
+//! Blocks are written to the file past the page cache, and then their copies take their places in the chain. The file is
+//! mapped, so a cursor reads on through it unawares. The blocks of memory are freed once no reader can be in them.
+
+use holdfast_protocol::Offset;
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use crate::arena::{Arena, BLOCK, FIRST_ON_DISK, SEGMENT_BLOCKS, SEGMENTS};
+use crate::tape::Cursor;
+
+/// The size of a [`Segment`] in bytes.
+pub const SEGMENT: u64 = SEGMENT_BLOCKS as u64 * BLOCK as u64;
+/// A rank reports how far it has come after reading at most this much, so that the agent knows which blocks it may be in.
+pub const READ_STEP: usize = 128 << 10;
+
+/// A part of the spill file that is written at once, and is free again when all of its blocks are.
+pub struct Segment {
+    number: u32,
+    /// The blocks of memory that it is a copy of.
+    blocks: Vec<u32>,
+}
+
+/// Whole blocks of memory that follow each other on a tape, and have a place in a [`Segment`].
+pub struct Extent {
+    /// Their bytes.
+    pub range: Range<Offset>,
+    first: u32,
+    last: u32,
+    place: u32,
+}
+
+impl Segment {
+    /// How many more blocks it takes.
+    pub fn room(&self) -> u64 {
+        u64::from(SEGMENT_BLOCKS) - self.blocks.len() as u64
+    }
+
+    /// Fills it with what follows the block of `after`, as far as that is published, and moves `after` to the last of those.
+    pub fn add(&mut self, arena: &Arena, after: &mut Cursor) -> Option<Extent> {
+        let (count, place) = (after.whole_blocks_ahead(arena).min(self.room()), self.blocks.len());
+        let start = (after.offset + 1).next_multiple_of(BLOCK as u64);
+        for index in 0..count {
+            *after = after.at(arena, start + index * BLOCK as u64);
+            self.blocks.push(after.block);
+        }
+        let (first, range) = (*self.blocks.get(place)?, start..start + count * BLOCK as u64);
+        Some(Extent { range, first, last: after.block, place: place as u32 })
+    }
+
+    /// What to do on another thread. Blocks that are trimmed meanwhile may be copied wrongly, and are not put to use.
+    pub fn writer(&self) -> impl FnOnce(&Arena) -> io::Result<()> + use<> {
+        let (blocks, mut at) = (self.blocks.clone(), u64::from(self.number) * SEGMENT);
+        move |arena| {
+            // SAFETY: the blocks are mapped, and only the kernel reads through these slices.
+            let bytes = |block: &u32| IoSlice::new(unsafe { std::slice::from_raw_parts(arena.block(*block), BLOCK) });
+            let (mut pieces, file) = (blocks.iter().map(bytes).collect::<Vec<_>>(), arena.spill_file());
+            let mut pieces = &mut pieces[..];
+            let mut is_direct = rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok();
+            while !pieces.is_empty() {
+                match rustix::io::pwritev(file, pieces, at) {
+                    Ok(length) => {
+                        IoSlice::advance_slices(&mut pieces, length);
+                        at += length as u64;
+                    }
+                    Err(Errno::INTR) => {}
+                    Err(Errno::INVAL) if std::mem::take(&mut is_direct) => {
+                        rustix::fs::fcntl_setfl(file, OFlags::empty())?
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            Ok(())
+        }
+    }
+}
+
+impl Extent {
+    fn blocks(&self) -> u32 {
+        ((self.range.end - self.range.start) / BLOCK as u64) as u32
+    }
+
+    /// Has a reader that is still in these blocks go on to the copy of `next`, if that follows them.
+    pub fn lead_to(&self, arena: &Arena, next: &Extent, segment: &Segment) {
+        if self.range.end == next.range.start {
+            let _ = arena.block_links()[self.last as usize].compare_exchange(
+                next.first,
+                next.copy(segment),
+                SeqCst,
+                SeqCst,
+            );
+        }
+    }
+
+    fn copy(&self, segment: &Segment) -> u32 {
+        FIRST_ON_DISK + segment.number * SEGMENT_BLOCKS + self.place
+    }
+
+    /// Frees the blocks of memory, which have been replaced.
+    pub fn free(self, arena: &Arena) {
+        arena.give_back_blocks(self.first, self.blocks());
+    }
+}
+
+impl Cursor {
+    /// How many blocks after this cursor's own have been filled and published.
+    pub fn whole_blocks_ahead(&self, arena: &Arena) -> u64 {
+        (self.tape.end(arena) / BLOCK as u64).saturating_sub(self.offset / BLOCK as u64 + 1)
+    }
+
+    /// If `extent` follows this cursor's block, chains its copy in its place, and returns a cursor in the last block of that.
+    pub fn replace_next(&self, arena: &Arena, extent: &Extent, segment: &Segment) -> Option<Cursor> {
+        if (self.offset + 1).next_multiple_of(BLOCK as u64) != extent.range.start {
+            return None;
+        }
+        let (links, first) = (arena.block_links(), extent.copy(segment));
+        let last = first + extent.blocks() - 1;
+        (first..last).for_each(|block| links[block as usize].store(block + 1, Relaxed));
+        links[last as usize].store(links[extent.last as usize].load(Relaxed), Relaxed);
+        if arena.segments()[segment.number as usize].fetch_add(extent.blocks(), Relaxed) == 0 {
+            arena.segments_in_use().fetch_add(1, Relaxed);
+        }
+        links[self.block as usize].store(first, SeqCst);
+        Some(Cursor { tape: self.tape, offset: extent.range.end - BLOCK as u64, block: last })
+    }
+}
+
+impl Arena {
+    /// The free segments within the first `limit` bytes of the spill file, lowest first.
+    pub fn free_segments(&self, limit: u64) -> impl Iterator<Item = Segment> {
+        let segments = self.segments()[..SEGMENTS.min((limit / SEGMENT) as usize)].iter().zip(0..);
+        segments.filter(|(used, _)| used.load(Relaxed) == 0).map(|(_, number)| Segment { number, blocks: Vec::new() })
+    }
+
+    pub(crate) fn give_back_spilled(&self, block: u32) {
+        if self.segments()[((block - FIRST_ON_DISK) / SEGMENT_BLOCKS) as usize].fetch_sub(1, Relaxed) == 1 {
+            self.segments_in_use().fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Bytes of the spill file that are in use.
+    pub fn on_disk(&self) -> u64 {
+        u64::from(self.segments_in_use().load(Relaxed)) * SEGMENT
+    }
+
+    /// The length of the spill file. Free segments stay in it, since overwriting costs a file system less than growing.
+    pub fn spill_length(&self) -> u64 {
+        rustix::fs::fstat(self.spill_file()).map_or(0, |file| file.st_size as u64)
+    }
+
+    /// The least length that the spill file could be cut to.
+    pub fn spill_end(&self) -> u64 {
+        let segments = &self.segments()[..self.spill_length().div_ceil(SEGMENT) as usize];
+        segments.iter().rposition(|used| used.load(Relaxed) > 0).map_or(0, |last| (last as u64 + 1) * SEGMENT)
+    }
+
+    /// Cuts the spill file to `length`, which is at least [`Self::spill_end`]. This takes a while.
+    pub fn cut_spill(&self, length: u64) -> io::Result<()> {
+        Ok(rustix::fs::ftruncate(self.spill_file(), length)?)
+    }
+}

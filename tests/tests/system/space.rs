@@ -1,0 +1,174 @@
+//! Logs keep to their limits, and a full disk, on a machine or at the launcher, pauses a job once and ends none.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::event::{History, Kind};
+use holdfast_testbed::job::Job;
+use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::process::Signal;
+use holdfast_testbed::programs;
+
+use crate::trial::{OFTEN, Trial, hardware, judge, pool};
+
+const MIB: u64 = 1 << 20;
+
+fn flood(pool: &Pool) -> String {
+    programs::compile("tests/programs/flood.c", &pool.site.path("work"))
+}
+
+fn printed_by_flood(mib: u64) -> String {
+    (1..=mib).map(|mib| format!("{mib} MiB\n")).collect()
+}
+
+/// Takes all of a disk but `left` bytes.
+fn fill(disk: &Path, left: u64) {
+    let mut ballast = File::options().append(true).create(true).open(disk.join("ballast")).unwrap();
+    std::io::copy(&mut std::io::repeat(0), &mut ballast).expect_err("the disk is finite");
+    ballast.set_len(ballast.metadata().unwrap().len().saturating_sub(left)).unwrap();
+}
+
+fn resumptions(history: &History) -> usize {
+    history.kinds().filter(|kind| matches!(kind, Kind::Resumed)).count()
+}
+
+/// Waits until the job has printed something, and then nothing more for six seconds.
+#[track_caller]
+fn until_at_rest(job: &mut Job) {
+    let mut last = (0, Instant::now());
+    job.until("it came to rest", |job| {
+        let printed = job.stdout().len();
+        last = if printed == last.0 && printed > 0 { last } else { (printed, Instant::now()) };
+        last.1.elapsed() > Duration::from_secs(6)
+    });
+}
+
+fn rest_while_the_receiver_stands_still(slots: usize) {
+    let lane = Lane::take();
+    let pool = pool(&lane, 3, hardware(&lane, slots));
+    let mut job = pool.holdfast("run", &format!("-n 2 --log-budget 32M {} stop 400", flood(&pool)));
+    until_at_rest(&mut job);
+    let sent = job.stdout().lines().count();
+    assert!(sent <= 2 * 32 + 4, "it has sent {sent} MiB to a rank that stands still");
+    let receiver = job.history().placement()[&1].clone();
+    pool.host(&receiver.machine).process(receiver.pid).expect("it is only stopped").signal(Signal::CONT);
+    judge(job.finish(), &printed_by_flood(400), &pool);
+}
+
+#[test]
+fn a_sender_rests_while_its_receiver_on_the_same_machine_stands_still() {
+    rest_while_the_receiver_stands_still(2);
+}
+
+#[test]
+fn a_sender_rests_while_its_receiver_on_another_machine_stands_still() {
+    rest_while_the_receiver_stands_still(1);
+}
+
+#[test]
+fn ranks_that_all_send_beyond_the_limit_before_any_receives_do_not_deadlock() {
+    let lane = Lane::take();
+    let pool = pool(&lane, 3, hardware(&lane, 2));
+    let job = pool.holdfast("run", &format!("-n 4 --log-budget 16M {} swap 60", flood(&pool)));
+    judge(job.finish(), &printed_by_flood(60), &pool);
+}
+
+#[test]
+fn a_lost_rank_replays_from_logs_that_are_on_disk() {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 4, hardware(&lane, 2));
+    let options = "--log-budget 8M --log-disk 2G --checkpoint-every 3600s";
+    let mut job = pool.holdfast("run", &format!("-n 4 {options} {} ring 400", flood(&pool)));
+    job.until("many budgets were sent", |job| job.stdout().lines().count() >= 100);
+    let history = job.history().clone();
+    assert!(history.last_saved().is_empty(), "the budget has set the interval");
+    assert!(pool.host(&history.machine_of(0)).memory() < 150 * MIB, "the logs are in memory");
+    pool.kill_rank(history.placement()[&1]);
+    pool.destroy(&[&history.machine_of(3)]);
+    judge(job.finish(), &printed_by_flood(400), &pool);
+}
+
+fn pause_for_full_disks(pattern: &str, mib: u64) {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 3, Hardware { disk_size: Some(640 * MIB), ..hardware(&lane, 2) });
+    let machines = pool.machines();
+    machines.iter().for_each(|machine| fill(&pool.disk(machine), 4 * MIB));
+    let mut job = pool.holdfast("run", &format!("-n 4 --log-budget 8M {} {pattern} {mib}", flood(&pool)));
+    job.until_events("it paused for room", |history| history.pause().is_some_and(|why| why.contains("disk")));
+    std::thread::sleep(Duration::from_secs(8));
+    assert_eq!(resumptions(job.history()), 0);
+    assert!(job.stderr().contains("of disk"), "there was no warning:\n{}", job.stderr());
+    for machine in &machines {
+        assert_eq!(pool.agent_exit(machine), None);
+        fs::remove_file(pool.disk(machine).join("ballast")).unwrap();
+    }
+    judge(job.finish(), &printed_by_flood(mib), &pool);
+}
+
+#[test]
+fn with_every_disk_full_and_the_logs_over_budget_a_job_waits() {
+    pause_for_full_disks("ring", 200);
+}
+
+#[test]
+fn messages_in_transit_that_fit_on_no_disk_pause_the_job() {
+    pause_for_full_disks("swap", 20);
+}
+
+#[test]
+fn disks_with_room_for_records_but_not_for_checkpoints_pause_a_job_once() {
+    let mut trial = Trial::started_on(4, OFTEN, |hardware| hardware.disk_size = Some(512 * MIB));
+    let machines = trial.pool.machines();
+    trial.job.until_events("it paused for room", |history| {
+        machines.iter().for_each(|machine| fill(&trial.pool.disk(machine), 4 * MIB));
+        history.pause().is_some_and(|why| why.contains("full"))
+    });
+    trial.endure(Duration::from_secs(15));
+    assert_eq!(resumptions(trial.job.history()), 0);
+    machines.iter().for_each(|machine| fs::remove_file(trial.pool.disk(machine).join("ballast")).unwrap());
+    assert_eq!(resumptions(&trial.finish()), 1);
+}
+
+/// Runs `flood write` with a small and full disk under `folder` of the desk, and its stdout in the folder `out`.
+fn pause_for_the_launchers_disk(folder: &str) {
+    let lane = Lane::take();
+    let pool = pool(&lane, 3, hardware(&lane, 1));
+    let (site, program) = (&pool.site, flood(&pool));
+    ["state", "out", "work/job"].into_iter().for_each(|folder| fs::create_dir_all(site.path(folder)).unwrap());
+    site.desk.script(&format!("mount -t tmpfs -o size=64m small '{}'", site.path(folder).display()));
+    let at_desk = |path: &str| site.desk.path(site.path(path));
+    fill(&at_desk(folder), if folder == "state" { 16 << 10 } else { 0 });
+    let mut job = site.start_with_events("run", |events| {
+        let run =
+            format!("{} run --pool {} --events {}", programs::shipped("holdfast"), pool.contacts(), events.display());
+        let mut shell = site.command(&site.desk, "sh");
+        shell.args(["-c", &format!("cd job && exec {run} -n 2 {program} write 40 > ../../out/stdout")]);
+        shell
+    });
+    job.until_events("it paused for room", |history| history.pause().is_some_and(|why| why.contains("No space")));
+    pool.until_status("status says why", |status| {
+        status.jobs[0].reason.as_ref().is_some_and(|it| it.contains("space"))
+    });
+    fs::remove_file(at_desk(folder).join("ballast")).unwrap();
+    assert_eq!(resumptions(&job.finish().succeeded().history), 1);
+    assert_eq!(fs::read_to_string(at_desk("out/stdout")).unwrap(), printed_by_flood(40));
+    let words: Vec<u8> = (0..40 * MIB / 8).flat_map(u64::to_le_bytes).collect();
+    assert!(fs::read(at_desk("work/job/flood")).unwrap() == words, "the file differs");
+}
+
+#[test]
+fn a_job_waits_for_room_for_its_files() {
+    pause_for_the_launchers_disk("work/job");
+}
+
+#[test]
+fn a_job_waits_for_room_for_its_stdout() {
+    pause_for_the_launchers_disk("out");
+}
+
+#[test]
+fn a_job_waits_for_room_in_the_launchers_own_folder() {
+    pause_for_the_launchers_disk("state");
+}
