@@ -177,7 +177,7 @@ impl Quota {
             if need.sharers > 1 { format!(" for the {} machines that share it", need.sharers) } else { "".into() };
         let warning = format!(
             "its machine {} has {} of disk{shared}. Checkpoints need four times the ranks' memory ({} so far), and \
-             message logs can use {} more; free some, or the job may pause",
+             message logs can use up to {} more; free some, or the job may pause",
             context.members.name(context.me),
             mebibytes(usable),
             mebibytes(need.checkpoints),

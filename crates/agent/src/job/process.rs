@@ -142,8 +142,10 @@ impl Process {
         self.mail.head.trim(arena, self.mail.head.tape.consumed(arena));
     }
 
+    /// A process that is being restored finishes that first, so that a paused job is ready to go on.
     pub fn freeze(&self, frozen: bool) {
-        if let State::Alive { child, .. } = &self.state {
+        let is_restoring = self.pid.is_none() && self.image.is_some();
+        if let (State::Alive { child, .. }, false) = (&self.state, is_restoring) {
             signal_group(child, if frozen { Signal::STOP } else { Signal::CONT });
         }
     }

@@ -255,6 +255,9 @@ impl Job {
                 Note::Left(tape) => self.abandoned.remove(&tape).into_iter().for_each(|(_, head)| head.free(arena)),
                 Note::Running { pid } => {
                     process.pid = Some(pid);
+                    if self.frozen {
+                        process.freeze(true);
+                    }
                     self.reports.push_back(Report::Running { rank, pid });
                 }
                 Note::Snapshotted { length, received: read, journal, polled, micros } => {

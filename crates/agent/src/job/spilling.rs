@@ -110,9 +110,7 @@ impl Job {
         let (job, serial) = (self.id, self.services.serial());
         self.spilling.writing = Some((serial, filled));
         let work = move || mailbox.send(News::Job(job, JobNews::Spilled(serial, change(&arena))));
-        if let Err(error) = std::thread::Builder::new().name("spill".into()).spawn(work) {
-            self.handle_spilled(serial, Err(error));
-        }
+        holdfast_net::spawn(c"spill", work);
     }
 
     pub(super) fn handle_spilled(&mut self, serial: u64, result: io::Result<()>) {
