@@ -33,3 +33,17 @@ description in memory and runs the user's files, as before.
 
 The first soak was stopped halfway, because an agent grew from 50 to 68 MiB between jobs 1,000 and 5,000. Reading the code showed that an agent forgot a launcher's link when the job
 ended, and that the launcher's next packet would make a new one. Agents now drop the links of launchers that have gone.
+
+That did not end the growth, and **flat memory over 10,000 jobs has not been shown**: neither run of `make soak` was finished.
+It is not known whether the rest is a leak, the allocator's arenas, or etcd waiting for its compaction.
+
+## Appendix: runs
+
+Three machines on two cores of a shared host; every tenth job had 1.1 MB of environment and arguments. The most in any process, in MiB.
+
+| After so many jobs | 1,000 | 2,000 | 3,000 | 4,000 | 5,000 |
+| --- | --- | --- | --- | --- | --- |
+| Agent, first run | 50 | 55 | 63 | 65 | 68 |
+| Agent, dropping old launchers' links | 60 | 64 | 66 | 68 | |
+| etcd, first run | 30 | 33 | 37 | 41 | 44 |
+| etcd, second run | 29 | 36 | 41 | 44 | |
