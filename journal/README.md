@@ -12,6 +12,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Moving ranks home after a replay](moves.md)
 - [Slow machines lend ranks to spares](relief.md)
 - [When a machine and both of its holders come back](rescue.md)
+- [Syncing determinants: the same promise at every size](syncing.md)
 - [Outliving a zone](zones.md)
 - [Full disks](full-disks.md)
 - [Coordinators](coordinators.md)

@@ -97,6 +97,8 @@ deterministic" when inquests are made to skip the canvass.
 
 ## Limits
 
+These were the limits until [a job could turn to syncing](syncing.md).
+
 - Each rumour reaches every machine of a job that exchanges steadily, so the bytes on a link grow with the job up to those bounds.
 - A job of more than 128 machines pays the pessimistic price. I had guessed that shares which shrink with the job would see to that.
   But at 1,000 machines single entries still fitted, each reached everybody, and handling them took a quarter of the agents' time. The

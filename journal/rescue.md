@@ -123,7 +123,7 @@ rank had none until the next loss, and its newest outcomes counted as untold. No
 The simulator's mix has other causes. Of 1,500 `--blackout` seeds 304 went back; 171 with ample log budgets; 132 with no old disks either.
 Ignoring, unsoundly, what restores leave untold made that 31, and what moves do as well, 8; but some 40 seeds then broke a promise.
 
-**What is left.** A job of more than 128 machines passes nothing on, and halts. So may one that has overflowed, restored or moved in its
+**What was left,** until [determinants were synced](syncing.md). A job of more than 128 machines passes nothing on, and halts. So may one that has overflowed, restored or moved in its
 last second, as in both of those storms. An `untold` for each rank is not enough for restores: what an inquest adds to a journal may depend on
 outcomes that its holders never heard, and the one survivor that did may be in the burst. I have not built it.
 

@@ -1,6 +1,7 @@
 """Faults that leave survivors depending on outcomes which nobody has, and what happens while the job stands halted."""
 
 import os
+import shutil
 import time
 from pathlib import Path
 
@@ -19,6 +20,15 @@ class Halts(Aimed):
             self.lose_a_machine_while_going_back, self.lose_the_launcher_while_going_back, self.unattended_power_cut,
             self.power_cut_with_a_late_copyset, self.freeze_a_copyset, self.split_off_a_copyset,
         ]  # fmt: skip
+
+    def restart_a_copyset(self):
+        """A flooded job syncs its determinants to the owner's disk, so it halts only if that has lost them."""
+        machines = self.a_copyset()
+        self.destroy(machines)
+        shutil.rmtree(machines[0].disk / "records", ignore_errors=True)
+        for machine in self.random.sample(machines, len(machines)):
+            self.linger(2)
+            self.bring_back(machine, ["own"])
 
     def halts(self):
         """Waits, without consenting, until the job halts or has gone on."""

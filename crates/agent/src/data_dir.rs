@@ -109,8 +109,15 @@ mod tests {
 
     #[test]
     fn a_torn_or_damaged_write_is_left_out_with_all_after_it() {
-        let record =
-            |rank| Record { line: 0, rank: Rank(rank), journal: None, checkpoints: None, settled: 7, relied_on: 5 };
+        let record = |rank| Record {
+            line: 0,
+            rank: Rank(rank),
+            own: None,
+            journal: None,
+            checkpoints: None,
+            settled: 7,
+            relied_on: 5,
+        };
         let (first, second) = (pack_records(&[record(0), record(1)]), pack_records(&[record(2)]));
         let whole = [&first[..], &second, &second].concat();
         assert_eq!(unpack_records::<Record>(&whole).len(), 4);

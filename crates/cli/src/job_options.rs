@@ -51,6 +51,9 @@ pub struct JobOptions {
     /// If lost ranks cannot replay alone, take the survivors back to their saved checkpoints too, instead of halting
     #[arg(long)]
     go_back: bool,
+    /// Sync clock readings and wildcard matches to disk before messages leave, which large or busy jobs do anyway
+    #[arg(long)]
+    sync_determinants: bool,
     /// Keep ranks off the spares, even while slow machines hold the job back
     #[arg(long)]
     idle_spares: bool,
@@ -104,6 +107,7 @@ impl JobOptions {
             wait_for_copies: self.wait_for_copies.map(|limit| limit.as_millis() as u64),
             go_back: self.go_back,
             idle_spares: self.idle_spares,
+            sync_determinants: self.sync_determinants,
             seeded: false,
             program: holdfast_wire::encode(&program).into(),
         })

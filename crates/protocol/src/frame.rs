@@ -11,6 +11,7 @@ use crate::lineage::Lineage;
 use crate::manifest::{Manifest, Parcel};
 use crate::pool::Decree;
 use crate::slack::Slacks;
+use crate::write_numbers::Writes;
 
 /// A frame, and how much of the ledger its sender had applied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +88,8 @@ pub enum JobFrame {
     Rumours(Vec<Rumour>),
     /// What else they may depend on is stamped below this.
     Untold(Stamp),
+    /// The synced writes that the next frames may depend on.
+    Writes(Writes),
     /// Up the tree after a loss: what has been heard from the lost machines.
     Canvassed { muster: View, rumours: Vec<Rumour> },
     /// Between the holders of a rank that a revival finds stranded: a journal that is whole below `settled`.

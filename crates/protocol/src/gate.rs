@@ -4,11 +4,13 @@
 //! flight at a time. Until then they travel as rumours (`grapevine.rs`), and nothing waits, if two things are so:
 //!
 //! - They fit in the machine's allowance. The allowances of a job add up to a constant, which so bounds what an
-//!   inquest must gather. In a large job there is none, and bytes wait for each batch.
+//!   inquest must gather.
 //! - The holders have been warned. If they have not, an inquest need ask nobody else.
 //!
-//! Outcomes go on travelling once they are held, until they are on disk, within a larger bound. Nothing waits for that.
-//! It is what lets survivors stay as they are when a machine and both its holders lose power (`pool/rescue.rs`).
+//! Whatever leaves must also outlast a power cut to the machine and both its holders (`pool/rescue.rs`). So outcomes go on
+//! travelling until they are on disk, within a larger bound, and bytes whose outcomes exceed that wait until they are.
+//! Where that costs too much (`piggyback_cost.rs`) nothing travels. Bytes then wait for each batch, and for the machine to
+//! sync it to its own disk meanwhile (`keep/own_log.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -18,35 +20,48 @@ use crate::hearsay::{Entry, Hearsay, Rumour};
 use crate::ids::*;
 use crate::journal::Piece;
 use crate::marks::mark;
+use crate::pool::{Job, Protect};
 
 /// The allowances of all of a job's machines, in bytes.
 const ALLOWANCES: u64 = 64 << 10;
 /// Likewise, what they may have abroad that is not on disk.
 const RETENTIONS: u64 = 8 << 20;
-/// Roll calls are hurried when half of a machine's share is used, unless the other half would not last until they end.
-const WORTH_HURRYING: usize = 256 << 10;
-/// In a larger job no outcome travels. A rumour reaches every machine, and costs each something however short it is.
-const MOST_MACHINES: usize = 128;
 /// The two take at most these shares of the memory for logs.
 const LOG_TO_RUMOURS: (u64, u64) = (8, 2);
 /// The warning is withdrawn when no bytes have left right after new outcomes for this long.
 const QUIET: Millis = 2_000;
+
+/// How determinants are made to outlast a power cut. A job goes through these in order.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Mode {
+    #[default]
+    Piggybacking,
+    /// No message leaves until all that was piggybacked is stable, since a synced log may depend on that.
+    Switching,
+    Syncing,
+}
 
 /// A log end that waits.
 struct Waiting {
     barrier: Batch,
     /// Where this machine's rumour ended when the log did.
     rumour_end: Offset,
+    /// Its outcomes until then are stamped below this.
+    recorded_below: Stamp,
     stream: Stream,
     end: Offset,
 }
 
 #[derive(Default)]
 pub(crate) struct Gate {
+    mode: Mode,
     sent: Batch,
     recipients: Vec<MachineId>,
     /// The recipients that have not acknowledged batch `sent`.
     awaited: BTreeSet<MachineId>,
+    /// The write of that batch to this machine's own disk, until it is durable.
+    unsynced: Option<u64>,
+    unsynced_arrival: Option<u64>,
     /// Some holder lacks something that is in no batch yet.
     unsent: bool,
     /// The last batch that somebody waits for. No other is sent.
@@ -61,7 +76,13 @@ pub(crate) struct Gate {
     own: Rumour,
     ends: VecDeque<(Stamp, Offset)>,
     /// Those that are no longer among them, or never were, are stamped below this.
-    pub untold: Stamp,
+    untold: Stamp,
+    /// The same for those that bytes which have left depend on; and whether the last of those bytes had to wait for it.
+    pub released_untold: Stamp,
+    has_overflowed: bool,
+    /// The first of `held` waits for roll calls.
+    awaits_stability: bool,
+    recorded_below: Stamp,
     /// Where those ended when batch `sent` was made.
     own_sent: Offset,
     /// The batches with the last outcome that may travel, and with the last that may not.
@@ -98,7 +119,11 @@ impl Gate {
     }
 
     pub fn has_passed(&self, barrier: Batch) -> bool {
-        barrier <= self.sent - Batch::from(!self.awaited.is_empty())
+        barrier <= self.sent - Batch::from(self.is_in_flight())
+    }
+
+    fn is_in_flight(&self) -> bool {
+        !self.awaited.is_empty() || self.unsynced.is_some()
     }
 
     /// Some holder lacks something, and is to get it soon.
@@ -113,10 +138,44 @@ impl Gate {
         self.floor = self.latest();
     }
 
-    pub fn share_out(&mut self, machines: usize, log_budget: u64) {
-        let share = |all: u64| if machines > MOST_MACHINES { 0 } else { all as usize / machines.max(1) };
+    pub fn share_out(&mut self, job: &Job, log_budget: u64) {
+        let piggybacks = job.piggybacked_below.is_none();
+        if !piggybacks && self.mode == Mode::Piggybacking && job.spec.protect == Protect::Log {
+            self.mode = Mode::Switching;
+        }
+        if job.syncs() {
+            self.begin_syncing();
+        }
+        let share = |all: u64| if piggybacks { all as usize / job.roster.len().max(1) } else { 0 };
         self.allowance = share(ALLOWANCES.min(log_budget / LOG_TO_RUMOURS.0));
         self.retention = share(RETENTIONS.min(log_budget / LOG_TO_RUMOURS.1));
+    }
+
+    pub fn syncs(&self) -> bool {
+        self.mode == Mode::Syncing
+    }
+
+    /// All that was piggybacked in the job is stable.
+    pub fn begin_syncing(&mut self) {
+        if self.mode == Mode::Switching {
+            mark("a machine begins to sync its determinants");
+            self.mode = Mode::Syncing;
+            self.close();
+            self.held.iter_mut().for_each(|waiting| waiting.barrier = self.floor);
+        }
+    }
+
+    /// A rank has come, and this write has its log. No batch leaves before that is durable, so a disk without the log shows
+    /// that nobody has heard from the rank here.
+    pub fn await_arrival(&mut self, ticket: u64) {
+        self.unsynced_arrival = Some(ticket);
+        self.close();
+    }
+
+    /// Returns the last write that need no longer be waited for, if one was.
+    pub fn follow_disk(&mut self, is_durable: impl Fn(u64) -> bool) -> Option<u64> {
+        let writes = [&mut self.unsynced, &mut self.unsynced_arrival];
+        writes.into_iter().filter_map(|write| write.take_if(|ticket| is_durable(*ticket))).max()
     }
 
     /// Takes in what a rank with these `holders` has recorded. [`Gate::end_cut`] follows the last rank.
@@ -134,7 +193,7 @@ impl Gate {
         if self.cut.is_empty() && !self.cut_is_short {
             return false;
         }
-        self.unsent = true;
+        (self.unsent, self.recorded_below) = (true, stamp + 1);
         let is_short = std::mem::take(&mut self.cut_is_short);
         let must_wait = std::mem::take(&mut self.cut_must_wait) || self.warned.is_empty();
         let fits = !is_short && (self.own.end() - self.own.held) as usize + self.cut.len() <= self.allowance;
@@ -193,7 +252,7 @@ impl Gate {
     }
 
     pub fn can_send(&self) -> bool {
-        self.wanted > self.sent && self.awaited.is_empty()
+        self.wanted > self.sent && !self.is_in_flight() && self.unsynced_arrival.is_none()
     }
 
     /// Sends the next batch. Every holder gets one, if only empty, so that all can say whether the last one arrived.
@@ -202,8 +261,9 @@ impl Gate {
         context: &mut Context,
         stamp: Stamp,
         pieces: BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>,
+        own_write: Option<u64>,
     ) {
-        self.warning = self.must_warn(context.now);
+        (self.warning, self.unsynced) = (self.must_warn(context.now), own_write);
         (self.sent, self.unsent, self.own_sent) = (self.sent + 1, false, self.own.end());
         self.recipients = pieces.keys().copied().collect();
         self.awaited = pieces.keys().copied().collect();
@@ -261,7 +321,8 @@ impl Gate {
     }
 
     pub fn hold(&mut self, stream: Stream, end: Offset) {
-        self.held.push_back(Waiting { barrier: self.floor, rumour_end: self.own.end(), stream, end });
+        let (barrier, rumour_end, recorded_below) = (self.floor, self.own.end(), self.recorded_below);
+        self.held.push_back(Waiting { barrier, rumour_end, recorded_below, stream, end });
     }
 
     /// Somebody waits for this much of a stream to be published.
@@ -277,11 +338,21 @@ impl Gate {
         stamp: Stamp,
         durable: Stamp,
     ) -> Option<(Stream, Offset)> {
-        while let Some(&Waiting { rumour_end, stream, end, .. }) =
+        while let Some(&Waiting { rumour_end, recorded_below, stream, end, .. }) =
             self.held.front().filter(|waiting| self.has_passed(waiting.barrier))
         {
+            let untold = self.untold.min(recorded_below);
+            if stream.to != Rank::LAUNCHER && (self.mode == Mode::Switching || !self.syncs() && untold > durable) {
+                self.awaits_stability = true;
+                break;
+            }
             self.held.pop_front();
             if stream.to != Rank::LAUNCHER {
+                if std::mem::take(&mut self.awaits_stability) && !self.syncs() {
+                    mark("a message has waited for its determinants to be stable");
+                    self.has_overflowed = true;
+                }
+                self.released_untold = self.released_untold.max(untold);
                 self.own.origin = me;
                 // Later entries may follow outcomes that cannot travel, and must not be heard of before those are held.
                 hearsay.hear_until(&self.own, rumour_end);
@@ -298,12 +369,18 @@ impl Gate {
 
     /// Whether outcomes must reach the disks soon, if all are to be passed on until then.
     pub fn is_filling(&self) -> bool {
-        self.retention / 2 >= WORTH_HURRYING && self.own.text.len() > self.retention / 2
+        self.mode == Mode::Piggybacking && self.own.text.len() > self.retention / 2
     }
 
-    /// Whether a rank or the job's end may be waiting for output to be published.
+    /// Whether messages have waited for that since this was last asked.
+    pub fn take_overflow(&mut self) -> bool {
+        std::mem::take(&mut self.has_overflowed)
+    }
+
+    /// Whether a rank or the job's end may be waiting for roll calls.
     pub fn is_awaited(&self) -> bool {
-        !self.urgent.is_empty() && self.unpublished.iter().any(|(_, stream, _)| self.urgent.contains_key(stream))
+        self.awaits_stability && !self.held.is_empty()
+            || !self.urgent.is_empty() && self.unpublished.iter().any(|(_, stream, _)| self.urgent.contains_key(stream))
     }
 
     pub fn drop_rank(&mut self, rank: Rank) {

@@ -31,7 +31,7 @@ pub(crate) struct Grapevine {
 }
 
 /// Output is not among these, since it waits until its outcomes are on disk.
-fn depends_on_outcomes(frame: &JobFrame) -> bool {
+pub(crate) fn depends_on_outcomes(frame: &JobFrame) -> bool {
     match frame {
         JobFrame::Stream { stream, frame: StreamFrame::Data { .. }, .. } => stream.to != Rank::LAUNCHER,
         JobFrame::Outcomes { .. } | JobFrame::Lend { .. } => true,
@@ -46,11 +46,23 @@ fn matters(context: &Context, origin: MachineId) -> bool {
     context.members.is_live(origin) || context.job.has_inquest(origin)
 }
 
+/// What must count as untold when the rumour of a departed machine is dropped. Of the ranks that have failed with it or
+/// since, a rescue knows that by itself (`Job::unheard_below`); but others may have moved away before.
+fn untold_without(context: &Context, rumour: &Rumour) -> Stamp {
+    let departed_in = context.members.departed_in(rumour.origin);
+    let moved = rumour.entries().filter(|entry| context.job.post(entry.rank).map(|post| post.failed_in) < departed_in);
+    moved.map(|entry| entry.stamp + 1).max().unwrap_or(0)
+}
+
 impl Grapevine {
     pub fn handle_rumours(&mut self, context: &Context, from: MachineId, rumours: &[Rumour]) {
         let told = self.told.entry(from).or_default();
         for rumour in rumours {
-            if rumour.stamp < self.settled.1 || !matters(context, rumour.origin) {
+            if !matters(context, rumour.origin) {
+                self.untold = self.untold.max(untold_without(context, rumour));
+                continue;
+            }
+            if rumour.stamp < self.settled.1 {
                 self.untold = self.untold.max(rumour.stamp + 1);
                 continue;
             }
@@ -65,9 +77,9 @@ impl Grapevine {
         self.untold = self.untold.max(untold);
     }
 
-    /// Puts rumours ahead of the frames that are about to leave.
-    pub fn escort(&mut self, context: &mut Context) {
-        let (me, mut escorted) = (context.me, Vec::new());
+    /// Puts rumours ahead of the frames that are about to leave. Returns how many bytes those are.
+    pub fn escort(&mut self, context: &mut Context) -> usize {
+        let (me, mut escorted, mut bytes) = (context.me, Vec::new(), 0);
         context.precede(|peer, frame| {
             let is_news = peer != me
                 && depends_on_outcomes(frame)
@@ -75,7 +87,7 @@ impl Grapevine {
             is_news.then_some(JobFrame::Untold(self.untold))
         });
         if self.hearsay.is_empty() {
-            return;
+            return 0;
         }
         context.precede(|peer, frame| {
             if peer == me || !depends_on_outcomes(frame) || escorted.contains(&peer) {
@@ -92,8 +104,10 @@ impl Grapevine {
                     }
                 }
             }
+            bytes += news.iter().map(|rumour| size_of::<Rumour>() + rumour.text.len()).sum::<usize>();
             (!news.is_empty()).then_some(JobFrame::Rumours(news))
         });
+        bytes
     }
 
     /// Roll calls have found every outcome held that is stamped below `held`, and on disk below `durable`.
@@ -106,7 +120,9 @@ impl Grapevine {
     }
 
     pub fn forget_departed(&mut self, context: &Context) {
-        self.untold = self.untold.max(self.hearsay.retain(|rumour| matters(context, rumour.origin)));
+        let dropped = self.hearsay.rumours().filter(|rumour| !matters(context, rumour.origin));
+        self.untold = dropped.map(|rumour| untold_without(context, rumour)).fold(self.untold, Stamp::max);
+        self.hearsay.retain(|rumour| matters(context, rumour.origin));
         self.untold_at.retain(|peer, _| context.members.is_live(*peer));
         self.told.retain(|peer, told| {
             // A loss would otherwise cost a look at every pair of a peer and a machine. Stale entries do no harm.

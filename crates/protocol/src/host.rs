@@ -10,6 +10,7 @@ use crate::ids::*;
 use crate::journal::Piece;
 use crate::manifest::{Manifest, Parcel, Seed, Snapshot};
 use crate::pool::{Change, Crash, Decree, JobSpec, MachineSpec, Pool};
+use crate::write_numbers::Writes;
 
 /// Links to other nodes, and the ledger.
 pub trait Network {
@@ -142,6 +143,9 @@ pub struct Record {
     /// Its place in the file. After one that was not written, the rest do not count.
     pub line: usize,
     pub rank: Rank,
+    /// Set if the rank ran here under this epoch, and this is the machine's own copy of its determinant log.
+    /// The first such record of a write says which writes it depends on, itself included.
+    pub own: Option<(Epoch, Writes)>,
     /// What the records so far lack of it.
     pub journal: Option<Piece>,
     /// None if they have not changed.

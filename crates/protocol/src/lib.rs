@@ -13,6 +13,7 @@ pub mod host;
 pub mod journal;
 pub mod manifest;
 pub mod marks;
+mod piggyback_cost;
 pub mod pool;
 pub mod seating;
 pub mod slack;
@@ -42,6 +43,7 @@ mod share;
 mod soundings;
 mod streams;
 mod tenant;
+mod write_numbers;
 
 pub use annals::{Annals, DECREES_KEPT};
 pub use ids::*;

@@ -31,6 +31,10 @@ pub enum Bug {
     NoUntold,
     /// A rescue counts on the rumours that survivors have heard, but is not given them.
     NoHeard,
+    /// A machine that syncs its determinants keeps quiet about them after a power cut.
+    NoSyncedLogs,
+    /// Nobody says which of another machine's writes it depends on.
+    NoWriteNumbers,
     /// Holders say that they have a checkpoint as soon as they are asked to keep it.
     SealedAtOnce,
     /// Ranks are restarted from an archive without the outcomes that follow their checkpoints.
@@ -96,6 +100,14 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
 pub(crate) fn on_append(bug: Option<Bug>, decree: &mut Decree) {
     if let (Some(Bug::NoHeard), Decree::Job(_, JobDecree::Inventory { account, .. })) = (bug, &mut *decree) {
         account.heard.clear();
+    }
+    if let Decree::Job(_, JobDecree::Inventory { account, .. }) = decree {
+        match bug {
+            // It says that they are old, since a rank without a log would count as one that never started.
+            Some(Bug::NoSyncedLogs) => account.synced_logs.iter_mut().for_each(|log| log.settled = 0),
+            Some(Bug::NoWriteNumbers) => (account.writes_heard, account.writes_on_disk) = Default::default(),
+            _ => {}
+        }
     }
     if let (Some(Bug::OldDiskPasses), Decree::Job(_, JobDecree::Relied(stamp))) = (bug, &mut *decree) {
         *stamp = 0;

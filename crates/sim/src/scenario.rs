@@ -27,6 +27,8 @@ pub struct Scenario {
     pub log_budget: u64,
     /// If set, the logs may take so much of each disk, and ranks wait when they are at their limit.
     pub log_disk: Option<u64>,
+    /// Jobs sync their determinants from the start, as large ones do.
+    pub sync_determinants: bool,
     /// If set, agents remember only so many decrees, and those that ask around may be given annals.
     pub decrees_kept: Option<usize>,
     /// If set, agents keep the ledger on their disks, and decide as real ones do when to restart, found or rebuild the
@@ -223,6 +225,7 @@ impl Scenario {
             repair_grace: 0,
             log_budget: 1 << 30,
             log_disk: None,
+            sync_determinants: false,
             decrees_kept: None,
             store: None,
             delays: Delays { link: 2, ledger: 10, disk: 10, transfer: 50 },

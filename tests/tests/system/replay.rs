@@ -2,6 +2,8 @@
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::event::Kind;
+use holdfast_testbed::job::Job;
+use holdfast_testbed::pool::Pool;
 use holdfast_testbed::programs;
 
 use crate::copies::copyset;
@@ -64,20 +66,43 @@ fn survivors_give_back_the_outcomes_that_an_owner_and_both_holders_lost_with_the
     assert_eq!(judge(job.finish(), &expected, &pool).restorations().count(), 3 * RANKS / MACHINES);
 }
 
+const LAPS: usize = 250;
+
+/// Cuts the power to a copyset of a job that records more than can be piggybacked. Returns its rank and its machines.
+fn cut_power_under_a_flood(pool: &mut Pool) -> (Job, u32, [String; 3]) {
+    let program = programs::compile("tests/programs/stopwatches.c", &pool.site.path("work"));
+    // Every rank overflows its machine's share of this budget in a few laps, and its messages never fill it.
+    let mut job =
+        pool.holdfast("run", &format!("-n {MACHINES} --checkpoint-every 2s --log-budget 2M {program} {LAPS}"));
+    job.until_all_saved(MACHINES);
+    job.until_printed(1);
+    let (rank, victims) = copyset(pool, &mut job);
+    pool.power_off(&victims.each_ref().map(String::as_str));
+    job.until_events("all three given up", |history| history.lost().count() == 3);
+    (job, rank, victims)
+}
+
+fn all_laps() -> String {
+    (1..=LAPS).map(|lap| format!("lap {lap}: agreed\n")).collect()
+}
+
+#[test]
+fn an_owner_and_both_holders_restart_alone_although_too_much_was_recorded_to_piggyback() {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, MACHINES, hardware(&lane, 1));
+    let (job, _, victims) = cut_power_under_a_flood(&mut pool);
+    victims.iter().for_each(|victim| pool.power_on(victim));
+    assert_eq!(judge(job.finish(), &all_laps(), &pool).restorations().count(), 3);
+}
+
 #[test]
 fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_to() {
     const RANKS: usize = MACHINES;
-    const LAPS: usize = 250;
     let lane = Lane::take();
     let mut pool = pool(&lane, MACHINES, hardware(&lane, 1));
-    let program = programs::compile("tests/programs/stopwatches.c", &pool.site.path("work"));
-    // Every rank overflows its machine's share of this budget in a few laps, and its messages never fill it.
-    let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 2s --log-budget 2M {program} {LAPS}"));
-    job.until_all_saved(RANKS);
-    job.until_printed(1);
-    let (rank, victims) = copyset(&pool, &mut job);
-    pool.power_off(&victims.each_ref().map(String::as_str));
-    job.until_events("all three given up", |history| history.lost().count() == 3);
+    let (job, rank, victims) = cut_power_under_a_flood(&mut pool);
+    // The last determinants were on the disk of the rank's own machine alone.
+    std::fs::remove_dir_all(pool.disk(&victims[0]).join("records")).unwrap();
     victims.iter().for_each(|victim| pool.power_on(victim));
 
     // Attaching again changes nothing.
@@ -93,8 +118,7 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
     }
     let rest = pool.holdfast("attach", "--go-back 1").finish().succeeded();
     assert_eq!(rest.history.restorations().count(), RANKS);
-    let expected: String = (1..=LAPS).map(|lap| format!("lap {lap}: agreed\n")).collect();
-    assert_eq!(stdout + &rest.stdout, expected);
+    assert_eq!(stdout + &rest.stdout, all_laps());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A holder's side: other machines' checkpoints and journals, for one job.
 
 mod deposit;
+mod own_log;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,8 @@ use crate::journal::{Journal, Mark, Piece};
 use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
 use crate::pool::{Holder, Job, Origin, Post, Testimony};
+use crate::write_numbers::Writes;
+use own_log::OwnLog;
 
 /// The file of records is written afresh after this many appends, or at a new checkpoint.
 const APPENDS: u32 = 4096;
@@ -76,6 +79,9 @@ pub(crate) struct Keep {
     last_batches: BTreeMap<MachineId, (Testimony, Tips)>,
     /// The journals of the ranks that crashed here, or ran here when this machine was given up, until those run again.
     own_journals: BTreeMap<Rank, (Epoch, Journal)>,
+    own_logs: BTreeMap<Rank, OwnLog>,
+    /// The writes that those depend on.
+    own_writes: Writes,
     /// What this machine had heard when it was given up.
     pub last_rumours: Vec<Rumour>,
     /// In which revival, of which rank and to whom a journal has been sent.
@@ -100,6 +106,13 @@ impl Keep {
     pub fn load(records: Vec<Record>, parcels: Vec<Parcel>) -> Keep {
         let mut keep = Keep { stored: parcels.into_iter().collect(), reshaped: true, ..Keep::default() };
         for (_, record) in records.into_iter().enumerate().take_while(|(line, record)| record.line == *line) {
+            if let Some((epoch, writes)) = record.own {
+                keep.own_logs.entry(record.rank).or_default().load(epoch, record.journal, record.settled);
+                if !writes.is_empty() {
+                    keep.own_writes = writes;
+                }
+                continue;
+            }
             let estate = keep.estates.entry(record.rank).or_default();
             record.journal.into_iter().for_each(|piece| estate.journal.extend(piece));
             record.checkpoints.into_iter().for_each(|checkpoints| estate.checkpoints = *checkpoints);
@@ -130,9 +143,10 @@ impl Keep {
             if entry.is_some_and(|holder| holder.ready) {
                 let estate = self.estates.entry(rank).or_default();
                 let is_back = std::mem::take(&mut estate.lapsed) && !estate.following;
-                if is_back && post.origin == Origin::Failure && post.current_since == context.job.muster {
-                    // It is reinstated, so it has missed roll calls but no outcomes. Its disk must say so now, or it would
-                    // pass for an old one until a roll call, which other stranded ranks can put off for long.
+                let is_relied_on = is_back || context.job.syncs() && estate.following;
+                if is_relied_on && post.origin == Origin::Failure && post.current_since == context.job.muster {
+                    // It is reinstated, or no machine has a synced log of the rank yet. It lacks no outcomes, and its disk
+                    // must say so now: other stranded ranks, or an unnoticed loss, can put the next roll call off for long.
                     (estate.settled, self.reshaped) = (estate.settled.max(first_stamp(post.current_since)), true);
                 }
                 estate.following = true;
@@ -141,6 +155,8 @@ impl Keep {
             }
         }
         self.own_journals.retain(|rank, (epoch, _)| context.post(*rank).epoch == *epoch);
+        self.own_logs.retain(|rank, log| log.is_current(context.post(*rank)));
+        self.own_writes.retain(|(machine, _)| context.members.is_live(*machine) || context.job.has_inquest(*machine));
         let before = self.estates.len();
         self.estates.retain(|rank, estate| {
             let Some(post) = context.job.post(*rank) else { return false };
@@ -334,6 +350,7 @@ impl Keep {
         for estate in self.estates.values_mut().filter(|estate| estate.following) {
             (estate.settled, estate.relied_on) = (estate.settled.max(settled), estate.relied_on.max(relied_on));
         }
+        self.own_logs.values_mut().for_each(|log| log.settled = log.settled.max(settled));
         if self.failed_at.is_none() {
             self.persist(storage);
         }
@@ -367,12 +384,17 @@ impl Keep {
                 records.push(Record {
                     line: first + records.len(),
                     rank,
+                    own: None,
                     journal,
                     checkpoints,
                     settled: estate.settled,
                     relied_on: estate.relied_on,
                 });
             }
+        }
+        let mut writes = self.own_writes.clone();
+        for (&rank, log) in &mut self.own_logs {
+            records.extend(log.next_record(rank, first + records.len(), replace, &mut writes));
         }
         if replace || !records.is_empty() {
             (self.issued, self.lines) = (self.issued + 1, first + records.len());

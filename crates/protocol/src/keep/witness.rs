@@ -37,6 +37,8 @@ impl Keep {
         let rescued = job.in_rescue(members);
         let is_summoned = rescued.as_ref().is_some_and(|ranks| job.rescue_witnesses(ranks, members).contains(&witness));
         let ranks = rescued.unwrap_or_else(|| job.ranks().map(|(rank, _)| rank).collect());
+        account.synced_logs = if is_summoned { self.synced_logs(context, &ranks) } else { Vec::new() };
+        account.writes_on_disk.clone_from(&self.own_writes);
         let held = ranks.into_iter().filter(|rank| context.post(*rank).is_on_disk_of(witness, members));
         let held: Vec<_> = held.collect();
         held.iter().for_each(|rank| self.draw_deposits(context, *rank));
@@ -52,8 +54,9 @@ impl Keep {
             account.departed_heard_in = context.departed_heard_in;
             for (rank, depends) in self.to_be_replayed(context) {
                 account.outcomes_below = account.outcomes_below.max(depends);
-                // The journal of a rank in doubt is cut before rumours are added to it.
-                if !context.post(rank).is_in_doubt(members) {
+                // The journal of a rank in doubt is cut before rumours are added to it. And what that of
+                // a failed rank depends on was piggybacked on its batches.
+                if !context.post(rank).is_in_doubt(members) && context.post(rank).origin != Origin::Failure {
                     account.untold = account.untold.max(depends);
                 }
             }
@@ -110,6 +113,8 @@ impl Keep {
         self.lent.retain(|(during, ..)| *during == revival);
         for &rank in context.job.borrowing() {
             let own = self.own_journals.get(&rank).filter(|_| in_rescue).map(|(_, journal)| (journal, whole(revival)));
+            let synced = self.own_logs.get(&rank).filter(|_| in_rescue && context.job.trusts_log(context.me, rank));
+            let own = own.or(synced.map(|log| (&log.journal, whole(revival))));
             let held = self.estates.get(&rank).map(|estate| (&estate.journal, estate.settled));
             let Some((journal, settled)) = own.or(held) else { continue };
             for other in context.post(rank).heirs(context.members) {

@@ -8,6 +8,7 @@ use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::journal::{Journal, Mark};
 use crate::slack::Slacks;
+use crate::write_numbers::Writes;
 
 /// What an agent says of its machine.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,6 +62,8 @@ pub struct JobSpec {
     pub go_back: bool,
     /// Slow machines may not lend ranks to spares.
     pub idle_spares: bool,
+    /// Determinants are synced from the start, and never piggybacked.
+    pub sync_determinants: bool,
     /// Its ranks begin from an archive, not from the program's start.
     pub seeded: bool,
     /// What to run, which only agents look into.
@@ -106,6 +109,15 @@ pub struct Claim {
     pub relied_on: Stamp,
 }
 
+/// A determinant log on the disk of the machine that last ran its rank.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SyncedLog {
+    pub rank: Rank,
+    pub start: Offset,
+    /// As [`Claim::settled`]. Unless that shows the disk to be old, the log has all that anybody depends on.
+    pub settled: Stamp,
+}
+
 /// What a machine depends on and remembers, when ranks are to be rescued.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Account {
@@ -115,7 +127,13 @@ pub struct Account {
     pub departed_heard_in: View,
     /// The ranks that it ran when it was given up, and where its journals of them start.
     pub journals: Vec<(Rank, Offset)>,
-    /// What those may depend on.
+    pub synced_logs: Vec<SyncedLog>,
+    /// The writes that those depend on, their own last included; and those of departed machines that its memory does.
+    pub writes_on_disk: Writes,
+    pub writes_heard: Writes,
+    /// As [`Claim::relied_on`].
+    pub relied_on: Stamp,
+    /// What its `journals` may depend on.
     pub rumours: Vec<Rumour>,
     /// How far it has heard the rumours of machines that give no account.
     pub heard: Vec<(MachineId, Offset)>,
@@ -224,6 +242,8 @@ pub enum JobDecree {
     Counted { short_in: View },
     /// Why the job cannot go on for want of room at this machine or launcher; or that it can again.
     NoRoom { node: MachineId, reason: Option<String> },
+    /// Piggybacking costs this job too much, so its determinants are synced from now on.
+    SyncDeterminants,
     /// The first of these counts.
     End(Ending),
     /// The user suspends a job that runs, or resumes one that is suspended, having seen so many switches.

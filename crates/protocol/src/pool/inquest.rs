@@ -179,6 +179,9 @@ impl Job {
                 let void = heard[&holder.machine].batch > last;
                 self.deposits.accept((rank, post.epoch), holder, void, &rumour, view);
             }
+            if !rumour.text.is_empty() || post.holders != holders {
+                self.recalled_in = view;
+            }
             post.holders = holders;
             post.renew(Place::Waiting, Origin::Failure, view);
         }

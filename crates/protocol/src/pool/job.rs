@@ -1,7 +1,7 @@
 //! A job as the whole pool sees it, and what each of the job's decrees does to that.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ use crate::slack::Slacks;
 
 /// What a job may ask of the ledger when all of its ranks are saved alone.
 const DECREES_A_SECOND: u64 = 40;
+/// A job of more machines syncs its determinants. A piggyback reaches every machine, and costs each something however short.
+const MOST_PIGGYBACKING: usize = 128;
 
 /// A job, running or ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +65,13 @@ pub struct Job {
     pub(super) canvass_from: Option<View>,
     /// What they have learnt from those who are not holders.
     pub(super) hearsay: Hearsay,
+    /// Set once its determinants are synced instead of piggybacked. Those that were piggybacked, and may not be stable
+    /// yet, are stamped below this.
+    pub(crate) piggybacked_below: Option<Stamp>,
+    /// The machines that have been excused from syncing since the last commit, because their disks were full.
+    pub(super) unsynced: BTreeSet<MachineId>,
+    /// The last view in which a determinant log was completed from piggybacks, or taken from a holder that had been away.
+    pub(super) recalled_in: View,
     pub(super) deposits: Deposits,
     pub(super) rescue: Option<Rescue>,
     pub(super) revival: Option<Revival>,
@@ -77,6 +86,9 @@ impl Job {
         Job {
             launcher: (Epoch(0), spec.submitter),
             posts: vec![Post::new(); spec.size as usize].into(),
+            piggybacked_below: spec.sync_determinants.then_some(0),
+            unsynced: BTreeSet::new(),
+            recalled_in: 0,
             spec,
             layout: 0,
             muster: 0,
@@ -131,6 +143,11 @@ impl Job {
 
     pub(crate) fn revivals(&self) -> usize {
         self.void.len()
+    }
+
+    /// Whether every machine syncs its determinants, and none that was piggybacked matters any more.
+    pub(crate) fn syncs(&self) -> bool {
+        self.piggybacked_below == Some(0) && self.spec.protect == Protect::Log
     }
 
     /// Whether the user has suspended it, and not resumed it.
@@ -266,6 +283,10 @@ impl Job {
                 self.no_room.extend(reason.clone().filter(|_| is_ours).map(|reason| (node, reason)));
                 false
             }
+            JobDecree::SyncDeterminants if self.piggybacked_below.is_none() => {
+                self.piggybacked_below = Some(first_stamp(view));
+                true
+            }
             JobDecree::End(ref ending) => {
                 self.end(ending.clone());
                 true
@@ -298,6 +319,7 @@ impl Job {
             {
                 (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
                 (self.committed_in, self.slacks) = (view, slacks.clone());
+                self.piggybacked_below = self.piggybacked_below.map(|_| 0);
             }
             JobDecree::Inventory { revival, witness, ref claims, ref account } => {
                 self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));
@@ -354,6 +376,17 @@ impl Job {
         post.holders.iter_mut().for_each(|holder| holder.ready = true);
         post.tenure += 1;
         true
+    }
+
+    /// Follows a change of the roster or of the members' disks. Ranks may have run unless the job has yet to be `started`.
+    pub(super) fn review_syncing(&mut self, members: &Members, started: bool, view: View) {
+        if self.roster.len() > MOST_PIGGYBACKING && self.muster == view {
+            self.piggybacked_below.get_or_insert(if started { first_stamp(view) } else { 0 });
+        }
+        if self.committed_in == view {
+            self.unsynced.clear();
+        }
+        self.unsynced.extend(members.live.iter().filter(|(_, member)| member.disk_full).map(|(id, _)| *id));
     }
 
     /// Keeps every machine's position where it can, so that a loss changes few links of the tree. True if any changed.

@@ -241,6 +241,7 @@ impl Pool {
             (job.layout, job.muster) = (self.view, self.view);
             job.update_roster(members);
         }
+        job.review_syncing(members, started, view);
     }
 }
 

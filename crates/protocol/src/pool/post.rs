@@ -62,6 +62,8 @@ pub struct Post {
     /// It has no outcomes from this view on, but those of its present process. Epochs in which it did not start leave
     /// this as it is.
     pub(super) ran_until: View,
+    /// The last view in which a process of it was found to have failed.
+    pub(crate) failed_in: View,
     /// It is stranded, and has not started in this epoch.
     pub(super) unstarted: bool,
     /// Where its last process crashed, if that began this epoch. That machine remembers the journal.
@@ -87,6 +89,7 @@ impl Post {
             saved: 0,
             current_since: 0,
             ran_until: 0,
+            failed_in: 0,
             unstarted: false,
             crashed_on: None,
             borrowed: false,
@@ -167,6 +170,11 @@ impl Post {
         if let Place::Lost(host) = self.place { Some(host) } else { self.crashed_on }
     }
 
+    /// Whether this epoch began with a crash of the last process.
+    pub(crate) fn follows_crash(&self) -> bool {
+        self.crashed_on.is_some()
+    }
+
     /// Whether it is known not to have started in this epoch.
     pub(super) fn is_idle(&self) -> bool {
         self.unstarted || self.place == Place::Waiting
@@ -176,6 +184,9 @@ impl Post {
     pub(super) fn renew(&mut self, place: Place, origin: Origin, view: View) {
         (self.current_since, self.borrowed) = (view, false);
         (self.ran_until, self.unstarted, self.crashed_on) = (view, false, None);
+        if origin == Origin::Failure {
+            self.failed_in = view;
+        }
         self.epoch.0 += 1;
         self.tenure += 1;
         (self.place, self.origin) = (place, origin);

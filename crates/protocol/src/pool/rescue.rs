@@ -5,7 +5,7 @@
 //!
 //! - a disk whose journal is whole up to the latest outcome that anybody depends on;
 //! - a holder that is back alive, if nobody has heard from a lost machine that had gone on without it;
-//! - the rank's own machine, back alive with the journal, which it lends to a holder;
+//! - the rank's own machine, back with the journal in memory or synced to its disk, which it lends to a holder;
 //! - a disk that is whole up to the latest of those outcomes that no survivor has heard as a rumour.
 //!
 //! All such ranks are brought back at once or not at all, since their journals must fit together.
@@ -18,7 +18,7 @@ use std::ops::Range;
 
 use super::recollection::Recollection;
 use super::revival::{Offers, Revival};
-use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place, Protect};
+use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place, Post, Protect};
 use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::marks::mark;
@@ -32,6 +32,8 @@ pub(super) struct Rescue {
     pub recollection: Recollection,
     /// The ranks whose holders are to borrow journals.
     pub borrowing: Vec<Rank>,
+    /// The synced logs that lack nothing, by machine and rank, with where they start.
+    whole_logs: BTreeMap<(MachineId, Rank), Offset>,
     /// Everybody has been heard, and some outcome may be missing.
     falls_short: bool,
 }
@@ -39,8 +41,8 @@ pub(super) struct Rescue {
 impl Rescue {
     pub fn new(began: View, roster: Vec<MachineId>) -> Rescue {
         let inventories = Revival::new(began, Vec::new());
-        let (accounts, recollection) = Default::default();
-        Rescue { inventories, roster, accounts, recollection, borrowing: Vec::new(), falls_short: false }
+        let (accounts, recollection, whole_logs) = Default::default();
+        Rescue { inventories, roster, accounts, recollection, borrowing: Vec::new(), whole_logs, falls_short: false }
     }
 
     pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim], account: &Account) {
@@ -53,11 +55,9 @@ impl Rescue {
         }
     }
 
-    /// Whether the machine that a rank was lost with is back alive, and has no journal of it.
-    fn never_started(&self, rank: Rank, place: Place, members: &Members) -> bool {
-        let Place::Lost(host) = place else { return false };
-        let account = members.heir_to_memory(host).and_then(|heir| self.accounts.get(&heir));
-        account.is_some_and(|account| account.journals.iter().all(|(of, _)| *of != rank))
+    /// The most that any machine knows to have been relied on.
+    fn relied_on(&self) -> Stamp {
+        self.accounts.values().map(|account| account.relied_on).fold(self.inventories.relied_on(), Stamp::max)
     }
 }
 
@@ -165,9 +165,45 @@ impl Job {
         let mut witnesses: BTreeSet<_> = self.rescue.iter().flat_map(|rescue| &rescue.roster).copied().collect();
         for post in ranks.iter().map(|rank| &self.posts[rank.0 as usize]) {
             witnesses.extend(post.heirs(members));
-            witnesses.extend(post.last_host().and_then(|host| members.heir_to_memory(host)));
+            witnesses.extend(post.last_host().and_then(|host| members.heir_to_disk(host)));
         }
         witnesses
+    }
+
+    /// Whether a rescue has found that this machine's synced log of a rank lacks nothing.
+    pub(crate) fn trusts_log(&self, machine: MachineId, rank: Rank) -> bool {
+        self.rescue.as_ref().is_some_and(|rescue| rescue.whole_logs.contains_key(&(machine, rank)))
+    }
+
+    /// Whether a disk has had room for all that it was to sync, and has every write of `host` that anybody depends on.
+    fn has_synced(&self, rescue: &Rescue, witness: MachineId, host: Option<MachineId>, members: &Members) -> bool {
+        let last = |writes: &[(MachineId, u64)]| writes.iter().find(|(of, _)| Some(*of) == host).map(|(_, it)| *it);
+        let needed = rescue.accounts.values().map(|it| last(&it.writes_heard).max(last(&it.writes_on_disk))).max();
+        rescue.accounts.get(&witness).map(|account| last(&account.writes_on_disk)) == needed
+            && !self.unsynced.iter().any(|full| members.heir_to_disk(*full) == Some(witness))
+    }
+
+    /// The synced logs on such disks, unless they lack a roll call that is known to have been completed.
+    fn whole_logs(&self, rescue: &Rescue, members: &Members) -> BTreeMap<(MachineId, Rank), Offset> {
+        let relied_on = rescue.relied_on().max(self.relied_on);
+        let logs = rescue.accounts.iter().flat_map(|(witness, it)| it.synced_logs.iter().map(|log| (*witness, log)));
+        let current = logs.filter(|(witness, log)| {
+            let host = self.post(log.rank).and_then(Post::last_host);
+            log.settled >= relied_on && self.has_synced(rescue, *witness, host, members)
+        });
+        current.map(|(witness, log)| ((witness, log.rank), log.start)).collect()
+    }
+
+    /// Whether the machine that a rank was lost with is back, and shows that it had not started there: it has no journal
+    /// of it in memory, or no log on its disk although it would have synced one first.
+    fn never_started(&self, rescue: &Rescue, rank: Rank, members: &Members) -> bool {
+        let Place::Lost(host) = self.posts[rank.0 as usize].place else { return false };
+        let account = |heir: Option<MachineId>| rescue.accounts.get(&heir?);
+        let synced = members
+            .heir_to_disk(host)
+            .filter(|heir| self.syncs() && self.has_synced(rescue, *heir, Some(host), members));
+        account(members.heir_to_memory(host)).is_some_and(|it| it.journals.iter().all(|(of, _)| *of != rank))
+            || account(synced).is_some_and(|it| it.synced_logs.iter().all(|log| log.rank != rank))
     }
 
     /// Frees the ranks in doubt if their copies are proved to be enough. True if so.
@@ -187,6 +223,7 @@ impl Job {
             self.rescue = Some(rescue);
             return false;
         }
+        rescue.whole_logs = self.whole_logs(&rescue, members);
         let began = rescue.inventories.began;
         let accounts = || rescue.accounts.values();
         let heard_in = accounts().map(|account| account.departed_heard_in).max().unwrap_or(0);
@@ -197,6 +234,7 @@ impl Job {
         let mut others = ranks.clone();
         others.retain(|rank| !remembered.iter().any(|verdict| verdict.ranks.contains(rank)));
         let (heard, untold) = self.rumours_of(&rescue, members);
+        let untold = untold.max(depended_on.min(self.unheard_below(&ranks)));
         let plans = [
             (remembered, others, whole(began), Some(Vec::new())),
             (Vec::new(), ranks.clone(), depended_on, Some(Vec::new())),
@@ -237,6 +275,13 @@ impl Job {
         false
     }
 
+    /// Survivors drop what they have heard from a lost machine once its ranks are restored. That matters only if those are
+    /// the `ranks` to be rescued, or if logs were completed with determinants whose causes their holders never heard.
+    fn unheard_below(&self, ranks: &[Rank]) -> Stamp {
+        let restored_in = ranks.iter().map(|rank| self.posts[rank.0 as usize].failed_in);
+        first_stamp(restored_in.fold(self.recalled_in, View::max))
+    }
+
     /// What survivors have heard of the last processes of the ranks in doubt, and a stamp that all else lies below which
     /// they may need of those ranks. Until the rumours are in the ledger there is only the stamp, which may yet rise.
     fn rumours_of(&self, rescue: &Rescue, members: &Members) -> (Option<Vec<Rumour>>, Stamp) {
@@ -262,17 +307,22 @@ impl Job {
         for (rank, claims) in &mut offers {
             let post = &self.posts[rank.0 as usize];
             // A holder that borrows gives up its own journal, which may be longer though it is settled less far.
-            let is_as_held = rescue.never_started(*rank, post.place, members) && !post.borrowed;
+            let is_as_held = self.never_started(rescue, *rank, members) && !post.borrowed;
             if is_as_held {
                 mark("a rank that was lost before it started lacks nothing");
                 let returners = post.holders.iter().filter_map(|holder| post.returned_as(holder, members));
                 let current: Vec<_> = post.sources(members).chain(returners).collect();
-                let current = claims.iter_mut().filter(|(witness, _)| current.contains(witness));
+                // The host's disk may lack the log because it is old, but then roll calls have been completed since.
+                let began = first_stamp(post.current_since);
+                let is_recent = post.origin != Origin::Move && rescue.relied_on().max(self.relied_on) <= began;
+                let has_all = |claim: &Claim| self.syncs() && is_recent && self.before_voids(claim.settled) >= began;
+                let current = claims.iter_mut().filter(|(witness, claim)| current.contains(witness) || has_all(claim));
                 current.for_each(|(_, claim)| claim.settled = whole);
             }
             let own = rescue.accounts.values().flat_map(|account| &account.journals).filter(|(of, _)| of == rank);
             let mut journals: Vec<_> = claims.iter().map(|(_, claim)| (claim.journal_start, claim.settled)).collect();
-            journals.extend(own.map(|(_, start)| (*start, whole)));
+            let synced = rescue.whole_logs.iter().filter(|((_, of), _)| of == rank).map(|(_, start)| start);
+            journals.extend(own.map(|(_, start)| start).chain(synced).map(|start| (*start, whole)));
             claims.retain(|(_, claim)| self.has_saved_checkpoint(claim));
             let fits = |start: Offset| claims.iter().any(|(_, claim)| claim.checkpoint.is_some_and(|it| start <= it.1));
             let best = claims.iter().map(|(_, claim)| claim.settled).max()?;
@@ -307,7 +357,7 @@ impl Job {
                 post.renew(Place::Waiting, Origin::Failure, view);
                 (post.holders, post.ran_until) = (returners, ran_until);
                 // What their journals depend on, they may be the only ones to have heard.
-                (self.canvass_from, changed) = (Some(view), true);
+                (self.canvass_from, self.recalled_in, changed) = (Some(view), view, true);
             }
         }
         changed

@@ -31,6 +31,11 @@ impl Revival {
         Revival { began, heard: BTreeMap::new(), cause }
     }
 
+    /// The most that any disk knows to have been relied on.
+    pub fn relied_on(&self) -> Stamp {
+        self.heard.values().flatten().map(|claim| claim.relied_on).max().unwrap_or(0)
+    }
+
     pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim]) {
         if began == self.began {
             self.heard.insert(witness, claims.to_vec());
@@ -148,6 +153,7 @@ impl Job {
             post.ran_until = ran_until;
         }
         self.void.push(void);
+        self.recalled_in = view;
     }
 
     /// Frees every rank if all have a sound copy. True if so.

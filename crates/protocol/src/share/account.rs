@@ -15,6 +15,7 @@ const LOG_TO_PIECE: u64 = 128;
 impl Share {
     pub(super) fn give_account(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         let mut account = Account { outcomes_below: self.streams.depends_on_departed(context), ..Account::default() };
+        (account.relied_on, account.writes_heard) = (self.streams.relied_on, self.write_numbers.of_departed(context));
         if context.job.rescue_hears(context.me) {
             // As in a canvass: what is recovered from rumours may depend on those that this machine has let out.
             let barrier = self.gate.secure_rumours();

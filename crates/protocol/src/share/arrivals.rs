@@ -44,8 +44,11 @@ impl Share {
         let Handover { ref manifest, base, journal, .. } = handover;
         let (post, tip) = (context.post(rank), journal.tip());
         self.keep.forget(rank);
+        self.sync_arrival(context, host, rank, post.epoch, &journal);
         // Even if it cannot start, since its holders leave a moved rank to this machine's account.
         self.streams.inherit(tip.depends.max(manifest.relied_on));
+        // After a failure it comes from a holder, which has heard and passed on what it depends on (`pool/rescue.rs`).
+        self.grapevine.lack(if post.origin == Origin::Failure { 0 } else { tip.depends.max(manifest.relied_on) });
         let start = Start {
             rank,
             epoch: post.epoch,

@@ -6,7 +6,8 @@ use super::Share;
 use crate::context::Context;
 use crate::host::JobHost;
 use crate::ids::*;
-use crate::pool::Protect;
+use crate::journal::Journal;
+use crate::pool::{JobDecree, Protect};
 
 impl Share {
     /// True if there were any.
@@ -44,21 +45,65 @@ impl Share {
         if self.gate.can_send() {
             let (batch, mut pieces) = (self.gate.latest(), BTreeMap::new());
             self.tenants.values_mut().for_each(|tenant| tenant.fill_batch(batch, &mut pieces));
-            self.gate.send(context, self.streams.stamp, pieces);
+            let logs = self.tenants.iter().map(|(rank, tenant)| (*rank, tenant.epoch, &tenant.journal));
+            let ticket = self.keep.sync_own_logs(
+                context,
+                host,
+                (self.streams.stamp, &self.write_numbers),
+                logs.filter(|_| self.gate.syncs()),
+            );
+            self.gate.send(context, self.streams.stamp, pieces, ticket);
         }
         while let Some((stream, end)) =
             self.gate.release((context.me, &mut self.grapevine.hearsay), self.streams.exposed, self.roll_call.durable)
         {
             self.streams.clear(context, host, stream, end);
         }
-        if self.gate.is_awaited() || self.gate.is_filling() {
+        if self.gate.take_overflow() {
+            self.piggyback_cost.overflowed();
+        }
+        if self.gate.is_awaited() || self.gate.is_filling() && context.job.spec.protect == Protect::Log {
             self.roll_call.hurry(context);
         }
         self.count_untold();
-        self.grapevine.escort(context);
+        self.piggyback_cost.sent(self.grapevine.escort(context));
+        self.write_numbers.escort(context);
+    }
+
+    /// Writes the determinant log that a rank comes with to this machine's disk, if the job syncs.
+    pub(super) fn sync_arrival(
+        &mut self,
+        context: &Context,
+        host: &mut dyn JobHost,
+        rank: Rank,
+        epoch: Epoch,
+        journal: &Journal,
+    ) {
+        let log = [(rank, epoch, journal)].into_iter().filter(|_| self.gate.syncs());
+        self.keep
+            .sync_own_logs(context, host, (self.streams.stamp, &self.write_numbers), log)
+            .inspect(|ticket| self.gate.await_arrival(*ticket));
+    }
+
+    /// Asks for determinants to be synced if piggybacking is too dear, and tells the gate what the disk has.
+    pub(super) fn follow_syncing(&mut self, context: &mut Context) {
+        match context.job.piggybacked_below {
+            _ if context.job.spec.protect != Protect::Log => {}
+            None if self.piggyback_cost.is_excessive(context.now) => context.propose(JobDecree::SyncDeterminants),
+            None => {}
+            Some(piggybacked_below) => {
+                // A full disk must not stop the job. The pool then knows not to trust it.
+                let is_excused = !self.keep.can_write() && context.members.has_full_disk(context.me);
+                let synced = self.gate.follow_disk(|ticket| is_excused || self.keep.is_durable(ticket));
+                self.write_numbers.hear(synced.map(|ticket| (context.me, ticket)).as_slice());
+                if self.roll_call.durable >= piggybacked_below {
+                    self.gate.begin_syncing();
+                }
+            }
+        }
     }
 
     pub(super) fn count_untold(&mut self) {
-        self.grapevine.lack(self.gate.untold.max(self.streams.inherited));
+        self.grapevine.lack(self.gate.released_untold);
     }
 }

@@ -16,6 +16,7 @@ impl Share {
                 | JobFrame::OutcomesHeld(_)
                 | JobFrame::Rumours(_)
                 | JobFrame::Untold(_)
+                | JobFrame::Writes(_)
         );
         self.stirred |= !is_traffic || self.roll_call.open.is_some() || self.canvass.is_some();
         match frame {
@@ -27,7 +28,12 @@ impl Share {
             }
             JobFrame::ToHost { rank, epoch, frame } if context.is_current(rank, epoch, context.me) => {
                 match (self.restores.get_mut(&rank), frame) {
-                    (Some(restore), Reply::Estate(estate)) => restore.handle_estate(context, host, from, estate),
+                    (Some(restore), Reply::Estate(estate)) => {
+                        restore.handle_estate(context, host, from, estate);
+                        if let Some(journal) = restore.journal().cloned() {
+                            self.sync_arrival(context, host, rank, epoch, &journal);
+                        }
+                    }
                     (_, reply) => self.with_tenant(context, host, rank, |tenant, context, around| {
                         tenant.handle_reply(around, from, reply, context.now);
                     }),
@@ -45,6 +51,7 @@ impl Share {
             JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
             JobFrame::Rumours(rumours) => self.grapevine.handle_rumours(context, from, &rumours),
             JobFrame::Untold(below) => self.grapevine.lack(below),
+            JobFrame::Writes(writes) => self.write_numbers.hear(&writes),
             JobFrame::Canvassed { muster, rumours } => {
                 self.canvass.iter_mut().for_each(|canvass| canvass.handle_answer(from, muster, &rumours))
             }

@@ -18,12 +18,14 @@ use crate::hearsay::Rumour;
 use crate::host::{Gauges, JobHost, Report};
 use crate::ids::*;
 use crate::keep::Keep;
+use crate::piggyback_cost::PiggybackCost;
 use crate::pool::Protect;
 use crate::quota::{Activity, Quota};
 use crate::roll_call::RollCall;
 use crate::schedule;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
+use crate::write_numbers::WriteNumbers;
 use securing::Securing;
 
 /// A spare keeps memory ready for logs of this many times the size of the images.
@@ -39,6 +41,8 @@ pub(crate) struct Share {
     streams: Streams,
     gate: Gate,
     grapevine: Grapevine,
+    piggyback_cost: PiggybackCost,
+    write_numbers: WriteNumbers,
     canvass: Option<Canvass>,
     roll_call: RollCall,
     layout: View,
@@ -168,6 +172,7 @@ impl Share {
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.roll_call.committed();
             self.quota.committed();
+            self.write_numbers.forget_departed(context);
             if !context.job.roster.contains(&context.me) {
                 let slots = context.members.live[&context.me].spec.slots.min(context.job.spec.size);
                 host.warm(LOG_TO_IMAGE * context.job.image_bytes * u64::from(slots));
@@ -183,7 +188,7 @@ impl Share {
         if std::mem::replace(&mut self.muster, context.job.muster) != self.muster {
             self.streams.stamp = self.streams.stamp.max(first_stamp(self.muster));
             self.roll_call.muster(context);
-            self.gate.share_out(context.job.roster.len(), host.gauges().log_budget);
+            self.gate.share_out(context.job, host.gauges().log_budget);
             self.grapevine.forget_departed(context);
             self.canvass = Canvass::begin(context, &self.roll_call, &mut self.gate);
         }
@@ -198,6 +203,7 @@ impl Share {
             return self.gate.forget_departed(context);
         }
         self.keep.follow_layout(context);
+        self.write_numbers.follow_layout(context);
         self.close_departed(context, host);
         self.streams.follow_layout(context, host);
         for &rank in context.job.posts.hosted_by(context.me) {
@@ -237,6 +243,7 @@ impl Share {
         host: &mut dyn JobHost,
         closes: impl Fn(Rank, Epoch, &Context) -> bool,
     ) {
+        let before = self.tenants.len();
         self.with_tenants(context, host, |tenants, context, around| {
             for (rank, tenant) in tenants.extract_if(.., |rank, tenant| closes(*rank, tenant.epoch, context)) {
                 let replays = tenant.has_crashed();
@@ -247,6 +254,9 @@ impl Share {
                 around.gate.drop_rank(rank);
             }
         });
+        if self.tenants.len() < before {
+            self.grapevine.lack(self.streams.depends);
+        }
     }
 
     /// This machine has been given up. Only what it holds for others is worth keeping.
@@ -258,7 +268,8 @@ impl Share {
         self.count_untold();
         let grapevine = std::mem::take(&mut self.grapevine).into_memory();
         self.keep.last_rumours = grapevine.hearsay.rumours().filter_map(Rumour::unheld).collect();
-        *self = Share { keep: std::mem::take(&mut self.keep), grapevine, frozen: self.frozen, ..Share::default() };
+        let (keep, write_numbers) = (std::mem::take(&mut self.keep), std::mem::take(&mut self.write_numbers));
+        *self = Share { keep, write_numbers, grapevine, frozen: self.frozen, ..Share::default() };
     }
 
     /// Hurries out all that `rank` has written to the file service, and says how much that is.
@@ -337,7 +348,9 @@ impl Share {
             self.grapevine.settle(self.roll_call.call.settled, self.roll_call.call.relied_on);
             self.gate.forget(self.roll_call.call.relied_on);
             self.gate.advance(context.now);
+            self.follow_syncing(context);
             self.streams.inherit(self.roll_call.call.relied_on);
+            self.grapevine.lack(self.roll_call.call.relied_on);
         }
         let activity = Activity { call: self.roll_call.call, paused, replaying: self.is_replaying() };
         self.quota.advance(context, host, activity);

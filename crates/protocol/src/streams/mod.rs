@@ -86,7 +86,7 @@ pub(crate) struct Streams {
     pub depends: Stamp,
     /// The same for what has come from each machine, and for what no live machine may be left to account for.
     depends_through: BTreeMap<MachineId, Stamp>,
-    pub inherited: Stamp,
+    inherited: Stamp,
     /// Outcomes stamped below this are known to be durable, and output may depend on them.
     pub relied_on: Stamp,
     /// Why the job must stop.

@@ -45,6 +45,11 @@ impl Restore {
         Restore { step: Step::Unfit(reason), ..Restore::new(rank, epoch) }
     }
 
+    /// The determinant log that the rank is to start with, once a holder has given it.
+    pub fn journal(&self) -> Option<&Journal> {
+        if let Step::Fetching(_, estate) = &self.step { Some(&estate.1) } else { None }
+    }
+
     fn failed(&mut self, holder: MachineId, unsound: bool, now: Millis) {
         mark("a restore turns to another holder");
         let (all, unsound_ones) = self.failures.entry(holder).or_default();

@@ -118,6 +118,7 @@ impl World<'_> {
             wait_for_copies: self.scenario.limits_wait().then_some(WAIT_FOR_COPIES),
             go_back: self.scenario.consents_in_advance(),
             idle_spares: false,
+            sync_determinants: self.scenario.sync_determinants,
             seeded: false,
             program: Bytes::from(vec![site as u8]),
         };

@@ -36,7 +36,7 @@ pub(super) struct Ledger {
     /// Until when a site's etcd does not answer.
     pub out_until: Millis,
     /// When machines were declared lost; and when they died, if that was earlier.
-    given_up: FxHashMap<MachineId, Millis>,
+    pub given_up: FxHashMap<MachineId, Millis>,
     pub silenced: FxHashMap<MachineId, Millis>,
     /// Machines whose last write did not fit on their disk.
     pub overflowed: FxHashSet<MachineId>,
@@ -158,7 +158,10 @@ impl World<'_> {
         };
         let running: Vec<_> = self.ledger.pool.running().map(describe).collect();
         let seats = self.ledger.pool.members.seats.clone();
+        self.check_halt(&decree);
+        let short_logs = self.may_trust_short_logs(&decree);
         let changes = self.ledger.pool.apply(&decree);
+        self.follow_epochs();
         if self.scenario.machines >= SHARE_FOLDS_FROM {
             let mut folds = self.ledger.folds.borrow_mut();
             folds.insert(view, (self.ledger.pool.clone().into(), changes.clone()));
@@ -167,6 +170,10 @@ impl World<'_> {
             }
         }
         for change in changes {
+            if matches!(change, Change::Revived { job, .. } if short_logs.contains(&job)) {
+                self.mark(site, "undetectable: a synced log has lost less than a roll call");
+                self.is_over = true;
+            }
             self.trace(site, || format!("  so {change:?}"));
             if let Change::Revived { job, .. } = change
                 && running.iter().any(|(id, _, sound)| *id == job && !sound)
@@ -359,6 +366,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Inventory { .. } => "decree Inventory",
             JobDecree::Recollect { .. } => "decree Recollect",
             JobDecree::GiveUp { .. } => "decree GiveUp",
+            JobDecree::SyncDeterminants => "decree SyncDeterminants",
             JobDecree::End(_) => "decree End",
             JobDecree::Switch { .. } => "decree Switch",
             JobDecree::NoRoom { .. } => "decree NoRoom",

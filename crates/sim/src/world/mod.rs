@@ -5,6 +5,7 @@ mod archive;
 mod cold_start;
 mod faults;
 mod fork;
+mod halts;
 mod launcher;
 mod ledger;
 mod links;
@@ -17,6 +18,7 @@ mod strangers;
 mod trace;
 
 use fastrand::Rng;
+use holdfast_protocol::frame::JobFrame;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{Decree, Ending};
 use holdfast_protocol::survey::Survey;
@@ -178,6 +180,7 @@ pub(crate) struct World<'a> {
     /// By launcher.
     archives: BTreeMap<SiteId, archive::Archive>,
     checkers: Checkers,
+    epochs: FxHashMap<JobId, halts::Epochs>,
     /// The pool is no more, or has lost decrees in a way that nobody can detect. Nothing is promised from there on.
     is_over: bool,
     tracing: bool,
@@ -205,6 +208,7 @@ impl<'a> World<'a> {
             legacies: BTreeMap::new(),
             archives: BTreeMap::new(),
             checkers: Checkers::default(),
+            epochs: FxHashMap::default(),
             is_over: false,
             tracing,
             outcome,
@@ -376,6 +380,9 @@ impl<'a> World<'a> {
     }
 
     fn see(&mut self, sight: Sight) {
+        if let Sight::Said { job, frame: JobFrame::Call(call), .. } = sight {
+            self.epochs.entry(job).or_default().see_call(call);
+        }
         if let Err((promise, what)) = self.checkers.see(self.now, &sight) {
             self.violate(promise, what);
         }

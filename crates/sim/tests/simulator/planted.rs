@@ -67,14 +67,28 @@ fn every_way_of_losing_a_rumour_is_caught() {
 
 #[test]
 fn a_rescue_that_lacks_what_survivors_depend_on_is_caught() {
-    let copyset = [Target::HostOf(0), Target::HolderOf(0, 0), Target::HolderOf(0, 1)];
-    let burst = Fault::Burst(copyset.map(|target| Fault::Restart(target, DiskFate::Same, 2_000)).to_vec());
-    for bug in [Bug::NoHeard, Bug::NoUntold] {
-        // The machines with four ranks have more outcomes than they may pass on, and the survivor with one has not.
-        assert_caught(bug, &[Promise::Liveness], |Scenario { seed, bug, .. }| {
-            let log_budget = 2_000 + 100 * seed;
-            strike(burst.clone())(Scenario { bug, log_budget, slots: 4, ..Scenario::plain(seed, 4, 13) })
-        });
+    assert_caught(Bug::NoHeard, &[Promise::Liveness], cut_power_to_a_copyset(false, DiskFate::Same));
+    assert_caught(Bug::NoWriteNumbers, &[Promise::Liveness], cut_power_to_a_copyset(true, DiskFate::Old));
+    assert_caught(Bug::NoUntold, &[Promise::Liveness], |scenario| {
+        // The survivor seldom records anything itself, so only what it is told shows what the holders' disks lack.
+        let mut scenario = Scenario { slots: 1, machines: 6, ..cut_power_to_a_copyset(true, DiskFate::Old)(scenario) };
+        let program = &mut scenario.jobs[0].program;
+        (program.size, program.clock_rate, program.wildcard_rate) = (4, 10, 0);
+        scenario
+    });
+}
+
+#[test]
+fn halting_although_all_three_disks_are_back_is_caught() {
+    assert_caught(Bug::NoSyncedLogs, &[Promise::Saved], cut_power_to_a_copyset(true, DiskFate::Same));
+}
+
+/// Three machines of four, of which rank 0's comes back with this `fate`.
+fn cut_power_to_a_copyset(sync_determinants: bool, fate: DiskFate) -> impl Fn(Scenario) -> Scenario + Sync {
+    let holders = [0, 1].map(|turn| Fault::Restart(Target::HolderOf(0, turn), DiskFate::Same, 2_000));
+    let burst = Fault::Burst([Fault::Restart(Target::HostOf(0), fate, 2_000)].into_iter().chain(holders).collect());
+    move |Scenario { seed, bug, .. }| {
+        strike(burst.clone())(Scenario { bug, sync_determinants, slots: 4, ..Scenario::plain(seed, 4, 13) })
     }
 }
 

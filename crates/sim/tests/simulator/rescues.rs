@@ -95,9 +95,49 @@ fn all_restart_under_a_program_that_records_all_the_time() {
     assert_nobody_else_goes_back(scenario, COMPLETED);
 }
 
-/// With so little memory, hardly an outcome is passed on.
+#[test]
+fn all_restart_when_determinants_exceed_what_may_be_piggybacked() {
+    let scenario = |seed| Scenario { log_budget: 1_000, ..burst(seed, |_, target| reboot(target)) };
+    assert_nobody_else_goes_back(scenario, "a message has waited for its determinants to be stable");
+}
+
+#[test]
+fn all_restart_in_a_job_that_syncs_its_determinants() {
+    let scenario = |seed| Scenario { sync_determinants: true, ..burst(seed, |_, target| reboot(target)) };
+    assert_nobody_else_goes_back(scenario, "a holder borrows a journal");
+}
+
+#[test]
+fn all_restart_just_as_a_job_turns_to_syncing() {
+    let scenario = |seed| {
+        let switch = When::After { mark: "decree SyncDeterminants", count: 1, delay: 3 * seed };
+        let mut scenario = Scenario::plain(seed, 12, 12).with(switch, Burst(COPYSET.map(reboot).into()));
+        (scenario.log_budget, scenario.jobs[0].program.clock_rate) = (1_000, 100);
+        scenario
+    };
+    assert_nobody_else_goes_back(scenario, "ranks are rescued from disks");
+}
+
+#[test]
+fn all_restart_in_a_large_job() {
+    let copyset = [HostOf(70), HolderOf(70, 0), HolderOf(70, 1)];
+    let mut scenario = Scenario::plain(1, 140, 140).with(At(7_000), Burst(copyset.map(reboot).into()));
+    let job = &mut scenario.jobs[0];
+    (job.at, job.min_machines, job.program.rounds, job.program.clock_rate) = (5_000, 137, 20, 100);
+    let outcome = run(&scenario, false);
+    assert_eq!(outcome.violation, None);
+    let reached = ["a job completes", "ranks are rescued from disks", "decree Revive", "decree Halt"];
+    assert_eq!(reached.map(|mark| outcome.marks.contains_key(mark)), [true, true, false, false]);
+}
+
+/// The rank's own machine comes back with an old disk, which had the only copy of the last determinants.
+fn lose_the_synced_log() -> Fault {
+    Burst(vec![Restart(COPYSET[0], DiskFate::Old, 4_000), reboot(COPYSET[1]), reboot(COPYSET[2])])
+}
+
 fn lose_outcomes(seed: u64) -> Scenario {
-    Scenario { log_budget: 1_000, ..burst(seed, |_, target| reboot(target)) }
+    let scenario = Scenario { sync_determinants: true, ..Scenario::plain(seed, 12, 12) };
+    scenario.with(At(5_000 + 7 * seed), lose_the_synced_log())
 }
 
 #[test]
@@ -144,7 +184,7 @@ fn a_consent_lapses_if_its_halt_ends_without_it() {
     for seed in 0..TIMINGS / 3 {
         let mut scenario = Scenario { calm_at: 90_000, ..lose_outcomes(seed) }
             .with(after(mark, 0), PowerCut(3_000))
-            .with(after("decree Attach", 12_000), Burst(COPYSET.map(reboot).into()));
+            .with(after("decree Attach", 12_000), lose_the_synced_log());
         scenario.jobs[0].program.rounds *= 3;
         let outcome = run(&scenario, false);
         assert!(outcome.violation.is_none(), "seed {seed}: {:?}", outcome.violation);
@@ -242,6 +282,13 @@ fn a_survivor_that_moved_a_while_ago_does_not_spoil_the_proof() {
 #[test]
 fn a_survivor_that_is_moving_is_accounted_for() {
     complete(|seed| burst_after_moves(seed, seed * seed / 4));
+}
+
+/// Survivors drop what they have heard from the machine that has left, and the rank that recorded it is then lost.
+#[test]
+fn a_rank_is_lost_just_after_the_machine_that_it_moved_from_has_left() {
+    let campaign = run_seeds(6_755..6_755 + TIMINGS, THREADS, |seed| Scenario { seed, ..Scenario::blackout(6_755) });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
 /// The holder loses power `delay` after the decree that reinstates it.

@@ -1,0 +1,137 @@
+//! A job may not halt, or take survivors back, if the lost ranks' machines and holders have come back with their disks.
+//! The exceptions are those of docs/promises.md, and no others.
+
+use holdfast_protocol::frame::Call;
+use holdfast_protocol::pool::{Decree, Job, JobDecree, Place, Pool, Post, Protect};
+use holdfast_protocol::{Epoch, JobId, MachineId, Rank, Stamp, View};
+use rustc_hash::FxHashMap;
+
+use super::World;
+use crate::check::Promise;
+
+/// When a job's ranks were given their epochs, and how far its roll calls have come since.
+#[derive(Default)]
+pub(super) struct Epochs {
+    began: FxHashMap<Rank, (Epoch, View)>,
+    last_call: Stamp,
+    /// The last call before the latest new epoch, until a later one has found all before it stable.
+    unstable: Option<Stamp>,
+    /// Set once the job has been told to sync its determinants.
+    syncs: bool,
+}
+
+impl Epochs {
+    pub fn see_call(&mut self, call: &Call) {
+        self.last_call = self.last_call.max(call.number);
+        self.unstable.take_if(|before| call.durable > *before);
+    }
+
+    fn follow(&mut self, job: &Job, view: View) {
+        for (rank, post) in job.posts.changed().iter().filter_map(|rank| Some((*rank, job.post(*rank)?))) {
+            if post.epoch > self.began.get(&rank).map_or(Epoch(0), |(epoch, _)| *epoch) {
+                self.began.insert(rank, (post.epoch, view));
+                self.unstable = Some(self.last_call.max(job.muster << 32));
+            }
+        }
+    }
+}
+
+impl World<'_> {
+    /// Judges a decree before it is applied.
+    pub(super) fn check_halt(&mut self, decree: &Decree) {
+        if let Decree::Job(id, JobDecree::SyncDeterminants) = *decree {
+            self.epochs.entry(id).or_default().syncs = true;
+        }
+        let Decree::Job(id, JobDecree::Halt { layout } | JobDecree::Revive { layout }) = *decree else { return };
+        let Some(job) = self.ledger.pool.jobs.get(&id).filter(|job| job.layout == layout) else { return };
+        let has_survivors = job.posts.iter().any(|post| matches!(post.place, Place::On(_)));
+        if job.spec.protect != Protect::Log || job.stranded.is_empty() || !has_survivors {
+            return;
+        }
+        let host = |rank, post: &Post| match post.place {
+            Place::Lost(host) => Some(host),
+            _ => self.ledger.hosts.get(&(id, rank)).copied(),
+        };
+        let is_whole = |(rank, post): (Rank, &Post)| {
+            post.holders.iter().map(|holder| holder.machine).chain(host(rank, post)).all(|it| self.is_back_whole(it))
+        };
+        let lacks_log = |(rank, post): (Rank, &Post)| {
+            let log = host(rank, post).and_then(|host| self.synced_log(host, id, rank, post.epoch));
+            log.is_none()
+        };
+        let is_unstable = self.epochs.get(&id).is_some_and(|epochs| epochs.unstable.is_some());
+        let excuse = if !job.posts.unplaced().all(is_whole) {
+            "a job halts since a disk is gone, old or full"
+        } else if is_unstable && !job.spec.sync_determinants {
+            "a job halts since a rank had just been restored or moved"
+        } else if is_unstable && job.posts.unplaced().any(lacks_log) {
+            "a job halts since a rank's new machine had yet to sync its log"
+        } else {
+            let what = format!("job {id} halts, though the machines and holders of {:?} are back", job.stranded);
+            return self.violate(Promise::Saved, what);
+        };
+        self.mark(0, excuse);
+    }
+
+    fn is_back_whole(&self, machine: MachineId) -> bool {
+        let site = &self.sites[self.directory[&machine]];
+        !site.harmed && site.full_until == 0 && self.ledger.pool.members.heir_to_disk(machine).is_some()
+    }
+
+    /// How far the log is settled that a machine's disk has of a process which ran there.
+    fn synced_log(&self, host: MachineId, job: JobId, rank: Rank, epoch: Epoch) -> Option<Stamp> {
+        let records = &self.sites[self.directory[&host]].disk.folders.get(&job)?.records;
+        records
+            .iter()
+            .rfind(|record| record.rank == rank && record.own.as_ref().is_some_and(|(of, _)| *of == epoch))
+            .map(|record| record.settled)
+    }
+
+    /// After a decree has been applied.
+    pub(super) fn follow_epochs(&mut self) {
+        let Pool { view, .. } = self.ledger.pool;
+        self.ledger.pool.running().for_each(|(id, job)| self.epochs.entry(id).or_default().follow(job, view));
+    }
+
+    /// The jobs of which a rescue may now trust a disk that has gone back by less than a roll call, which nothing shows.
+    pub(super) fn may_trust_short_logs(&self, decree: &Decree) -> Vec<JobId> {
+        let is_short = |id: JobId, job: &Job| {
+            let Some(epochs) = self.epochs.get(&id).filter(|it| it.syncs || job.spec.sync_determinants) else {
+                return false;
+            };
+            job.stranded.iter().any(|rank| {
+                let post = &job.posts[rank.0 as usize];
+                let host = if let Place::Lost(host) = post.place {
+                    Some(host)
+                } else {
+                    self.ledger.hosts.get(&(id, *rank)).copied()
+                };
+                let is_harmed = |host: &MachineId| self.sites[self.directory[host]].harmed;
+                let Some(host) =
+                    host.filter(is_harmed).filter(|it| self.ledger.pool.members.heir_to_disk(*it).is_some())
+                else {
+                    return false;
+                };
+                let began = epochs.began.get(rank).map_or(0, |(_, view)| view << 32);
+                self.synced_log(host, id, *rank, post.epoch).unwrap_or(began) >= self.known_relied_on(id, decree)
+            })
+        };
+        // Within one copyset the numbers of the writes show it.
+        if self.ledger.given_up.len() <= 3 {
+            return Vec::new();
+        }
+        self.ledger.pool.running().filter(|(id, job)| is_short(*id, job)).map(|(id, _)| id).collect()
+    }
+
+    /// The most that any machine has said in the job's last rescue to have been relied on.
+    fn known_relied_on(&self, job: JobId, next: &Decree) -> Stamp {
+        let decrees = std::iter::once(next).chain(self.ledger.decrees.iter().rev());
+        let inventories = decrees.filter_map(|decree| match decree {
+            Decree::Job(of, JobDecree::Inventory { revival, claims, account, .. }) if *of == job => {
+                Some((*revival, claims.iter().map(|claim| claim.relied_on).fold(account.relied_on, Stamp::max)))
+            }
+            _ => None,
+        });
+        inventories.max().map_or(0, |(_, relied_on)| relied_on)
+    }
+}
