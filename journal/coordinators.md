@@ -63,6 +63,23 @@ claim, so a cold start changes no member at all.
 
 A joining etcd asks every member for its version and waits out each silent one, so the dead are removed first.
 
+## Replacing a lost coordinator sooner
+
+On 135 real machines that took 5.5 s, in which two more losses could cost the majority. A timeline on one host showed 0.4 s of waiting for the dead
+member to say that it was alive, and then the start of an etcd, which needs the core. That start comes just when the machine is serving a restore or making
+new copies, on a thread for each, and etcd had those threads' priority.
+
+Eight agents were pinned to four cores of a shared host, under `ocean --profile main`, and three coordinators were stopped in turn. Eight spinning processes at
+the transfers' priority, on the newcomer's core, stood in for a network that costs processor time.
+
+| From the verdict until the newcomer serves, s | Before | The dead are not waited out, and etcd runs ahead of transfers |
+| --- | --- | --- |
+| Ranks alone | 0.71, 0.72, 0.80 | 0.40, 0.42, 0.45 |
+| With the eight | 1.53, 1.48, 1.65 | 0.46, 0.54, 0.53 |
+
+The 5.5 s did not come about here, so how much of them is gone is not known. A learner that is kept running would take etcd's start out of it altogether,
+for 2% of a sixth machine's core. It was not built.
+
 ## Rebuilding, and telling ledgers apart
 
 "Gone for good" is the operator's guess. The old majority may wake, give up everyone else within a second, and write a

@@ -86,6 +86,15 @@ A standstill of 0.9 s in a restore did **not** come about on this host, whose ne
 real machines is inferred. An agent now logs each standstill of 0.3 s with how long it ran, waited for a core, and was blocked, which will tell.
 I had suspected slow page faults on the loop itself, and a sync there; the first is true only of the flood, and there is no sync.
 
+One more false alarm on real machines, before these remedies, hit a machine that was restoring a lost rank. Its kernel answered and it logged no standstill
+of 0.5 s, but a seat with no open link needs several turns of the accused's loop within 0.4 s. The longer wait for holders therefore covers such hosts too.
+
+## A timeout that follows the host's load
+
+1,000 agents on one host needed `--patience 15s`. Slow answers raise the timeout only after the first false alarms, and at most to 3 s. The number of
+runnable threads for each core shows the trouble beforehand, so beyond 40 the default grows in proportion (`agent/src/patience.rs`): 500 ranks a core give 10 s. A
+real machine of 16 ranks a core stays at 0.8 s. The proportion is fitted to the values that `bench/run scale` had needed, and **has not been tried with 1,000 agents**.
+
 ## What it risks
 
 A virtual machine that its host does not run for 0.3 s is now given up, where 0.8 s were needed before. The simulator has

@@ -39,13 +39,17 @@ const OUTNUMBERED_LIMIT: Millis = 4_000;
 /// A machine is accused only after this many times the longest that any has lately taken to answer, up to a limit.
 const SLUGGISH_FACTOR: Millis = 4;
 
-/// Whether a machine has a copy that a lost rank is to be restored from, or a rank's only one.
+/// Whether a machine has a copy that a lost rank is to be restored from, or a rank's only one; or is that rank's new host.
 fn is_repairing(pool: &Pool, machine: MachineId) -> bool {
-    let is_needed = |post: &Post| {
-        post.origin == Origin::Failure && post.place != post.home.map_or(Place::Waiting, Place::On)
-            || post.holders.len() > 1 && post.sources(&pool.members).eq([machine])
-    };
-    pool.running().any(|(_, job)| job.posts.held_by(machine).iter().filter_map(|rank| job.post(*rank)).any(is_needed))
+    let is_displaced =
+        |post: &Post| post.origin == Origin::Failure && post.place != post.home.map_or(Place::Waiting, Place::On);
+    let is_needed =
+        |post: &Post| is_displaced(post) || post.holders.len() > 1 && post.sources(&pool.members).eq([machine]);
+    pool.running().any(|(_, job)| {
+        let posts =
+            |ranks: &[Rank], test: &dyn Fn(&Post) -> bool| ranks.iter().filter_map(|it| job.post(*it)).any(test);
+        posts(job.posts.held_by(machine), &is_needed) || posts(job.posts.hosted_by(machine), &is_displaced)
+    })
 }
 
 /// The machines that `me` gossips to: its successors, and fingers that reach the whole ring in few hops.
