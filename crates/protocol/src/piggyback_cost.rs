@@ -10,15 +10,16 @@ const WINDOW: Millis = 2_000;
 const NEGLIGIBLE_BYTES: usize = 2 << 20;
 /// On that network these cost about as much processor time as a batch to the replicas and a write do.
 const BYTES_A_WAIT: usize = 8 << 10;
-/// Each of these holds the machine's messages up for three roll calls.
-const MOST_OVERFLOWS: u32 = 2;
+/// An overflow holds the machine's messages up for three roll calls, which is about so many waits. A few are put up with.
+const WAITS_AN_OVERFLOW: usize = 50;
+const FEW_OVERFLOWS: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct PiggybackCost {
     window_began: Millis,
     bytes: usize,
     waits_saved: usize,
-    overflows: u32,
+    overflows: usize,
 }
 
 impl PiggybackCost {
@@ -37,7 +38,8 @@ impl PiggybackCost {
         if now >= self.window_began + WINDOW {
             *self = PiggybackCost { window_began: now, ..PiggybackCost::default() };
         }
-        self.overflows > MOST_OVERFLOWS || self.bytes > NEGLIGIBLE_BYTES.max(self.waits_saved * BYTES_A_WAIT)
+        self.overflows > FEW_OVERFLOWS.max(self.waits_saved / WAITS_AN_OVERFLOW)
+            || self.bytes > NEGLIGIBLE_BYTES.max(self.waits_saved * BYTES_A_WAIT)
     }
 }
 
