@@ -60,7 +60,7 @@ impl Keep {
                     account.untold = account.untold.max(depends);
                 }
             }
-            context.propose(JobDecree::Inventory { revival, witness, claims, account });
+            context.propose(JobDecree::Inventory { revival, witness, claims, account: Box::new(account) });
         }
         self.lend_journals(context, revival, is_summoned);
     }

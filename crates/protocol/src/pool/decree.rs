@@ -231,7 +231,7 @@ pub enum JobDecree {
     /// The user consents that the survivors of this halt go back.
     GoBack { halted_in: View },
     /// What a machine has and depends on, for the revival or rescue that began in that view.
-    Inventory { revival: View, witness: MachineId, claims: Vec<Claim>, account: Account },
+    Inventory { revival: View, witness: MachineId, claims: Vec<Claim>, account: Box<Account> },
     /// For a rescue: the next piece of a rumour, from the machine that has heard most, and its `untold` by now.
     Recollect { revival: View, from: Offset, piece: Rumour, untold: Stamp },
     /// The launcher's output has relied on outcomes stamped below this, so a disk that has fewer is not current.
