@@ -89,11 +89,20 @@ impl Host {
     /// From now on loses this percentage of the packets that arrive from `source`.
     pub fn drop_from(&self, source: Ipv4Addr, percent: u32) {
         let chance = if percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };
-        let chain = "add table ip faults; add chain ip faults arriving { type filter hook input priority 0; }";
-        self.script(&format!("nft '{chain}; add rule ip faults arriving ip saddr {source} {chance} drop'"));
+        self.filter(source, &format!("{chance} drop"));
     }
 
-    /// Undoes every [`Host::drop_from`].
+    /// From now on answers every TCP segment from `source` with a reset.
+    pub fn refuse_from(&self, source: Ipv4Addr) {
+        self.filter(source, "meta l4proto tcp reject with tcp reset");
+    }
+
+    fn filter(&self, source: Ipv4Addr, verdict: &str) {
+        let chain = "add table ip faults; add chain ip faults arriving { type filter hook input priority 0; }";
+        self.script(&format!("nft '{chain}; add rule ip faults arriving ip saddr {source} {verdict}'"));
+    }
+
+    /// Undoes every [`Host::drop_from`] and [`Host::refuse_from`].
     pub fn drop_nothing(&self) {
         self.script("nft flush ruleset");
     }

@@ -211,7 +211,12 @@ impl Pool {
 
     /// What `holdfast status` says, unless it fails.
     pub fn status(&self) -> Option<Status> {
-        let mut command = self.site.command(&self.site.desk, "timeout");
+        self.status_at(&self.site.desk)
+    }
+
+    /// The same, when it is run on this host.
+    pub fn status_at(&self, host: &Host) -> Option<Status> {
+        let mut command = self.site.command(host, "timeout");
         command.args(["30", &programs::shipped("holdfast"), "status", "--json", "--pool", &self.contacts()]);
         let output = command.output().expect("util-linux is installed");
         output
@@ -307,8 +312,8 @@ impl Pool {
 
     /// Loses this percentage of what `from` sends to `to`. Either may be given up for it.
     pub fn lose_packets(&mut self, from: &str, to: &str, percent: u32) {
-        self.harm.machines.extend([from.to_owned(), to.to_owned()]);
-        self.host(to).drop_from(address_of(from), percent);
+        self.harm.machines.insert(from.to_owned());
+        self.lose_packets_from(address_of(from), to, percent);
     }
 
     /// Cuts both ways between two groups. The desk, and machines in neither group, still reach all.
@@ -321,8 +326,20 @@ impl Pool {
         }
     }
 
+    /// Cuts both ways between a machine and the desk.
+    pub fn cut_from_desk(&mut self, machine: &str) {
+        self.site.desk.drop_from(address_of(machine), 100);
+        self.lose_packets_from(network::address(0), machine, 100);
+    }
+
+    fn lose_packets_from(&mut self, source: Ipv4Addr, to: &str, percent: u32) {
+        self.harm.machines.insert(to.to_owned());
+        self.host(to).drop_from(source, percent);
+    }
+
     /// Ends every cut and all loss of packets.
     pub fn heal(&mut self) {
+        self.site.desk.drop_nothing();
         for booted in self.harm.machines.iter().filter_map(|machine| self.booted.get(machine)) {
             booted.host.set_connected(true);
             booted.host.drop_nothing();

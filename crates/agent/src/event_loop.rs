@@ -150,6 +150,8 @@ impl Agent {
             Depot::open(data.path.join("parcels"), &config.secret, move |pulled| for_depot.send(News::Pulled(pulled)));
         let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
         depot.set_encryption(!config.plain_bulk);
+        let mut links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
+        links.share_routes(depot.routes());
 
         let patience = Patience::new(config.patience);
         let mut machine = Machine::new(spec.clone(), patience.get(), 0);
@@ -159,7 +161,7 @@ impl Agent {
 
         let stockkeeper = Stockkeeper::start(data.path.join("staged"), &config.secret, mailbox.clone());
         let host = RealHost {
-            transport: Transport::new(Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?),
+            transport: Transport::new(links),
             coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox),
             jobs: BTreeMap::new(),
             binding: Binding::new(spec.cores),
@@ -262,6 +264,10 @@ impl Agent {
             Incoming::Packet(from, packet) => self.machine.handle_packet(from, packet, now),
             Incoming::Heard(peer) => self.machine.handle_heard(peer),
             Incoming::Refused(peer) => self.machine.handle_refused(peer, now),
+            Incoming::Relayed(peer) => {
+                tracing::warn!(peer = self.machine.pool().members.name(peer), "a dead link is relayed");
+                self.machine.handle_relayed(peer);
+            }
             Incoming::Bulk(stream) => self.host.services.depot.serve(stream),
             Incoming::Request(id, Request::Staging(staging)) => self.stockkeeper.answer(id, staging),
             Incoming::Request(id, request) => {

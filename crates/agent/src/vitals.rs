@@ -13,7 +13,7 @@ pub(crate) fn vitals(machine: &Machine, host: &mut RealHost, now: Millis) -> Vit
     let posts = || pool.running().flat_map(|(_, job)| &job.posts);
     let own = || posts().filter(|post| post.place == Place::On(me));
     let gauges: Vec<_> = host.jobs.values_mut().map(|job| job.gauges()).collect();
-    let paused = pool.running().filter(|(_, job)| machine.lacks_majority(now) || job.pause(members).is_some());
+    let paused = pool.running().filter(|(_, job)| machine.lacks_majority(now) || job.why_waiting(members).is_some());
     Vitals {
         version: env!("CARGO_PKG_VERSION").into(),
         view: pool.view,

@@ -118,7 +118,7 @@ impl MachineRow {
 
 impl JobRow {
     fn of(id: JobId, job: &Job, sight: &Sight) -> JobRow {
-        let pause = if sight.in_touch { job.pause(&sight.pool.members) } else { Some(NO_MAJORITY.into()) };
+        let pause = if sight.in_touch { job.why_waiting(&sight.pool.members) } else { Some(NO_MAJORITY.into()) };
         let (state, reason) = match &job.ending {
             Some(ending) if ending.code == 0 => ("finished", ending.reason.clone()),
             Some(ending) if ending.reason.as_ref().is_some_and(|reason| reason.starts_with(CANCELLED)) => {

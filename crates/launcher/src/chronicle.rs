@@ -81,6 +81,11 @@ impl Chronicle {
                 "the disk of machine {} is full. Until it has room, a rank is saved only if two other machines do",
                 members.name(machine)
             )),
+            protocol::Event::Relayed(from, peer) => self.warn(format!(
+                "{} cannot reach {} directly, so their traffic is relayed, which is slower; check the network",
+                from.map_or("the launcher".into(), |from| members.name(from)),
+                members.name(peer)
+            )),
             protocol::Event::Paused(reason) => self.note(Event::Paused { reason }),
             protocol::Event::Resumed => self.note(Event::Resumed),
         }

@@ -290,8 +290,10 @@ impl Session {
         events.iter().for_each(|event| self.uplink.0.handle_event(event, now, &mut incoming));
         self.uplink.0.links.tick(now);
         for incoming in incoming {
-            if let Incoming::Packet(from, packet) = incoming {
-                self.launcher.handle_packet(from, packet, self.millis());
+            match incoming {
+                Incoming::Packet(from, packet) => self.launcher.handle_packet(from, packet, self.millis()),
+                Incoming::Relayed(peer) => self.launcher.handle_relayed(None, peer),
+                _ => {}
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! The blocking side of the port: one-shot requests, and the connections that parcels travel on.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use crate::FRAME_MAX;
@@ -41,7 +41,7 @@ pub enum AskError {
 pub fn ask(address: &str, secret: &[u8], request: &[u8], timeout: Duration) -> Result<Vec<u8>, AskError> {
     assert!(request.len() <= FRAME_MAX, "a request of {} bytes is too large", request.len());
     let deadline = Instant::now() + timeout;
-    let channel = connect(address, &Key::new(secret), Kind::Request, deadline)?;
+    let channel = connect(address, &Key::new(secret), Kind::Request, deadline, direct)?;
     exchange(Timed { channel, deadline }, request).map_err(AskError::NoReply)
 }
 
@@ -58,10 +58,35 @@ fn exchange(mut stream: Timed, request: &[u8]) -> io::Result<Vec<u8>> {
     Ok(reply)
 }
 
-/// Connects and shakes hands. The caller sets the stream's timeouts afterwards.
-pub(crate) fn connect(address: &str, key: &Key, kind: Kind, deadline: Instant) -> Result<Channel<TcpStream>, AskError> {
+/// Connects by way of `reach`, and shakes hands. The caller sets the stream's timeouts afterwards.
+pub(crate) fn connect(
+    address: &str,
+    key: &Key,
+    kind: Kind,
+    deadline: Instant,
+    reach: impl Fn(SocketAddr, Instant) -> io::Result<TcpStream>,
+) -> Result<Channel<TcpStream>, AskError> {
     use AskError::Unreachable;
-    let stream = dial(address, deadline).map_err(Unreachable)?;
+    let stream = dial(address, deadline, reach).map_err(Unreachable)?;
+    let (channel, greetings, _) = shake_hands(stream, key, Note::bare(kind), deadline)?;
+    let mut timed = Timed { channel, deadline };
+    if kind != Kind::PlainBulk {
+        timed.channel.secure(key, &greetings, Author::Dialer);
+    }
+    while timed.channel.is_handshaking() {
+        timed.attempt(|channel| channel.advance(&mut []).map(|count| count.is_some().into())).map_err(Unreachable)?;
+    }
+    Ok(timed.channel)
+}
+
+/// Exchanges greetings, says `hello`, and gives the kind of the welcome.
+pub(crate) fn shake_hands(
+    stream: TcpStream,
+    key: &Key,
+    hello: Note,
+    deadline: Instant,
+) -> Result<(Channel<TcpStream>, Greetings, Kind), AskError> {
+    use AskError::Unreachable;
     stream.set_nodelay(true).map_err(Unreachable)?;
     let mut timed = Timed { channel: Channel::plain(stream), deadline };
     let mut greetings = Greetings { dialer: handshake::greeting(), acceptor: [0; GREETING_LEN] };
@@ -74,25 +99,27 @@ pub(crate) fn connect(address: &str, key: &Key, kind: Kind, deadline: Instant) -
             Mismatch::Version(theirs) => AskError::WrongVersion { ours: VERSION, theirs },
         })?;
     }
-    timed.write_all(&key.seal(&greetings, Author::Dialer, Note::bare(kind))).map_err(Unreachable)?;
+    timed.write_all(&key.seal(&greetings, Author::Dialer, hello)).map_err(Unreachable)?;
     let mut welcome = [0; NOTE_LEN];
     timed.read_exact(&mut welcome).map_err(Unreachable)?;
-    key.open(&greetings, Author::Acceptor, &welcome).ok_or(AskError::WrongSecret)?;
-    if kind != Kind::PlainBulk {
-        timed.channel.secure(key, &greetings, Author::Dialer);
-    }
-    while timed.channel.is_handshaking() {
-        timed.attempt(|channel| channel.advance(&mut []).map(|count| count.is_some().into())).map_err(Unreachable)?;
-    }
-    Ok(timed.channel)
+    let welcome = key.open(&greetings, Author::Acceptor, &welcome).ok_or(AskError::WrongSecret)?;
+    Ok((timed.channel, greetings, welcome.kind))
 }
 
-fn dial(address: &str, deadline: Instant) -> io::Result<TcpStream> {
+pub(crate) fn direct(target: SocketAddr, deadline: Instant) -> io::Result<TcpStream> {
+    TcpStream::connect_timeout(&target, time_left(deadline)?)
+}
+
+fn dial(
+    address: &str,
+    deadline: Instant,
+    reach: impl Fn(SocketAddr, Instant) -> io::Result<TcpStream>,
+) -> io::Result<TcpStream> {
     let candidates: Vec<_> = address.to_socket_addrs()?.collect();
     let mut failure = io::Error::new(ErrorKind::NotFound, "the name has no address");
     for (index, candidate) in candidates.iter().enumerate() {
         let share = time_left(deadline)? / (candidates.len() - index) as u32;
-        match TcpStream::connect_timeout(candidate, share) {
+        match reach(*candidate, Instant::now() + share) {
             Ok(stream) => return Ok(stream),
             Err(error) => failure = error,
         }
@@ -100,7 +127,7 @@ fn dial(address: &str, deadline: Instant) -> io::Result<TcpStream> {
     Err(failure)
 }
 
-fn time_left(deadline: Instant) -> io::Result<Duration> {
+pub(crate) fn time_left(deadline: Instant) -> io::Result<Duration> {
     let left = deadline.saturating_duration_since(Instant::now());
     if left.is_zero() { Err(ErrorKind::TimedOut.into()) } else { Ok(left) }
 }

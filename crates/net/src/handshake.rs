@@ -4,6 +4,8 @@
 //! *welcome*, each signed with the secret over both nonces. The acceptor signs nothing for a stranger, who therefore
 //! gets no material to guess the secret against. All three have a fixed size, and travel in the clear.
 
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
 use bytes::{Buf, BufMut};
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
@@ -67,6 +69,10 @@ pub(crate) enum Kind {
     Elsewhere,
     /// Another connection between the two nodes takes precedence.
     Superseded,
+    /// Asks the acceptor to connect to another address, and to carry all that follows there and back.
+    Relay,
+    /// A link whose connection goes through a relay.
+    RelayedLink,
 }
 
 /// Where one end of a link stands, so that a new connection resumes where the last one broke.
@@ -97,6 +103,24 @@ impl Note {
     /// A note that names no nodes.
     pub fn bare(kind: Kind) -> Self {
         Self { kind, from: 0, to: 0, position: Position::default() }
+    }
+
+    /// Asks for a relay to `target`, which may use so many further `relays`. These take the place of the position.
+    pub fn relay(target: SocketAddr, relays: u64) -> Self {
+        let address = match target.ip() {
+            IpAddr::V4(address) => address.to_ipv6_mapped().to_bits(),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        let (high, low, port) = ((address >> 64) as u64, address as u64, target.port().into());
+        let position = Position { serial: relays, session: high, peer_session: low, received: port, retained: 0 };
+        Self { position, ..Self::bare(Kind::Relay) }
+    }
+
+    /// What was given to [`Note::relay`].
+    pub fn relay_target(&self) -> (SocketAddr, u64) {
+        let Position { serial: relays, session: high, peer_session: low, received: port, .. } = self.position;
+        let address = Ipv6Addr::from_bits(u128::from(high) << 64 | u128::from(low));
+        (SocketAddr::new(address.to_canonical(), port as u16), relays)
     }
 }
 
@@ -159,9 +183,9 @@ impl Key {
         let (mut body, signature) = sealed.split_at(BODY_LEN);
         self.signature(greetings, author, body).verify_slice(signature).ok()?;
         let code = body.get_u8();
-        let kinds =
-            [Kind::Link, Kind::Request, Kind::Bulk, Kind::PlainBulk, Kind::Accepted, Kind::Elsewhere, Kind::Superseded];
-        let kind = kinds.into_iter().find(|kind| *kind as u8 == code)?;
+        let hellos = [Kind::Link, Kind::RelayedLink, Kind::Request, Kind::Bulk, Kind::PlainBulk, Kind::Relay];
+        let welcomes = [Kind::Accepted, Kind::Elsewhere, Kind::Superseded];
+        let kind = hellos.into_iter().chain(welcomes).find(|kind| *kind as u8 == code)?;
         let [from, to, serial, session, peer_session, received, retained] = std::array::from_fn(|_| body.get_u64_le());
         Some(Note { kind, from, to, position: Position { serial, session, peer_session, received, retained } })
     }

@@ -4,6 +4,8 @@
 //! - [`ask`]: one request to whoever is at an address, and its reply;
 //! - [`Depot`]: large immutable parcels, pulled into memory or onto disk by worker threads.
 //!
+//! Links and parcels go round a dead link through another agent ([`Routes`]).
+//!
 //! [`Scribe`] makes small writes durable off the event loop.
 //!
 //! The handshake proves that both ends know the pool's secret. Unless that is empty, TLS protects all that follows;
@@ -17,6 +19,7 @@ pub mod fuzz;
 mod handshake;
 mod links;
 mod records;
+mod relay;
 mod scribe;
 #[cfg(any(test, feature = "tap"))]
 pub mod tap;
@@ -29,6 +32,7 @@ pub use channel::BulkStream;
 pub use client::{AskError, ask};
 pub use depot::{Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage};
 pub use links::{LinkEvent, Links, RequestId};
+pub use relay::Routes;
 pub use scribe::{Scribe, Synced};
 pub use worker::spawn;
 

@@ -46,6 +46,8 @@ pub enum Event {
     },
     Lost(MachineId),
     DiskFull(MachineId),
+    /// A machine, or else the launcher, reaches another only through a relay.
+    Relayed(Option<MachineId>, MachineId),
     /// The machine cannot run the program, for this reason.
     PassedOver(MachineId, String),
     /// Survivors go back too, since outcomes of these ranks that they may depend on are gone.

@@ -52,11 +52,10 @@ pub enum Frame {
     },
     /// To a seat, for the ledger.
     Propose(Decree),
-    /// To a seat: this machine does not answer. `needed` if a job cannot go on without that link.
-    Accuse {
-        accused: MachineId,
-        needed: bool,
-    },
+    /// To a seat: this machine does not answer.
+    Accuse(MachineId),
+    /// Between seats: this machine, which was accused, has answered the sender.
+    Reached(MachineId),
     /// To a seat: not even the kernel of this machine answers.
     Deaf(MachineId),
     Job(JobId, JobFrame),

@@ -61,6 +61,8 @@ pub struct Launcher {
     passed_over: BTreeSet<MachineId>,
     /// The machines whose disks have been said to be full.
     full: BTreeSet<MachineId>,
+    /// The links that have been said to be relayed, by their lower and higher end.
+    relayed: BTreeSet<(Option<MachineId>, Option<MachineId>)>,
     pinged: BTreeMap<MachineId, Millis>,
     next_tick: Millis,
 }
@@ -90,6 +92,7 @@ impl Launcher {
             no_room: None,
             passed_over: BTreeSet::new(),
             full: BTreeSet::new(),
+            relayed: BTreeSet::new(),
             pinged: BTreeMap::new(),
             next_tick: now,
         }
@@ -166,6 +169,13 @@ impl Launcher {
         self.node.handle_packet(from, packet, now);
     }
 
+    /// The link to `peer` from a machine, or else from this launcher, goes through a relay. The user is told once.
+    pub fn handle_relayed(&mut self, from: Option<MachineId>, peer: MachineId) {
+        if self.relayed.insert((from.min(Some(peer)), from.max(Some(peer)))) {
+            self.news.ready.push_back(Event::Relayed(from, peer));
+        }
+    }
+
     /// The driver has written to its log for a rank.
     pub fn handle_wrote(&mut self, stream: Stream, now: Millis) {
         if let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
@@ -214,6 +224,7 @@ impl Launcher {
                         self.news.report(rank, epoch, machine, what, now);
                     }
                 }
+                (JobFrame::Event(Event::Relayed(from, peer)), Some(_)) => self.handle_relayed(from, peer),
                 (JobFrame::Sounded { rank, epoch, serial, end }, _) => {
                     self.soundings.handle_end(rank, epoch, serial, end)
                 }
@@ -310,7 +321,7 @@ impl Launcher {
         };
         let pause = match self.node.lacks_majority(now) {
             true => Some("no majority of the coordinators can be reached".into()),
-            false => job.or(coming).and_then(|job| job.pause(&pool.members)),
+            false => job.map_or_else(|| coming?.pause(&pool.members), |job| job.why_waiting(&pool.members)),
         };
         // The job may end before the ledger has heard that there is room again.
         let pause = pause.filter(|it| self.no_room.is_some() || job.and_then(|job| job.no_room.get(&me)) != Some(it));

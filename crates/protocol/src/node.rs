@@ -290,7 +290,7 @@ impl Node {
             Frame::Propose(Decree::Found { .. }) => {}
             Frame::Propose(decree) if self.serving => self.outbox.proposals.push(decree),
             Frame::Propose(_) => {}
-            Frame::Accuse { .. } | Frame::Deaf(_) => accusation = Some(frame),
+            Frame::Accuse(_) | Frame::Reached(_) | Frame::Deaf(_) => accusation = Some(frame),
             Frame::Job(job, frame) => self.waiting.entry(from).or_default().push_back((view, era, job, frame)),
         }
         let known = self.lineage.length();

@@ -53,6 +53,10 @@ pub enum Bug {
     NoStartOver,
     /// A survey does not repeat the decrees that the asker has last.
     NoOverlap,
+    /// Dead links are not relayed.
+    NoRelays,
+    /// No machine says what it is kept waiting for.
+    NoStallReports,
 }
 
 /// What is sent in place of `packet`, and what its sender hears back at once.
@@ -98,6 +102,9 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
 
 /// Tampers with a decree on its way into the ledger.
 pub(crate) fn on_append(bug: Option<Bug>, decree: &mut Decree) {
+    if let (Some(Bug::NoStallReports), Decree::Job(_, JobDecree::Stalled { stall, .. })) = (bug, &mut *decree) {
+        *stall = None;
+    }
     if let (Some(Bug::NoHeard), Decree::Job(_, JobDecree::Inventory { account, .. })) = (bug, &mut *decree) {
         account.heard.clear();
     }

@@ -133,6 +133,14 @@ impl Scenario {
                 self.faults.push((When::At(during(rng)), Fault::FillDisk(target(rng), rng.u64(8_000..20_000))));
             }
         }
+        if machines > 2 && rng.u32(..6) == 0 {
+            for _ in 0..pick(rng, &[1, 1, 2, 3, 6]) {
+                self.faults.push((When::At(during(rng)), dead_link(rng)));
+            }
+        }
+        if rng.u32(..24) == 0 {
+            self.faults.push((When::At(during(rng)), long_fault(rng)));
+        }
     }
 
     /// As [`Scenario::random`], but always with a store, and faults for that.
@@ -313,6 +321,27 @@ fn copyset_faults(rng: &mut Rng, at: Millis) -> Vec<(When, Fault)> {
     rng.shuffle(&mut faults);
     let later = faults.split_off(rng.usize(1..=3));
     vec![(When::At(at), Fault::Burst(faults)), (When::At(at + rng.u64(..2_500)), Fault::Burst(later))]
+}
+
+fn dead_link(rng: &mut Rng) -> Fault {
+    match rng.u32(..4) {
+        0 => Fault::DeadLinkToLauncher(target(rng)),
+        kind => Fault::DeadLink { ends: (target(rng), Target::Any(rng.usize(..64))), both_ways: kind > 1 },
+    }
+}
+
+/// Holds a job up for longer than it may be silent, and than any limit of the protocol's own.
+fn long_fault(rng: &mut Rng) -> Fault {
+    let (rank, lasting) = (rng.u32(..10), rng.u64(35_000..80_000));
+    match rng.u32(..6) {
+        0 => Fault::IsolateLauncher(lasting),
+        1 => Fault::ReplaceLauncher(0, lasting),
+        2 => Fault::StallDisk(target(rng), lasting),
+        _ => {
+            let targets = vec![Target::HostOf(rank), Target::HolderOf(rank, 0), Target::HolderOf(rank, 1)];
+            Fault::Isolate { targets, outwards: true, inwards: true, lasting }
+        }
+    }
 }
 
 /// Strikes the ledger's store, or all who know the way to it.

@@ -130,6 +130,15 @@ pub enum Fault {
         both_ways: bool,
         lasting: Millis,
     },
+    /// The same for good, or at least for as long as the job has another way.
+    DeadLink {
+        ends: (Target, Target),
+        both_ways: bool,
+    },
+    /// Likewise, between the first job's launcher and a machine.
+    DeadLinkToLauncher(Target),
+    /// Cuts that launcher off from all machines.
+    IsolateLauncher(Millis),
     /// The machine ceases to reach some of the others, and after a while is destroyed.
     Fade(Target, Millis),
     /// The machine is cut off and reachable by turns, each this long.

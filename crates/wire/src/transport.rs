@@ -22,6 +22,8 @@ pub enum Incoming {
     Heard(MachineId),
     /// It is certainly not at its address.
     Refused(MachineId),
+    /// The link to it goes through a relay.
+    Relayed(MachineId),
     /// A connection that wants a parcel from the depot.
     Bulk(BulkStream),
     /// A one-shot request, to be answered under this id.
@@ -81,6 +83,7 @@ impl Transport {
                 LinkEvent::Frame(peer, frame) => assemble(&mut self.partial, MachineId(peer), frame),
                 LinkEvent::Heard(peer) => Some(Incoming::Heard(MachineId(peer))),
                 LinkEvent::Refused(peer) => Some(Incoming::Refused(MachineId(peer))),
+                LinkEvent::Relayed(peer) => Some(Incoming::Relayed(MachineId(peer))),
                 LinkEvent::Bulk(stream) => Some(Incoming::Bulk(stream)),
                 LinkEvent::Request(id, bytes) => decode(&bytes).map(|request| Incoming::Request(id, request)),
             });

@@ -134,8 +134,8 @@ fn aftermath<'a>(told: &'a str, fault: &str) -> &'a str {
 #[test]
 fn the_cuts_of_chaos_strike_and_its_recorded_history_keeps_every_promise() {
     let told = chaos_keeps_every_promise("isolate,deaf,mute,cut,slow,flap");
-    for fault in ["isolate", "deaf", "mute", "cut"] {
-        assert!(aftermath(&told, fault).contains("is lost"), "{fault} did nothing:\n{told}");
+    for (fault, sign) in [("isolate", "is lost"), ("deaf", "is lost"), ("mute", "is lost"), ("cut", "is relayed")] {
+        assert!(aftermath(&told, fault).contains(sign), "{fault} did nothing:\n{told}");
     }
 }
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use holdfast_testbed::pool::{PORT, address_of};
+use holdfast_testbed::wait;
 
-use crate::trial::{MACHINES, RANKS, Trial};
+use crate::trial::{MACHINES, OFTEN, RANKS, Trial};
 
 /// The job must get past a fault that stays, for it cannot know that it will ever heal.
 fn goes_on_despite(fault: impl FnOnce(&mut Trial, &str, &str)) {
@@ -27,6 +28,74 @@ fn two_neighbours_cannot_reach_each_other_though_all_else_can() {
 #[test]
 fn one_neighbour_cannot_hear_the_other() {
     goes_on_despite(|trial, one, other| trial.pool.lose_packets(one, other, 100));
+}
+
+/// The job prints and saves while the dead links stay dead, and in the end it has given nobody up.
+fn finishes_without_a_loss(mut trial: Trial) {
+    trial.job.until_printed(10);
+    trial.job.until_all_saved(RANKS);
+    assert_eq!(trial.finish().lost().collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn a_worker_loses_its_link_to_a_neighbour_and_then_to_a_holder() {
+    let mut trial = Trial::saved();
+    let (worker, neighbour) = (trial.machine_of(48), trial.machine_of(56));
+    trial.pool.cut(&[&worker], &[&neighbour]);
+    trial.job.until_all_saved(RANKS);
+    let holders = trial.job.history().last_saved()[&48].1.to_vec();
+    trial.pool.cut(&[&worker], &[holders.iter().find(|holder| **holder != neighbour).unwrap()]);
+    finishes_without_a_loss(trial);
+}
+
+#[test]
+fn the_leader_of_etcd_and_another_lose_only_each_other_in_a_pool_that_needs_all_three() {
+    let mut trial = Trial::started(3, &format!("{OFTEN} --min-machines 3")).once_saved();
+    let leader = trial.pool.etcd_leader();
+    let other = trial.pool.machines().into_iter().find(|other| *other != leader).unwrap();
+    trial.pool.cut(&[&leader], &[&other]);
+    finishes_without_a_loss(trial);
+}
+
+#[test]
+fn the_launcher_and_a_worker_lose_only_each_other() {
+    let mut trial = Trial::saved();
+    let worker = trial.machine_of(0);
+    trial.pool.cut_from_desk(&worker);
+    finishes_without_a_loss(trial);
+}
+
+#[test]
+fn a_machine_is_lost_while_every_other_has_dead_links_of_each_kind() {
+    let mut trial = Trial::saved();
+    let machines = trial.pool.machines();
+    for (index, machine) in machines.iter().enumerate() {
+        let further = |steps: usize| machines[(index + steps) % MACHINES].as_str();
+        match index % 2 {
+            0 => trial.pool.cut(&[machine], &[further(1)]),
+            _ => trial.pool.lose_packets(machine, further(1), 100),
+        }
+        trial.job.until_printed(1);
+    }
+    // A firewall that says no looks like a machine whose agent has gone.
+    trial.pool.host(&machines[7]).refuse_from(address_of(&machines[1]));
+    trial.job.until_all_saved(RANKS);
+    trial.destroy_and_recover(&[&machines[6]]);
+    assert_eq!(trial.finish().lost().collect::<Vec<_>>(), [&machines[6]]);
+}
+
+#[test]
+fn status_says_why_a_job_that_is_cut_off_from_its_launcher_stands_still() {
+    let mut trial = Trial::saved();
+    trial.pool.machines().iter().for_each(|machine| trial.pool.cut_from_desk(machine));
+    trial.job.until_events("the launcher said why", |history| history.pause().is_some());
+    wait::within(Duration::from_secs(30), "status to say why", || {
+        let job = trial.pool.status_at(trial.pool.host("m1"))?.jobs.remove(0);
+        (job.state == "paused" && job.reason?.contains("launcher")).then_some(())
+    });
+    trial.pool.heal();
+    trial.pool.until_status("it runs again", |status| status.jobs[0].state != "paused");
+    finishes_without_a_loss(trial);
 }
 
 #[test]

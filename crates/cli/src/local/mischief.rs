@@ -220,6 +220,8 @@ impl<'a> Mischief<'a> {
         let spells = match fault {
             Fault::Flap => (0..4).map(|_| (spell(1000), spell(1500))).collect(),
             Fault::Outage => vec![(Duration::ZERO, OUTAGE_TIME)],
+            // The kernels still answer, so it takes some seconds to find the link dead and to relay it.
+            Fault::Cut => vec![(Duration::ZERO, 2 * DAMAGE_TIME)],
             _ => vec![(Duration::ZERO, DAMAGE_TIME)],
         };
         for (index, &(sound, damaged)) in spells.iter().enumerate() {
@@ -229,8 +231,7 @@ impl<'a> Mischief<'a> {
                 .iter()
                 .for_each(|wiring| lines.iter().for_each(|(from, to)| wiring.damage(from, to, damage)));
             self.linger(damaged);
-            // The pool takes longest over a quarrel between two, and never notices one between two that do not talk.
-            if matches!(fault, Fault::Isolate | Fault::Deaf | Fault::Mute | Fault::Cut) {
+            if matches!(fault, Fault::Isolate | Fault::Deaf | Fault::Mute) {
                 self.wait(NOTICING_TIME - DAMAGE_TIME, |tally| tally.losses > losses);
             }
             if index + 1 == spells.len() {

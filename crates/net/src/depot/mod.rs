@@ -35,6 +35,7 @@ use self::shelf::{Draft, NAME_MAX, Shelf};
 use self::sink::{Buffers, Sink};
 use crate::channel::BulkStream;
 use crate::handshake::{Key, Kind};
+use crate::relay::Routes;
 use crate::worker::{self, lock};
 
 /// Pulls that are not urgent and run at once: in all, and from one origin, so that a dead one cannot hold up the rest.
@@ -63,6 +64,7 @@ pub struct Usage {
 
 struct Shared {
     key: Key,
+    routes: Routes,
     encrypted: AtomicBool,
     hasty: AtomicBool,
     shelf: Shelf,
@@ -113,6 +115,7 @@ impl Depot {
         let (shelf, stored) = Shelf::open(folder.as_ref())?;
         Ok(Self(Arc::new(Shared {
             key: Key::new(secret),
+            routes: Routes::default(),
             encrypted: AtomicBool::new(true),
             hasty: AtomicBool::new(false),
             shelf,
@@ -123,6 +126,12 @@ impl Depot {
             naming: Mutex::default(),
             report: Box::new(report),
         })))
+    }
+
+    /// The ways that pulls take round dead links. There are none until this is given to
+    /// [`Links::share_routes`](crate::Links::share_routes).
+    pub fn routes(&self) -> Routes {
+        self.0.routes.clone()
     }
 
     /// Whether the parcels that this depot pulls are encrypted on the way, as they are by default if there is a secret.
@@ -288,7 +297,8 @@ impl Shared {
                 let hasty = self.hasty.load(Ordering::Relaxed);
                 let order = Order { name: pull.name.clone(), urgent: pull.urgent, hasty, age: pull.asked.elapsed() };
                 let kind = if self.encrypted.load(Ordering::Relaxed) { Kind::Bulk } else { Kind::PlainBulk };
-                self.copy(pull, Supply::Remote(Remote::order(address, (&self.key, kind), &order, &pull.cancelled)?))
+                let remote = Remote::order(address, (&self.key, kind, &self.routes), &order, &pull.cancelled)?;
+                self.copy(pull, Supply::Remote(remote))
             }
             Origin::Local => self.copy(pull, Supply::Local(&*self.find(&pull.name)?)),
         }

@@ -12,6 +12,7 @@ use super::protocol::{Answer, Order};
 use super::sink::Sink;
 use crate::channel::{Channel, READ_AHEAD};
 use crate::handshake::{Key, Kind};
+use crate::relay::{RELAYS_MAX, Routes};
 use crate::{client, worker};
 
 /// How long the server may send nothing.
@@ -79,12 +80,13 @@ impl<'a> Remote<'a> {
     /// Places the order and waits for its turn.
     pub fn order(
         address: &str,
-        (key, kind): (&Key, Kind),
+        (key, kind, routes): (&Key, Kind, &Routes),
         order: &Order,
         cancelled: &'a AtomicBool,
     ) -> Result<Self, PullError> {
+        let reach = |target, deadline| routes.connect(target, key, RELAYS_MAX, deadline);
         let mut channel =
-            client::connect(address, key, kind, Instant::now() + PATIENCE).map_err(|error| match error {
+            client::connect(address, key, kind, Instant::now() + PATIENCE, reach).map_err(|error| match error {
                 client::AskError::Unreachable(cause) => PullError::Unreachable(cause.to_string()),
                 other => PullError::Unreachable(other.to_string()),
             })?;

@@ -19,6 +19,11 @@ impl Address {
         Self { text: text.to_owned(), known: Vec::new(), lookup: None, answered: None }
     }
 
+    /// One thing that it has stood for. It is looked up only if it never was.
+    pub fn any(&mut self, now: Instant) -> Option<SocketAddr> {
+        self.known.first().copied().or_else(|| self.candidates(now).first().copied())
+    }
+
     /// What the address stands for, as far as is known by now.
     pub fn candidates(&mut self, now: Instant) -> &[SocketAddr] {
         if let Ok(literal) = self.text.parse() {

@@ -8,6 +8,7 @@ use super::deafness::{DEAF_AFTER, Writes};
 use super::pacing;
 use super::sockets::{Owner, Socket, Sockets};
 use crate::handshake::{self, Author, GREETING_LEN, Greetings, Key, Kind, NOTE_LEN, Note, Position};
+use crate::relay::RELAYS_MAX;
 use crate::tcp_info::TcpInfo;
 
 /// How long a dial may wait for the peer's greeting.
@@ -18,10 +19,13 @@ const WELCOME_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(PartialEq)]
 enum Stage {
     Connecting,
+    AwaitingRelaysGreeting,
+    AwaitingRelaysWelcome,
     AwaitingGreeting,
     AwaitingWelcome,
 }
 
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Step {
     Pending,
     /// The path works and an agent is at its end. Call [`Dial::say_hello`].
@@ -35,7 +39,10 @@ pub(super) enum Step {
 pub(super) struct Dial {
     pub socket: Socket,
     pub deadline: Instant,
-    started: Instant,
+    pub started: Instant,
+    /// Where the peer is taken to be, and the agent that is asked to connect us to it.
+    pub target: SocketAddr,
+    pub relay: Option<SocketAddr>,
     stage: Stage,
     greetings: Greetings,
     welcome: [u8; NOTE_LEN],
@@ -43,11 +50,19 @@ pub(super) struct Dial {
 }
 
 impl Dial {
-    pub fn start(sockets: &mut Sockets, peer: u64, address: SocketAddr, now: Instant) -> io::Result<Self> {
+    pub fn start(
+        sockets: &mut Sockets,
+        peer: u64,
+        target: SocketAddr,
+        relay: Option<SocketAddr>,
+        now: Instant,
+    ) -> io::Result<Self> {
         Ok(Self {
-            socket: sockets.adopt(pacing::connect(address)?, Owner::Link(peer))?,
+            socket: sockets.adopt(pacing::connect(relay.unwrap_or(target))?, Owner::Link(peer))?,
             deadline: now + GREETING_PATIENCE,
             started: now,
+            target,
+            relay,
             stage: Stage::Connecting,
             greetings: Greetings { dialer: handshake::greeting(), acceptor: [0; GREETING_LEN] },
             welcome: [0; NOTE_LEN],
@@ -74,7 +89,7 @@ impl Dial {
     pub fn advance(&mut self, key: &Key, peer: u64) -> Step {
         self.try_advance(key, peer).unwrap_or_else(|error| match error.kind() {
             ErrorKind::WouldBlock => Step::Pending,
-            ErrorKind::ConnectionRefused => Step::Refused,
+            ErrorKind::ConnectionRefused if self.relay.is_none() => Step::Refused,
             _ => Step::Failed,
         })
     }
@@ -82,7 +97,24 @@ impl Dial {
     fn try_advance(&mut self, key: &Key, peer: u64) -> io::Result<Step> {
         if self.stage == Stage::Connecting {
             self.socket.write_whole(&self.greetings.dialer)?;
-            self.stage = Stage::AwaitingGreeting;
+            self.stage = if self.relay.is_some() { Stage::AwaitingRelaysGreeting } else { Stage::AwaitingGreeting };
+        }
+        if self.stage == Stage::AwaitingRelaysGreeting {
+            self.socket.fill(&mut self.greetings.acceptor, &mut self.filled)?;
+            handshake::check_greeting(&self.greetings.acceptor).map_err(|_| ErrorKind::InvalidData)?;
+            let hello = Note::relay(self.target, RELAYS_MAX - 1);
+            self.socket.write_whole(&key.seal(&self.greetings, Author::Dialer, hello))?;
+            (self.stage, self.filled) = (Stage::AwaitingRelaysWelcome, 0);
+        }
+        if self.stage == Stage::AwaitingRelaysWelcome {
+            self.socket.fill(&mut self.welcome, &mut self.filled)?;
+            match key.open(&self.greetings, Author::Acceptor, &self.welcome).map(|welcome| welcome.kind) {
+                Some(Kind::Accepted) => self.greetings.dialer = handshake::greeting(),
+                Some(Kind::Elsewhere) => return Ok(Step::Refused),
+                _ => return Ok(Step::Failed),
+            }
+            self.socket.write_whole(&self.greetings.dialer)?;
+            (self.stage, self.filled) = (Stage::AwaitingGreeting, 0);
         }
         if self.stage == Stage::AwaitingGreeting {
             let read = self.socket.fill(&mut self.greetings.acceptor, &mut self.filled);

@@ -28,6 +28,7 @@ enum Stage {
 pub(super) enum Visit {
     Pending,
     Link(Note),
+    Relay(Note),
     Bulk,
     Request(Bytes),
     Over,
@@ -128,7 +129,8 @@ impl Guest {
 
     fn answer(&mut self, key: &Key, hello: Option<Note>) -> io::Result<Option<Visit>> {
         let kind = match hello {
-            Some(hello @ Note { kind: Kind::Link, .. }) => return Ok(Some(Visit::Link(hello))),
+            Some(hello @ Note { kind: Kind::Link | Kind::RelayedLink, .. }) => return Ok(Some(Visit::Link(hello))),
+            Some(hello @ Note { kind: Kind::Relay, .. }) => return Ok(Some(Visit::Relay(hello))),
             Some(Note { kind: kind @ (Kind::Request | Kind::Bulk | Kind::PlainBulk), .. }) => kind,
             _ => return self.socket.write_whole(&REBUFF).map(|()| Some(Visit::Over)),
         };

@@ -2,7 +2,7 @@
 //!
 //! A connection is *stalled* when we wait for an acknowledgement and nothing at all arrives. We then dial beside it,
 //! and give it up only when a dial is greeted first. A slow path or a paused peer delays the dials just as much, so
-//! neither costs the connection.
+//! neither costs the connection. A connection through a relay gives way to a direct one in the same manner.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -15,25 +15,26 @@ use super::LinkEvent;
 use super::address::Address;
 use super::deafness::Writes;
 use super::dial::{Dial, Step};
+use super::dialer::Dialer;
 use super::inbox::Inbox;
 use super::pacing;
 use super::sockets::{Owner, Socket, Sockets};
 use super::wire::{Flow, Reader, Streams, Writer};
 use crate::handshake::{Author, Greetings, Key, Kind, Note, Position};
+use crate::relay::Routes;
 use crate::tcp_info::TcpInfo;
 
 const STALL_AFTER: Duration = Duration::from_secs(1);
 /// If the peer's kernel has our bytes, the peer is probably only busy, and a handshake would make it busier.
-const BUSY_STALL_AFTER: Duration = Duration::from_secs(8);
+const BUSY_STALL_AFTER: Duration = Duration::from_secs(3);
 /// An acknowledgement waits this long for a frame to ride on, unless it covers `ACKNOWLEDGE_BYTES`. One that travels alone
 /// costs each end a system call.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(200);
 const ACKNOWLEDGE_BYTES: u64 = 512 << 10;
 /// A node that cannot be dialled checks a quiet connection this often, since its peer cannot repair it.
 const PROBE_AFTER: Duration = Duration::from_secs(1);
-/// The pause after a failed dial doubles between these. Unanswered dials follow each other at the longer one.
-const REDIAL_MIN: Duration = Duration::from_millis(20);
-const REDIAL_MAX: Duration = Duration::from_millis(500);
+/// A peer that has been heard within this time may be asked to relay. Neighbours are pinged every second.
+const ANSWERS_WITHIN: Duration = Duration::from_millis(1500);
 
 /// A connection is closed after this long without a byte, or a seat would end up with one to every machine.
 const IDLE_AFTER: Duration = Duration::from_secs(20);
@@ -42,6 +43,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(20);
 pub(super) struct Node {
     pub id: u64,
     pub key: Key,
+    pub routes: Routes,
     pub sockets: Sockets,
     pub buffer: BytesMut,
     pub listens: bool,
@@ -58,6 +60,8 @@ impl Node {
 
 struct Connection {
     socket: Socket,
+    /// The socket leads to a relay, so its state says nothing of the peer.
+    is_relayed: bool,
     reader: Reader,
     writer: Writer,
     /// Whether the poll will tell us when to write on.
@@ -72,7 +76,7 @@ struct Connection {
 
 impl Connection {
     fn is_deaf(&self) -> bool {
-        self.writes.go_unheard(&TcpInfo::of(&self.socket.channel.stream))
+        !self.is_relayed && self.writes.go_unheard(&TcpInfo::of(&self.socket.channel.stream))
     }
 
     fn has_work(&self, streams: &Streams) -> bool {
@@ -88,16 +92,7 @@ pub(super) struct Link {
     peer_serial: u64,
     pub streams: Streams,
     connection: Option<Connection>,
-    /// At most two: the oldest, which a slow path will answer, and the newest, which a healed one will.
-    dials: Vec<Dial>,
-    next_dial: Option<Instant>,
-    /// Dials since the last connection.
-    attempts: usize,
-    /// Those of them that were greeted, and then not welcomed in time.
-    unwelcomed: u32,
-    /// Refusals in a row, and how many it takes to have tried all that the address stands for.
-    refusals: usize,
-    candidates: usize,
+    dialer: Dialer,
     /// Whether the link is on the list for the next flush, and on the list for ticks.
     pub dirty: bool,
     pub watched: bool,
@@ -112,12 +107,7 @@ impl Link {
             peer_serial: 0,
             streams: Streams::default(),
             connection: None,
-            dials: Vec::new(),
-            next_dial: None,
-            attempts: 0,
-            unwelcomed: 0,
-            refusals: 0,
-            candidates: 0,
+            dialer: Dialer::default(),
             dirty: false,
             watched: false,
         }
@@ -125,18 +115,12 @@ impl Link {
 
     pub fn close(&mut self, node: &mut Node) {
         self.disconnect(node);
-        self.cancel_dials(node);
+        self.dialer.cancel(&mut node.sockets, |_| true);
     }
 
     fn disconnect(&mut self, node: &mut Node) {
         if let Some(connection) = self.connection.take() {
             node.sockets.release(connection.socket);
-        }
-    }
-
-    fn cancel_dials(&mut self, node: &mut Node) {
-        for dial in std::mem::take(&mut self.dials) {
-            node.sockets.release(dial.socket);
         }
     }
 
@@ -152,7 +136,15 @@ impl Link {
     }
 
     pub fn is_deaf(&self) -> bool {
-        self.connection.as_ref().map_or_else(|| self.dials.first().is_some_and(Dial::is_deaf), Connection::is_deaf)
+        self.connection.as_ref().map_or_else(|| self.dialer.is_deaf(), Connection::is_deaf)
+    }
+
+    fn is_relayed(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.is_relayed)
+    }
+
+    pub fn answers_directly(&self, now: Instant) -> bool {
+        self.connection.as_ref().is_some_and(|it| !it.is_relayed && now < it.heard + ANSWERS_WITHIN)
     }
 
     fn wants_connection(&self, node: &Node) -> bool {
@@ -162,13 +154,13 @@ impl Link {
     pub fn needs_flush(&self, node: &Node) -> bool {
         match &self.connection {
             Some(connection) => !connection.awaits_poll && connection.has_work(&self.streams),
-            None => self.dials.is_empty() && self.wants_connection(node),
+            None => !self.dialer.is_dialling() && self.wants_connection(node),
         }
     }
 
     pub fn needs_ticks(&self, node: &Node) -> bool {
         let owing = self.connection.as_ref().is_some_and(|connection| connection.owing_since.is_some());
-        owing || self.wants_connection(node) || !self.dials.is_empty()
+        owing || self.wants_connection(node) || self.dialer.is_dialling()
     }
 
     /// Writes what is queued, or dials if there is no connection.
@@ -177,7 +169,7 @@ impl Link {
             self.disconnect(node);
         }
         if let Some(address) = address.filter(|_| self.connection.is_none() && self.wants_connection(node)) {
-            self.dial(node, address, now);
+            self.dialer.dial(&mut node.sockets, Some(&node.routes), self.peer, address, now);
         }
     }
 
@@ -199,43 +191,27 @@ impl Link {
     }
 
     pub fn tick(&mut self, node: &mut Node, mut address: Option<&mut Address>, now: Instant) {
-        for dial in self.dials.extract_if(.., |dial| now >= dial.deadline) {
-            self.unwelcomed += u32::from(dial.has_said_hello());
-            node.sockets.release(dial.socket);
-            self.refusals = 0;
-        }
+        self.dialer.expire(&mut node.sockets, now);
+        let wants_direct = self.is_relayed() && self.wants_connection(node) && !self.dialer.is_dialling();
         if let Some(connection) = &mut self.connection {
             let passed = |since: Option<Instant>, wait| since.is_some_and(|since| now >= since + wait);
             connection.writer.header_wanted |= passed(connection.owing_since, ACKNOWLEDGE_AFTER);
             connection.writer.probe_wanted |=
                 !node.listens && connection.waiting_since.is_none() && now >= connection.heard + PROBE_AFTER;
             let since = connection.waiting_since;
-            if passed(since, STALL_AFTER) && (passed(since, BUSY_STALL_AFTER) || connection.is_deaf()) {
-                match &mut address {
-                    Some(address) => self.dial(node, address, now),
-                    // Closing is the only way to make the peer dial.
-                    None => self.disconnect(node),
+            let is_stalled = passed(since, STALL_AFTER)
+                && (connection.is_relayed || passed(since, BUSY_STALL_AFTER) || connection.is_deaf());
+            match &mut address {
+                Some(address) if is_stalled || wants_direct => {
+                    let routes = is_stalled.then_some(&node.routes);
+                    self.dialer.dial(&mut node.sockets, routes, self.peer, address, now);
                 }
+                // Closing is the only way to make the peer dial.
+                None if is_stalled => self.disconnect(node),
+                _ => {}
             }
         }
         self.flush(node, address, now);
-    }
-
-    fn dial(&mut self, node: &mut Node, address: &mut Address, now: Instant) {
-        if self.next_dial.is_some_and(|next| now < next) || self.dials.iter().any(Dial::has_said_hello) {
-            return;
-        }
-        let candidates = address.candidates(now);
-        if candidates.is_empty() {
-            return;
-        }
-        if self.dials.len() == 2 {
-            node.sockets.release(self.dials.remove(1).socket);
-        }
-        self.dials.extend(Dial::start(&mut node.sockets, self.peer, candidates[self.attempts % candidates.len()], now));
-        self.candidates = candidates.len();
-        self.attempts += 1;
-        self.next_dial = Some(now + REDIAL_MAX);
     }
 
     pub fn handle_event(&mut self, node: &mut Node, event: &Event, now: Instant, emit: &mut impl FnMut(LinkEvent)) {
@@ -278,46 +254,36 @@ impl Link {
         if flow == Flow::More || ending {
             node.sockets.rearm(&mut connection.socket)?;
         }
-        self.cancel_dials(node);
+        let is_relayed = connection.is_relayed;
+        self.dialer.cancel(&mut node.sockets, |dial| !is_relayed || dial.relay.is_some());
         Ok(())
     }
 
     fn advance_dial(&mut self, node: &mut Node, token: Token, now: Instant, emit: &mut impl FnMut(LinkEvent)) {
-        let Some(index) = self.dials.iter().position(|dial| dial.socket.token == token) else { return };
-        match self.dials[index].advance(&node.key, self.peer) {
-            Step::Pending => {}
+        let advance = |dial: &mut _| Some(Dial::advance(dial, &node.key, self.peer)).filter(|it| *it != Step::Pending);
+        let Some((mut dial, step)) = self.dialer.take(token, advance) else { return };
+        match step {
             Step::Greeted => {
-                let mut dial = self.dials.remove(index);
                 // The old connection ends here, so the position in the hello stays true until the welcome.
                 self.close(node);
-                let hello = self.note(node, Kind::Link);
-                match dial.say_hello(&node.key, hello, self.unwelcomed, now) {
-                    Ok(()) => self.dials.push(dial),
-                    Err(_) => self.abandon(node, dial, now),
+                let hello = self.note(node, if dial.relay.is_some() { Kind::RelayedLink } else { Kind::Link });
+                if dial.say_hello(&node.key, hello, self.dialer.unwelcomed(), now).is_ok() {
+                    return self.dialer.put_back(dial);
                 }
             }
-            Step::Welcomed(theirs) => {
-                let dial = self.dials.remove(index);
-                if self.resume(theirs) {
-                    self.establish(node, dial.socket, now, emit);
-                } else {
-                    self.abandon(node, dial, now);
+            Step::Welcomed(theirs) if self.resume(theirs) => {
+                node.routes.note(dial.target, dial.relay);
+                if dial.relay.is_some() {
+                    emit(LinkEvent::Relayed(self.peer));
                 }
+                return self.establish(node, dial.socket, dial.relay.is_some(), now, emit);
             }
-            step @ (Step::Refused | Step::Failed) => {
-                let dial = self.dials.remove(index);
-                self.abandon(node, dial, now);
-                self.refusals = if matches!(step, Step::Refused) { self.refusals + 1 } else { 0 };
-                if self.refusals >= self.candidates {
-                    emit(LinkEvent::Refused(self.peer));
-                }
-            }
+            _ => {}
         }
-    }
-
-    fn abandon(&mut self, node: &mut Node, dial: Dial, now: Instant) {
-        node.sockets.release(dial.socket);
-        self.next_dial = Some(now + REDIAL_MAX.min(REDIAL_MIN * (1 << self.attempts.min(8))));
+        if self.dialer.abandon(&mut node.sockets, &node.routes, dial, step == Step::Refused, now) && !self.is_relayed()
+        {
+            emit(LinkEvent::Refused(self.peer));
+        }
     }
 
     /// Answers the peer's hello, and makes its connection ours unless a better one exists or is under way.
@@ -325,12 +291,12 @@ impl Link {
         &mut self,
         node: &mut Node,
         (mut socket, greetings): (Socket, Greetings),
-        theirs: Position,
+        Note { kind, position: theirs, .. }: Note,
         now: Instant,
         emit: &mut impl FnMut(LinkEvent),
     ) {
         // When two hellos cross, both ends keep the one from the lower id.
-        let crossed = node.id < self.peer && self.dials.iter().any(Dial::has_said_hello);
+        let crossed = node.id < self.peer && self.dialer.has_said_hello();
         let mut accepted = !crossed && theirs.serial > self.peer_serial;
         if accepted {
             self.close(node);
@@ -340,7 +306,7 @@ impl Link {
         if socket.write_whole(&node.key.seal(&greetings, Author::Acceptor, welcome)).is_ok() && accepted {
             socket.channel.secure(&node.key, &greetings, Author::Acceptor);
             node.sockets.transfer(&socket, Owner::Link(self.peer));
-            self.establish(node, socket, now, emit);
+            self.establish(node, socket, kind == Kind::RelayedLink, now, emit);
         } else {
             node.sockets.release(socket);
         }
@@ -368,7 +334,14 @@ impl Link {
         self.streams.outbox.rewind(if theirs.peer_session == self.session { theirs.received } else { 0 })
     }
 
-    fn establish(&mut self, node: &mut Node, mut socket: Socket, now: Instant, emit: &mut impl FnMut(LinkEvent)) {
+    fn establish(
+        &mut self,
+        node: &mut Node,
+        mut socket: Socket,
+        is_relayed: bool,
+        now: Instant,
+        emit: &mut impl FnMut(LinkEvent),
+    ) {
         // Segments may have arrived with the end of the handshake, and their event is spent.
         if node.sockets.rearm(&mut socket).is_err() {
             node.sockets.release(socket);
@@ -379,6 +352,7 @@ impl Link {
         writer.acknowledged = self.streams.inbox.received();
         self.connection = Some(Connection {
             socket,
+            is_relayed,
             reader: Reader::default(),
             writer,
             awaits_poll: false,
@@ -387,8 +361,7 @@ impl Link {
             waiting_since: None,
             owing_since: None,
         });
-        (self.attempts, self.refusals, self.next_dial) = (0, 0, Some(now + REDIAL_MIN));
-        self.unwelcomed = 0;
+        self.dialer.connected(is_relayed, now);
         emit(LinkEvent::Heard(self.peer));
     }
 }

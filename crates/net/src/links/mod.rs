@@ -3,6 +3,7 @@
 mod address;
 mod deafness;
 mod dial;
+mod dialer;
 mod guest;
 mod inbox;
 mod link;
@@ -28,9 +29,11 @@ use self::sockets::{Owner, Sockets};
 use crate::FRAME_MAX;
 use crate::channel::{BulkStream, Channel};
 use crate::handshake::{Author, Key, Kind, Note};
+use crate::relay::Routes;
 
 const TICK: Duration = Duration::from_millis(50);
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
+const LIST_RELAYS_EVERY: Duration = Duration::from_millis(500);
 const ACCEPTS_PER_EVENT: usize = 32;
 /// Beyond this many guests, each new one displaces the oldest that has not proved itself.
 const GUESTS_MAX: usize = 512;
@@ -50,6 +53,8 @@ pub enum LinkEvent {
     Heard(u64),
     /// Nothing listens at the peer's address, or something that is not the peer. Repeats while frames wait for it.
     Refused(u64),
+    /// This node has dialled the peer through a relay, since it could not directly.
+    Relayed(u64),
     /// A connection that wants a parcel. Pass it to [`Depot::serve`](crate::Depot::serve).
     Bulk(BulkStream),
     /// What a client sent with [`ask`](crate::ask).
@@ -78,6 +83,7 @@ pub struct Links {
     guests_seen: u64,
     next_tick: Instant,
     next_sweep: Instant,
+    next_listing: Instant,
 }
 
 /// The links that have something to do, so that idle ones cost nothing.
@@ -122,6 +128,7 @@ impl Links {
         let node = Node {
             id: me,
             key: Key::new(secret),
+            routes: Routes::default(),
             sockets: Sockets::new(registry.try_clone()?, tokens.start + 1..tokens.end),
             buffer: BytesMut::new(),
             listens: listener.is_some(),
@@ -140,7 +147,13 @@ impl Links {
             guests_seen: 0,
             next_tick: Instant::now(),
             next_sweep: Instant::now(),
+            next_listing: Instant::now(),
         })
+    }
+
+    /// Keeps its knowledge of relays in `routes` from now on.
+    pub fn share_routes(&mut self, routes: Routes) {
+        self.node.routes = routes;
     }
 
     /// Becomes another node: drops every link with its frames. Addresses and unanswered requests stay.
@@ -249,6 +262,10 @@ impl Links {
             return;
         }
         self.next_tick = now + TICK;
+        if now >= self.next_listing {
+            self.next_listing = now + LIST_RELAYS_EVERY;
+            self.list_relays(now);
+        }
         self.agenda.watched.retain(|peer| {
             let link = self.links.get_mut(peer).expect("the agenda lists only existing links");
             link.tick(&mut self.node, self.addresses.get_mut(peer), now);
@@ -265,6 +282,14 @@ impl Links {
         if self.accept_again {
             self.accept(now);
         }
+    }
+
+    /// Relays are the peers that answer directly. If none does, any peer is worth a try.
+    fn list_relays(&mut self, now: Instant) {
+        let answers = |peer| self.links.get(&peer).is_some_and(|link| link.answers_directly(now));
+        let any_answers = self.addresses.keys().copied().any(answers);
+        let fit = self.addresses.iter_mut().filter(|(peer, _)| !any_answers || answers(**peer));
+        self.node.routes.set_relays(fit.filter_map(|(_, address)| address.any(now)).collect());
     }
 
     /// Handles one event of the poll. Events outside our token range are ignored.
@@ -329,16 +354,20 @@ impl Links {
                 pacing::restore(&guest.socket.channel.stream);
                 emit(LinkEvent::Bulk(BulkStream::new(self.dismiss(id))));
             }
+            Visit::Relay(hello) => {
+                let (greetings, stream) = (guest.greetings, self.dismiss(id).stream);
+                self.node.routes.serve(stream.into(), hello, &self.node.key, greetings);
+            }
             Visit::Link(hello) if hello.to != self.node.id || hello.from == self.node.id => {
                 let refusal = self.node.key.seal(&guest.greetings, Author::Acceptor, Note::bare(Kind::Elsewhere));
                 // If this fails, the dialer learns the same from its next attempt.
                 let _ = guest.socket.write_whole(&refusal);
                 self.dismiss(id);
             }
-            Visit::Link(Note { from: peer, position, .. }) => {
+            Visit::Link(hello @ Note { from: peer, .. }) => {
                 let guest = self.take_guest(id);
                 let link = self.links.entry(peer).or_insert_with(|| Link::new(&mut self.node, peer));
-                link.accept(&mut self.node, (guest.socket, guest.greetings), position, now, emit);
+                link.accept(&mut self.node, (guest.socket, guest.greetings), hello, now, emit);
                 self.agenda.update(&self.node, peer, link);
             }
         }

@@ -19,6 +19,7 @@ pub struct Node {
     pub frames: Vec<(u64, Bytes)>,
     pub heard: Vec<u64>,
     pub refused: Vec<u64>,
+    pub relayed: Vec<u64>,
     pub requests: Vec<(RequestId, Bytes)>,
     pub bulk: Vec<BulkStream>,
 }
@@ -32,8 +33,8 @@ impl Node {
         let address = listener.as_ref().map(|listener| listener.local_addr().unwrap().to_string()).unwrap_or_default();
         let poll = Poll::new().unwrap();
         let links = Links::new(poll.registry(), 100..300, id, listener, secret).unwrap();
-        let (frames, heard, refused, requests, bulk) = Default::default();
-        Self { id, address, links, poll, frames, heard, refused, requests, bulk }
+        let (frames, heard, refused, relayed, requests, bulk) = Default::default();
+        Self { id, address, links, poll, frames, heard, refused, relayed, requests, bulk }
     }
 
     /// One turn of the event loop. It ticks only when asked to, as a frugal caller would.
@@ -47,6 +48,7 @@ impl Node {
                 LinkEvent::Frame(peer, frame) => self.frames.push((peer, frame)),
                 LinkEvent::Heard(peer) => self.heard.push(peer),
                 LinkEvent::Refused(peer) => self.refused.push(peer),
+                LinkEvent::Relayed(peer) => self.relayed.push(peer),
                 LinkEvent::Request(id, request) => self.requests.push((id, request)),
                 LinkEvent::Bulk(stream) => self.bulk.push(stream),
             });

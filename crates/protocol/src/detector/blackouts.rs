@@ -32,8 +32,12 @@ impl Blackouts {
         self.0.entry(deaf).or_insert_with(new).witnesses.insert(by);
     }
 
+    /// True if the machine was said to be deaf.
+    pub fn dismiss(&mut self, peer: MachineId) -> bool {
+        self.0.remove(&peer).is_some()
+    }
+
     pub fn heard(&mut self, peer: MachineId) {
-        self.0.remove(&peer);
         self.0.values_mut().for_each(|blackout| _ = blackout.heard.insert(peer));
     }
 

@@ -1,7 +1,8 @@
 //! Noticing that a machine has fallen silent.
 //!
 //! Each machine pings its two successors on the ring of ids often, and its other neighbours seldom. It only accuses;
-//! a seat that cannot reach the accused either has it declared lost. A wrong verdict costs time, never safety.
+//! a seat that cannot reach the accused either has it declared lost, unless another seat says that it can. Then only
+//! links are dead, and the transport relays them. A wrong verdict costs time, never safety.
 
 mod blackouts;
 mod sluggishness;
@@ -29,8 +30,6 @@ const CASE_EXPIRES: Millis = 1_000;
 const CASE_LINGERS: Millis = 3_000;
 /// A seat's own accusation counts as undecided for this much silence. Beyond it, the other seats must be reaching the accused.
 const ACCUSATION_STANDS: Millis = 15_000;
-/// Two machines that need each other, and that only each other cannot reach, are given this many times the patience.
-const QUARREL_FACTOR: Millis = 5;
 
 /// After a seat has been on the wrong side of a cut, its links get this long to come back before it judges again.
 const RECESS: Millis = 2_500;
@@ -86,8 +85,6 @@ struct Case {
     probed_at: Option<Millis>,
     complained_at: Millis,
     has_refused: bool,
-    /// Accusers that need the accused, with their first and latest complaint.
-    quarrels: BTreeMap<MachineId, (Millis, Millis)>,
 }
 
 pub(crate) struct Detector {
@@ -153,9 +150,24 @@ impl Detector {
         }
     }
 
-    pub fn heard(&mut self, peer: MachineId) {
-        self.mute_judges.remove(&peer);
+    /// The peer that a job needs and that has been silent for longest, and for how long.
+    pub fn longest_silence(&self) -> Option<(Millis, MachineId)> {
+        self.watches.iter().filter(|(_, watch)| watch.needed).map(|(peer, watch)| (watch.silence, *peer)).max()
+    }
+
+    /// Ends any probe of `peer`, which this seat or another has reached. True if there was one.
+    pub fn reached(&mut self, peer: MachineId) -> bool {
         self.dropped.remove(&peer);
+        self.blackouts.dismiss(peer) | self.cases.get_mut(&peer).and_then(|case| case.probed_at.take()).is_some()
+    }
+
+    pub fn heard(&mut self, node: &mut Node, peer: MachineId) {
+        if self.reached(peer) {
+            // As in SWIM's indirect probe: the other judges may have only a dead link to it.
+            let judges = node.pool.members.seats.iter().filter(|seat| **seat != peer);
+            node.outbox.frames.extend(judges.map(|judge| (*judge, Frame::Reached(peer))));
+        }
+        self.mute_judges.remove(&peer);
         self.blackouts.heard(peer);
         if let Some(watch) = self.watches.get_mut(&peer) {
             // A longer silence was a cut or a pause, and says nothing of how busy the machines are.
@@ -163,7 +175,6 @@ impl Detector {
             self.sluggishness.note(waited.unwrap_or(0));
             (watch.unanswered_since, watch.called_deaf, watch.has_answered) = (None, false, true);
         }
-        self.cases.entry(peer).and_modify(|case| case.probed_at = None);
     }
 
     /// Nobody of that id is at the peer's address, so there is no use in waiting.
@@ -176,17 +187,14 @@ impl Detector {
         self.cases.entry(peer).and_modify(|case| (case.probed_at, case.has_refused) = (long_ago, true));
     }
 
-    pub fn handle_accusation(&mut self, node: &mut Node, by: MachineId, accused: MachineId, needed: bool, now: Millis) {
+    pub fn handle_accusation(&mut self, node: &mut Node, by: MachineId, accused: MachineId, now: Millis) {
         let members = &node.pool.members;
         if !members.is_live(by) || !members.is_live(accused) || accused == node.me {
             return;
         }
-        let new = Case { probed_at: None, complained_at: now, has_refused: false, quarrels: BTreeMap::new() };
+        let new = Case { probed_at: None, complained_at: now, has_refused: false };
         let case = self.cases.entry(accused).or_insert(new);
         case.complained_at = now;
-        if needed {
-            case.quarrels.entry(by).or_insert((now, now)).1 = now;
-        }
         case.probed_at.get_or_insert(now);
         node.ping(accused, now);
     }
@@ -244,10 +252,10 @@ impl Detector {
                 && now >= watch.accused_at + ACCUSE_AGAIN
             {
                 watch.accused_at = now;
-                accusations.push((peer, watch.needed, silence));
+                accusations.push((peer, silence));
             }
         }
-        for (accused, needed, silence) in accusations {
+        for (accused, silence) in accusations {
             // The accuser is no judge if there is another: it may be the one that is cut off.
             let seats = node.pool.members.seats.iter().filter(|seat| **seat != accused && **seat != node.me);
             let judges: Vec<_> = seats.copied().collect();
@@ -261,9 +269,9 @@ impl Detector {
             }
             let is_mute = |judge| self.mute_judges.get(judge).is_some_and(|since| now >= since + 2 * self.patience);
             if judges.iter().all(|judge| !node.pool.members.live[judge].seated || is_mute(judge)) {
-                self.handle_accusation(node, node.me, accused, needed, now);
+                self.handle_accusation(node, node.me, accused, now);
             }
-            node.outbox.frames.extend(judges.into_iter().map(|judge| (judge, Frame::Accuse { accused, needed })));
+            node.outbox.frames.extend(judges.into_iter().map(|judge| (judge, Frame::Accuse(accused))));
         }
     }
 
@@ -277,9 +285,6 @@ impl Detector {
         }
         self.dropped.retain(|accused, (_, until)| members.is_live(*accused) && now < *until);
         self.blackouts.expire(members, now.saturating_sub(self.patience / 2));
-        for case in self.cases.values_mut() {
-            case.quarrels.retain(|by, (_, latest)| members.is_live(*by) && now < *latest + CASE_EXPIRES);
-        }
         let probes = self.cases.values().filter_map(|case| case.probed_at).chain(self.dropped.values().map(|it| it.0));
         let due = probes.map(|at| at + self.patience / 2);
         // Its own accusations are for other seats to judge, and they may be unable to.
@@ -310,9 +315,6 @@ impl Detector {
         let probed_by = now.saturating_sub((self.patience / 4).max(SLUGGISH_FACTOR * self.sluggishness.get()));
         let dark = self.blackouts.proven(node.me, &node.pool.members, probed_by).into_iter();
         verdicts.extend(dark.filter(|deaf| network.is_deaf(*deaf)).inspect(|_| mark("a machine has gone dark")));
-        if verdicts.is_empty() {
-            verdicts.extend(self.worst_quarreller(&node.pool).inspect(|_| mark("one end of a cut link has to go")));
-        }
         node.outbox.proposals.extend(verdicts.into_iter().map(Decree::Lost));
     }
 
@@ -327,20 +329,5 @@ impl Detector {
         self.outnumbered_since = (node.serving && outnumbered).then(|| self.outnumbered_since.unwrap_or(now));
         self.has_served |= node.serving;
         self.has_served && !node.serving || self.outnumbered_since.is_some_and(|since| now < since + OUTNUMBERED_LIMIT)
-    }
-
-    /// Where a job needs a link that stays cut, one end has to go: that with more such links, or else fewer ranks.
-    fn worst_quarreller(&self, pool: &Pool) -> Option<MachineId> {
-        let mut adversaries: BTreeMap<MachineId, BTreeSet<MachineId>> = BTreeMap::new();
-        for (&accused, case) in &self.cases {
-            let lasting = |(first, latest): &(Millis, Millis)| latest - first >= QUARREL_FACTOR * self.patience;
-            for (&by, _) in case.quarrels.iter().filter(|(_, times)| lasting(times)) {
-                adversaries.entry(by).or_default().insert(accused);
-                adversaries.entry(accused).or_default().insert(by);
-            }
-        }
-        let hosted = |machine| pool.running().map(move |(_, job)| job.posts.hosted_by(machine).len());
-        let ranks = |machine| std::cmp::Reverse(hosted(machine).sum::<usize>());
-        adversaries.iter().max_by_key(|(machine, others)| (others.len(), ranks(**machine))).map(|(machine, _)| *machine)
     }
 }

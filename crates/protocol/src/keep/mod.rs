@@ -371,6 +371,11 @@ impl Keep {
         self.answered >= ticket && self.failed_at.is_none()
     }
 
+    /// The first write that the disk has yet to answer.
+    pub fn awaited_write(&self) -> Option<u64> {
+        (self.answered < self.issued).then_some(self.answered + 1)
+    }
+
     fn persist(&mut self, storage: &mut dyn Storage) {
         let replace = std::mem::take(&mut self.reshaped) || self.appends >= APPENDS;
         self.tidy &= !replace;

@@ -70,6 +70,7 @@ impl Machine {
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));
         self.tend_stranded_jobs(now);
         self.count_machines(now);
+        self.report_stalls(now);
     }
 
     /// Lets jobs that were below their minimum resume, once any accusation has had time to come and be judged.

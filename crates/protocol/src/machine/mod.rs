@@ -1,6 +1,7 @@
 //! The protocol of one agent.
 
 mod membership;
+mod stalls;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use crate::annals::Annals;
 use crate::context::Context;
 use crate::detector::Detector;
 use crate::event::{Event, RankEvent};
-use crate::frame::{Frame, Packet};
+use crate::frame::{Frame, JobFrame, Packet};
 use crate::herald::Herald;
 use crate::host::{Host, JobHost, Record, Report};
 use crate::ids::*;
@@ -20,6 +21,7 @@ use crate::marks::mark;
 use crate::node::Node;
 use crate::pool::{Change, Decree, MachineSpec, Pool};
 use crate::share::Share;
+use stalls::Stalls;
 
 /// Where a machine stands with its pool.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,6 +42,7 @@ pub struct Machine {
     standing: Standing,
     node: Node,
     detector: Detector,
+    stalls: Stalls,
     shares: BTreeMap<JobId, Share>,
     draining: bool,
     voting: bool,
@@ -71,6 +74,7 @@ impl Machine {
             spec: Arc::new(spec),
             standing: Standing::Joining,
             detector: Detector::new(patience, now),
+            stalls: Stalls::default(),
             shares: BTreeMap::new(),
             draining: false,
             voting: false,
@@ -240,7 +244,7 @@ impl Machine {
 
     /// Some bytes have come from this peer, if not yet a whole packet.
     pub fn handle_heard(&mut self, peer: MachineId) {
-        self.detector.heard(peer);
+        self.detector.heard(&mut self.node, peer);
     }
 
     /// This peer is certainly not at its address.
@@ -248,16 +252,28 @@ impl Machine {
         self.detector.refused(peer, now);
     }
 
+    /// The link to this peer goes through a relay, which the users of the jobs that need it should know.
+    pub fn handle_relayed(&mut self, peer: MachineId) {
+        let (Node { pool, outbox, .. }, me) = (&mut self.node, self.spec.id);
+        for (id, job) in pool.running().filter(|(_, job)| job.roster.contains(&me) && job.roster.contains(&peer)) {
+            outbox.frames.push((job.launcher.1, Frame::Job(id, JobFrame::Event(Event::Relayed(Some(me), peer)))));
+        }
+    }
+
     /// A packet from another node. One from a machine that has departed is dropped.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
-        self.detector.heard(from);
+        self.detector.heard(&mut self.node, from);
+        if matches!(packet.frame, Frame::Ping { .. }) {
+            self.stalls.pinged_by(from);
+        }
         if self.node.pool.members.has_departed(from) {
             mark("a packet from a lost machine is fenced");
             return;
         }
         match self.node.handle_packet(from, packet, now) {
-            Some(Frame::Accuse { accused, needed }) => {
-                self.detector.handle_accusation(&mut self.node, from, accused, needed, now)
+            Some(Frame::Accuse(accused)) => self.detector.handle_accusation(&mut self.node, from, accused, now),
+            Some(Frame::Reached(accused)) if self.detector.reached(accused) => {
+                mark("another seat has reached the accused")
             }
             Some(Frame::Deaf(deaf)) => self.detector.handle_deaf(&mut self.node, from, deaf, now),
             _ => {}

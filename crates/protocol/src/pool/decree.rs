@@ -151,6 +151,17 @@ pub struct Crash {
     pub description: String,
 }
 
+/// What one of a job's machines has been waiting for, for many seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stall {
+    /// An answer from this machine, which the pool has not given up.
+    Link(MachineId),
+    /// A write to its own disk.
+    Disk,
+    /// Any word from the job's launcher.
+    Launcher,
+}
+
 /// How a job ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ending {
@@ -244,6 +255,8 @@ pub enum JobDecree {
     NoRoom { node: MachineId, reason: Option<String> },
     /// Piggybacking costs this job too much, so its determinants are synced from now on.
     SyncDeterminants,
+    /// What this machine waits for, or that it waits no more. It only informs the user.
+    Stalled { by: MachineId, stall: Option<Stall> },
     /// The first of these counts.
     End(Ending),
     /// The user suspends a job that runs, or resumes one that is suspended, having seen so many switches.

@@ -9,7 +9,7 @@ use super::deposits::Deposits;
 use super::inquest::Inquest;
 use super::rescue::{Halt, Rescue};
 use super::revival::Revival;
-use super::{Crash, Ending, JobDecree, JobSpec, Members, Origin, Place, Post, Posts, Protect};
+use super::{Crash, Ending, JobDecree, JobSpec, Members, Origin, Place, Post, Posts, Protect, Stall};
 use crate::hearsay::Hearsay;
 use crate::ids::*;
 use crate::slack::Slacks;
@@ -57,6 +57,8 @@ pub struct Job {
     pub unfit: BTreeMap<MachineId, String>,
     /// The machines and the launcher at which it waits for room, and what for.
     pub(crate) no_room: BTreeMap<MachineId, String>,
+    /// A machine that says that the job is held up, and by what.
+    pub(crate) stall: Option<(MachineId, Stall)>,
     pub ending: Option<Ending>,
     /// The index of the first submission after its end, which orders the jobs that are to be forgotten.
     pub(super) ended_before: Option<View>,
@@ -105,6 +107,7 @@ impl Job {
             stranded: Vec::new(),
             unfit: BTreeMap::new(),
             no_room: BTreeMap::new(),
+            stall: None,
             ending: None,
             ended_before: None,
             inquests: BTreeMap::new(),
@@ -196,11 +199,25 @@ impl Job {
         }
     }
 
+    /// Why the job makes no progress: because it must [`Job::pause`], or because one of its machines is kept waiting.
+    pub fn why_waiting(&self, members: &Members) -> Option<String> {
+        let describe = |(by, stall)| match (members.name(by), stall) {
+            (by, Stall::Link(to)) => format!("{by} cannot reach {}, directly or through others", members.name(to)),
+            (by, Stall::Disk) => format!("the disk of {by} does not complete a write; repair or stop that machine"),
+            (by, Stall::Launcher) => {
+                format!(
+                    "{by} hears nothing of the launcher, so output and files wait; if it is gone, `holdfast attach`"
+                )
+            }
+        };
+        self.pause(members).or_else(|| self.stall.map(describe))
+    }
+
     pub(super) fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         (self.posts, self.roster, self.stranded, self.halt) = Default::default();
         (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
-        (self.slacks, self.loans, self.unfit, self.hearsay) = Default::default();
+        (self.slacks, self.loans, self.unfit, self.hearsay, self.stall) = Default::default();
     }
 
     /// The post of a rank that still runs under `epoch`.
@@ -213,6 +230,7 @@ impl Job {
         // It may have passed on what it depended on to a machine that has given its account already.
         self.rescue = None;
         self.no_room.remove(&machine);
+        self.stall.take_if(|(by, stall)| *by == machine || *stall == Stall::Link(machine));
         self.posts.reindex();
         self.posts.note_departure(machine);
         let hosted = self.posts.hosted_by(machine).to_vec();
@@ -237,6 +255,7 @@ impl Job {
             JobDecree::Attach { launcher, epoch } if epoch == self.launcher.0 => {
                 self.no_room.remove(&self.launcher.1);
                 self.launcher = (Epoch(epoch.0 + 1), launcher);
+                self.stall.take_if(|(_, stall)| *stall == Stall::Launcher);
                 true
             }
             JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, view),
@@ -286,6 +305,10 @@ impl Job {
             JobDecree::SyncDeterminants if self.piggybacked_below.is_none() => {
                 self.piggybacked_below = Some(first_stamp(view));
                 true
+            }
+            JobDecree::Stalled { by, stall } if members.is_live(by) && self.stall.is_none_or(|it| it.0 == by) => {
+                self.stall = stall.map(|stall| (by, stall));
+                false
             }
             JobDecree::End(ref ending) => {
                 self.end(ending.clone());

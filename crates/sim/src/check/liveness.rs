@@ -1,4 +1,4 @@
-//! Once faults stop, every job ends; and it fails only if it is unprotected, could never run, or has a rank that
+//! Promise 7, at its end: once faults stop, every job ends; and it fails only if it is unprotected, could never run, or has a rank that
 //! has lost all of its copies, which one loss cannot do in a pool of three. The user may cancel it, and a restart from
 //! its archive may be refused if it has choices to make.
 
@@ -25,9 +25,17 @@ impl Liveness {
             Sight::Ran { job, .. } => _ = self.started.insert(job),
             Sight::Killed { job, .. } => _ = self.killed.insert(job),
             Sight::Died(_) | Sight::Decreed { decree: Decree::Lost(_), .. } => self.any_machine_gone = true,
-            Sight::Ended { job, plan, ending, copies_remain, has_limit, fit_machine, harmed_disks, single_loss }
-                if ending.code != 0 =>
-            {
+            Sight::Ended {
+                job,
+                plan,
+                ending,
+                copies_remain,
+                has_limit,
+                cut_too_long,
+                fit_machine,
+                harmed_disks,
+                single_loss,
+            } if ending.code != 0 => {
                 let reason = ending.reason.as_deref().unwrap_or_default();
                 let unprotected =
                     plan.protect == Protect::None && (self.any_machine_gone || self.killed.contains(&job));
@@ -35,7 +43,7 @@ impl Liveness {
                     ["older than its output", "older than its last saved"].iter().any(|it| reason.contains(it));
                 let gave_up = reason == GIVEN_UP || reason.contains("every sound copy") && has_limit;
                 let lost = gave_up && !copies_remain || too_old && self.unsound.contains(&job);
-                let burst = lost && harmed_disks > 0 && !single_loss;
+                let burst = lost && (harmed_disks > 0 && !single_loss || cut_too_long);
                 let never_could = reason.contains("no machine can run") && !fit_machine && !self.started.contains(&job);
                 let has_choices = plan.program.clock_rate + plan.program.wildcard_rate > 0;
                 let stopped = reason == CANCELLED || reason == NOT_REPEATED && has_choices;

@@ -6,6 +6,7 @@ mod liveness;
 mod messages;
 mod output;
 mod pause;
+mod progress;
 mod returned;
 mod saved;
 mod told;
@@ -29,7 +30,7 @@ pub(crate) const CANCELLED: &str = "the user has cancelled it";
 pub(crate) const GIVEN_UP: &str = "the user has given up waiting for copies";
 pub(crate) const NOT_REPEATED: &str = "a rank does not repeat what has been published";
 
-/// What a run must keep to. The first six are those of docs/promises.md, in its order.
+/// What a run must keep to. The first seven are those of docs/promises.md, in its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     Output,
@@ -38,7 +39,7 @@ pub enum Promise {
     Fence,
     Pause,
     Returned,
-    /// Once faults stop the job ends, and fails only for a reason.
+    /// Only its program or its user ends a job, it ends once faults stop, and meanwhile it goes on or says why not.
     Liveness,
     Bounds,
     /// An assertion failed, in the protocol or in the terms on which it is driven.
@@ -162,11 +163,19 @@ pub(crate) enum Sight<'a> {
         copies_remain: bool,
         /// The user has limited the wait for them.
         has_limit: bool,
+        /// A cut has outlasted that limit.
+        cut_too_long: bool,
         /// Some member of the pool can run the program.
         fit_machine: bool,
         harmed_disks: usize,
         /// Only one machine was ever harmed or given up, and the pool had three or more until then.
         single_loss: bool,
+    },
+    /// Once a second. Neither says so if it cannot be asked.
+    Asked {
+        job: JobId,
+        status_says_running: bool,
+        launcher_says_running: bool,
     },
     Survey {
         overdue: bool,
@@ -188,6 +197,7 @@ pub(crate) struct Checkers {
     pause: pause::Pause,
     returned: returned::Returned,
     liveness: liveness::Liveness,
+    progress: progress::Progress,
 }
 
 impl Checkers {
@@ -211,6 +221,7 @@ impl Checkers {
         self.pause.see(now, sight).map_err(breaks(Promise::Pause))?;
         self.returned.see(sight, &self.saved).map_err(breaks(Promise::Returned))?;
         self.liveness.see(sight).map_err(breaks(Promise::Liveness))?;
+        self.progress.see(sight).map_err(breaks(Promise::Liveness))?;
         bounds::see(sight).map_err(breaks(Promise::Bounds))
     }
 }

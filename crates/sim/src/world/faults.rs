@@ -93,23 +93,6 @@ impl World<'_> {
                 voters.iter().skip(voters.len().saturating_sub(1) / 2).for_each(|voter| self.pause(*voter, lasting));
             }
             Fault::Pause(_, lasting) => self.pause(site, lasting),
-            Fault::Isolate { outwards, inwards, lasting, .. } => {
-                self.cut(Cut { sites, others: Vec::new(), outwards, inwards, lasting });
-            }
-            Fault::CutLink { both_ways, lasting, .. } if sites[0] != sites[1] => {
-                let (sites, others) = (vec![site], vec![sites[1]]);
-                self.cut(Cut { sites, others, outwards: true, inwards: both_ways, lasting });
-            }
-            Fault::CutLink { .. } => {}
-            Fault::Fade(_, lasting) => {
-                let others: Vec<_> = self.machines().filter(|other| *other != site && self.rng.bool()).collect();
-                self.cut(Cut { sites, others, outwards: true, inwards: false, lasting: lasting + 1 });
-                self.schedule(lasting, Event::Strike(Fault::Destroy(Target::Marked), site));
-            }
-            Fault::Flap(_, period, lasting) => {
-                let cut = Cut { sites, others: Vec::new(), outwards: true, inwards: true, lasting: period };
-                (0..lasting).step_by(2 * period as usize).for_each(|at| self.schedule(at, Event::Cut(cut.clone())));
-            }
             Fault::Slow(_, extra, lasting) => self.sites[site].slow = (extra, self.now + lasting),
             Fault::Lossy(_, lasting) => self.sites[site].lossy_until = self.now + lasting,
             Fault::Meddle(_, lasting) => self.admit_meddler(site, lasting),
@@ -144,6 +127,36 @@ impl World<'_> {
                 self.schedule(lasting, Event::Resume);
             }
             Fault::Burst(_) => unreachable!("bursts do not nest"),
+            cut => self.inflict_cut(cut, sites),
+        }
+    }
+
+    fn inflict_cut(&mut self, fault: Fault, sites: Vec<SiteId>) {
+        let site = sites.first().copied().unwrap_or_default();
+        match fault {
+            Fault::Isolate { outwards, inwards, lasting, .. } => {
+                self.cut(Cut { sites, others: Vec::new(), outwards, inwards, lasting });
+            }
+            Fault::CutLink { both_ways, lasting, .. } if sites[0] != sites[1] => {
+                let (sites, others) = (vec![site], vec![sites[1]]);
+                self.cut(Cut { sites, others, outwards: true, inwards: both_ways, lasting });
+            }
+            Fault::CutLink { .. } => {}
+            Fault::DeadLink { both_ways, .. } => self.kill_link(site, sites[1], both_ways),
+            Fault::DeadLinkToLauncher(_) => self.kill_link(0, site, true),
+            Fault::IsolateLauncher(lasting) => {
+                self.cut(Cut { sites: vec![0], others: Vec::new(), outwards: true, inwards: true, lasting });
+            }
+            Fault::Fade(_, lasting) => {
+                let others: Vec<_> = self.machines().filter(|other| *other != site && self.rng.bool()).collect();
+                self.cut(Cut { sites, others, outwards: true, inwards: false, lasting: lasting + 1 });
+                self.schedule(lasting, Event::Strike(Fault::Destroy(Target::Marked), site));
+            }
+            Fault::Flap(_, period, lasting) => {
+                let cut = Cut { sites, others: Vec::new(), outwards: true, inwards: true, lasting: period };
+                (0..lasting).step_by(2 * period as usize).for_each(|at| self.schedule(at, Event::Cut(cut.clone())));
+            }
+            other => unreachable!("{other:?} cuts nothing"),
         }
     }
 
@@ -230,6 +243,8 @@ impl World<'_> {
             let (seconds, Outcome { destroyed, events, .. }) = (self.now / 1_000, &self.outcome);
             eprintln!("{seconds} s: {destroyed} destroyed, {} decrees, {events} events", self.ledger.pool.view);
         }
+        self.ask_after_jobs();
+        self.retry_links();
         self.see(Sight::Survey { overdue: self.now > self.scenario.deadline });
         if self.scenario.store.is_some() {
             self.revive_pool_if_need_be();
@@ -237,6 +252,7 @@ impl World<'_> {
         if self.now >= self.scenario.calm_at {
             self.switch_jobs(false);
             self.add_machine_if_need_be();
+            self.repair_links_if_need_be();
             self.rebuild_ledger_if_need_be();
             (0..self.scenario.jobs.len()).for_each(|site| self.stop_waiting_if_need_be(site));
         }
@@ -266,9 +282,9 @@ fn targets(fault: &Fault) -> Vec<Target> {
         Fault::Fade(target, _) | Fault::StallDisk(target, _) | Fault::Lossy(target, _) => vec![*target],
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
-        Fault::Meddle(target, _) => vec![*target],
+        Fault::Meddle(target, _) | Fault::DeadLinkToLauncher(target) => vec![*target],
         Fault::Isolate { targets, .. } => targets.clone(),
-        Fault::CutLink { ends, .. } => vec![ends.0, ends.1],
+        Fault::CutLink { ends, .. } | Fault::DeadLink { ends, .. } => vec![ends.0, ends.1],
         _ => Vec::new(),
     }
 }

@@ -1,7 +1,7 @@
 //! A launcher's driver: it publishes output, answers requests for files, and ends the job when all of it is in.
 
 use bytes::Bytes;
-use holdfast_protocol::pool::{Ending, JobSpec};
+use holdfast_protocol::pool::{Ending, Job, JobSpec};
 use holdfast_protocol::{Epoch, Errand, JobId, Lane, Launcher, Millis, Offset, Rank, Stamp, Stream};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,7 @@ use crate::host::tapes::{Memory, Tape};
 use crate::planted::Bug;
 use crate::program::file_reply;
 
-const WAIT_FOR_COPIES: Millis = 60_000;
+pub(super) const WAIT_FOR_COPIES: Millis = 60_000;
 const MOST_RESTARTS: usize = 3;
 
 pub(super) struct Console {
@@ -35,6 +35,8 @@ pub(super) struct Console {
     predecessor: Option<JobId>,
     /// Since when the user has seen the job wait for copies, with no fault under way.
     waited_since: Option<Millis>,
+    /// The launcher has said `paused`, and not `resumed`.
+    says_paused: bool,
 }
 
 /// What a launcher keeps on disk for the next.
@@ -165,6 +167,7 @@ impl World<'_> {
             refused: false,
             predecessor,
             waited_since: None,
+            says_paused: false,
         }));
         let body = Body { folds: self.ledger.folds.clone(), ..Body::default() };
         self.sites[site].node = Some(Node { id, role, body, poll_at: None, scout_at: 0 });
@@ -208,6 +211,20 @@ impl World<'_> {
         if self.sites[site].node.is_some() {
             self.console(site).launcher.end(Ending::failure(CANCELLED.into()));
         }
+    }
+
+    /// Looks at `holdfast status`, which goes by the ledger if that has a majority, and at each job's launcher.
+    pub(super) fn ask_after_jobs(&mut self) {
+        let pool = &self.ledger.pool;
+        let ask = |(id, job): (JobId, &Job)| Sight::Asked {
+            job: id,
+            status_says_running: !self.ledger.in_touch.is_empty() && job.why_waiting(&pool.members).is_none(),
+            launcher_says_running: matches!(
+                &self.sites[job.spec.program[0] as usize].node,
+                Some(Node { role: Role::Launcher(console), .. }) if console.job.is_some() && !console.says_paused
+            ),
+        };
+        pool.running().map(ask).collect::<Vec<_>>().into_iter().for_each(|sight| self.see(sight));
     }
 
     /// A user who has set no limit waits for copies until all that will ever return is long back. Then a halted job is
@@ -262,8 +279,13 @@ impl World<'_> {
         while let Some(event) = self.console(site).launcher.next_event() {
             self.trace(site, || format!("TELLS {event:?}"));
             self.see(Sight::Told { job, event: &event });
-            if matches!(event, holdfast_protocol::event::Event::Paused(_)) {
-                self.mark(site, "a job pauses");
+            match event {
+                holdfast_protocol::event::Event::Paused(_) => {
+                    self.console(site).says_paused = true;
+                    self.mark(site, "a job pauses");
+                }
+                holdfast_protocol::event::Event::Resumed => self.console(site).says_paused = false,
+                _ => {}
             }
         }
         if let Some(after) = self.console(site).predecessor.take() {

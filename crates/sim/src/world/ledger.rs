@@ -7,6 +7,7 @@ use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::cold_start::Doubt;
+use super::launcher::WAIT_FOR_COPIES;
 use super::{Event, Local, Role, SiteId, World};
 use crate::check::{Promise, Sight};
 use crate::host::Folds;
@@ -199,6 +200,7 @@ impl World<'_> {
                     ending: &ending,
                     copies_remain,
                     has_limit: self.scenario.limits_wait(),
+                    cut_too_long: self.scenario.limits_wait() && self.links.longest_cut > WAIT_FOR_COPIES * 9 / 10,
                     fit_machine,
                     harmed_disks,
                     single_loss,
@@ -367,6 +369,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Recollect { .. } => "decree Recollect",
             JobDecree::GiveUp { .. } => "decree GiveUp",
             JobDecree::SyncDeterminants => "decree SyncDeterminants",
+            JobDecree::Stalled { .. } => "decree Stalled",
             JobDecree::End(_) => "decree End",
             JobDecree::Switch { .. } => "decree Switch",
             JobDecree::NoRoom { .. } => "decree NoRoom",

@@ -1,4 +1,6 @@
 //! Links: between two ids, packets arrive once and in order, or never again. A cut only holds them up.
+//!
+//! The transport's relaying is a model here: a cut link works again after a moment if awake agents connect its ends.
 
 use holdfast_protocol::frame::{Frame, HostFrame, JobFrame, Packet, Reply, StreamFrame};
 use holdfast_protocol::{MachineId, Millis};
@@ -10,6 +12,9 @@ use crate::check::Sight;
 use crate::planted::Bug;
 
 const BREAKS_ONE_IN: u32 = 30;
+/// As in `holdfast-net`: how long it takes to find a link dead and to dial a relay, and the most relays in a row.
+const RELAYED_AFTER: Millis = 1_300;
+const RELAYS_MAX: usize = 3;
 
 #[derive(Default)]
 struct Link {
@@ -32,6 +37,10 @@ pub(super) struct Cut {
 }
 
 impl Cut {
+    fn is_dead_link(&self) -> bool {
+        self.lasting == Millis::MAX
+    }
+
     fn blocks(&self, from: SiteId, to: SiteId) -> bool {
         let is_other =
             |site| if self.others.is_empty() { !self.sites.contains(site) } else { self.others.contains(site) };
@@ -44,14 +53,42 @@ impl Cut {
 pub(super) struct Links {
     links: FxHashMap<(MachineId, MachineId), Link>,
     stalled: Vec<(MachineId, MachineId)>,
+    /// With when each began.
     cuts: Vec<(Millis, Cut)>,
-    /// When the last cut ends or ended.
+    /// When the last cut ends or ended, but for dead links.
     pub whole_at: Millis,
+    /// Of those too.
+    pub longest_cut: Millis,
 }
 
 impl World<'_> {
+    /// For how long the direct way has been cut, if it is.
+    fn cut_for(&self, from: SiteId, to: SiteId) -> Option<Millis> {
+        let ages = self.links.cuts.iter().map(|(began, cut)| (self.now - began, cut));
+        ages.filter(|(age, cut)| *age < cut.lasting && cut.blocks(from, to)).map(|(age, _)| age).max()
+    }
+
     pub(super) fn passes(&self, from: SiteId, to: SiteId) -> bool {
-        !self.links.cuts.iter().any(|(until, cut)| *until > self.now && cut.blocks(from, to))
+        self.cut_for(from, to).is_none()
+    }
+
+    /// Whether two sites can converse through relays, if not directly.
+    fn is_connected(&self, a: SiteId, b: SiteId) -> bool {
+        let (mut reached, mut others) = (vec![a], self.running_machines());
+        for _ in 0..RELAYS_MAX {
+            if reached.iter().any(|site| self.can_converse(*site, b)) {
+                return true;
+            }
+            reached =
+                others.extract_if(.., |other| reached.iter().any(|site| self.can_converse(*site, *other))).collect();
+        }
+        reached.iter().any(|site| self.can_converse(*site, b))
+    }
+
+    /// Whether a link or a pull gets through, directly or not.
+    pub(super) fn has_route(&self, from: SiteId, to: SiteId) -> bool {
+        let can_relay = |age| age >= RELAYED_AFTER && self.scenario.bug != Some(Bug::NoRelays);
+        self.cut_for(from, to).is_none_or(|age| can_relay(age) && self.is_connected(from, to))
     }
 
     /// Whether one site can ask another something and get the answer.
@@ -60,19 +97,51 @@ impl World<'_> {
     }
 
     pub(super) fn cut(&mut self, cut: Cut) {
-        self.schedule(cut.lasting, Event::Reconnect);
-        self.links.whole_at = self.links.whole_at.max(self.now + cut.lasting);
-        self.links.cuts.push((self.now + cut.lasting, cut));
+        if !cut.is_dead_link() {
+            self.schedule(cut.lasting, Event::Reconnect);
+            self.links.whole_at = self.links.whole_at.max(self.now + cut.lasting);
+            self.links.longest_cut = self.links.longest_cut.max(cut.lasting);
+        }
+        if cut.lasting > RELAYED_AFTER {
+            self.schedule(RELAYED_AFTER, Event::Reconnect);
+        }
+        self.links.cuts.push((self.now, cut));
         self.call_election();
     }
 
+    pub(super) fn kill_link(&mut self, from: SiteId, to: SiteId, inwards: bool) {
+        if from != to {
+            self.mark(from, "a link dies");
+            self.cut(Cut { sites: vec![from], others: vec![to], outwards: true, inwards, lasting: Millis::MAX });
+        }
+    }
+
+    /// The operator repairs dead links only if they leave no way round, or the coordinators without a majority.
+    pub(super) fn repair_links_if_need_be(&mut self) {
+        let is_needed = |(_, cut): &(Millis, Cut)| {
+            let (from, to) = (cut.sites[0], cut.others[0]);
+            self.ledger.in_touch.is_empty() || self.is_awake(from) && self.is_awake(to) && !self.is_connected(from, to)
+        };
+        let dead = self.links.cuts.iter().filter(|(_, cut)| cut.is_dead_link());
+        if self.is_whole() && dead.clone().any(is_needed) {
+            self.mark(0, "dead links are repaired");
+            self.links.cuts.clear();
+            self.reconnect();
+        }
+    }
+
     pub(super) fn reconnect(&mut self) {
-        self.links.cuts.retain(|(until, _)| *until > self.now);
+        self.links.cuts.retain(|(began, cut)| self.now - began < cut.lasting);
+        self.retry_links();
+        self.call_election();
+    }
+
+    /// Tries the links that were held up again, since a cut may be over or a relay may have come.
+    pub(super) fn retry_links(&mut self) {
         for (from, to) in std::mem::take(&mut self.links.stalled) {
             let delay = self.up_to(40 * self.scenario.delays.link.min(3));
             self.schedule(delay, Event::Deliver(from, to));
         }
-        self.call_election();
     }
 
     pub(super) fn link_delay(&mut self, from: SiteId, to: SiteId) -> Millis {
@@ -152,7 +221,7 @@ impl World<'_> {
 
     pub(super) fn deliver(&mut self, from: MachineId, to: MachineId) {
         let (source, site) = (self.directory[&from], self.directory[&to]);
-        let blocked = self.is_paused(site) || !self.passes(source, site);
+        let blocked = self.is_paused(site) || !self.has_route(source, site);
         if !self.is_alive(to) || blocked && !self.is_alive(from) {
             self.links.links.remove(&(from, to));
             self.links.links.remove(&(to, from));
@@ -163,6 +232,9 @@ impl World<'_> {
         }
         if blocked {
             return self.links.stalled.push((from, to));
+        }
+        if !self.passes(source, site) {
+            self.mark(site, "a link is relayed");
         }
         let back = self.links.links.entry((to, from)).or_default();
         if !std::mem::replace(&mut back.open, true) && !std::mem::replace(&mut back.busy, true) {

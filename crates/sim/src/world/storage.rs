@@ -46,7 +46,11 @@ impl World<'_> {
 
     fn pull(&mut self, site: SiteId, job: JobId, parcel: Parcel, from: MachineId) -> Result<Blob, TransferError> {
         let source = self.directory[&from];
-        if !self.is_alive(from) || !self.can_converse(site, source) {
+        if !self.is_alive(from)
+            || self.is_paused(source)
+            || !self.has_route(site, source)
+            || !self.has_route(source, site)
+        {
             return Err(TransferError::Unreachable);
         }
         let published = self.wing(source, job).and_then(|wing| wing.published.get(&parcel).cloned());

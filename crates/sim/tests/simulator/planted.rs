@@ -118,6 +118,19 @@ fn a_packet_that_is_lost_with_its_connection_is_caught() {
 }
 
 #[test]
+fn a_dead_link_that_is_not_relayed_is_caught() {
+    let neighbours = Fault::DeadLink { ends: (Target::HostOf(0), Target::HostOf(1)), both_ways: true };
+    assert_caught(Bug::NoRelays, &[Promise::Liveness], strike(neighbours));
+}
+
+#[test]
+fn standing_still_and_saying_running_is_caught() {
+    for fault in [Fault::IsolateLauncher(50_000), Fault::StallDisk(Target::HolderOf(0, 0), 50_000)] {
+        assert_caught(Bug::NoStallReports, &[Promise::Liveness], strike(fault));
+    }
+}
+
+#[test]
 fn obeying_another_pool_is_caught() {
     assert_caught(Bug::NoPoolFence, &[Promise::Liveness], strike(Fault::Stranger(3_000)));
 }

@@ -1,0 +1,73 @@
+//! Telling the pool why a job cannot go on, when nobody has failed and so nothing else would say it.
+
+use std::collections::BTreeMap;
+
+use super::Machine;
+use crate::ids::*;
+use crate::marks::mark;
+use crate::pool::{Decree, JobDecree, Stall};
+
+/// A wait is reported once it has lasted this long. A failed machine is given up sooner, and a dead link is relayed.
+const STALLED_AFTER: Millis = 8_000;
+/// No more than this counts of the time between two ticks, since this machine may have stood still itself.
+const TICK_MAX: Millis = 200;
+
+/// For how long this machine has waited on behalf of one job.
+#[derive(Default)]
+struct Waits {
+    /// The job's launcher, and the time since its last ping.
+    launcher: (MachineId, Millis),
+    /// The write that the disk is at, and for how long it has been.
+    write: (Option<u64>, Millis),
+}
+
+#[derive(Default)]
+pub(super) struct Stalls {
+    waits: BTreeMap<JobId, Waits>,
+    ticked_at: Millis,
+}
+
+impl Stalls {
+    pub fn pinged_by(&mut self, node: MachineId) {
+        self.waits.values_mut().filter(|waits| waits.launcher.0 == node).for_each(|waits| waits.launcher.1 = 0);
+    }
+}
+
+/// Adds to a wait if it is still for the same thing, and otherwise begins it again.
+fn prolong<T: PartialEq>(wait: &mut (T, Millis), awaited: T, elapsed: Millis) -> Millis {
+    let waited = if wait.0 == awaited { wait.1 + elapsed } else { 0 };
+    *wait = (awaited, waited);
+    waited
+}
+
+impl Machine {
+    /// A job has one reported stall at a time, which only the machine that reported it takes back.
+    pub(super) fn report_stalls(&mut self, now: Millis) {
+        let elapsed = (now - std::mem::replace(&mut self.stalls.ticked_at, now)).min(TICK_MAX);
+        let (me, mut before) = (self.spec.id, std::mem::take(&mut self.stalls.waits));
+        for (id, job) in self.node.pool.running() {
+            let (share, mut longest) = (self.shares.get(&id), None);
+            if let Some(share) =
+                share.filter(|_| !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty())
+            {
+                let waits = self.stalls.waits.entry(id).or_insert(before.remove(&id).unwrap_or_default());
+                let launcher = (prolong(&mut waits.launcher, job.launcher.1, elapsed), Stall::Launcher);
+                let write = share.keep.awaited_write();
+                let disk = write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk)));
+                let link = self.detector.longest_silence().map(|(waited, peer)| (waited, Stall::Link(peer)));
+                longest = [link, disk, Some(launcher)].into_iter().flatten().find(|it| it.0 >= STALLED_AFTER);
+            }
+            let stall = longest.map(|(_, stall)| stall);
+            // All may have the same to report, so each waits for its turn.
+            let turn = || job.turn_at_ledger() * (me.0 >> 56) / 256;
+            let is_news = match job.stall {
+                Some((by, reported)) => by == me && stall != Some(reported),
+                None => longest.is_some_and(|(waited, _)| waited >= STALLED_AFTER + turn()),
+            };
+            if is_news {
+                mark("a machine reports a stall, or its end");
+                self.node.outbox.proposals.push(Decree::Job(id, JobDecree::Stalled { by: me, stall }));
+            }
+        }
+    }
+}
