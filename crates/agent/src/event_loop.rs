@@ -42,8 +42,6 @@ use crate::{Config, Error};
 const WAKE: Token = Token(0);
 const LINKS: std::ops::Range<usize> = 1..1 << 24;
 
-/// A holder is busiest when a recovery needs it, and giving it up is dearest then (journal/detection.md).
-const REPAIR_GRACE: Millis = 2_000;
 const TIDY_EVERY: Millis = 100;
 /// How long a signalled agent tries to drain: within a cloud's shortest notice, and briefly if no job needs it.
 const DRAIN_LIMIT: Millis = 27_000;
@@ -150,18 +148,16 @@ impl Agent {
             Depot::open(data.path.join("parcels"), &config.secret, move |pulled| for_depot.send(News::Pulled(pulled)));
         let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
         depot.set_encryption(!config.plain_bulk);
-        let mut links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
-        links.share_routes(depot.routes());
+        let links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
 
         let patience = Patience::new(config.patience);
         let mut machine = Machine::new(spec.clone(), patience.get(), 0);
-        machine.allow_for_repairs(REPAIR_GRACE);
         config.decrees_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         load_copies(&mut machine, &data, &depot);
 
         let stockkeeper = Stockkeeper::start(data.path.join("staged"), &config.secret, mailbox.clone());
         let host = RealHost {
-            transport: Transport::new(links),
+            transport: Transport::new(links.with_routes(depot.routes())),
             coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox),
             jobs: BTreeMap::new(),
             binding: Binding::new(spec.cores),

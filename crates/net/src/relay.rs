@@ -107,7 +107,7 @@ impl Routes {
             }
         };
         // Any failure closes the connection, and the dialer tries another relay.
-        let _ = worker::spawn("relay", move || drop(serve()));
+        worker::spawn(c"relay", move || drop(serve()));
     }
 }
 
@@ -138,7 +138,7 @@ fn join(near: TcpStream, far: TcpStream) -> io::Result<()> {
         sockopt::set_tcp_keepintvl(end, KEEPALIVE)?;
     }
     let back = (far.try_clone()?, near.try_clone()?);
-    worker::spawn("relay", move || forward(&back.0, &back.1))?;
+    worker::spawn(c"relay", move || forward(&back.0, &back.1));
     forward(&near, &far);
     Ok(())
 }

@@ -68,7 +68,7 @@ impl Scenario {
             cores: pick(rng, &[1, 1, 4]),
             zones: pick(rng, &[0, 0, 2, 3]),
             unfit: (machines > 3 && rng.u32(..12) == 0).then(|| rng.usize(..machines)),
-            patience: pick(rng, &[600, 1_000, 1_000, 2_000]),
+            patience: pick(rng, &[600, 800, 1_000, 2_000]),
             log_budget: pick(rng, &[1 << 30, 1 << 30, 2_000]),
             delays,
             flakiness: pick(rng, &[0, 0, 3, 15]),
@@ -125,7 +125,6 @@ impl Scenario {
         if rng.u32(..32) == 0 {
             self.faults.push((When::At(at + rng.u64(..span)), Fault::Meddle(target(rng), rng.u64(500..4_000))));
         }
-        self.repair_grace = pick(rng, &[0, 2_000]);
         if self.log_budget < 1 << 20 && rng.u32(..3) == 0 {
             self.log_disk = Some(pick(rng, &[0, 2_000, 12_000]));
             self.log_budget = pick(rng, &[self.log_budget, 300]);
@@ -198,7 +197,7 @@ impl Scenario {
         let size = machines as u32 * pick(rng, &[1, 1, 2]);
         let mut scenario = Scenario::plain(seed, machines, size);
         scenario.log_budget = pick(rng, &[1 << 30, 1 << 30, 20_000]);
-        (scenario.patience, scenario.delays.link) = (600, pick(rng, &[1, 2, 10]));
+        (scenario.patience, scenario.delays.link) = (800, pick(rng, &[1, 2, 10]));
         let program = &mut scenario.jobs[0].program;
         (program.rounds, program.pace, program.clock_rate, program.pipeline) = (50, 20, 100, rng.u32(..3) == 0);
         let (first, at) = (rng.u32(..size), rng.u64(1_800..2_400));

@@ -23,7 +23,6 @@ pub struct Scenario {
     /// Some machines are much busier than the others, and which they are changes.
     pub uneven: bool,
     pub patience: Millis,
-    pub repair_grace: Millis,
     pub log_budget: u64,
     /// If set, the logs may take so much of each disk, and ranks wait when they are at their limit.
     pub log_disk: Option<u64>,
@@ -231,7 +230,6 @@ impl Scenario {
             cramped: None,
             uneven: false,
             patience: 1_000,
-            repair_grace: 0,
             log_budget: 1 << 30,
             log_disk: None,
             sync_determinants: false,

@@ -129,7 +129,7 @@ impl Depot {
     }
 
     /// The ways that pulls take round dead links. There are none until this is given to
-    /// [`Links::share_routes`](crate::Links::share_routes).
+    /// [`Links::with_routes`](crate::Links::with_routes).
     pub fn routes(&self) -> Routes {
         self.0.routes.clone()
     }

@@ -152,8 +152,9 @@ impl Links {
     }
 
     /// Keeps its knowledge of relays in `routes` from now on.
-    pub fn share_routes(&mut self, routes: Routes) {
+    pub fn with_routes(mut self, routes: Routes) -> Self {
         self.node.routes = routes;
+        self
     }
 
     /// Becomes another node: drops every link with its frames. Addresses and unanswered requests stay.

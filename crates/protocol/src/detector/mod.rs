@@ -30,6 +30,8 @@ const CASE_EXPIRES: Millis = 1_000;
 const CASE_LINGERS: Millis = 3_000;
 /// A seat's own accusation counts as undecided for this much silence. Beyond it, the other seats must be reaching the accused.
 const ACCUSATION_STANDS: Millis = 15_000;
+/// A holder is busiest just after a loss, when giving it up is dearest. It has so much longer if its kernel answers.
+const REPAIR_GRACE: Millis = 2_000;
 
 /// After a seat has been on the wrong side of a cut, its links get this long to come back before it judges again.
 const RECESS: Millis = 2_500;
@@ -90,8 +92,6 @@ struct Case {
 pub(crate) struct Detector {
     /// How long a machine may be silent: half before it is accused, and half after.
     pub patience: Millis,
-    /// A holder is busiest just after a loss, when giving it up is dearest. It has so much longer if its kernel answers.
-    pub repair_grace: Millis,
     watches: BTreeMap<MachineId, Watch>,
     cases: BTreeMap<MachineId, Case>,
     /// The cases that were dropped with no answer: when the probe went out, and until when they linger.
@@ -113,7 +113,6 @@ impl Detector {
     pub fn new(patience: Millis, now: Millis) -> Detector {
         Detector {
             patience,
-            repair_grace: 0,
             watches: BTreeMap::new(),
             cases: BTreeMap::new(),
             dropped: BTreeMap::new(),
@@ -309,7 +308,7 @@ impl Detector {
         let is_silent = |&(&accused, case): &(&MachineId, &Case)| {
             let has_lasted = |wait| case.probed_at.is_some_and(|at| now >= at + wait);
             let may_be_busy = || !case.has_refused && !network.is_deaf(accused) && is_repairing(&node.pool, accused);
-            has_lasted(self.patience / 2) && (has_lasted(self.patience / 2 + self.repair_grace) || !may_be_busy())
+            has_lasted(self.patience / 2) && (has_lasted(self.patience / 2 + REPAIR_GRACE) || !may_be_busy())
         };
         let mut verdicts: Vec<_> = self.cases.iter().filter(is_silent).map(|(id, _)| *id).collect();
         let probed_by = now.saturating_sub((self.patience / 4).max(SLUGGISH_FACTOR * self.sluggishness.get()));

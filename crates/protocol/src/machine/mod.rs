@@ -126,11 +126,6 @@ impl Machine {
         self.node.annals()
     }
 
-    /// Waits so much longer for a silent holder that a recovery needs, as long as its kernel answers.
-    pub fn allow_for_repairs(&mut self, grace: Millis) {
-        self.detector.repair_grace = grace;
-    }
-
     /// Gives others up after about this much silence from now on.
     pub fn set_patience(&mut self, patience: Millis) {
         self.detector.patience = patience;

@@ -40,7 +40,6 @@ impl World<'_> {
             processor: Default::default(),
         };
         let mut machine = Machine::new(spec, scenario.patience, self.clock(site));
-        machine.allow_for_repairs(scenario.repair_grace);
         scenario.decrees_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         for (job, folder) in &self.sites[site].disk.folders {
             machine.load(*job, folder.records.clone(), folder.parcels.keys().copied().collect());

@@ -170,7 +170,7 @@ fn a_pause_is_announced_in_time_though_the_majority_goes_just_as_it_gives_a_late
             .with(At(4_000), Destroy(Any(seed as usize)))
             .with(At(4_250 + 8 * seed), Destroy(Any(0)))
             .with(after("decree Lost", 1), Destroy(Marked));
-        (scenario.jobs[0].min_machines, scenario.patience, scenario.calm_at) = (4, 600, 40_000);
+        (scenario.jobs[0].min_machines, scenario.patience, scenario.calm_at) = (4, 800, 40_000);
         scenario
     };
     let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
@@ -272,7 +272,7 @@ fn a_seat_whose_only_accuser_dies_before_the_verdict_does_not_put_off_the_pause(
 #[test]
 fn a_holder_that_stands_still_as_it_serves_a_restore_is_waited_for_while_its_kernel_answers() {
     let campaign = run_seeds(0..TIMINGS, THREADS, |seed| {
-        Scenario { repair_grace: 2_000, ..Scenario::plain(seed, 9, 18) }
+        Scenario::plain(seed, 9, 18)
             .with(At(5_000), Destroy(HostOf(0)))
             .with(after("a holder is queried", 1), Pause(HolderOf(0, 0), 1_800))
     });
