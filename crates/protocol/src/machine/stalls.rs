@@ -46,17 +46,17 @@ impl Machine {
         let elapsed = (now - std::mem::replace(&mut self.stalls.ticked_at, now)).min(TICK_MAX);
         let (me, mut before) = (self.spec.id, std::mem::take(&mut self.stalls.waits));
         for (id, job) in self.node.pool.running() {
-            let (share, mut longest) = (self.shares.get(&id), None);
-            if let Some(share) =
-                share.filter(|_| !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty())
-            {
-                let waits = self.stalls.waits.entry(id).or_insert(before.remove(&id).unwrap_or_default());
-                let launcher = (prolong(&mut waits.launcher, job.launcher.1, elapsed), Stall::Launcher);
-                let write = share.keep.awaited_write();
-                let disk = write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk)));
-                let link = self.detector.longest_silence().map(|(waited, peer)| (waited, Stall::Link(peer)));
-                longest = [link, disk, Some(launcher)].into_iter().flatten().find(|it| it.0 >= STALLED_AFTER);
-            }
+            let waits = self.stalls.waits.entry(id).or_insert(before.remove(&id).unwrap_or_default());
+            let write = self.shares.get(&id).and_then(|share| share.awaited_write());
+            let waited = [
+                self.detector.longest_silence().map(|(waited, peer)| (waited, Stall::Link(peer))),
+                write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk))),
+                Some((prolong(&mut waits.launcher, job.launcher.1, elapsed), Stall::Launcher)),
+            ];
+            let has_part = !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty();
+            // A recovery from the disks also needs machines that have no part yet, and which the launcher does not ping.
+            let counts = |stall| has_part || stall == Stall::Disk && job.inventory_of(me).is_some();
+            let longest = waited.into_iter().flatten().find(|&(waited, stall)| waited >= STALLED_AFTER && counts(stall));
             let stall = longest.map(|(_, stall)| stall);
             // All may have the same to report, so each waits for its turn.
             let turn = || job.turn_at_ledger() * (me.0 >> 56) / 256;

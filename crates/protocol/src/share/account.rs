@@ -48,6 +48,12 @@ impl Share {
         self.restores.keys().any(|rank| context.post(*rank).sources(context.members).all(is_full))
     }
 
+    /// The write that this machine waits for. It is 0 while the open call waits for a full disk, which is tried again and
+    /// again.
+    pub fn awaited_write(&self) -> Option<u64> {
+        if self.keep.can_write() { self.keep.awaited_write() } else { self.roll_call.open.as_ref().map(|_| 0) }
+    }
+
     /// Answers once this machine's outcomes from before the call are held, and those that it holds are on disk.
     pub(super) fn answer_call(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         let Some(awaits) = self.roll_call.open.as_ref().map(|open| open.awaits) else { return };
