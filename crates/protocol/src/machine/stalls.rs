@@ -56,7 +56,8 @@ impl Machine {
             let has_part = !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty();
             // A recovery from the disks also needs machines that have no part yet, and which the launcher does not ping.
             let counts = |stall| has_part || stall == Stall::Disk && job.inventory_of(me).is_some();
-            let longest = waited.into_iter().flatten().find(|&(waited, stall)| waited >= STALLED_AFTER && counts(stall));
+            let longest =
+                waited.into_iter().flatten().find(|&(waited, stall)| waited >= STALLED_AFTER && counts(stall));
             let stall = longest.map(|(_, stall)| stall);
             // All may have the same to report, so each waits for its turn.
             let turn = || job.turn_at_ledger() * (me.0 >> 56) / 256;

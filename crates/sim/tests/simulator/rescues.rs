@@ -424,7 +424,18 @@ fn only_the_machine_on_which_a_rank_crashed_has_its_last_outcomes_and_it_comes_b
 /// A holder of the two that was given up early is settled further than their live one, but has far less.
 #[test]
 fn a_holder_keeps_the_journal_of_a_rank_that_never_started_while_another_is_borrowed() {
-    let campaign = run_seeds(14_874..14_874 + TIMINGS, THREADS, |seed| Scenario { seed, ..Scenario::chatty(14_874) });
+    let isolate = |targets, lasting| Isolate { targets, outwards: true, inwards: true, lasting };
+    let after = |mark, count| When::After { mark, count, delay: 0 };
+    let link = CutLink { ends: (HolderOf(2, 1), HostOf(0)), both_ways: false, lasting: 1_564 };
+    // The long faults outlast the grace that holders have during a recovery.
+    let faults = vec![
+        (At(2_104), isolate(vec![HostOf(2), HolderOf(2, 1)], 211)),
+        (At(2_134), isolate(vec![HostOf(1), HolderOf(0, 1), HolderOf(2, 0)], 5_000)),
+        (after("decree Canvassed", 1), Pause(HostOf(2), 3_500)),
+        (after("a rank is handed over", 2), link),
+    ];
+    let scenario = |seed| Scenario { seed, faults: faults.clone(), ..Scenario::chatty(14_874) };
+    let campaign = run_seeds(14_874..14_874 + 5 * TIMINGS, THREADS, scenario);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     for mark in ["a rank that was lost before it started lacks nothing", "a holder borrows a journal"] {
         assert!(campaign.marks.contains_key(mark), "no timing came to: {mark}");
