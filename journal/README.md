@@ -9,6 +9,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [How nondeterministic outcomes are logged](logging.md)
 - [Causal recording of outcomes](causal-logging.md)
 - [How soon a silent machine is given up](detection.md)
+- [Dead links, long cuts, and jobs that stand still](dead-links.md)
 - [Moving ranks home after a replay](moves.md)
 - [Slow machines lend ranks to spares](relief.md)
 - [When a machine and both of its holders come back](rescue.md)

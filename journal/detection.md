@@ -60,8 +60,8 @@ More patience for everybody would lengthen the stall for each frozen machine. So
 rank's only copy, gets 2 s more, and only while its kernel answers.
 
 At first the grace was a constant. One script, which needs a burst of quick verdicts, then no longer reached its case, though no promise was broken in it.
-So it became a setting: agents always have it, half of the simulator's random seeds do, and the older scripts run unchanged without it. Those
-scripts therefore test a quicker detector than any agent has. Whether the grace prevents such a cascade on real machines has not been shown.
+So for a while it was a setting, which the older scripts ran without, and which `Machine::start_over` dropped. It is a constant again. That script's faults now
+outlast the grace, and with its bug put back 13 of its 300 runs fail. No script has less patience than agents have. Whether the grace prevents such a cascade on real machines has not been shown.
 
 ## Why agents stood still
 

@@ -31,7 +31,7 @@ by an older view than its sender's. That one rule is the fence.
 A machine that can send but not hear would accuse all its neighbours, among them a rank's machine and both its holders.
 So a machine only accuses, and a seat other than the accuser pings the accused itself before it proposes the loss. Half
 of the patience goes to each. Two machines that need each other and answer everybody else are given five times as long,
-and then the one with more such quarrels, or fewer ranks, goes.
+and then the one with more such quarrels, or fewer ranks, goes. ([Relays](dead-links.md) have since replaced that.)
 
 That was not enough. A test that cut off three of the five seats ended, once, with all eight machines given up in the
 instant that the cut healed: each seat had found everybody silent, and entered its verdicts as soon as it had a majority

@@ -332,10 +332,11 @@ fn dead_link(rng: &mut Rng) -> Fault {
 /// Holds a job up for longer than it may be silent, and than any limit of the protocol's own.
 fn long_fault(rng: &mut Rng) -> Fault {
     let (rank, lasting) = (rng.u32(..10), rng.u64(35_000..80_000));
-    match rng.u32(..6) {
+    match rng.u32(..7) {
         0 => Fault::IsolateLauncher(lasting),
         1 => Fault::ReplaceLauncher(0, lasting),
         2 => Fault::StallDisk(target(rng), lasting),
+        3 => Fault::Isolate { targets: vec![target(rng)], outwards: false, inwards: true, lasting },
         _ => {
             let targets = vec![Target::HostOf(rank), Target::HolderOf(rank, 0), Target::HolderOf(rank, 1)];
             Fault::Isolate { targets, outwards: true, inwards: true, lasting }

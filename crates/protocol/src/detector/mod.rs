@@ -4,6 +4,7 @@
 //! a seat that cannot reach the accused either has it declared lost, unless another seat says that it can. Then only
 //! links are dead, and the transport relays them. A wrong verdict costs time, never safety.
 
+mod accusers;
 mod blackouts;
 mod sluggishness;
 
@@ -15,6 +16,7 @@ use crate::ids::*;
 use crate::marks::mark;
 use crate::node::Node;
 use crate::pool::{Decree, Members, Origin, Place, Pool, Post};
+use accusers::Accusers;
 use blackouts::Blackouts;
 use sluggishness::Sluggishness;
 
@@ -97,6 +99,7 @@ pub(crate) struct Detector {
     /// The cases that were dropped with no answer: when the probe went out, and until when they linger.
     dropped: BTreeMap<MachineId, (Millis, Millis)>,
     blackouts: Blackouts,
+    accusers: Accusers,
     /// Seats that were pinged because they gave no verdict, and since when they have not answered.
     mute_judges: BTreeMap<MachineId, Millis>,
     ticked_at: Millis,
@@ -117,6 +120,7 @@ impl Detector {
             cases: BTreeMap::new(),
             dropped: BTreeMap::new(),
             blackouts: Blackouts::default(),
+            accusers: Accusers::default(),
             mute_judges: BTreeMap::new(),
             ticked_at: now,
             sluggishness: Sluggishness::default(),
@@ -128,7 +132,7 @@ impl Detector {
     }
 
     pub fn forget_all(&mut self) {
-        (self.watches, self.cases, self.dropped, self.blackouts, self.mute_judges) = Default::default();
+        (self.watches, self.cases, self.dropped, self.blackouts, self.accusers, self.mute_judges) = Default::default();
     }
 
     /// What is undecided stays so until all that it watches have answered afresh.
@@ -176,6 +180,11 @@ impl Detector {
         }
     }
 
+    /// The peer has answered a ping, so it hears this machine too.
+    pub fn answered(&mut self, peer: MachineId) {
+        self.accusers.answered(peer);
+    }
+
     /// Nobody of that id is at the peer's address, so there is no use in waiting.
     pub fn refused(&mut self, peer: MachineId, now: Millis) {
         let long_ago = Some(now.saturating_sub(self.patience.max(SLUGGISH_FACTOR * self.sluggishness.get())));
@@ -190,6 +199,9 @@ impl Detector {
         let members = &node.pool.members;
         if !members.is_live(by) || !members.is_live(accused) || accused == node.me {
             return;
+        }
+        if by != node.me && self.accusers.note(by, now) {
+            node.ping(by, now);
         }
         let new = Case { probed_at: None, complained_at: now, has_refused: false };
         let case = self.cases.entry(accused).or_insert(new);
@@ -283,6 +295,7 @@ impl Detector {
             self.dropped.extend(case.probed_at.map(|at| (accused, (at, now + CASE_LINGERS))));
         }
         self.dropped.retain(|accused, (_, until)| members.is_live(*accused) && now < *until);
+        self.accusers.expire(now);
         self.blackouts.expire(members, now.saturating_sub(self.patience / 2));
         let probes = self.cases.values().filter_map(|case| case.probed_at).chain(self.dropped.values().map(|it| it.0));
         let due = probes.map(|at| at + self.patience / 2);
@@ -314,6 +327,7 @@ impl Detector {
         let probed_by = now.saturating_sub((self.patience / 4).max(SLUGGISH_FACTOR * self.sluggishness.get()));
         let dark = self.blackouts.proven(node.me, &node.pool.members, probed_by).into_iter();
         verdicts.extend(dark.filter(|deaf| network.is_deaf(*deaf)).inspect(|_| mark("a machine has gone dark")));
+        verdicts.extend(self.accusers.overdue().inspect(|_| mark("an accuser hears nobody")));
         node.outbox.proposals.extend(verdicts.into_iter().map(Decree::Lost));
     }
 

@@ -258,8 +258,10 @@ impl Machine {
     /// A packet from another node. One from a machine that has departed is dropped.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
         self.detector.heard(&mut self.node, from);
-        if matches!(packet.frame, Frame::Ping { .. }) {
-            self.stalls.pinged_by(from);
+        match packet.frame {
+            Frame::Ping { .. } => self.stalls.pinged_by(from),
+            Frame::Pong { .. } => self.detector.answered(from),
+            _ => {}
         }
         if self.node.pool.members.has_departed(from) {
             mark("a packet from a lost machine is fenced");

@@ -1,6 +1,7 @@
 //! The protocol under the simulator, and a model of its rules.
 
 mod archives;
+mod cuts;
 mod full_disks;
 mod global;
 mod model;
