@@ -34,17 +34,24 @@ pub struct Routes(Arc<Mutex<Table>>);
 
 #[derive(Default)]
 struct Table {
-    /// The agents that may be asked to relay.
+    /// The agents that may be asked to relay, and whether they have lately answered.
     relays: Vec<SocketAddr>,
+    are_answering: bool,
     /// By far end: the relay that has reached it, and when.
     routes: HashMap<SocketAddr, (SocketAddr, Instant)>,
 }
 
 impl Routes {
-    pub(crate) fn set_relays(&self, relays: Vec<SocketAddr>) {
+    pub(crate) fn set_relays(&self, relays: Vec<SocketAddr>, are_answering: bool) {
         let mut table = lock(&self.0);
-        table.relays = relays;
+        (table.relays, table.are_answering) = (relays, are_answering);
         table.routes.retain(|_, (_, found)| found.elapsed() < ROUTE_LIFE);
+    }
+
+    /// Whether a second opinion on `target` can be had.
+    pub(crate) fn can_ask_about(&self, target: SocketAddr) -> bool {
+        let table = lock(&self.0);
+        table.are_answering && table.relays.iter().any(|relay| *relay != target)
     }
 
     /// The relay that has lately reached `target`.

@@ -152,7 +152,7 @@ impl Dialer {
     /// Gives up a dial that has failed or was `refused`. True if the peer is now known not to be at its address.
     pub fn abandon(&mut self, sockets: &mut Sockets, routes: &Routes, dial: Dial, refused: bool, now: Instant) -> bool {
         let attempts = &mut self.since_connection;
-        let is_certain = dial.has_said_hello() || routes.draw(dial.target).is_none();
+        let is_certain = dial.has_said_hello() || !routes.can_ask_about(dial.target);
         if dial.relay.is_some() {
             attempts.relay_refused |= refused;
         } else {

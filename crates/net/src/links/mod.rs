@@ -290,7 +290,7 @@ impl Links {
         let answers = |peer| self.links.get(&peer).is_some_and(|link| link.answers_directly(now));
         let any_answers = self.addresses.keys().copied().any(answers);
         let fit = self.addresses.iter_mut().filter(|(peer, _)| !any_answers || answers(**peer));
-        self.node.routes.set_relays(fit.filter_map(|(_, address)| address.any(now)).collect());
+        self.node.routes.set_relays(fit.filter_map(|(_, address)| address.any(now)).collect(), any_answers);
     }
 
     /// Handles one event of the poll. Events outside our token range are ignored.
