@@ -145,7 +145,9 @@ impl Quota {
                 true => mark("full logs pause a job"),
                 false => mark("the limit of the logs is raised"),
             }
-            (self.is_exhausted, self.doublings) = (is_at_most, self.doublings + u32::from(!is_at_most));
+            // Each step stalls the job for seconds, so a limit that has proved far too low grows by more at once.
+            let step = if is_at_most { 0 } else { 1 + self.doublings / 2 };
+            (self.is_exhausted, self.doublings) = (is_at_most, self.doublings + step);
         }
     }
 
