@@ -376,8 +376,8 @@ The first form also pinged every neighbour at once, to save up to a second. That
 `a_rescue_that_lacks_what_survivors_depend_on_is_caught` then missed its planted `NoUntold`. The pings were dropped and the test was left
 as it is, but **it passes by luck**: its scenarios catch that bug in 11 of 1,200 runs without the pings and the fix, and in 9 with them, and it
 makes 60. Other budgets, clock rates and moments did no better than 2 of 24. It needed a scenario that is aimed.
-Its survivor was meant to be the machine with one rank, but that was one of the struck holders; the true survivor overflowed its own share of piggybacks, and so needed no telling. The test
-now strikes the other three, and stalls their disks first. It catches each of its two bugs in 59 runs of 60, and demands more than 30.
+Its survivor was meant to be the machine with one rank, but that was one of the struck holders; the true survivor overflowed its own share of piggybacks, and so needed no telling. Striking the other three,
+with their disks stalled first, caught the bug in 59 runs of 60. Synced determinants then changed what overflows, and brought a scenario of their own, which catches it in 7 of 60.
 
 ## What it does not show
 

@@ -192,8 +192,6 @@ impl World<'_> {
                 let plan = &self.scenario.jobs[state.spec.program[0] as usize];
                 let harmed_disks = self.sites.iter().filter(|site| site.harmed).count();
                 let single_loss = self.has_had_single_loss();
-                let is_fit = |id| self.scenario.unfit != Some(self.directory[id] - self.machines().start);
-                let fit_machine = self.ledger.pool.members.live.keys().any(is_fit);
                 self.see(Sight::Ended {
                     job,
                     plan,
@@ -201,7 +199,7 @@ impl World<'_> {
                     copies_remain,
                     has_limit: self.scenario.limits_wait(),
                     cut_too_long: self.scenario.limits_wait() && self.links.longest_cut > WAIT_FOR_COPIES * 9 / 10,
-                    fit_machine,
+                    fit_machine: self.has_fit_machine(),
                     harmed_disks,
                     single_loss,
                 });
@@ -237,6 +235,11 @@ impl World<'_> {
         if let Some(&rank) = job.posts.changed().iter().find(is_alone) {
             self.violate(Promise::Liveness, format!("job {id} rank {rank} is left with no copy off its own machine"));
         }
+    }
+
+    fn has_fit_machine(&self) -> bool {
+        let is_fit = |id| self.scenario.unfit != Some(self.directory[id] - self.machines().start);
+        self.ledger.pool.members.live.keys().any(is_fit)
     }
 
     fn has_had_single_loss(&self) -> bool {
