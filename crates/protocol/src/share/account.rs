@@ -68,6 +68,8 @@ impl Share {
         if !written
             || context.job.awaits_room(context.members)
             || self.has_unwritable(context)
+            // Once a call is complete, a disk without a rank's log would be taken for an old one.
+            || self.gate.syncs() && self.restores.values().any(|restore| restore.journal().is_none())
             || !self.gate.has_passed(barrier)
             || !self.roll_call.has_heard_children()
         {

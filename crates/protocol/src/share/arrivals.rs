@@ -21,6 +21,7 @@ impl Share {
     ) {
         match (origin, self.door.admit(rank)) {
             (Origin::Launch, _) if context.job.spec.seeded => {
+                self.sync_arrival(context, host, rank, epoch, &Journal::default());
                 self.restores.insert(rank, Restore::from_seed(context, host, rank, epoch));
             }
             (Origin::Launch, _) => self.start(context, host, rank, None, Handover::default()),
