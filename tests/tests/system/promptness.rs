@@ -10,7 +10,8 @@ use crate::trial::hardware;
 #[test]
 fn agents_answer_while_ranks_record_hundreds_of_megabytes_between_checkpoints() {
     let lane = Lane::take();
-    let on_one_core = |core: &usize| Hardware { cores: vec![*core], ..hardware(&lane, 2) };
+    // Such a job syncs before each message, and a busy disk would thin the flood out.
+    let on_one_core = |core: &usize| Hardware { cores: vec![*core], disk_size: Some(2 << 30), ..hardware(&lane, 2) };
     let machines: Vec<_> = lane.cores().iter().cycle().take(4).map(on_one_core).collect();
     let pool = Pool::found(Site::open(lane.cores()), &machines);
     let program = programs::compile("tests/independent/relay.c", &pool.site.path("work"));

@@ -100,7 +100,14 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
     const RANKS: usize = MACHINES;
     let lane = Lane::take();
     let mut pool = pool(&lane, MACHINES, hardware(&lane, 1));
-    let (job, rank, victims) = cut_power_under_a_flood(&mut pool);
+    let (mut job, rank, victims) = cut_power_under_a_flood(&mut pool);
+    // The holders' own ranks may have a holder left, and are then restored at once.
+    let placement = job.history();
+    let started_on_holders = |kind: &Kind| match kind {
+        Kind::Started(first) if victims[1..].contains(&first.machine) => Some(first.rank),
+        _ => None,
+    };
+    let may_be_restored: Vec<_> = placement.kinds().filter_map(started_on_holders).collect();
     // The last determinants were on the disk of the rank's own machine alone.
     std::fs::remove_dir_all(pool.disk(&victims[0]).join("records")).unwrap();
     victims.iter().for_each(|victim| pool.power_on(victim));
@@ -112,7 +119,7 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
         let names_it = ["rank", "ranks"].iter().any(|word| verdict.contains(&format!("of {word} {rank}")));
         assert_eq!(halted.code, Some(69), "{}", halted.stderr);
         assert!(names_it && verdict.ends_with("--go-back 1`"), "{verdict}");
-        assert_eq!(halted.history.restorations().count(), 0);
+        assert!(halted.history.restorations().all(|restored| may_be_restored.contains(&restored.rank)));
         assert!(!halted.history.kinds().any(|kind| matches!(kind, Kind::Finished { .. })));
         stdout += &halted.stdout;
     }
