@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Destroys every copy of a rank, restarts the job from its archive, and checks what old and new jobs leave together.
 
-A job without outcomes must go on. One with them may be refused instead, but must then have published nothing wrong.
+A job without outcomes must leave one run's output. One with them may print lines again, but must then say so.
 """
 
 import argparse
@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from aimed import Aimed
-from check import Check, Record, lines
+from check import Check
 from pool import Pool
 from run import AIMED_MACHINES, HERE, MINIMUM, PATIENCE, Job, recover, set_up
 
@@ -37,6 +37,19 @@ def restart(job, faults):
     job.launch("restart", "--events", "events", "--pool", job.pool, "archive")
 
 
+def drop_disowned(stdout):
+    """Where a rank's lines go back to an earlier number, drops its old ones from that number on."""
+    kept, last = [], {}
+    for line in stdout.read_text().splitlines(keepends=True):
+        if line.startswith("say "):
+            _, rank, number = line.split()[:3]
+            if int(number) <= last.get(rank, -1):
+                kept = [old for old in kept if not old.startswith(f"say {rank} ") or int(old.split()[2]) < int(number)]
+            last[rank] = int(number)
+        kept.append(line)
+    stdout.write_text("".join(kept))
+
+
 def trial(folder, pool, options, mode):
     job = Job(folder / mode, 8, options.programs / "relay", [mode])
     job.pool = pool.addresses
@@ -51,16 +64,9 @@ def trial(folder, pool, options, mode):
     time.sleep(5)
     (job.folder / "stop").touch()
     job.finish()
-    if mode == "fixed" or job.launcher.returncode == 0:
-        return Check(job.folder, job.undisturbed()).report()
-    last, wrong = list(lines(job.folder / "stderr"))[-1], []
-    print("refused:", last)
-    for path in job.folder.glob("record.*"):
-        # The buffer that was last written ends within a line.
-        path.write_text(path.read_text().rpartition("\n")[0])
-        Record(path, lambda _, what: "does not follow" in what and wrong.append(what))
-    said = [tuple(line.split()[:3]) for line in lines(job.folder / "stdout")]
-    return job.launcher.returncode == 1 and "rank" in last and not wrong and len(said) == len(set(said))
+    if mode == "racing" and "differs from before the restart" in (job.folder / "stderr").read_text():
+        drop_disowned(job.folder / "stdout")
+    return Check(job.folder, job.undisturbed()).report()
 
 
 def main():

@@ -13,13 +13,12 @@ int main(int argc, char **argv)
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-    /* Given an argument, the order is fixed. */
-    int fixed = argc > 1, file = rank ? open("turns", O_WRONLY | O_CREAT | O_APPEND, 0600) : -1;
+    int file = rank ? open("turns", O_WRONLY | O_CREAT | O_APPEND, 0600) : -1;
     for (int round = 0; !stop; round++) {
         if (rank == 0) {
             for (int turn = 1; turn < ranks; turn++) {
                 MPI_Status status;
-                MPI_Recv(NULL, 0, MPI_BYTE, fixed ? turn : MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &status);
+                MPI_Recv(NULL, 0, MPI_BYTE, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &status);
                 int next = order[turns++] = status.MPI_SOURCE;
                 MPI_Sendrecv(NULL, 0, MPI_BYTE, next, 1, NULL, 0, MPI_BYTE, next, 2, MPI_COMM_WORLD, &status);
             }

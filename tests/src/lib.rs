@@ -11,6 +11,7 @@ pub mod event;
 pub mod host;
 pub mod job;
 pub mod network;
+pub mod object_store;
 pub mod pool;
 pub mod process;
 pub mod programs;

@@ -124,6 +124,11 @@ impl Pool {
         pool
     }
 
+    /// Ends every machine, and leaves the site for another pool.
+    pub fn into_site(self) -> Site {
+        self.site
+    }
+
     fn register(&mut self, hardware: &Hardware) -> String {
         let name = format!("m{}", self.hardware.len() + 1);
         self.hardware.insert(name.clone(), hardware.clone());

@@ -1,6 +1,7 @@
 //! The place where a pool stands: a network, a folder, a secret, and the desk that jobs are launched from.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
 use std::io::{Read, Write};
@@ -22,6 +23,8 @@ pub struct Site {
     pub desk: Host,
     /// Variables for the agents that start from now on.
     pub agent_environment: Vec<(OsString, OsString)>,
+    /// Variables for the commands that [`Site::holdfast`] starts.
+    pub desk_environment: BTreeMap<&'static str, String>,
     pub(crate) network: Arc<Network>,
     folder: TempDir,
     commands: Cell<u32>,
@@ -41,7 +44,14 @@ impl Site {
 
         let network = Arc::new(Network::start());
         let desk = Host::boot(&network, "desk", network::address(0), desk_cores);
-        Site { desk, agent_environment: Vec::new(), network, folder, commands: Cell::new(0) }
+        Site {
+            desk,
+            agent_environment: Vec::new(),
+            desk_environment: BTreeMap::new(),
+            network,
+            folder,
+            commands: Cell::new(0),
+        }
     }
 
     /// A path in the site's folder. Commands run in `work`, with `tmp` for their temporary files.
@@ -88,7 +98,7 @@ impl Site {
     pub fn holdfast(&self, verb: &str, arguments: &str) -> Job {
         let stem = self.next_stem(verb);
         let mut command = self.command(&self.desk, &programs::shipped("holdfast"));
-        command.arg(verb);
+        command.envs(&self.desk_environment).arg(verb);
         if ["run", "restart", "attach"].contains(&verb) {
             command.arg("--events").arg(stem.with_extension("events"));
         }

@@ -1,61 +1,161 @@
-//! A holder's part in archiving: it copies a generation from its disk, if the launcher asks for that one.
+//! A replica's part in archiving: it pins the checkpoints that the launcher names, and uploads some of them.
 
-use holdfast_archive::{Archive, Draft};
-use holdfast_net::{Depot, Lender};
-use holdfast_protocol::manifest::Holding;
-use holdfast_protocol::{Generation, JobId, Machine};
-use holdfast_wire::{Program, decode};
+use holdfast_archive::{Archive, RETRY_AFTER, Set};
+use holdfast_net::{Depot, Loan};
+use holdfast_protocol::journal::Journal;
+use holdfast_protocol::manifest::{Holding, Parcel};
+use holdfast_protocol::{JobId, Machine, MachineId, Rank};
+use holdfast_wire::{Object, UploadOrder, UploadReport};
 use std::collections::{BTreeMap, HashMap};
-use std::io;
+use std::io::{self, Write};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use crate::job::parcel_name;
 
-/// How long after a commit the launcher's request may take to show on a shared file system.
-const ASKED_WITHIN: Duration = Duration::from_secs(5);
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Pinned checkpoints take room on the disk, so they are released if the launcher does not ask again in this time.
+const LEASE: Duration = Duration::from_secs(30);
+const UPLOADS_AT_ONCE: usize = 2;
 
+/// By job, with the time of the last order.
 #[derive(Default)]
-pub(crate) struct Archiving {
-    /// The last generation of each job that has been dealt with.
-    seen: BTreeMap<JobId, Generation>,
+pub(crate) struct Archiving(BTreeMap<JobId, (Arc<Mutex<Task>>, Instant)>);
+
+/// This machine's part of one set. The threads that upload stop when it is dropped.
+struct Task {
+    order: UploadOrder,
+    pinned: BTreeMap<Rank, Arc<Pinned>>,
+    /// The ranks that some thread has taken, or has finished.
+    taken: Vec<Rank>,
+    threads: usize,
+    report: UploadReport,
+}
+
+/// Once open, a parcel outlives the next commit, so the archive may be slower than the checkpoints.
+struct Pinned {
+    holding: Holding,
+    parcels: HashMap<Parcel, Loan>,
 }
 
 impl Archiving {
-    pub fn follow(&mut self, machine: &Machine, depot: &Depot) {
-        for (id, job) in machine.pool().running() {
-            if self.seen.insert(id, job.generation).is_none_or(|seen| seen == job.generation) {
-                continue;
-            }
-            let Some(terms) = decode::<Program>(&job.spec.program).and_then(|program| program.archive) else {
-                continue;
-            };
-            let draft = Archive(terms.folder).draft(job.spec.submitter, job.generation);
-            let (holdings, lender) = (machine.holdings(id), depot.lender());
-            if !holdings.is_empty() {
-                let warn = move |error| tracing::warn!("cannot archive a generation of job {id}: {error}");
-                holdfast_net::spawn(c"archive", move || contribute(id, &draft, holdings, &lender).unwrap_or_else(warn));
-            }
+    pub fn answer(&mut self, order: UploadOrder, machine: &Machine, depot: &Depot) -> UploadReport {
+        let id = order.job;
+        if machine.pool().jobs.get(&id).is_none_or(|job| job.generation < order.generation) {
+            return UploadReport::default();
         }
+        let known = self.0.remove(&id).map(|(task, _)| task);
+        let known = known.filter(|task| task.lock().expect("a panic aborts").order.set == order.set);
+        let shared = known.unwrap_or_else(|| Arc::new(Mutex::new(Task::new(order.clone(), machine, depot))));
+        self.0.insert(id, (shared.clone(), Instant::now()));
+        let mut task = shared.lock().expect("a panic aborts");
+        let wanted = |rank: &Rank| order.assignment.pin.contains(rank);
+        task.pinned.retain(|rank, _| wanted(rank));
+        task.report.uploaded.retain(|(holding, _)| wanted(&holding.rank));
+        let lacks = order.assignment.pin.iter().copied().filter(|rank| !task.pinned.contains_key(rank)).collect();
+        task.order = order;
+        while task.threads < task.waiting().count().min(UPLOADS_AT_ONCE) {
+            task.threads += 1;
+            let (shared, me) = (Shared(Arc::downgrade(&shared)), machine.spec().id);
+            holdfast_net::spawn(c"archive", move || shared.work(me));
+        }
+        UploadReport { lacks, ..task.report.clone() }
+    }
+
+    pub fn tidy(&mut self) {
+        self.0.retain(|_, (_, ordered_at)| ordered_at.elapsed() < LEASE);
     }
 }
 
-fn contribute(job: JobId, draft: &Draft, holdings: Vec<Holding>, lender: &Lender) -> io::Result<()> {
-    // Once open, a parcel outlives the next commit, so the archive may be slower than the checkpoints.
-    let parcels = holdings.iter().flat_map(|holding| holding.manifest.parcels());
-    let loans: HashMap<_, _> = parcels.map(|parcel| (parcel, lender.lend(&parcel_name(job, parcel)))).collect();
-    let deadline = Instant::now() + ASKED_WITHIN;
-    while !draft.is_open() {
-        if Instant::now() >= deadline {
-            return Ok(());
-        }
-        std::thread::sleep(LOOK_EVERY);
+impl Task {
+    fn new(order: UploadOrder, machine: &Machine, depot: &Depot) -> Task {
+        let lender = depot.lender();
+        let pin = |&rank| {
+            let holding = machine.holding(order.job, rank)?;
+            let open = |parcel| Some((parcel, lender.lend(&parcel_name(order.job, parcel)).ok()?));
+            let parcels = holding.manifest.parcels().map(open).collect::<Option<_>>()?;
+            Some((rank, Arc::new(Pinned { holding, parcels })))
+        };
+        let pinned = order.assignment.pin.iter().filter_map(pin).collect();
+        Task { order, pinned, taken: Vec::new(), threads: 0, report: Default::default() }
     }
-    // On Linux this acts on the calling thread alone. A refusal costs only politeness.
-    let _ = rustix::process::setpriority_process(None, 10);
-    holdings.into_iter().try_for_each(|holding| {
-        draft.add(holding, |parcel, sink| {
-            loans[&parcel].as_ref().map_err(|error| io::Error::other(error.clone()))?.copy_to(sink)
+
+    fn waiting(&self) -> impl Iterator<Item = &Arc<Pinned>> {
+        let untaken = self.order.assignment.upload.iter().filter(|rank| !self.taken.contains(rank));
+        untaken.filter_map(|rank| self.pinned.get(rank))
+    }
+
+    /// The next checkpoint for a thread, which ends if there is none.
+    fn take(&mut self) -> Option<(Arc<Pinned>, UploadOrder)> {
+        let next = self.waiting().next().cloned();
+        self.threads -= usize::from(next.is_none());
+        next.inspect(|next| self.taken.push(next.holding.rank)).map(|next| (next, self.order.clone()))
+    }
+}
+
+/// A thread's handle on a task.
+struct Shared(Weak<Mutex<Task>>);
+
+impl Shared {
+    fn with<T>(&self, action: impl FnOnce(&mut Task) -> T) -> Option<T> {
+        self.0.upgrade().map(|task| action(&mut task.lock().expect("a panic aborts")))
+    }
+
+    fn work(&self, me: MachineId) {
+        // On Linux this acts on the calling thread alone. A refusal costs only politeness.
+        let _ = rustix::process::setpriority_process(None, 10);
+        let mut archive = None;
+        while let Some((pinned, order)) = self.with(Task::take).flatten() {
+            let opened = archive.take().map_or_else(|| Archive::open(&order.place, &order.settings), Ok);
+            match opened.and_then(|opened| self.upload(&archive.insert(opened).set(order.set), &pinned, me)) {
+                Ok(object) => {
+                    let holding = Holding { journal: Journal::default(), ..pinned.holding.clone() };
+                    self.with(|task| (task.report.uploaded.push((holding, object)), task.report.trouble = None));
+                }
+                Err(error) => {
+                    tracing::warn!("cannot archive rank {} of job {}: {error}", pinned.holding.rank, order.job);
+                    self.with(|task| {
+                        task.taken.retain(|rank| *rank != pinned.holding.rank);
+                        task.report.trouble = task.pinned.contains_key(&pinned.holding.rank).then(|| error.to_string());
+                    });
+                    std::thread::sleep(RETRY_AFTER);
+                }
+            }
+        }
+    }
+
+    fn upload(&self, set: &Set, pinned: &Pinned, me: MachineId) -> io::Result<Object> {
+        let rank = pinned.holding.rank;
+        set.put_rank(me, &pinned.holding, |parcel, sink| {
+            let mut counted = Counted { sink, shared: self, rank, has_failed: false };
+            let copied = pinned.parcels[&parcel].copy_to(&mut counted);
+            // Then it is this machine's copy that is damaged.
+            if copied.is_err() && !counted.has_failed {
+                self.with(|task| task.pinned.remove(&rank));
+            }
+            copied
         })
-    })
+    }
+}
+
+/// Reports an upload's progress, and ends it when it is not wanted any more.
+struct Counted<'a> {
+    sink: &'a mut dyn Write,
+    shared: &'a Shared,
+    rank: Rank,
+    has_failed: bool,
+}
+
+impl Write for Counted<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = self.sink.write(bytes).inspect_err(|_| self.has_failed = true)?;
+        let is_wanted = self.shared.with(|task| {
+            task.report.bytes += length as u64;
+            task.pinned.contains_key(&self.rank)
+        });
+        if is_wanted == Some(true) { Ok(length) } else { Err(io::Error::other("it is not wanted any more")) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.sink.flush()
+    }
 }

@@ -280,6 +280,9 @@ impl Agent {
             Request::Rebuild => self.host.coordination.rebuild(&mut self.machine, now),
             Request::Consult(address) => self.host.coordination.consult(&self.machine, address),
             Request::Vitals => Response::Vitals(vitals(&self.machine, &mut self.host, now)),
+            Request::Upload(order) => {
+                Response::Upload(self.archiving.answer(order, &self.machine, &self.host.services.depot))
+            }
             Request::Staging(_) => unreachable!("answered off the event loop"),
             Request::Propose(decree) => {
                 self.machine.propose(decree);
@@ -324,7 +327,6 @@ impl Agent {
             self.host.transport.set_identity(id);
         }
         self.host.coordination.tend(&mut self.machine, now);
-        self.archiving.follow(&self.machine, &self.host.services.depot);
         if self.standing == Standing::Member {
             self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id, now);
         }
@@ -335,6 +337,7 @@ impl Agent {
         self.host.tidy();
         self.patience.follow_load(now);
         self.machine.set_patience(self.patience.get());
+        self.archiving.tidy();
         self.retract_refusals();
         self.forget_old_launchers();
         let prompt = self.host.ranks_have_cores();

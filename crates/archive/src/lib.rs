@@ -1,109 +1,104 @@
-//! Whole generations of a job on a shared file system, for when a burst takes a rank and both of its holders.
+//! Whole sets of a job's checkpoints, for when a burst takes a rank and both of its holders, or the whole pool is lost.
 //!
 //! ```text
-//! job                     what was run, and which launcher's folder has its output
-//! draft-JOB-GENERATION/   made by the launcher; each rank's first holder adds a file
-//! generation-N/           a draft that proved whole, with an index, renamed in one step
+//! job                            whose archive this is
+//! generation-N/rank-R-MACHINE    uploaded by one of the rank's replicas
+//! generation-N/index             the checksums of all those, written last
 //! ```
 //!
-//! All that touches files blocks, and belongs on a thread of its own.
+//! The launcher's part of a set is in the job's directory. Every call blocks, and belongs on a thread of its own.
 #![forbid(unsafe_code)]
 
-mod draft;
-mod entry;
-mod fit;
-mod record;
+mod bucket;
+mod set;
+mod settings;
+mod store;
 
-pub use draft::Draft;
-pub use entry::Unpacked;
-pub use fit::Fit;
+pub use set::{Index, Set, Unpacked};
+pub use settings::{own_settings, settings_in};
+pub use store::is_outage;
 
-use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder};
-use std::io;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::io::{self, ErrorKind};
+use std::sync::Mutex;
+use std::time::Duration;
 
-use holdfast_protocol::pool::JobSpec;
-use holdfast_protocol::{Generation, MachineId, Offset, Rank, Stamp, Stream};
-use serde::{Deserialize, Serialize};
+use holdfast_wire::{Place, StoreSettings};
 
-const DRAFT: &str = "draft-";
+use crate::bucket::Bucket;
+use crate::store::{Folder, Store};
+
+const JOB: &str = "job";
 const GENERATION: &str = "generation-";
-
-/// What a restart must know of the job.
-#[derive(Serialize, Deserialize)]
-pub struct Charter {
-    /// As it was first submitted.
-    pub spec: JobSpec,
-    /// The launchers that have submitted it. The folder with its output is named for one of them.
-    pub submitters: Vec<MachineId>,
-}
-
-/// What a generation's ranks have in common.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Index {
-    /// Outcomes from this stamp on are made afresh, since some journal may lack what they depend on.
-    cut: Stamp,
-    /// By rank, the checksum of its entry, so that no other generation's can pass for it.
-    entries: Vec<u32>,
-    /// From where each stream to or from the launcher is sent again.
-    pub resumes: BTreeMap<Stream, Offset>,
-}
+/// How long one request to an object store may take: one for a part of a checkpoint, and one for a few bytes.
+const TRANSFER_TIME: Duration = Duration::from_secs(120);
+const ANSWER_TIME: Duration = Duration::from_secs(10);
+/// The pause before a store that is down is asked again.
+pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// One job's archive.
-#[derive(Clone)]
-pub struct Archive(pub PathBuf);
+pub struct Archive(Box<dyn Store>);
 
 impl Archive {
-    /// Makes the folder if need be, and replaces its charter.
-    pub fn write_charter(&self, charter: &Charter) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
-        record::replace(&self.0.join("job"), charter)
+    /// Does not reach for the store yet.
+    pub fn open(place: &Place, settings: &StoreSettings) -> io::Result<Archive> {
+        Archive::with_timeout(place, settings, TRANSFER_TIME)
     }
 
-    /// Fails if the folder is no archive.
-    pub fn charter(&self) -> io::Result<Charter> {
-        record::read(&self.0.join("job")).map(|(charter, _)| charter)
+    fn with_timeout(place: &Place, settings: &StoreSettings, time: Duration) -> io::Result<Archive> {
+        Ok(Archive(match place {
+            Place::Folder(path) => Box::new(Folder(path.clone())),
+            Place::Bucket { bucket, prefix } => Box::new(Bucket::new(bucket, prefix, settings, time)?),
+        }))
     }
 
-    /// The number of the newest whole generation.
-    pub fn latest(&self) -> Option<u64> {
-        self.names().filter_map(|name| name.strip_prefix(GENERATION)?.parse().ok()).max()
+    /// Marks the place as the archive with this `id`, unless it is another. That shows that it can be read and written.
+    pub fn claim(place: &Place, settings: &StoreSettings, id: u64) -> io::Result<()> {
+        let (archive, mark) = (Archive::with_timeout(place, settings, ANSWER_TIME)?, format!("{id:016x}\n"));
+        match archive.0.get(JOB).and_then(io::read_to_string) {
+            // What is left of our own mark may have been cut short.
+            Ok(found) if !mark.starts_with(&found) => {
+                let advice = "it is another job's archive; go on with that by `holdfast restart`, or delete it";
+                return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
+            }
+            Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => return Err(error),
+            _ => {}
+        }
+        archive.0.put(JOB, &mut |sink| sink.write_all(mark.as_bytes()))
     }
 
-    /// The index of a whole generation.
-    pub fn index(&self, number: u64) -> io::Result<Index> {
-        record::read(&self.generation(number).join("index")).map(|(index, _)| index)
+    /// The numbers of its sets, whole or not, with the newest first.
+    pub fn numbers(&self) -> io::Result<Vec<u64>> {
+        let names = self.0.sets()?;
+        let mut numbers: Vec<_> = names.iter().filter_map(|name| name.strip_prefix(GENERATION)?.parse().ok()).collect();
+        numbers.sort_by(|one: &u64, other| other.cmp(one));
+        Ok(numbers)
     }
 
-    /// Reads one rank of a whole generation into files that `create` makes, and checks every byte.
-    pub fn unpack(&self, number: u64, rank: Rank, create: impl Fn() -> io::Result<fs::File>) -> io::Result<Unpacked> {
-        entry::unpack(&self.generation(number).join(rank.to_string()), &self.index(number)?, create)
-    }
-
-    /// Where one generation of the job that this launcher submitted is put together, if it is to be archived.
-    pub fn draft(&self, submitter: MachineId, generation: Generation) -> Draft {
-        Draft { folder: self.0.join(format!("{DRAFT}{:x}-{generation:x}", submitter.0)), archive: self.clone() }
-    }
-
-    /// Deletes all drafts, and every generation but the newest. What cannot be deleted only wastes space.
-    pub fn tidy(&self) {
-        let newest = self.latest().map(|number| self.generation(number));
-        let ours = self.names().filter(|name| name.starts_with(DRAFT) || name.starts_with(GENERATION));
-        let old = ours.map(|name| self.0.join(name)).filter(|folder| Some(folder) != newest.as_ref());
-        old.for_each(|folder| _ = fs::remove_dir_all(folder));
-    }
-
-    fn generation(&self, number: u64) -> PathBuf {
-        self.0.join(format!("{GENERATION}{number}"))
-    }
-
-    fn names(&self) -> impl Iterator<Item = String> {
-        fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(|entry| entry.file_name().into_string().ok())
+    /// The set with this number.
+    pub fn set(&self, number: u64) -> Set<'_> {
+        Set { store: &*self.0, name: format!("{GENERATION}{number}") }
     }
 }
 
-fn damaged(path: &Path) -> io::Error {
-    io::Error::other(format!("{} is damaged", path.display()))
+/// Makes a `call` again for as long as the store is down. `warn` is told once.
+pub fn through_outages<T>(mut call: impl FnMut() -> io::Result<T>, warn: impl FnOnce(io::Error)) -> io::Result<T> {
+    let mut warn = Some(warn);
+    loop {
+        match call() {
+            Err(error) if is_outage(&error) => warn.take().map_or((), |warn| warn(error)),
+            result => return result,
+        }
+        std::thread::sleep(RETRY_AFTER);
+    }
+}
+
+/// Does `work` for each item, on at most so many threads. The results come in any order.
+pub fn side_by_side<T: Send, R: Send>(items: Vec<T>, threads: usize, work: impl Fn(T) -> R + Sync) -> Vec<R> {
+    let (threads, queue) = (threads.min(items.len()), Mutex::new(items.into_iter()));
+    let next = || queue.lock().expect("a panic aborts").next();
+    std::thread::scope(|scope| {
+        let start = |_| scope.spawn(|| std::iter::from_fn(next).map(&work).collect::<Vec<_>>());
+        let workers: Vec<_> = (0..threads).map(start).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("a panic aborts")).collect()
+    })
 }

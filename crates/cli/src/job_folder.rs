@@ -63,24 +63,11 @@ impl JobFolder {
         Ok(folder)
     }
 
-    /// The folder of a job that has no launcher, which this process then holds.
-    pub fn of_stopped_job(submitters: &[MachineId]) -> Result<JobFolder> {
-        let folders = submitters.iter().map(|submitter| JobFolder::of(*submitter)).collect::<Result<Vec<_>>>()?;
-        let mut folder = folders.into_iter().find(|folder| folder.path.is_dir()).with_context(|| {
-            "there is no record of the job's output; restart it as the user, and with the home folder, that launched it"
-        })?;
-        ensure!(!folder.has_launcher(), "the job's launcher still runs; cancel the job first");
-        folder.take_over()?;
-        Ok(folder)
-    }
-
-    /// Makes this the folder of another job, which goes on with the same output.
-    pub fn pass_to(&mut self, submitter: MachineId) -> Result<()> {
-        let path = JobFolder::of(submitter)?.path;
-        fs::rename(self.events(), self.path.join(format!("events-before-{:016x}", submitter.0))).ok();
-        fs::rename(&self.path, &path).with_context(|| format!("cannot rename {}", self.path.display()))?;
-        self.path = path;
-        Ok(())
+    /// The folder of a job that has no launcher, if it is here. This process then holds it.
+    pub fn of_stopped_job(submitter: MachineId) -> Option<JobFolder> {
+        let mut folder =
+            JobFolder::of(submitter).ok().filter(|folder| folder.path.is_dir() && !folder.has_launcher())?;
+        folder.take_over().ok().map(|()| folder)
     }
 
     pub fn spool(&self, lane: Lane) -> PathBuf {

@@ -18,6 +18,7 @@ use holdfast_wire::Program;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+use crate::archiving;
 use crate::console::{Outlet, say};
 use crate::contact::Contact;
 use crate::job_folder::{JobFolder, MAKE_WAY};
@@ -172,14 +173,6 @@ fn tell_parting(parting: Parting, pool: &str, made_way: bool) -> i32 {
             ));
             HALTED
         }
-        Parting::HaltedUnconfirmed(job, reason) => {
-            say(format!(
-                "job {job} has halted: {reason}. It has yet to repeat the output that came after its archived \
-                     generation, so no launcher can attach to it. To go on, run `holdfast cancel --pool {pool} {job}` \
-                     and then the same `holdfast restart` again"
-            ));
-            HALTED
-        }
         Parting::Outdated => {
             say(
                 "the coordinators have gone on without the last news that this launcher had; go on with `holdfast attach`",
@@ -198,7 +191,15 @@ fn stage_task(task: &mut Task, pool: &Pool, contact: Contact) -> Result<RankComm
     let mut known = None;
     if let Task::Submit(spec) | Task::Restart(spec, ..) = task {
         let mut program: Program = holdfast_wire::decode(&spec.program).context("another version described the job")?;
-        staging::stage(&mut program, spec.submitter, pool, &contact)?;
+        let files = match spec.seeded {
+            true => archiving::read_files(&program, spec.submitter)?,
+            false => staging::gather(&program, spec.submitter)?,
+        };
+        program.staged = files.iter().map(|(file, _)| file.clone()).collect();
+        if !spec.seeded {
+            archiving::begin(spec, &program, &files)?;
+        }
+        staging::stage(&program, files, spec.submitter, pool, &contact)?;
         spec.program = holdfast_wire::encode(&program.summary()).into();
         known = Some(program);
     }

@@ -1,5 +1,6 @@
 //! The `holdfast` command.
 
+mod archiving;
 mod commands;
 mod confinement;
 mod console;

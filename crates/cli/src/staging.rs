@@ -20,12 +20,12 @@ const ELF: &[u8] = b"\x7fELF";
 /// The most that every machine keeps of a job's files, unless the user asks with `--stage`.
 const UNASKED_MAX: u64 = 256 << 20;
 
-type Files = Vec<(StagedFile, Vec<u8>)>;
+/// With their contents.
+pub type Files = Vec<(StagedFile, Vec<u8>)>;
 
 /// Gives the description and the files to the coordinators' machines, from which the others fetch them.
-pub fn stage(program: &mut Program, job: MachineId, pool: &Pool, contact: &Contact) -> Result<()> {
-    let files = Arc::new(gather(program, job)?);
-    program.staged = files.iter().map(|(file, _)| file.clone()).collect();
+pub fn stage(program: &Program, files: Files, job: MachineId, pool: &Pool, contact: &Contact) -> Result<()> {
+    let files = Arc::new(files);
     let (description, needs_files) = (encode(program), program.stage_also.is_some());
     let (addresses, (sender, results)) = (seats(pool), channel());
     for address in addresses.clone() {
@@ -70,7 +70,7 @@ fn seats(pool: &Pool) -> Vec<String> {
 }
 
 /// The executables and their own libraries.
-fn gather(program: &Program, job: MachineId) -> Result<Files> {
+pub fn gather(program: &Program, job: MachineId) -> Result<Files> {
     let (mut files, mut left_out, mut room) = (Files::new(), Vec::new(), UNASKED_MAX);
     let also = program.stage_also.iter().flatten().map(|path| (path, program.environment.clone(), false));
     for (path, environment, is_app) in

@@ -15,4 +15,4 @@ mod service;
 pub mod wire;
 
 pub use holdfast_sandbox::{Access, Policy};
-pub use service::{Action, Doubt, Effect, FileService, Touch};
+pub use service::{Action, Doubt, FileService, UNDO_PREFIX, UndoLog, roll_back};

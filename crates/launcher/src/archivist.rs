@@ -1,73 +1,134 @@
-//! Chooses the generations that are archived, and publishes those that the holders have written whole.
+//! Takes the launcher's checkpoint for each archived set, and keeps the undo log that leads back to it.
 
+use std::fs::{self, File};
 use std::io;
-use std::path::Path;
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::time::{Duration, Instant};
+use std::sync::mpsc::{Sender, channel};
 
-use holdfast_archive::{Archive, Draft};
-use holdfast_protocol::Generation;
-use holdfast_protocol::pool::Job;
-use holdfast_wire::Program;
+use bytes::Bytes;
+use holdfast_files::{FileService, UndoLog};
+use holdfast_protocol::archive::{Cut, Uploads};
+use holdfast_protocol::pool::JobSpec;
+use holdfast_protocol::{Generation, Lane, Launcher, Rank, Stream};
+use holdfast_wire::{Program, decode};
+use serde::{Deserialize, Serialize};
 
+use crate::echoes::Echoes;
 use crate::mailbox::{Mail, Remote};
-use crate::transcript::{self, Transcript};
+use crate::publisher::{Draft, Publisher};
+use crate::tapes::{MemoryTapes, Stretch};
+use crate::undo_folder::{CHECKPOINT, UndoFolder};
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// A draft that has not grown for this long has lost a holder.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
+/// The launcher at one moment, between two requests.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub cut: Cut,
+    pub replies: Vec<Stretch>,
+    pub files: Bytes,
+}
+
+impl Checkpoint {
+    pub fn write(&self, folder: &UndoFolder, set: u64) -> io::Result<()> {
+        let mut bytes = holdfast_wire::encode(self);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        folder.write(folder.log(set).join(CHECKPOINT), &bytes)
+    }
+
+    pub fn read(folder: &UndoFolder, set: u64) -> io::Result<Checkpoint> {
+        let bytes = fs::read(folder.log(set).join(CHECKPOINT))?;
+        let checked = bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body) == u32::from_le_bytes(**sum));
+        checked
+            .and_then(|(body, _)| decode(body))
+            .ok_or_else(|| io::Error::other("the launcher's checkpoint is damaged"))
+    }
+}
 
 pub(crate) struct Archivist {
-    pub transcript: Transcript,
-    seen: Generation,
-    /// Holds nothing: a generation that comes while the thread is busy is passed over.
-    offers: SyncSender<Generation>,
+    folder: UndoFolder,
+    lock: Option<File>,
+    pub echoes: Echoes,
+    /// The last generation that it has seen committed.
+    seen: Option<Generation>,
+    /// A set is due, and the store answers.
+    pub is_due: bool,
+    drafts: Sender<Draft>,
 }
 
 impl Archivist {
-    /// None unless the job has an archive.
-    pub fn start(job: &Job, diary: &Path, session: Remote) -> Option<Archivist> {
-        let terms = holdfast_wire::decode::<Program>(&job.spec.program)?.archive?;
-        let (archive, submitter, ranks) = (Archive(terms.folder), job.spec.submitter, job.spec.size);
-        let (folder, (offers, offered)) = (transcript::beside(diary), sync_channel(0));
-        let transcript = Transcript::new(folder.clone());
-        std::thread::spawn(move || {
-            archive.tidy();
-            while let Ok(generation) = offered.recv() {
-                let began = Instant::now();
-                let result = complete(archive.draft(submitter, generation), ranks, &folder);
-                archive.tidy();
-                let rest = if result.is_ok() { terms.every.saturating_sub(began.elapsed()) } else { Duration::ZERO };
-                session.post(Mail::Archived(result));
-                std::thread::sleep(rest);
-            }
-        });
-        Some(Archivist { transcript, seen: job.generation, offers })
+    /// None unless the job has an archive. It must begin before `files` is fed, and adds to `tapes` the output that
+    /// counts as published although it is in no spool of this job.
+    pub fn start(
+        spec: &JobSpec,
+        (files, tapes): (&mut FileService, &mut MemoryTapes),
+        secret: &[u8],
+        session: Remote,
+    ) -> io::Result<Option<Archivist>> {
+        let Some(folder) = decode::<Program>(&spec.program).as_ref().and_then(UndoFolder::of) else { return Ok(None) };
+        // The pool's word is not taken for where the archive is: only that of a folder which the job cannot have made.
+        let Some((owner, terms)) = folder.owner().filter(|_| files.is_hidden(&folder.0)) else {
+            session
+                .post(Mail::Warning(format!("the job is not archived any more, since {} is gone", folder.0.display())));
+            return Ok(None);
+        };
+        if owner != spec.submitter {
+            return Err(io::Error::other("the job has been restarted from its archive since; cancel this one"));
+        }
+        folder.skipped().into_iter().for_each(|(stream, length)| _ = tapes.publish(stream, length));
+        let logs = folder.numbers().into_iter().map(|number| folder.log(number));
+        let echoes = Echoes::load(logs, |rank| tapes.published(Stream::to_launcher(Rank(rank), Lane::Stdout)));
+        let (drafts, offered) = channel();
+        let publisher = Publisher { terms, folder: folder.clone(), secret: secret.into(), session };
+        std::thread::spawn(move || publisher.run(&offered));
+        let mut archivist = Archivist { lock: folder.lock(), folder, echoes, seen: None, is_due: false, drafts };
+        // Before the first set there is nothing to go back to.
+        if !archivist.folder.numbers().is_empty() {
+            archivist.begin_log(files)?;
+        }
+        Ok(Some(archivist))
     }
 
-    /// Called as soon as a generation is committed, since holders wait only briefly to be asked for it.
-    pub fn follow(&mut self, job: &Job, wanted: bool) {
-        if std::mem::replace(&mut self.seen, job.generation) != job.generation && wanted {
-            self.offers.try_send(job.generation).ok();
-        }
+    /// Returns the new log's number, and the log before.
+    fn begin_log(&mut self, files: &mut FileService) -> io::Result<(u64, Option<UndoLog>)> {
+        self.lock = self.lock.take().or_else(|| self.folder.lock());
+        let number = self.folder.numbers().last().map_or(1, |last| last + 1);
+        let earlier = files.log_changes(UndoLog::create(&self.folder.log(number))?);
+        self.echoes.keep_in(&self.folder.log(number)).ok();
+        Ok((number, earlier))
     }
-}
 
-fn complete(draft: Draft, ranks: u32, transcript: &Path) -> io::Result<u64> {
-    draft.open()?;
-    let (mut progress, mut grew_at) = ((0, 0), Instant::now());
-    while progress.0 < ranks {
-        if grew_at.elapsed() >= GIVE_UP_AFTER {
-            let missing = ranks - progress.0;
-            let why = "a machine was lost, or cannot write there";
-            return Err(io::Error::other(format!("{missing} of {ranks} ranks never arrived; {why}")));
+    /// Begins a set if one is due and a generation has just been committed. All of the service's replies must be in `tapes`.
+    pub fn follow(&mut self, launcher: &Launcher, files: &mut FileService, tapes: &MemoryTapes) -> io::Result<()> {
+        let Some((id, job)) = launcher.job() else { return Ok(()) };
+        if self.seen.replace(job.generation).is_none_or(|seen| seen == job.generation) || !self.is_due {
+            return Ok(());
         }
-        std::thread::sleep(LOOK_EVERY);
-        if std::mem::replace(&mut progress, draft.progress()) != progress {
-            grew_at = Instant::now();
+        let (set, earlier) = self.begin_log(files)?;
+        let cut = Cut::new(job, launcher.relied_on(), tapes.log_ranges(), tapes.all_published().collect());
+        let checkpoint = Checkpoint { cut, replies: tapes.logs().collect(), files: files.checkpoint()?.into() };
+        let members = &launcher.pool().members;
+        let (uploads, machines) = (Uploads::new(job, members), members.live.iter());
+        let machines = machines.map(|(id, member)| (*id, member.spec.clone())).collect();
+        self.is_due = false;
+        self.drafts
+            .send(Draft { job: id, generation: job.generation, set, checkpoint, earlier, uploads, machines })
+            .ok();
+        Ok(())
+    }
+
+    /// Takes a rank's stdout. Returns how many more bytes count as published, and then those that are to be printed.
+    pub fn sift(&mut self, stream: Stream, bytes: Vec<u8>) -> (u64, Vec<u8>) {
+        let (skipped, rest) = self.echoes.sift(stream.from.0, bytes);
+        if skipped > 0
+            && let Err(error) = self.folder.note_skipped(stream, skipped)
+        {
+            self.echoes.warnings.push(format!("another launcher may print lines twice: cannot note them: {error}"));
+        }
+        (skipped, rest)
+    }
+
+    /// The job has ended with this code. Unless that is 0, the user may want to restart it.
+    pub fn finish(self, code: i32) {
+        if code == 0 || self.folder.reachable_sets().is_empty() {
+            self.folder.remove();
         }
     }
-    let (number, index) = draft.publish(ranks)?;
-    transcript::prune(transcript, &index.resumes);
-    Ok(number)
 }

@@ -1,106 +1,114 @@
-//! Output that ranks write a second time, after a restart from an archive.
+//! Stdout that ranks write a second time, after a restart from an archive.
 //!
-//! The outcomes after an archived generation are gone, so the ranks may take another course than before. That is as good
-//! a run as any, if it writes all that is published already, byte for byte. Otherwise the job must stop.
+//! Files go back to the archived moment, but what has been printed cannot. So it is kept, and a rank's lines are not
+//! printed again for as long as they come out the same. From the first that does not, they are, and the user is told.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
 
 use bytes::{Buf, Bytes};
-use holdfast_files::Touch;
-use holdfast_protocol::{Lane, Offset, Rank, Stream};
+use holdfast_protocol::Offset;
+use holdfast_wire::encode;
 
-use crate::crossings::Crossings;
+use crate::undo_folder::entries;
 
-/// The file that exists beside a job's diary while published output has yet to be written again. Only the launcher that
-/// restarted the job knows how much, so no other may take over.
-pub fn unconfirmed(diary: &Path) -> PathBuf {
-    diary.with_file_name("unconfirmed")
-}
+const STDOUT: &str = "stdout";
+/// Beyond this many ranks, the user is not told of each.
+const RANKS_NAMED: usize = 4;
+
+/// A rank, an offset in its stdout, and the bytes from there on. Whatever was known from that offset on is void.
+type Passage = (u32, Offset, Bytes);
 
 #[derive(Default)]
 pub(crate) struct Echoes {
-    /// Where each stream stands, and what must come next.
-    awaited: BTreeMap<Stream, (Offset, Bytes)>,
-    /// New stdout, which is printed only once the old is confirmed.
-    withheld: Vec<(Stream, Vec<u8>)>,
-    /// Why the restart is refused. Nothing is taken from any rank after that.
-    refused: Option<String>,
-    crossings: Crossings,
+    awaited: BTreeMap<u32, Awaited>,
+    /// Where printed bytes are kept. It is not synced: the loss of its end only has lines printed twice.
+    file: Option<File>,
+    differing: usize,
+    pub warnings: Vec<String>,
 }
 
-fn differs(stream: Stream) -> String {
-    let what = if stream.lane == Lane::Stdout { "printed" } else { "did with files" };
-    format!(
-        "rank {} does not repeat what it {what} after the archived generation, which must have depended on a clock, a \
-         wildcard or the like; the job must be run from its start",
-        stream.from
-    )
+struct Awaited {
+    offset: Offset,
+    bytes: Bytes,
+    /// So many of those have come again, but not the end of their line.
+    matched: usize,
 }
 
 impl Echoes {
-    pub fn is_empty(&self) -> bool {
-        self.awaited.is_empty()
-    }
-
-    /// Notes that `bytes` are published from offset `at` on, and so must come again.
-    pub fn expect(&mut self, stream: Stream, at: Offset, bytes: Bytes) {
-        self.awaited.insert(stream, (at, bytes));
-    }
-
-    /// See [`Crossings::recall`].
-    pub fn recall(&mut self, touch: &Touch, end: Option<Offset>) -> Result<(), String> {
-        self.crossings.recall(touch, end)
-    }
-
-    /// From where the sender must write a stream again.
-    pub fn resumes(&self, stream: Stream) -> Option<Offset> {
-        self.awaited.get(&stream).map(|(at, _)| *at)
-    }
-
-    /// Returns what is new among the arrivals.
-    pub fn sift(&mut self, arrivals: Vec<(Stream, Vec<u8>)>) -> Result<Vec<(Stream, Vec<u8>)>, String> {
-        self.refused.clone().map_or(Ok(()), Err)?;
-        let mut new = Vec::new();
-        for (stream, mut bytes) in arrivals {
-            if let Some((at, expected)) = self.awaited.get_mut(&stream) {
-                let length = expected.len().min(bytes.len());
-                if !bytes.drain(..length).eq(expected[..length].iter().copied()) {
-                    return Err(self.refused.insert(differs(stream)).clone());
-                }
-                *at += length as u64;
-                expected.advance(length);
-                if expected.is_empty() {
-                    self.awaited.remove(&stream);
+    /// Reads what has been printed beyond the offsets that are `published`, from these folders in order.
+    pub fn load(folders: impl Iterator<Item = impl AsRef<Path>>, published: impl Fn(u32) -> Offset) -> Echoes {
+        let mut found = BTreeMap::<u32, Vec<u8>>::new();
+        for file in folders.filter_map(|folder| fs::read(folder.as_ref().join(STDOUT)).ok()) {
+            for (rank, offset, bytes) in entries::<Passage>(&file) {
+                let (known, start) = (found.entry(rank).or_default(), published(rank));
+                if offset <= start + known.len() as u64 {
+                    known.truncate(offset.saturating_sub(start) as usize);
+                    known.extend(bytes.get(start.saturating_sub(offset) as usize..).unwrap_or_default());
                 }
             }
-            if !bytes.is_empty() {
-                if stream.lane == Lane::Stdout { &mut self.withheld } else { &mut new }.push((stream, bytes));
-            }
         }
-        if self.is_empty() {
-            new.append(&mut self.withheld);
-        }
-        Ok(new)
+        found.retain(|_, bytes| !bytes.is_empty());
+        let awaited =
+            |(rank, bytes): (_, Vec<u8>)| (rank, Awaited { offset: published(rank), bytes: bytes.into(), matched: 0 });
+        Echoes { awaited: found.into_iter().map(awaited).collect(), ..Echoes::default() }
     }
 
-    /// Fails if a new request has overtaken one of another rank's that the files already show.
-    pub fn check_order(&mut self, touch: &Touch) -> Result<(), String> {
-        let is_pending = |rank, end| self.resumes(Stream::file_requests(Rank(rank))).is_some_and(|at| at < end);
-        let verdict = if self.is_empty() { Ok(()) } else { self.crossings.check(touch, is_pending) };
-        verdict.inspect_err(|reason| self.refused = Some(reason.clone()))
+    /// From now on keeps what is printed in `folder`, with what is still awaited, since earlier folders will be deleted.
+    pub fn keep_in(&mut self, folder: &Path) -> io::Result<()> {
+        let file = self.file.insert(File::create(folder.join(STDOUT))?);
+        self.awaited.iter().try_for_each(|(rank, it)| file.write_all(&encode(&(rank, it.offset, &it.bytes))))
     }
 
-    /// Fails if a rank has ended its streams short of what is published.
-    pub fn check_ends(&self, from: Rank, ends: &[(Lane, Offset)]) -> Result<(), String> {
-        for lane in [Lane::Stdout, Lane::Files] {
-            let stream = Stream::to_launcher(from, lane);
-            let end = ends.iter().find(|(of, _)| *of == lane).map_or(0, |(_, end)| *end);
-            if self.awaited.get(&stream).is_some_and(|(at, expected)| end < at + expected.len() as u64) {
-                return Err(differs(stream));
-            }
+    /// Notes that a rank's `bytes` from `offset` on have been printed.
+    pub fn printed(&mut self, rank: u32, offset: Offset, bytes: Vec<u8>) {
+        self.file.take_if(|file| file.write_all(&encode(&(rank, offset, Bytes::from(bytes)))).is_err());
+    }
+
+    /// Takes a rank's next bytes. Returns how many more need no printing, and then those that do.
+    pub fn sift(&mut self, rank: u32, bytes: Vec<u8>) -> (u64, Vec<u8>) {
+        let Some(mut awaited) = self.awaited.remove(&rank) else { return (0, bytes) };
+        let same = bytes.iter().zip(&awaited.bytes[awaited.matched..]).take_while(|(new, old)| new == old).count();
+        let matched = awaited.matched + same;
+        if matched == awaited.bytes.len() {
+            return (matched as u64, bytes[same..].into());
         }
-        Ok(())
+        let lines = awaited.bytes[..matched].iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+        awaited.bytes.advance(lines);
+        (awaited.offset, awaited.matched) = (awaited.offset + lines as u64, matched - lines);
+        if same == bytes.len() {
+            self.awaited.insert(rank, awaited);
+            return (lines as u64, Vec::new());
+        }
+        self.disown(rank, &awaited);
+        (lines as u64, [&awaited.bytes[..awaited.matched], &bytes[same..]].concat())
+    }
+
+    /// A rank's stdout ends at `end`. Returns what is left to print, once all has come.
+    pub fn finish(&mut self, rank: u32, end: Offset) -> Option<Bytes> {
+        self.awaited.get(&rank).filter(|awaited| awaited.offset + awaited.matched as u64 >= end)?;
+        let awaited = self.awaited.remove(&rank)?;
+        self.disown(rank, &awaited);
+        Some(awaited.bytes.slice(..awaited.matched))
+    }
+
+    fn disown(&mut self, rank: u32, awaited: &Awaited) {
+        let lines = awaited.bytes.split_inclusive(|byte| *byte == b'\n');
+        let first: String =
+            String::from_utf8_lossy(lines.clone().next().unwrap_or_default()).chars().take(80).collect();
+        self.differing += 1;
+        if self.differing <= RANKS_NAMED {
+            self.warnings.push(format!(
+                "the stdout of rank {rank} differs from before the restart, and goes back to the line {:?}; disregard the \
+                 {} that it had printed from there on",
+                first.trim_end(),
+                if lines.clone().count() == 1 { "one line".into() } else { format!("{} lines", lines.count()) }
+            ));
+        } else if self.differing == RANKS_NAMED + 1 {
+            self.warnings.push("the stdout of further ranks differs too, and goes back likewise".into());
+        }
     }
 }
 
@@ -108,26 +116,35 @@ impl Echoes {
 mod tests {
     use super::*;
 
-    fn stdout(rank: u32) -> Stream {
-        Stream::to_launcher(Rank(rank), Lane::Stdout)
-    }
-
-    fn awaiting(text: &'static str) -> Echoes {
-        Echoes { awaited: [(stdout(0), (10, text.into()))].into(), ..Echoes::default() }
-    }
-
-    #[test]
-    fn new_output_waits_until_all_the_old_has_been_repeated() {
-        let mut echoes = awaiting("one\n");
-        assert_eq!(echoes.sift(vec![(stdout(1), b"new\n".into()), (stdout(0), b"on".into())]), Ok(Vec::new()));
-        let new = echoes.sift(vec![(stdout(0), b"e\ntwo\n".into())]);
-        assert_eq!(new, Ok(vec![(stdout(1), b"new\n".into()), (stdout(0), b"two\n".into())]));
+    /// Rank 0 goes back to offset 10, after these passages.
+    fn after(passages: &[(Offset, &str)]) -> Echoes {
+        let (folder, mut echoes) = (tempfile::tempdir().unwrap(), Echoes::default());
+        echoes.keep_in(folder.path()).unwrap();
+        passages.iter().for_each(|(offset, text)| echoes.printed(0, *offset, text.as_bytes().into()));
+        Echoes::load([folder.path()].into_iter(), |_| 10)
     }
 
     #[test]
-    fn other_bytes_or_fewer_are_refused() {
-        assert!(awaiting("one\n").sift(vec![(stdout(0), b"onf".into())]).is_err());
-        assert!(awaiting("one\n").check_ends(Rank(0), &[(Lane::Stdout, 13)]).is_err());
-        assert!(awaiting("one\n").check_ends(Rank(0), &[(Lane::Stdout, 14)]).is_ok());
+    fn what_is_repeated_is_not_printed_again() {
+        let mut echoes = after(&[(6, "old\none\nstale\n"), (14, "tw")]);
+        assert_eq!(echoes.sift(0, b"on".into()), (0, vec![]));
+        assert_eq!(echoes.sift(0, b"e\ntwo\n".into()), (6, b"o\n".into()));
+        assert!(echoes.warnings.is_empty());
+    }
+
+    #[test]
+    fn a_line_that_differs_is_printed_whole_and_the_old_ones_are_disowned() {
+        let mut echoes = after(&[(10, "one\ntook 1.5 s\nthree\n")]);
+        assert_eq!(echoes.sift(0, b"one\ntook 1".into()), (4, vec![]));
+        assert_eq!(echoes.sift(0, b".6 s\n".into()), (0, b"took 1.6 s\n".into()));
+        assert_eq!(echoes.sift(0, b"three\n".into()), (0, b"three\n".into()));
+        assert!(echoes.warnings[0].contains("\"took 1.5 s\"; disregard the 2 lines"), "{:?}", echoes.warnings);
+    }
+
+    #[test]
+    fn a_rank_may_end_within_an_old_line() {
+        let mut echoes = after(&[(10, "one\n")]);
+        assert_eq!((echoes.finish(0, 12), echoes.sift(0, b"on".into())), (None, (0, vec![])));
+        assert_eq!(echoes.finish(0, 12), Some("on".into()));
     }
 }

@@ -1,20 +1,18 @@
-//! Going on where another launcher stopped, from its diary: after an attach, or a restart from an archive.
+//! Going on where another launcher stopped, from its diary after an attach, or from its checkpoint after a restart.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use holdfast_archive::Index;
 use holdfast_files::{Doubt, FileService};
-use holdfast_protocol::{Lane, Offset, Rank, Stamp, Stream};
+use holdfast_protocol::pool::JobSpec;
+use holdfast_protocol::{Errand, JobId, Lane, MachineId, Offset, Stamp, Stream};
+use holdfast_wire::random_id;
 
+use crate::archivist::Checkpoint;
 use crate::diary::Entry;
-use crate::echoes::Echoes;
-use crate::lines::Chunk;
 use crate::tapes::MemoryTapes;
-use crate::transcript;
+use crate::undo_folder::UndoFolder;
 
 /// Why a job cannot be taken over.
 #[derive(Debug, thiserror::Error)]
@@ -24,8 +22,6 @@ pub enum TakeoverError {
     Unreadable(PathBuf, io::Error),
     #[error("its last launcher stopped while {0}; undo that if it happened, and attach with --force to repeat it")]
     InDoubt(String),
-    #[error("the launcher's record of its output is incomplete; run the job from its start")]
-    Incomplete,
     #[error("{0}")]
     Files(String),
 }
@@ -34,9 +30,10 @@ pub enum TakeoverError {
 #[derive(Default)]
 pub struct Legacy {
     pub(crate) tapes: MemoryTapes,
-    pub(crate) echoes: Echoes,
     files: Option<bytes::Bytes>,
     doubts: Vec<Doubt>,
+    /// How much stdout and stderr an archived job had printed.
+    pub printed: Vec<(Stream, Offset)>,
     pub(crate) sound_length: u64,
     pub(crate) relied_on: Stamp,
 }
@@ -71,6 +68,19 @@ impl Legacy {
         self.tapes.publish(stream, offset - self.tapes.published(stream));
     }
 
+    /// The launcher's id and errand: to submit `spec`, or else to take over the job that is `wanted`.
+    pub(crate) fn errand(&self, spec: Option<JobSpec>, wanted: Option<JobId>) -> (MachineId, Errand) {
+        let (sent, received) = (self.tapes.log_ranges(), self.tapes.all_published().collect());
+        match (spec, wanted) {
+            (Some(spec), _) if spec.seeded => (spec.submitter, Errand::Restart { spec, sent, received }),
+            (Some(spec), _) => (spec.submitter, Errand::Submit(spec)),
+            (None, job) => {
+                let job = job.expect("a session has some job");
+                (MachineId(random_id()), Errand::Attach { job, sent, received, relied_on: self.relied_on })
+            }
+        }
+    }
+
     /// Takes back the appends that will be repeated, and opens the job's files again.
     pub(crate) fn restore_files(&self, files: &mut FileService) -> Result<(), TakeoverError> {
         for doubt in &self.doubts {
@@ -83,53 +93,15 @@ impl Legacy {
         self.files.iter().try_for_each(|snapshot| files.restore(snapshot)).map_err(TakeoverError::Files)
     }
 
-    /// Prepares for ranks that go back to an archived generation. `printed` is all of the job's stdout so far.
-    /// With `same_order`, the user vouches that ranks will use the files that they share in the order in which they did.
-    pub fn rewind(
-        &mut self,
-        index: &Index,
-        diary: &Path,
-        printed: impl Iterator<Item = Chunk>,
-        same_order: bool,
-    ) -> Result<(), TakeoverError> {
-        let since_archive = |(stream, end)| (stream, index.resumes.get(&stream).copied().unwrap_or(0)..end);
-        let published = self.tapes.all_published().filter(|(stream, _)| stream.lane != Lane::Stderr);
-        let trimmed = self.tapes.log_ranges().into_iter().map(|(stream, kept)| (stream, kept.start));
-        let wanted: BTreeMap<Stream, Range<Offset>> =
-            published.chain(trimmed).map(since_archive).filter(|(_, range)| !range.is_empty()).collect();
-
-        let folder = transcript::beside(diary);
-        let mut order = Ok(());
-        let found = transcript::read(&folder, &wanted, |touch, end| {
-            if !same_order && order.is_ok() {
-                let resumes = index.resumes.get(&Stream::file_requests(Rank(touch.rank))).copied().unwrap_or(0);
-                order = self.echoes.recall(&touch, Some(end).filter(|end| *end > resumes));
-            }
-        });
-        let mut found = found.map_err(|error| TakeoverError::Unreadable(folder, error))?;
-        order.map_err(TakeoverError::Files)?;
-        let mut lengths = BTreeMap::new();
-        for Chunk { rank, bytes } in printed {
-            let stream = Stream::to_launcher(Rank(rank), Lane::Stdout);
-            let length = lengths.entry(rank).or_insert(0);
-            if let Some(range) = wanted.get(&stream) {
-                transcript::overlay(found.entry(stream).or_default(), range, *length, &bytes);
-            }
-            *length += bytes.len() as u64;
-        }
-        for (stream, range) in wanted {
-            let bytes = found.remove(&stream).filter(|bytes| bytes.len() as u64 == range.end - range.start);
-            let bytes = bytes.ok_or(TakeoverError::Incomplete)?;
-            match stream.from {
-                Rank::LAUNCHER => self.tapes.prepend(stream, &bytes),
-                _ => self.echoes.expect(stream, range.start, bytes.into()),
-            }
-        }
-        // A launcher's records are not synced, so a power cut may have left them behind the archive.
-        let logs: BTreeMap<_, _> = self.tapes.log_ranges().into_iter().collect();
-        let end = |stream: &Stream| logs.get(stream).map_or_else(|| self.tapes.published(*stream), |log| log.end);
-        let is_abreast = index.resumes.iter().all(|(stream, resumes)| end(stream) >= *resumes);
-        is_abreast.then_some(()).ok_or(TakeoverError::Incomplete)
+    /// Reads the launcher's checkpoint of an archived set. Its stamps were the old job's, and mean nothing to a new one.
+    pub fn of_set(folder: &UndoFolder, set: u64) -> io::Result<Legacy> {
+        let Checkpoint { cut, replies, files } = Checkpoint::read(folder, set)?;
+        let mut legacy = Legacy { files: Some(files), ..Legacy::default() };
+        replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
+        let (requests, printed) = cut.received.into_iter().partition(|(stream, _)| stream.lane == Lane::Files);
+        legacy.printed = printed;
+        Vec::into_iter(requests).for_each(|(stream, offset)| legacy.set_published(stream, offset));
+        Ok(legacy)
     }
 }
 
@@ -140,6 +112,7 @@ mod tests {
     use holdfast_files::wire::{Handle, Request, frame};
 
     use holdfast_files::{Access, Policy};
+    use holdfast_protocol::Rank;
 
     use super::*;
     use crate::diary::Diary;

@@ -6,7 +6,6 @@
 
 mod archivist;
 mod chronicle;
-mod crossings;
 mod diary;
 mod echoes;
 pub mod event;
@@ -15,14 +14,15 @@ mod legacy;
 mod lines;
 mod mailbox;
 mod printer;
+mod publisher;
 mod session;
 mod shortage;
 mod tapes;
-mod transcript;
+mod undo_folder;
 
-pub use echoes::unconfirmed;
 pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;
 pub use mailbox::Remote;
 pub use printer::{Retry, Sink};
 pub use session::{Parting, RankCommand, Session, Settings, Task};
+pub use undo_folder::UndoFolder;

@@ -4,20 +4,24 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
+use holdfast_protocol::Lane;
 use holdfast_protocol::pool::Ending;
-use holdfast_protocol::{Lane, Offset, Stream};
 use holdfast_wire::Survey;
 use mio::Waker;
 
+use crate::lines::Chunk;
+
 pub(crate) enum Mail {
-    /// So many more bytes of each stream have been printed.
-    Printed(Vec<(Stream, Offset)>),
+    Printed(Lane, Vec<Chunk>),
     /// The printer waits for room, after this error.
     NoRoom(Lane, String),
     CannotPrint(io::Error),
     Survey(Survey),
-    /// The number of a generation that is now in the archive.
-    Archived(io::Result<u64>),
+    /// The next generation is wanted for the archive.
+    ArchiveDue,
+    /// The number of a set that is now in the archive.
+    Archived(u64),
+    Warning(String),
     End(Ending),
     Leave,
 }

@@ -5,7 +5,7 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::{Lane, Rank, Stream};
+use holdfast_protocol::Lane;
 
 use crate::lines::{Chunk, Lines};
 use crate::mailbox::{Mail, Remote};
@@ -37,7 +37,7 @@ pub(crate) struct Printer {
     pub lines: Lines,
     /// Bounded by the streams' windows, which open only as chunks are printed.
     queue: Sender<Vec<Chunk>>,
-    thread: JoinHandle<()>,
+    thread: Option<JoinHandle<()>>,
     patience: Sender<()>,
     /// Why the lines that were last handed over cannot be written for now.
     pub no_room: Option<String>,
@@ -64,11 +64,18 @@ impl Printer {
                 if let Err(error) = sink.publish(&chunks, &mut retry) {
                     return session.post(Mail::CannotPrint(error));
                 }
-                let stream = |chunk: &Chunk| Stream::to_launcher(Rank(chunk.rank), lane);
-                session.post(Mail::Printed(chunks.iter().map(|it| (stream(it), it.bytes.len() as u64)).collect()));
+                session.post(Mail::Printed(lane, chunks));
             }
         });
-        Printer { lines: Lines::default(), queue, thread, patience, no_room: None, arrived: 0, stirred: Instant::now() }
+        Printer {
+            lines: Lines::default(),
+            queue,
+            thread: Some(thread),
+            patience,
+            no_room: None,
+            arrived: 0,
+            stirred: Instant::now(),
+        }
     }
 
     pub fn push(&mut self, rank: u32, bytes: &[u8], now: Instant) {
@@ -97,9 +104,9 @@ impl Printer {
     }
 
     /// Waits until all that was handed over is printed.
-    pub fn finish(mut self) {
+    pub fn finish(&mut self) {
         self.flush(Instant::now());
-        drop((self.queue, self.patience));
-        self.thread.join().expect("a panic aborts");
+        (self.queue, self.patience) = (channel().0, channel().0);
+        self.thread.take().into_iter().for_each(|thread| thread.join().expect("a panic aborts"));
     }
 }

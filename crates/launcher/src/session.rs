@@ -10,24 +10,23 @@ use std::time::{Duration, Instant};
 use holdfast_files::{Action, FileService, Policy};
 use holdfast_net::Links;
 use holdfast_protocol::frame::Packet;
-use holdfast_protocol::host::{Network, Tapes};
+use holdfast_protocol::host::Network;
 use holdfast_protocol::pool::{Decree, Ending, JobSpec};
-use holdfast_protocol::{Annals, Errand, JobId, Kinship, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
-use holdfast_wire::{Incoming, Scout, Transport, random_id};
+use holdfast_protocol::{Annals, JobId, Kinship, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
+use holdfast_wire::{Incoming, Scout, Transport};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::archivist::Archivist;
 use crate::chronicle::Chronicle;
 use crate::diary::Diary;
-use crate::echoes::{Echoes, unconfirmed};
 use crate::event::{Event, Record};
 use crate::exits::Exits;
 use crate::legacy::Legacy;
+use crate::lines::Chunk;
 use crate::mailbox::{Mail, Remote};
 use crate::printer::{Printer, Sink};
 use crate::shortage::Shortage;
 use crate::tapes::MemoryTapes;
-use crate::transcript::{self, Transcript};
 
 const WAKER: Token = Token(0);
 /// The shell's code for a process that wrote to a closed pipe.
@@ -46,7 +45,7 @@ pub enum Task {
         /// The user agrees that survivors go back, once, if the job is halted for want of that already.
         go_back: bool,
     },
-    /// A new job that goes on from another's archive and output, after [`Legacy::rewind`].
+    /// A new job that goes on from another's archive, with [`Legacy::of_set`].
     Restart(JobSpec, Legacy),
 }
 
@@ -88,8 +87,6 @@ pub enum Parting {
     Left(Option<JobId>),
     /// The job stands still for this reason, until its user lets the survivors go back or cancels it.
     Halted(JobId, String),
-    /// It has halted before repeating the output that followed its archived generation, so nobody can attach to it.
-    HaltedUnconfirmed(JobId, String),
     /// Another launcher has taken the job over.
     Superseded(JobId),
     /// The coordinators were rebuilt, or restarted from old disks, without the last decrees that this launcher knew;
@@ -135,12 +132,7 @@ pub struct Session {
     files: FileService,
     rank_command: RankCommand,
     diary: Option<Diary>,
-    /// The diary's path, until the job is known and so whether it has an archive.
-    unexamined: Option<PathBuf>,
     archivist: Option<Archivist>,
-    echoes: Echoes,
-    /// The file that is removed when the echoes are over.
-    unconfirmed: Option<PathBuf>,
     exits: Exits,
     chronicle: Chronicle,
     /// Streams whose senders have yet to hear how far they are published.
@@ -158,20 +150,6 @@ impl Session {
     pub fn new(settings: Settings) -> io::Result<Session> {
         let poll = Poll::new()?;
         let consents = matches!(settings.task, Task::Attach { go_back: true, .. });
-        let (me, wanted, errand, legacy) = match settings.task {
-            Task::Submit(spec) => (spec.submitter, None, Errand::Submit(spec), Legacy::default()),
-            Task::Restart(spec, legacy) => {
-                let resumes = |(stream, published)| (stream, legacy.echoes.resumes(stream).unwrap_or(published));
-                let (sent, received) = (legacy.tapes.log_ranges(), legacy.tapes.all_published().map(resumes).collect());
-                (spec.submitter, None, Errand::Restart { spec, sent, received }, legacy)
-            }
-            Task::Attach { job, legacy, .. } => {
-                let (sent, received) = (legacy.tapes.log_ranges(), legacy.tapes.all_published().collect());
-                let errand = Errand::Attach { job, sent, received, relied_on: legacy.relied_on };
-                (MachineId(random_id()), Some(job), errand, legacy)
-            }
-        };
-        let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
         let (sender, mail) = channel();
         let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
         let (for_scout, for_files) = (remote.clone(), remote.clone());
@@ -179,13 +157,17 @@ impl Session {
             answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(survey)));
         });
         let mut files = FileService::new(settings.policy, move || for_files.wake());
-        let unconfirmed = settings.diary.as_deref().map(unconfirmed);
-        unconfirmed.iter().filter(|_| !legacy.echoes.is_empty()).try_for_each(|path| std::fs::write(path, ""))?;
-        let diary = settings.diary.clone().map(|path| Diary::open(path, legacy.sound_length, &mut files));
-        // Requests that the last launcher left unanswered are carried out before the job is known.
-        if settings.diary.as_deref().is_some_and(|diary| transcript::beside(diary).exists()) {
-            files.tell_touches();
-        }
+        let (spec, wanted, mut legacy) = match settings.task {
+            Task::Submit(spec) => (Some(spec), None, Legacy::default()),
+            Task::Restart(spec, legacy) => (Some(spec), None, legacy),
+            Task::Attach { job, legacy, .. } => (None, Some(job), legacy),
+        };
+        let known = spec.as_ref().or_else(|| Some(&*settings.annals.pool.jobs.get(&wanted?)?.spec));
+        let start = |spec| Archivist::start(spec, (&mut files, &mut legacy.tapes), &settings.secret, remote.clone());
+        let archivist = known.map(start).transpose()?.flatten();
+        let (me, errand) = legacy.errand(spec, wanted);
+        let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
+        let diary = settings.diary.map(|path| Diary::open(path, legacy.sound_length, &mut files));
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
         let mut launcher = Launcher::new(me, errand, settings.annals, 0);
         if consents {
@@ -207,10 +189,7 @@ impl Session {
             files,
             rank_command: settings.rank_command,
             diary,
-            unexamined: settings.diary,
-            archivist: None,
-            echoes: legacy.echoes,
-            unconfirmed,
+            archivist,
             exits: Exits::default(),
             chronicle: Chronicle::new(settings.records),
             newly_published: BTreeMap::new(),
@@ -239,15 +218,17 @@ impl Session {
         };
         self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);
-        for mut printer in [self.stdout, self.stderr] {
+        for printer in [&mut self.stdout, &mut self.stderr] {
             if matches!(parting, Parting::Ended(_)) {
                 printer.lines.finish_all();
             }
             printer.finish();
         }
+        self.read_mail();
         if let Parting::Ended(Ending { code, reason }) = &parting {
-            // It holds what the ranks have read, and a script's environment. Only a restart has any more use for it.
-            self.diary.iter().filter(|_| self.archivist.is_none()).for_each(Diary::delete);
+            // It holds what the ranks have read, and a script's environment.
+            self.diary.iter().for_each(Diary::delete);
+            self.archivist.take().into_iter().for_each(|archivist| archivist.finish(*code));
             self.chronicle.note(Event::Finished { exit_code: *code, reason: reason.clone() });
         }
         Ok(parting)
@@ -272,7 +253,6 @@ impl Session {
             let advice = "run the job again with `--go-back`, which lets survivors go back to their saved checkpoints";
             Some(match self.owns_pool {
                 true => Parting::Ended(Ending::failure(format!("{reason}; {advice}"))),
-                false if self.unconfirmed.is_some() => Parting::HaltedUnconfirmed(id, reason),
                 false => Parting::Halted(id, reason),
             })
         } else {
@@ -305,11 +285,11 @@ impl Session {
         self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
         self.chronicle.follow(&mut self.launcher);
         self.diary.iter_mut().for_each(|diary| diary.note_relied_on(self.launcher.relied_on()));
-        self.follow_archive();
         self.take_arrivals();
         self.serve_files();
         self.launcher.handle_no_room(self.shortage.reason(&self.files, [&self.stdout, &self.stderr]));
         self.look_for_the_end();
+        self.follow_archive();
         let now = Instant::now();
         self.stdout.flush(now);
         self.stderr.flush(now);
@@ -328,13 +308,7 @@ impl Session {
     fn read_mail(&mut self) {
         while let Ok(mail) = self.mail.try_recv() {
             match mail {
-                Mail::Printed(lengths) => {
-                    for (stream, length) in lengths {
-                        let printer = if stream.lane == Lane::Stdout { &mut self.stdout } else { &mut self.stderr };
-                        printer.printed(stream.from.0, length as usize, Instant::now());
-                        self.publish(stream, length);
-                    }
-                }
+                Mail::Printed(lane, chunks) => chunks.into_iter().for_each(|chunk| self.printed(lane, chunk)),
                 Mail::NoRoom(Lane::Stdout, error) => self.stdout.no_room = Some(error),
                 Mail::NoRoom(_, error) => self.stderr.no_room = Some(error),
                 Mail::CannotPrint(error) if error.kind() == ErrorKind::BrokenPipe => {
@@ -350,8 +324,9 @@ impl Session {
                     self.outdated |=
                         kinship == Kinship::Supersedes || kinship == Kinship::Contradicts && survey.serving;
                 }
-                Mail::Archived(Ok(generation)) => self.chronicle.note(Event::Archived { generation }),
-                Mail::Archived(Err(error)) => self.chronicle.warn(format!("a generation was not archived: {error}")),
+                Mail::ArchiveDue => self.archivist.iter_mut().for_each(|archivist| archivist.is_due = true),
+                Mail::Archived(generation) => self.chronicle.note(Event::Archived { generation }),
+                Mail::Warning(text) => self.chronicle.warn(text),
                 Mail::End(ending) => self.end(ending),
                 Mail::Leave => self.leaving = true,
             }
@@ -369,35 +344,47 @@ impl Session {
         self.newly_published.insert(stream, self.tapes.publish(stream, length));
     }
 
-    fn follow_archive(&mut self) {
-        let Some((_, job)) = self.launcher.job() else { return };
-        if let Some(diary) = self.unexamined.take() {
-            self.archivist = Archivist::start(job, &diary, self.remote.clone());
-            self.archivist.iter().for_each(|_| self.files.tell_touches());
+    fn printed(&mut self, lane: Lane, Chunk { rank, bytes }: Chunk) {
+        let stream = Stream::to_launcher(Rank(rank), lane);
+        let (start, printer) =
+            (self.tapes.published(stream), if lane == Lane::Stdout { &mut self.stdout } else { &mut self.stderr });
+        printer.printed(rank, bytes.len(), Instant::now());
+        self.publish(stream, bytes.len() as u64);
+        if let Some(archivist) = self.archivist.as_mut().filter(|_| lane == Lane::Stdout) {
+            archivist.echoes.printed(rank, start, bytes);
         }
-        // A run that may yet be refused must not replace the generation that it began from.
-        self.archivist.iter_mut().for_each(|archivist| archivist.follow(job, self.echoes.is_empty()));
-        self.unconfirmed.take_if(|_| self.echoes.is_empty()).map(std::fs::remove_file);
     }
 
-    fn transcribe(&mut self, note: impl FnOnce(&mut Transcript) -> io::Result<()>) {
-        if let Some(Err(error)) = self.archivist.as_mut().map(|it| note(&mut it.transcript)) {
-            self.chronicle.warn(format!("the archived generation is of no use: cannot note file requests: {error}"));
+    fn follow_archive(&mut self) {
+        let Some(archivist) = &mut self.archivist else { return };
+        archivist.echoes.warnings.drain(..).for_each(|text| self.chronicle.warn(text));
+        if self.ending.is_none()
+            && let Err(error) = archivist.follow(&self.launcher, &mut self.files, &self.tapes)
+        {
+            self.chronicle.warn(format!("a generation was not archived: cannot write the undo log: {error}"));
         }
+    }
+
+    fn take_stdout(&mut self, stream: Stream, bytes: Vec<u8>, now: Instant) {
+        let (repeated, new) = match &mut self.archivist {
+            Some(archivist) => archivist.sift(stream, bytes),
+            None => (0, bytes),
+        };
+        if repeated > 0 {
+            self.publish(stream, repeated);
+        }
+        self.stdout.push(stream.from.0, &new, now);
     }
 
     fn take_arrivals(&mut self) {
         let now = Instant::now();
-        let arrivals = self.echoes.sift(std::mem::take(&mut self.tapes.arrivals));
-        let arrivals = arrivals.map_err(|reason| self.end(Ending::failure(reason))).unwrap_or_default();
+        let arrivals = std::mem::take(&mut self.tapes.arrivals);
         for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
             match stream.lane {
                 Lane::Files if self.files.no_room().is_some() => self.shortage.requests.push((stream, bytes)),
-                Lane::Stdout => self.stdout.push(stream.from.0, &bytes, now),
+                Lane::Stdout => self.take_stdout(stream, bytes, now),
                 Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
                 Lane::Files => {
-                    let start = self.tapes.published(stream);
-                    self.transcribe(|transcript| transcript.note(stream, start, &bytes));
                     self.files.feed(stream.from.0, &bytes);
                     self.publish(stream, bytes.len() as u64);
                     self.diary.iter_mut().for_each(|diary| diary.note_served(stream, self.tapes.published(stream)));
@@ -428,18 +415,11 @@ impl Session {
             match action {
                 Action::Reply { rank, bytes } => {
                     let stream = Stream { from: Rank::LAUNCHER, to: Rank(rank), lane: Lane::Files };
-                    let start = self.tapes.log_end(stream);
-                    self.transcribe(|transcript| transcript.note(stream, start, &bytes));
                     let stretch = self.tapes.append(stream, bytes.into());
                     if let Some(diary) = &mut self.diary {
                         diary.note_reply(stretch);
                     }
                     self.launcher.handle_wrote(stream, self.millis());
-                }
-                Action::Touched(touch) => {
-                    self.echoes.check_order(&touch).unwrap_or_else(|reason| self.end(Ending::failure(reason)));
-                    let end = self.tapes.published(Stream::file_requests(Rank(touch.rank)));
-                    self.transcribe(|transcript| transcript.note_touch(touch, end));
                 }
                 Action::Flush { rank } => self.launcher.flush(Rank(rank)),
                 Action::StartScript { rank } => {
@@ -458,13 +438,11 @@ impl Session {
 
     fn look_for_the_end(&mut self) {
         let Some(size) = self.launcher.job().map(|(_, job)| job.spec.size) else { return };
-        if let Err(reason) =
-            self.exits.unpublished.iter().try_for_each(|(rank, it)| self.echoes.check_ends(*rank, &it.ends))
-        {
-            return self.end(Ending::failure(reason));
-        }
         let published = |from, lane| self.tapes.published(Stream::to_launcher(from, lane));
         for (&rank, exit) in &self.exits.unpublished {
+            let printed = exit.ends.iter().find(|(lane, _)| *lane == Lane::Stdout).map_or(0, |(_, end)| *end);
+            let rest = self.archivist.as_mut().and_then(|archivist| archivist.echoes.finish(rank.0, printed));
+            rest.into_iter().for_each(|rest| self.stdout.lines.push(rank.0, &rest));
             for &(lane, end) in &exit.ends {
                 let lines = match lane {
                     Lane::Stdout => &mut self.stdout.lines,
@@ -479,10 +457,7 @@ impl Session {
         }
         let now = Instant::now();
         self.exits.settle(published, now);
-        let served = self.files.is_idle()
-            && self.shortage.requests.is_empty()
-            && self.echoes.is_empty()
-            && self.stderr.has_run_dry(now);
+        let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
         if let Some(ending) = self.exits.ending(size, served, now) {
             self.end(ending);
         }

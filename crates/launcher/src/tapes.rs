@@ -46,12 +46,6 @@ impl MemoryTapes {
         log.bytes.extend_from_slice(bytes);
     }
 
-    /// Gives a log back what was trimmed off it.
-    pub fn prepend(&mut self, stream: Stream, bytes: &[u8]) {
-        let log = self.logs.entry(stream).or_default();
-        *log = Log { start: log.start - bytes.len() as u64, bytes: [bytes, &log.bytes].concat()[..].into() };
-    }
-
     pub fn logs(&self) -> impl Iterator<Item = Stretch> {
         let whole = |stream, log: &Log| Stretch { stream, start: log.start, bytes: log.bytes.clone().freeze() };
         self.logs.iter().map(move |(stream, log)| whole(*stream, log))

@@ -192,6 +192,7 @@ impl RollCall {
                 if order.pack && !tally.unsealed {
                     chair.commit.get_or_insert_with(|| JobDecree::Commit {
                         generation: order.generation,
+                        settled: self.call.settled,
                         layout: job.layout,
                         image_bytes: tally.image_bytes,
                         slacks: tally.slacks.clone(),

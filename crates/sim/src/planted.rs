@@ -39,8 +39,8 @@ pub enum Bug {
     SealedAtOnce,
     /// Ranks are restarted from an archive without the outcomes that follow their checkpoints.
     NoArchivedOutcomes,
-    /// What they write again is taken to be what has been published.
-    NoEchoCheck,
+    /// The output stays as the old job left it.
+    NoUndo,
     /// Everybody claims to have just heard from a majority of the coordinators.
     NoPause,
     /// An old disk passes for a current one.

@@ -365,9 +365,15 @@ fn archive_faults(rng: &mut Rng, kinds: &[u32]) -> Vec<(When, Fault)> {
     let wipe = Fault::Burst(copyset.map(|target| Fault::Restart(target, DiskFate::Empty, 2_000)).to_vec());
     let stop = if rng.u32(..4) == 0 { wipe } else { Fault::Cancel(0) };
     let mut faults = vec![(after(rng, "a generation is archived"), stop)];
-    for _ in 0..rng.usize(..3) {
-        let (when, kind) = (after(rng, "a job is restarted from its archive"), pick(rng, kinds));
-        faults.push((when, if rng.u32(..6) == 0 { Fault::Cancel(0) } else { fault(rng, kind) }));
+    for _ in 0..rng.usize(..4) {
+        let mark = pick(rng, &["a job is restarted from its archive", "an upload begins"]);
+        let (when, kind) = (after(rng, mark), pick(rng, kinds));
+        let fault = match rng.u32(..6) {
+            0 => Fault::Cancel(0),
+            1 => Fault::ArchiveOutage(rng.u64(..8_000)),
+            _ => fault(rng, kind),
+        };
+        faults.push((when, fault));
     }
     faults
 }

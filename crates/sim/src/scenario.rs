@@ -187,6 +187,8 @@ pub enum Fault {
     },
     /// The user cancels a job.
     Cancel(usize),
+    /// The store of the first job's archive is down for so long.
+    ArchiveOutage(Millis),
     /// The user suspends every job, and resumes it.
     Suspend(Millis),
     /// Several at once. Targets are found before any of them strikes.

@@ -1,13 +1,15 @@
 //! How agents, launchers and commands talk: the protocol's packets over links, and one-shot requests.
 
+mod archiving;
 mod program;
 mod request;
 mod scout;
 mod staging;
 mod transport;
 
+pub use archiving::{ArchiveTerms, Object, Place, StoreSettings, UploadOrder, UploadReport};
 pub use holdfast_protocol::survey::Survey;
-pub use program::{App, ArchiveTerms, Program};
+pub use program::{App, Program};
 pub use request::{Error, Request, Response, Vitals, request, survey};
 pub use scout::Scout;
 pub use staging::{PIECE, StagedFile, Staging};

@@ -6,9 +6,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
-use std::time::Duration;
 
-use crate::StagedFile;
+use crate::{ArchiveTerms, StagedFile};
 
 /// Of each command line, so many bytes are in a summary.
 const COMMAND_SHOWN: usize = 1024;
@@ -104,15 +103,4 @@ impl Program {
     pub fn directories(&self) -> BTreeSet<PathBuf> {
         self.apps.iter().map(|app| self.directory_of(app)).chain([self.directory.clone()]).collect()
     }
-}
-
-/// Where whole generations of a job go.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ArchiveTerms {
-    /// Absolute, and the same on every machine.
-    pub folder: PathBuf,
-    /// The least time between archived generations.
-    pub every: Duration,
-    /// The generation there that the job was restarted from.
-    pub seed: Option<u64>,
 }

@@ -7,7 +7,7 @@ use holdfast_protocol::survey::Survey;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-use crate::{Staging, decode, encode};
+use crate::{Staging, UploadOrder, UploadReport, decode, encode};
 
 /// What a command, or an agent outside the pool, may ask.
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub enum Request {
     Staging(Staging),
     /// Survey the agent at this address, which knows more.
     Consult(String),
+    /// Upload checkpoints to a job's archive.
+    Upload(UploadOrder),
 }
 
 /// One machine's figures, and the pool's as it knows them.
@@ -68,6 +70,8 @@ pub enum Response {
     Vitals(Vitals),
     /// To [`Staging::Get`] and [`Staging::GetProgram`].
     Piece(bytes::Bytes),
+    /// To [`Request::Upload`].
+    Upload(UploadReport),
 }
 
 /// Why a request had no useful answer.

@@ -10,7 +10,7 @@ use holdfast_testbed::site::Site;
 use crate::trial::{hardware, judge, pool};
 
 /// Stdout and the logs of the three components, which are then removed.
-fn take_output(site: &Site, stdout: String) -> [String; 4] {
+pub fn take_output(site: &Site, stdout: String) -> [String; 4] {
     let [ocean, air, server] = ["component.0", "component.1", "io/component.2"].map(|name| {
         let path = site.path("work").join(name);
         let log = fs::read_to_string(&path).unwrap();

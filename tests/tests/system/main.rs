@@ -11,6 +11,7 @@ mod elasticity;
 mod errors;
 mod losses;
 mod networks;
+mod object_store;
 mod pausing;
 mod placement;
 mod promptness;

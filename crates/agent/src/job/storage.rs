@@ -1,6 +1,6 @@
 //! A job's parcels in the depot, and its records on disk.
 
-use holdfast_archive::{Archive, Unpacked};
+use holdfast_archive::{Archive, Unpacked, settings_in, through_outages};
 use holdfast_net::{Mapping, Origin, Place, PullError, Pulled, Source};
 use holdfast_protocol::host::{Record, Report, Storage, TransferError};
 use holdfast_protocol::manifest::{Manifest, Parcel, Seed};
@@ -14,12 +14,15 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::Job;
 use super::tapes::made;
 use crate::data_dir::{Unwritten, records_file};
 use crate::log::Log;
 use crate::mailbox::{JobNews, News};
+use crate::runnable::Runnable;
 
 /// So much is unpacked in a few milliseconds, which a rank that stands still should not queue for.
 const SHORT_LOG: u64 = 8 << 20;
@@ -87,6 +90,17 @@ fn unpack(
         }
     }
     Ok(())
+}
+
+/// Reads a rank from the set that its job was restarted from.
+fn unarchive(runnable: Option<&Arc<Runnable>>, rank: Rank) -> io::Result<Unpacked> {
+    let runnable = runnable.filter(|it| !it.has_ended.load(Relaxed)).ok_or(io::Error::other("the job has ended"))?;
+    let program = runnable.prepare(true).map_err(io::Error::other)?;
+    let named = program.archive.as_ref().and_then(|terms| Some((&terms.place, terms.seed?)));
+    let (place, number) = named.ok_or_else(|| io::Error::other("the job names none"))?;
+    let archive = Archive::open(place, &settings_in(program.environment.clone()))?;
+    let create = || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into());
+    archive.set(number).unpack(&archive.set(number).index()?, rank, create)
 }
 
 impl Job {
@@ -263,13 +277,11 @@ impl Storage for Job {
         let (job, mailbox, serial) = (self.id, self.services.mailbox.clone(), self.services.serial());
         let (manifest, earlier) = Default::default();
         self.fetches.insert(rank, Fetch { serial, manifest, seed: None, image: None, logs: None, earlier });
-        let terms = self.runnable.as_ref().and_then(|runnable| runnable.program.archive.clone());
+        let runnable = self.runnable.clone();
         holdfast_net::spawn(c"unarchive", move || {
-            let create =
-                || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into());
-            let unpacked = terms.and_then(|terms| Some(Archive(terms.folder).unpack(terms.seed?, rank, create)));
-            let result = unpacked.unwrap_or_else(|| Err(io::Error::other("the job names none")));
-            mailbox.send(News::Job(job, JobNews::Unarchived(serial, result)))
+            let warn = |error| tracing::warn!("rank {rank} waits for its archive: {error}");
+            let unpacked = through_outages(|| unarchive(runnable.as_ref(), rank), warn);
+            mailbox.send(News::Job(job, JobNews::Unarchived(serial, unpacked)))
         });
     }
 

@@ -1,5 +1,5 @@
 use anyhow::{Context, Result, ensure};
-use holdfast_launcher::{Legacy, Task, unconfirmed};
+use holdfast_launcher::{Legacy, Task};
 use holdfast_protocol::JobId;
 use holdfast_protocol::pool::Protect;
 
@@ -48,12 +48,6 @@ impl Attach {
             cannot(id)
         );
         let (progress, mut folder) = (self.takeover.telling.progress()?, JobFolder::find(id, &job.spec)?);
-        ensure!(
-            job.ending.is_some() || !unconfirmed(&folder.diary()).exists(),
-            "{}: it has yet to repeat the output that came after its archived generation; wait, or if its launcher has \
-             gone, cancel it and restart again",
-            cannot(id)
-        );
         folder.take_over().with_context(|| cannot(id))?;
         let (diary, policy) = (folder.diary(), folder.policy(&self.takeover.pool.token)?);
         let output = Output::spooled(folder, true)?;

@@ -29,7 +29,9 @@ pub enum Command {
     Run(run::Run),
     #[command(after_help = "Example:\n  holdfast attach --pool a:7400 3 > model.out")]
     Attach(attach::Attach),
-    #[command(after_help = "Example:\n  holdfast restart --pool a:7400 /shared/run7")]
+    #[command(
+        after_help = "Examples:\n  holdfast restart --pool a:7400 /shared/run7\n  holdfast restart s3://lab/run7"
+    )]
     Restart(restart::Restart),
     Logs(logs::Logs),
     #[command(after_help = "Example:\n  holdfast jobs --pool a:7400 --all --json")]

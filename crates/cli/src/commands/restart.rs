@@ -1,68 +1,170 @@
-use std::path::PathBuf;
+use std::io;
 
-use anyhow::{Context, Result, bail};
-use holdfast_archive::Archive;
-use holdfast_launcher::{Legacy, Task};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use holdfast_archive::{Archive, Index, own_settings, side_by_side, through_outages};
+use holdfast_launcher::{Legacy, Task, UndoFolder};
 use holdfast_protocol::pool::JobSpec;
-use holdfast_protocol::{Lane, MachineId};
-use holdfast_wire::Program;
+use holdfast_protocol::{MachineId, Rank};
+use holdfast_wire::{Place, Program};
 
-use super::attach::Takeover;
-use crate::console::say;
+use crate::archiving;
+use crate::confinement;
+use crate::console::{Outlet, say};
+use crate::contact::{Contact, Sight, Token};
 use crate::job_folder::JobFolder;
-use crate::launch::{Launch, Output};
-use crate::spool::Reader;
+use crate::job_options::MACHINES_TO_SAVE;
+use crate::launch::{Launch, Output, Telling};
+use crate::local::pool::{LocalPool, Shape};
 
-/// Go on with a job that has stopped, from the last generation in its archive
+const CHECKED_AT_ONCE: usize = 16;
+const COMMANDS_NAMED: usize = 3;
+
+/// Go on with a job that has stopped, from the last sound set of checkpoints in its archive
 ///
-/// The job must have been run with --archive, by this user with this home folder; the pool may be another. Output that
-/// was published after that generation is not published again. If the ranks do not repeat it exactly, the job stops.
+/// This needs the archive and the job's directory, and may use another pool and computer. The job's files are returned to
+/// the moment of that set. Lines of stdout from after it are printed again only if they now come out differently.
 #[derive(clap::Args)]
 pub struct Restart {
+    /// Any of the pool's agents [default: a local pool, started and removed for you]
+    #[arg(long, env = "HOLDFAST_POOL", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    pool: Vec<String>,
     #[command(flatten)]
-    takeover: Takeover,
-    /// Vouch that no wildcard or clock decides the order in which ranks use a file that they share
+    token: Token,
+    /// Spread the ranks evenly over a local pool of K agents
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=1024), conflicts_with = "pool")]
+    machines: Option<u32>,
+    #[command(flatten)]
+    telling: Telling,
+    /// Go on although the old job's launcher still holds its lock; be sure that it will never run again
     #[arg(long)]
-    same_order: bool,
-    /// The folder that --archive named
-    #[arg(value_name = "DIR")]
-    archive: PathBuf,
+    force: bool,
+    /// What --archive named
+    #[arg(value_name = "PLACE")]
+    archive: Place,
 }
 
 impl Restart {
     pub fn run(self) -> Result<i32> {
-        let cannot = format!("cannot restart from {}", self.archive.display());
-        self.prepare().context(cannot)?.run()
+        let (_pool, launch) = self.prepare().with_context(|| format!("cannot restart from {}", self.archive))?;
+        launch.run()
     }
 
-    fn prepare(self) -> Result<Launch> {
-        let (archive, contact) = (Archive(std::path::absolute(&self.archive)?), self.takeover.pool.contact()?);
-        let (mut charter, sight) = (archive.charter()?, contact.look()?);
-        if let Some((id, _)) = sight.pool.running().find(|(_, job)| charter.submitters.contains(&job.spec.submitter)) {
-            bail!("it is job {id}, which has not ended; attach to that, or cancel it first");
-        }
-        let mut folder = JobFolder::of_stopped_job(&charter.submitters)?;
-        let number = archive.latest().context("it has no whole generation; run the job from its start")?;
-        let index = archive.index(number)?;
-        let mut legacy = Legacy::read(&folder.diary(), self.takeover.force)?;
+    fn prepare(&self) -> Result<(Option<LocalPool>, Launch)> {
+        let (archive, progress) = (Archive::open(&self.archive, &own_settings())?, self.telling.progress()?);
+        let folder = find_undo_folder(&archive)?;
+        let (spec, mut program) = archiving::read_job(&folder)?;
+        let (local, contact) = self.pool(spec.size)?;
+        let (sight, earlier) = (contact.look()?, folder.owner().map(|(submitter, _)| submitter));
+        refuse_while_it_runs(&sight, earlier)?;
+        let lock = folder.lock();
+        ensure!(lock.is_some() || self.force, "the job's launcher still runs; cancel the job first, or pass --force");
+        let (set, legacy) = newest_sound_set(&archive, &folder)?;
 
         let submitter = MachineId(holdfast_wire::random_id());
-        charter.submitters.push(submitter);
-        archive.write_charter(&charter)?;
-        folder.pass_to(submitter)?;
-        let (diary, stdout) = (folder.diary(), folder.spool(Lane::Stdout));
-        let policy = folder.policy(&self.takeover.pool.token)?;
-        let output = Output::spooled(folder, true)?;
-        output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
-        let mut printed = Reader::open(&stdout)?;
-        // What cannot be read is found to be missing.
-        legacy.rewind(&index, &diary, std::iter::from_fn(|| printed.next_chunk().ok()?), self.same_order)?;
-
-        let mut program: Program = holdfast_wire::decode(&charter.spec.program).context("another version wrote it")?;
-        program.archive.iter_mut().for_each(|terms| (terms.folder, terms.seed) = (archive.0.clone(), Some(number)));
-        let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..charter.spec };
-        say(format!("restarting from generation {number} of the archive"));
-        let progress = self.takeover.telling.progress()?;
-        Ok(Launch { contact, annals: sight.annals(), task: Task::Restart(spec, legacy), policy, output, progress })
+        self.point_at(set, &mut program);
+        let grants = program.all_grants();
+        let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..spec };
+        // A job that was detached has output that nobody has seen.
+        earlier.and_then(JobFolder::of_stopped_job).map(|folder| Output::spooled(folder, true)).transpose()?;
+        program.archive.iter().try_for_each(|terms| folder.set_owner(submitter, terms, &legacy.printed))?;
+        return_files(&folder, set)?;
+        let (policy, output) = if local.is_some() {
+            (confinement::policy(&grants, None)?, Output::direct(Outlet::Stdout, Outlet::Stderr))
+        } else {
+            let records = JobFolder::create(submitter)?;
+            records.record_grants(&grants)?;
+            (records.policy(&self.token)?, Output::spooled(records, true)?)
+        };
+        let task = Task::Restart(spec, legacy);
+        Ok((local, Launch { contact, annals: sight.annals(), task, policy, output, progress }))
     }
+
+    fn pool(&self, ranks: u32) -> Result<(Option<LocalPool>, Contact)> {
+        if !self.pool.is_empty() {
+            return Ok((None, Contact { addresses: self.pool.clone(), secret: self.token.read()? }));
+        }
+        let together = || Shape::together(ranks, MACHINES_TO_SAVE - 1);
+        let mut pool =
+            LocalPool::start(&self.machines.map_or_else(together, |count| Shape::spread(ranks, count)), None)?;
+        let (contact, _) = pool.assemble()?;
+        Ok((Some(pool), contact))
+    }
+
+    /// Has the machines read `set`, with today's credentials. Restored ranks have their own environment in their images.
+    fn point_at(&self, set: u64, program: &mut Program) {
+        program.archive.iter_mut().for_each(|terms| (terms.place, terms.seed) = (self.archive.clone(), Some(set)));
+        program.environment.retain(|name, _| !name.as_encoded_bytes().starts_with(b"AWS_"));
+        if matches!(self.archive, Place::Bucket { .. }) {
+            program.environment.extend(own_settings().0.into_iter().map(|(name, value)| (name.into(), value.into())));
+        }
+    }
+}
+
+/// Waits for as long as the store is down.
+fn patiently<T>(call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    static TOLD: std::sync::Once = std::sync::Once::new();
+    through_outages(call, |error| TOLD.call_once(|| say(format!("waiting for the archive: {error}"))))
+}
+
+fn find_undo_folder(archive: &Archive) -> Result<UndoFolder> {
+    let mut failure = anyhow!("it has no whole generation; run the job from its start");
+    for number in patiently(|| archive.numbers())? {
+        match patiently(|| archive.set(number).index()) {
+            Ok(index) => return Ok(UndoFolder(index.undo_folder.into())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => failure = error.into(),
+        }
+    }
+    Err(failure)
+}
+
+fn refuse_while_it_runs(sight: &Sight, submitter: Option<MachineId>) -> Result<()> {
+    match sight.pool.running().find(|(_, job)| Some(job.spec.submitter) == submitter) {
+        Some((id, _)) => bail!("it is job {id}, which has not ended; attach to that, or cancel it first"),
+        None => Ok(()),
+    }
+}
+
+/// Every byte is checked first, since the files cannot be brought forward again once they have gone back.
+fn newest_sound_set(archive: &Archive, folder: &UndoFolder) -> Result<(u64, Legacy)> {
+    let check = |number, index: Index| {
+        let ranks = (0..index.ranks.len() as u32).map(Rank).collect();
+        let read = |rank| patiently(|| archive.set(number).unpack(&index, rank, || Ok(io::sink())).map(drop));
+        side_by_side(ranks, CHECKED_AT_ONCE, read).into_iter().collect::<io::Result<()>>()?;
+        Legacy::of_set(folder, number)
+    };
+    for number in folder.reachable_sets() {
+        match patiently(|| archive.set(number).index()).and_then(|index| check(number, index)) {
+            Ok(legacy) => return Ok((number, legacy)),
+            // It was never published.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Err(error.into()),
+            Err(error) => say(format!("passing over generation {number} of the archive: {error}")),
+        }
+    }
+    bail!(
+        "it has no whole generation that the undo log {} leads back to; run the job from its start",
+        folder.0.display()
+    )
+}
+
+fn return_files(folder: &UndoFolder, set: u64) -> Result<()> {
+    let commands = folder.roll_back(set).context("put this right, and restart again")?;
+    say(format!(
+        "restarting from generation {set} of the archive; the job's files are returned to that moment, and stdout goes \
+         back there too, but for lines that come out the same again"
+    ));
+    if !commands.is_empty() {
+        let named: Vec<_> = commands.iter().take(COMMANDS_NAMED).map(|command| format!("`{command}`")).collect();
+        let more = if commands.len() > named.len() {
+            format!(" and {} more", commands.len() - named.len())
+        } else {
+            "".into()
+        };
+        say(format!(
+            "what these commands did after that moment is not undone, and they may run again: {}{more}",
+            named.join(", ")
+        ));
+    }
+    Ok(())
 }

@@ -2,20 +2,18 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use holdfast_archive::{Archive, Charter};
+use anyhow::Result;
 use holdfast_launcher::Task;
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::{JobSpec, Pool, Protect};
-use holdfast_wire::ArchiveTerms;
+use holdfast_protocol::pool::Pool;
 
+use crate::archiving::ArchiveOptions;
 use crate::console::Outlet;
 use crate::contact::{Contact, Sight, Token};
 use crate::detach::{self, Side};
 use crate::job_folder::JobFolder;
 use crate::job_options::{JobOptions, MACHINES_TO_SAVE};
 use crate::launch::{Launch, Output, Telling, exit_code};
-use crate::units::parse_duration;
 
 /// A pool that has had no newcomer for this long is taken to be complete.
 const SETTLING_TIME: Duration = Duration::from_millis(700);
@@ -54,12 +52,8 @@ pub struct Run {
     /// Ship this too, with its own libraries: the program that a script starts, or a library that is loaded by its name
     #[arg(long, value_name = "FILE", requires = "stage", conflicts_with = "machines")]
     stage_also: Vec<PathBuf>,
-    /// Keep a whole generation of checkpoints in this folder, which all machines share, for `holdfast restart`
-    #[arg(long, value_name = "DIR", requires = "pool", conflicts_with_all = ["stage", "machines"])]
-    archive: Option<PathBuf>,
-    /// The least time between archived generations
-    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "600s", requires = "archive")]
-    archive_every: Duration,
+    #[command(flatten)]
+    archive: ArchiveOptions,
     #[command(flatten)]
     telling: Telling,
     #[command(flatten)]
@@ -69,6 +63,7 @@ pub struct Run {
 impl Run {
     pub fn run(self) -> Result<ExitCode> {
         let (mut program, mut progress) = (self.job.program()?, self.telling.progress()?);
+        self.archive.apply(&mut program);
         if self.pool.is_empty() {
             let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
             let (_pool, launch) = self.job.launch_locally(program, output, progress)?;
@@ -87,11 +82,8 @@ impl Run {
         let processors: Vec<_> = members.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
         let submitter = MachineId(holdfast_wire::random_id());
         program.stage_also = self.stage.then(|| self.stage_also.clone());
-        let archive = self.archive.as_ref().map(std::path::absolute).transpose()?;
-        program.archive = archive.clone().map(|folder| ArchiveTerms { folder, every: self.archive_every, seed: None });
         let grants = program.all_grants();
         let spec = self.job.spec(submitter, program, &processors)?;
-        archive.into_iter().try_for_each(|folder| begin_archive(&Archive(folder), &spec))?;
         let folder = JobFolder::create(submitter)?;
         folder.record_grants(&grants)?;
         let policy = folder.policy(&self.token)?;
@@ -114,15 +106,4 @@ impl Run {
         };
         sight.wait(10 * SETTLING_TIME, settled).map(drop)
     }
-}
-
-fn begin_archive(archive: &Archive, spec: &JobSpec) -> Result<()> {
-    let folder = archive.0.display();
-    ensure!(spec.protect != Protect::None, "under --protect none there are no checkpoints to archive");
-    ensure!(
-        archive.charter().is_err() && archive.latest().is_none(),
-        "{folder} is another job's archive; go on with that by `holdfast restart`, or delete the folder"
-    );
-    let charter = Charter { spec: spec.clone(), submitters: vec![spec.submitter] };
-    archive.write_charter(&charter).with_context(|| format!("cannot write {folder}"))
 }

@@ -10,6 +10,7 @@ use rustix::fs::{self, Access, AtFlags, CWD, Mode, OFlags, RenameFlags, Stat, Ti
 use rustix::io::{Errno, ReadWriteFlags, Result};
 
 use super::paths::{Paths, Use, errno};
+use super::undo::UNDO_PREFIX;
 use crate::wire::{Answer, Entry, FileId, Request, Space, Status, Target, Timestamp};
 
 /// Carries out a request that names its file by path.
@@ -137,6 +138,7 @@ pub(super) fn list(folder: &File) -> Result<Answer> {
         };
         entries.push(Entry { name: entry.file_name().to_bytes().to_vec().into(), inode: entry.ino(), kind });
     }
+    entries.retain(|entry| !entry.name.starts_with(UNDO_PREFIX.as_bytes()));
     entries.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Answer::Entries(entries))
 }

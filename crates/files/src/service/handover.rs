@@ -3,14 +3,15 @@
 //! The launcher stores a snapshot before any reply leaves, and its successor is fed all requests after that again. Most
 //! of those can simply be repeated. The rest are announced as a [`Doubt`] before they are carried out.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use holdfast_sandbox::{Access, resolved};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::FileService;
 use super::open_files::Closed;
+use super::{FileService, UndoLog};
 use crate::wire::{self, Request};
 
 /// A request that would not have the same effect a second time.
@@ -38,13 +39,37 @@ impl FileService {
 
     /// The state after all that [`Self::poll`] has returned, and the doubts that outlast it.
     pub fn snapshot(&self) -> (Vec<u8>, Vec<Doubt>) {
-        let waiting = self.streams.iter().filter(|(_, stream)| !stream.errand.is_empty() || !stream.inbox.is_empty());
-        let unanswered = waiting.map(|(rank, stream)| (*rank, [&stream.errand[..], &stream.inbox].concat().into()));
-        let snapshot = Snapshot { files: self.files.closed(), unanswered: unanswered.collect() };
         let doubts = self.streams.iter().filter_map(|(rank, stream)| {
             self.doubt(*rank, &postcard::from_bytes(wire::first_frame(&stream.errand)?).ok()?)
         });
-        (postcard::to_allocvec(&snapshot).expect("plain data"), doubts.collect())
+        (self.encode(self.files.closed()), doubts.collect())
+    }
+
+    fn encode(&self, files: Closed) -> Vec<u8> {
+        let waiting = self.streams.iter().filter(|(_, stream)| !stream.errand.is_empty() || !stream.inbox.is_empty());
+        let unanswered = waiting.map(|(rank, stream)| (*rank, [&stream.errand[..], &stream.inbox].concat().into()));
+        postcard::to_allocvec(&Snapshot { files, unanswered: unanswered.collect() }).expect("plain data")
+    }
+
+    /// Whether the job can neither read nor change `path`.
+    pub fn is_hidden(&self, path: &Path) -> bool {
+        self.files.paths.access(&resolved(path)) == Access::Hidden
+    }
+
+    /// Logs all changes from now on in `log`. Returns the log that it had.
+    pub fn log_changes(&mut self, log: UndoLog) -> Option<UndoLog> {
+        let earlier = self.files.undo_log.replace(log);
+        // A command that is running goes on changing files.
+        for (rank, stream) in &self.streams {
+            let request = wire::first_frame(&stream.errand).and_then(|body| postcard::from_bytes(body).ok());
+            request.into_iter().for_each(|request| _ = self.files.log_change(*rank, &request));
+        }
+        earlier
+    }
+
+    /// A snapshot to [`Self::restore`] once the log that has just been begun is rolled back, on any computer.
+    pub fn checkpoint(&self) -> std::io::Result<Vec<u8>> {
+        self.files.closed_for_rollback().map(|files| self.encode(files))
     }
 
     /// Opens the files of a snapshot again, on a service that has not been fed. The error is for the user.

@@ -1,12 +1,13 @@
 //! The launcher's side: takes each rank's requests in order, and holds back those that could overtake another's.
 
+mod aliases;
 mod disk;
 mod errands;
 mod handover;
 mod open_files;
 mod paths;
 mod script;
-mod touches;
+mod undo;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -20,7 +21,7 @@ use crate::wire::{self, Answer, Reply, Request};
 use errands::Errands;
 pub use handover::Doubt;
 use open_files::OpenFiles;
-pub use touches::{Effect, Touch};
+pub use undo::{UNDO_PREFIX, UndoLog, roll_back};
 
 /// Beyond this many different notices, the rest are dropped.
 const NOTICES_MAX: usize = 100;
@@ -41,8 +42,6 @@ pub enum Action {
     Notice(String),
     /// The job's output cannot be right: end the job with this message.
     Failed(String),
-    /// Comes before the request's reply, and only after [`FileService::tell_touches`].
-    Touched(Touch),
 }
 
 /// Carries out the file requests of one job. Call [`Self::poll`] until it is `None` after every other call.
@@ -55,7 +54,6 @@ pub struct FileService {
     /// Counts calls of `feed`, to tell whether a flush was asked for after a request arrived.
     now: u64,
     witness: Option<Box<dyn FnMut(Doubt)>>,
-    tells_touches: bool,
     has_run_commands: bool,
     /// The ranks whose requests wait for room on a disk, or behind one that does, in order; and what the first has met.
     blocked: Vec<u32>,
@@ -98,16 +96,10 @@ impl FileService {
             notices: HashSet::new(),
             now: 0,
             witness: None,
-            tells_touches: false,
             has_run_commands: false,
             blocked: Vec::new(),
             no_room: String::new(),
         }
-    }
-
-    /// Asks for [`Action::Touched`] from now on.
-    pub fn tell_touches(&mut self) {
-        self.tells_touches = true;
     }
 
     /// Takes the next bytes of `rank`'s stream, cut anywhere.
@@ -231,10 +223,7 @@ impl FileService {
     /// False if the disk has no room, and the request has had no effect that repeating it would not have.
     fn carry_out(&mut self, rank: u32, request: &Request) -> bool {
         self.announce(rank, request);
-        let actions = self.actions.len();
-        if self.tells_touches {
-            self.actions.extend(touches::of(&self.files, rank, request).into_iter().map(Action::Touched));
-        }
+        let logged = self.files.log_change(rank, request);
         if let Some((refused, text)) = self.stream(rank).refused.take()
             && !matches!(*request, Request::Open { path, flags, .. } if path == refused && opens_for(flags, OFlags::RDONLY))
         {
@@ -264,7 +253,7 @@ impl FileService {
                 }
             }
             _ => {
-                let outcome = self.files.carry_out(rank, request);
+                let outcome = logged.and_then(|()| self.files.carry_out(rank, request));
                 match (self.files.take_notice(), request) {
                     (Some(text), &Request::Open { path, flags, .. }) if opens_for(flags, OFlags::RDWR) => {
                         self.stream(rank).refused = Some((path.into(), text));
@@ -276,7 +265,6 @@ impl FileService {
                     // After a failed sync the kernel has dropped the bytes, and another would only hide that.
                     Err(error @ (Errno::NOSPC | Errno::DQUOT)) if !matches!(request, Request::Persist { .. }) => {
                         self.no_room = format!("{} for rank {rank}: {error}", self.files.name(rank, request));
-                        self.actions.truncate(actions);
                         return false;
                     }
                     _ if !request.is_one_way() => self.reply(rank, &outcome.map_err(|error| error.raw_os_error())),

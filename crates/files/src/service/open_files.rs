@@ -3,19 +3,22 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::fs::File;
+use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use holdfast_sandbox::{Access, Policy};
 use rustix::fs::{self, FileType, Mode, OFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use super::aliases::Aliases;
 use super::disk;
-use super::paths::Paths;
+use super::paths::{Paths, errno};
+use super::undo::{self, UndoLog};
 use crate::wire::script::Cue;
-use crate::wire::{Answer, FileId, Handle, Request, Target, View};
+use crate::wire::{Answer, FileId, Handle, Request, Status, Target, View};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
 
@@ -23,12 +26,16 @@ pub(super) struct OpenFiles {
     pub paths: Paths,
     handles: HashMap<(u32, Handle), Opened>,
     files: HashMap<FileId, Usage>,
+    aliases: Aliases,
+    pub undo_log: Option<UndoLog>,
     notice: Option<String>,
 }
 
 struct Opened {
     file: File,
+    /// As ranks know it.
     id: FileId,
+    real_id: FileId,
     name: String,
     writable: bool,
     /// The policy lets the job change its mode and times, for which the kernel needs no writable descriptor.
@@ -66,6 +73,17 @@ struct ClosedHandle {
     id: FileId,
     path: OsString,
     flags: u32,
+    source: Source,
+}
+
+/// What must be at the path of a file that is opened again.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Source {
+    Same(FileId),
+    /// An undo log may have put a copy there.
+    Any,
+    /// A copy beside an undo log, of a file that had no name.
+    Unnamed,
 }
 
 impl Opened {
@@ -81,19 +99,27 @@ impl OpenFiles {
             paths: Paths { policy, refusal: None },
             handles: HashMap::new(),
             files: HashMap::new(),
+            aliases: Aliases::default(),
+            undo_log: None,
             notice: None,
         }
     }
 
     pub fn reopen(&mut self, closed: Closed) -> Result<(), String> {
-        for ClosedHandle { key, id, path, flags } in closed.handles {
+        let mut unnamed = HashMap::new();
+        for ClosedHandle { key, id, path, flags, source } in closed.handles {
             let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
-            let opened = self.paths.open(path.as_bytes(), flags, Mode::empty()).ok();
-            let opened = opened.filter(|(file, _)| fs::fstat(file).is_ok_and(|stat| disk::status(stat).id == id));
-            let (file, changeable) =
+            let opened = match source {
+                Source::Unnamed => open_copy(path.as_ref(), unnamed.entry(id).or_default()).ok().map(|it| (it, true)),
+                _ => self.paths.open(path.as_bytes(), flags, Mode::empty()).ok().map(|it| (it.0.into(), it.1)),
+            };
+            let opened = opened.and_then(|it: (File, _)| Some((disk::status(fs::fstat(&it.0).ok()?).id, it)));
+            let opened = opened.filter(|(found, _)| !matches!(source, Source::Same(wanted) if wanted != *found));
+            let (real_id, (file, changeable)) =
                 opened.ok_or_else(|| format!("rank {} has {name} open, which is gone or replaced", key.0))?;
+            self.aliases.insert(real_id, id);
             let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
-            self.handles.insert(key, Opened { file: file.into(), id, name, writable, changeable });
+            self.handles.insert(key, Opened { file, id, real_id, name, writable, changeable });
         }
         self.files = closed.files.into_iter().collect();
         Ok(())
@@ -102,10 +128,48 @@ impl OpenFiles {
     pub fn closed(&self) -> Closed {
         let close = |(key, opened): (&(u32, Handle), &Opened)| {
             let flags = fs::fcntl_getfl(&opened.file).unwrap_or(OFlags::RDONLY) & (OFlags::ACCMODE | OFlags::PATH);
-            ClosedHandle { key: *key, id: opened.id, path: opened.path().into(), flags: flags.bits() }
+            let source = Source::Same(opened.real_id);
+            ClosedHandle { key: *key, id: opened.id, path: opened.path().into(), flags: flags.bits(), source }
         };
         let files = self.files.iter().map(|(id, usage)| (*id, usage.clone())).collect();
         Closed { handles: self.handles.iter().map(close).collect(), files }
+    }
+
+    /// Likewise, with copies of the files that have no name, such as Fortran's scratch files, beside the undo log.
+    pub fn closed_for_rollback(&self) -> io::Result<Closed> {
+        let folder = self.undo_log.as_ref().ok_or(io::Error::other("there is no undo log"))?.folder();
+        let mut closed = self.closed();
+        for handle in &mut closed.handles {
+            let file = &self.handles[&handle.key].file;
+            handle.source = Source::Any;
+            if undo::path_of(file).is_none() && file.metadata()?.is_file() {
+                let copy = folder.join(format!("unnamed-{:x}-{:x}", handle.id.device, handle.id.inode));
+                if !copy.exists() {
+                    undo::copy(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref(), &copy)?;
+                }
+                (handle.path, handle.source) = (copy.into(), Source::Unnamed);
+            }
+        }
+        Ok(closed)
+    }
+
+    /// Has the undo log note what `request` will change. Fails only for want of room: otherwise the log is given up.
+    pub fn log_change(&mut self, rank: u32, request: &Request) -> Result<()> {
+        let Some(mut log) = self.undo_log.take() else { return Ok(()) };
+        let file = self.opened_by(rank, request).filter(|opened| opened.changeable).map(|opened| &opened.file);
+        let users = |id| self.files.get(&self.aliases.id(id)).into_iter().flat_map(|usage| usage.users.values());
+        match log.before(request, file, &self.paths, |id| users(id).any(|user| user.writable_handles > 0)) {
+            Err(error) if !matches!(Errno::from_io_error(&error), Some(Errno::NOSPC | Errno::DQUOT)) => {
+                log.abandon();
+                let loss = "the job cannot be restarted from its archive until the next set";
+                self.notice = Some(format!("changed a file in a way that cannot be undone ({error}); {loss}"));
+                Ok(())
+            }
+            logged => {
+                self.undo_log = Some(log);
+                logged.map_err(errno)
+            }
+        }
     }
 
     /// None unless it is a regular file.
@@ -124,24 +188,12 @@ impl OpenFiles {
             | Request::Status { path, .. }
             | Request::Rename { from: path, .. }
             | Request::SetTimes { target: Target::Path { path, .. }, .. } => {
-                disk::status_at(path, true).ok().map(|status| status.id)
+                disk::status_at(path, true).ok().map(|status| self.aliases.id(status.id))
             }
             Request::Close { .. } | Request::Lock { .. } => None,
             _ => self.opened_by(rank, request).map(|opened| opened.id),
         };
         id.and_then(|id| self.files.get(&id)?.owner).filter(|&owner| owner != rank).into_iter().collect()
-    }
-
-    /// Where the open file of `request` is now.
-    pub fn path(&self, rank: u32, request: &Request) -> Option<PathBuf> {
-        self.opened_by(rank, request).map(Opened::path)
-    }
-
-    /// Another rank that has the file of `request` open, or else the one `named`: any if it `changes`, or else a writer.
-    pub fn rival(&self, rank: u32, request: &Request, named: Option<FileId>, changes: bool) -> Option<u32> {
-        let usage = self.files.get(&self.opened_by(rank, request).map(|opened| opened.id).or(named)?)?;
-        let mut others = usage.users.iter().filter(|(other, _)| **other != rank);
-        others.find(|(_, user)| changes || user.writable_handles > 0).map(|(other, _)| *other)
     }
 
     /// The name under which the file of `request` was opened.
@@ -172,9 +224,15 @@ impl OpenFiles {
                 self.close(rank, handle);
                 Ok(Answer::Done)
             }
+            Request::Rename { .. } => disk::carry_out(&mut self.paths, request).inspect_err(|_| {
+                self.undo_log.iter_mut().for_each(UndoLog::retract);
+            }),
             _ => match handle_of(request) {
                 Some(handle) => self.carry_out_on_handle(rank, handle, request),
-                None => disk::carry_out(&mut self.paths, request),
+                None => disk::carry_out(&mut self.paths, request).map(|answer| match answer {
+                    Answer::Status(status) => Answer::Status(self.aliases.status(status)),
+                    other => other,
+                }),
             },
         }
     }
@@ -221,20 +279,21 @@ impl OpenFiles {
         // Direct and synchronous I/O would hold up the launcher and promise the rank nothing, since it does not wait.
         let flags = flags.difference(OFlags::DIRECT | OFlags::SYNC | OFlags::APPEND) | OFlags::NONBLOCK;
         let (file, changeable) = self.paths.open(path, flags, Mode::from_raw_mode(mode))?;
-        let id = disk::status(fs::fstat(&file)?).id;
+        let real_id = disk::status(fs::fstat(&file)?).id;
+        let id = self.aliases.id(real_id);
         let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
         let usage = self.files.entry(id).or_default();
         let user = usage.users.entry(rank).or_default();
         user.handles += 1;
         user.writable_handles += u32::from(writable);
         usage.changes += u64::from(flags.contains(OFlags::TRUNC));
-        self.handles.insert((rank, handle), Opened { file: file.into(), id, name, writable, changeable });
+        self.handles.insert((rank, handle), Opened { file: file.into(), id, real_id, name, writable, changeable });
         Ok(())
     }
 
     fn view(&mut self, rank: u32, handle: Handle, offset: u64, length: u32, if_changed: bool) -> Result<Answer> {
         let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
-        let status = disk::status(fs::fstat(&opened.file)?);
+        let status = Status { id: opened.id, ..disk::status(fs::fstat(&opened.file)?) };
         let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
         let alone = usage.users.len() == 1;
         let user = usage.users.get_mut(&rank).expect("a handle has a user");
@@ -278,6 +337,17 @@ impl Usage {
         self.changes += 1;
         self.users.get_mut(&rank).expect("a handle has a user").changes_seen += 1;
     }
+}
+
+/// Opens a file without a name that has what `kept` has. All handles share the `first` that is made.
+fn open_copy(kept: &Path, first: &mut Option<File>) -> io::Result<File> {
+    if first.is_none() {
+        let path = kept.with_extension("open");
+        std::fs::copy(kept, &path)?;
+        *first = Some(File::options().read(true).write(true).open(&path)?);
+        std::fs::remove_file(path)?;
+    }
+    first.as_ref().expect("made above").try_clone()
 }
 
 fn handle_of(request: &Request) -> Option<Handle> {

@@ -111,6 +111,11 @@ impl Paths {
         self.check(&place, usage).map(|()| place)
     }
 
+    /// Where `path` leads, if the job may change what is there.
+    pub fn writable(&self, path: &[u8], follow: bool) -> Option<PathBuf> {
+        self.locate(path, follow).ok().map(|place| place.path).filter(|path| self.access(path) == Access::Write)
+    }
+
     fn locate(&self, path: &[u8], follow: bool) -> Result<Place> {
         let place = Place::find(path, follow).map_err(|error| {
             // Or a job could map out what is hidden by the errors that it gets.

@@ -7,7 +7,7 @@ use crate::ids::*;
 use crate::journal::Journal;
 use crate::manifest::Holding;
 use crate::marks::mark;
-use crate::pool::{Account, Claim, Job, JobDecree, Members, Origin, whole};
+use crate::pool::{Account, Claim, Job, JobDecree, Origin, whole};
 
 impl Keep {
     pub(super) fn testify(&mut self, context: &mut Context) {
@@ -78,19 +78,11 @@ impl Keep {
         orphaned.map(|(rank, estate)| (*rank, estate.journal.tip().depends)).collect()
     }
 
-    /// The ranks whose first holder this is.
-    pub fn holdings(&self, job: &Job, members: &Members, me: MachineId) -> Vec<Holding> {
-        let is_first = |rank| job.post(rank).and_then(|post| post.sources(members).next()) == Some(me);
-        let held =
-            self.estates.iter().filter(|(rank, estate)| is_first(**rank) && estate.following && estate.is_sound());
-        let holding = |(&rank, estate): (&Rank, &Estate)| Holding {
-            rank,
-            manifest: estate.checkpoints.usable.clone(),
-            journal: estate.journal.clone(),
-            settled: estate.settled,
-            revivals: job.revivals(),
-        };
-        held.map(holding).collect()
+    /// What it has of a rank, if that is sound and up to date.
+    pub fn holding(&self, job: &Job, rank: Rank) -> Option<Holding> {
+        let estate = self.estates.get(&rank).filter(|estate| estate.following && estate.is_sound())?;
+        let (manifest, journal) = (estate.checkpoints.usable.clone(), estate.journal.clone());
+        Some(Holding { rank, manifest, journal, settled: estate.settled, revivals: job.revivals() })
     }
 
     fn claim(&self, rank: Rank) -> Claim {

@@ -112,13 +112,9 @@ impl Machine {
         &self.node.pool
     }
 
-    /// This machine's part of an archived generation, if the job has just committed one.
-    pub fn holdings(&self, id: JobId) -> Vec<Holding> {
-        let Pool { jobs, members, .. } = &*self.node.pool;
-        self.shares
-            .get(&id)
-            .zip(jobs.get(&id))
-            .map_or(Vec::new(), |(share, job)| share.keep.holdings(job, members, self.spec.id))
+    /// This machine's copy of a rank, for an archive.
+    pub fn holding(&self, id: JobId, rank: Rank) -> Option<Holding> {
+        self.shares.get(&id)?.keep.holding(self.node.pool.jobs.get(&id)?, rank)
     }
 
     /// The ledger, as far as this machine has applied it.

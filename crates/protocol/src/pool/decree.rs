@@ -231,8 +231,9 @@ pub enum JobDecree {
     Unfit { machine: MachineId, rank: Option<(Rank, Epoch)>, reason: String },
     /// The machine has found that it can run the program after all.
     Fit(MachineId),
-    /// Every rank's checkpoint of this generation is at its holders, so together they are saved.
-    Commit { generation: Generation, layout: View, image_bytes: u64, slacks: Slacks },
+    /// Every rank's checkpoint of this generation is at its holders, so together they are saved. All were taken
+    /// in rounds below `settled`, and those rounds are over.
+    Commit { generation: Generation, settled: Stamp, layout: View, image_bytes: u64, slacks: Slacks },
     /// Find out whether the stranded ranks alone can go back to what their holders have returned with.
     Rescue { layout: View },
     /// Take every rank back to what the disks have, unless that takes a consent which the job does not have.

@@ -44,6 +44,8 @@ pub struct Job {
     pub(super) loans: BTreeMap<Rank, MachineId>,
     /// What the launcher has last said that its output relies on.
     pub(crate) relied_on: Stamp,
+    /// The `settled` of the last commit.
+    pub(crate) committed_below: Stamp,
     /// The last view in which it was below its minimum, until the machines have been counted again: one may have died
     /// unnoticed as another came.
     pub(crate) short_in: Option<View>,
@@ -101,6 +103,7 @@ impl Job {
             slacks: Slacks::default(),
             loans: BTreeMap::new(),
             relied_on: 0,
+            committed_below: 0,
             short_in: None,
             losses: 0,
             switches: 0,
@@ -338,11 +341,11 @@ impl Job {
                 self.canvass_from = None;
                 self.hear_rumours(rumours);
             }
-            JobDecree::Commit { generation, layout, image_bytes, ref slacks }
+            JobDecree::Commit { generation, settled, layout, image_bytes, ref slacks }
                 if layout == self.layout && generation > self.generation =>
             {
                 (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
-                (self.committed_in, self.slacks) = (view, slacks.clone());
+                (self.committed_in, self.committed_below, self.slacks) = (view, settled, slacks.clone());
                 self.piggybacked_below = self.piggybacked_below.map(|_| 0);
             }
             JobDecree::Inventory { revival, witness, ref claims, ref account } => {

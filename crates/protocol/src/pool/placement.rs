@@ -244,7 +244,7 @@ mod tests {
         let chosen: Vec<_> = strangers.copied().step_by(2).take(3).collect();
 
         let slacks = holders.iter().chain(&chosen).copied().zip((0..90).rev()).collect();
-        pool.apply(&Decree::Job(id, JobDecree::Commit { generation: 1, layout, image_bytes: 1, slacks }));
+        pool.apply(&Decree::Job(id, JobDecree::Commit { generation: 1, settled: 1, layout, image_bytes: 1, slacks }));
         pool.apply(&Decree::Lost(lost));
         for witness in holders {
             let (testimony, rumours) = (Testimony::default(), Vec::new());

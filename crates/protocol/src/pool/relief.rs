@@ -185,7 +185,13 @@ mod tests {
 
     fn commit(pool: &mut Pool, slacks: &[u8]) {
         let (job, slacks) = (&pool.jobs[&JOB], (1..).map(MachineId).zip(slacks.iter().copied()).collect());
-        let commit = JobDecree::Commit { generation: job.generation + 1, layout: job.layout, image_bytes: 1, slacks };
+        let commit = JobDecree::Commit {
+            generation: job.generation + 1,
+            settled: 1,
+            layout: job.layout,
+            image_bytes: 1,
+            slacks,
+        };
         pool.apply(&Decree::Job(JOB, commit));
     }
 

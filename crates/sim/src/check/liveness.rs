@@ -6,7 +6,7 @@ use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{Decree, Protect};
 use rustc_hash::FxHashSet;
 
-use super::{CANCELLED, GIVEN_UP, NOT_REPEATED, Sight, Verdict};
+use super::{CANCELLED, GIVEN_UP, Sight, Verdict};
 
 #[derive(Default)]
 pub(super) struct Liveness {
@@ -45,8 +45,7 @@ impl Liveness {
                 let lost = gave_up && !copies_remain || too_old && self.unsound.contains(&job);
                 let burst = lost && (harmed_disks > 0 && !single_loss || cut_too_long);
                 let never_could = reason.contains("no machine can run") && !fit_machine && !self.started.contains(&job);
-                let has_choices = plan.program.clock_rate + plan.program.wildcard_rate > 0;
-                let stopped = reason == CANCELLED || reason == NOT_REPEATED && has_choices;
+                let stopped = reason == CANCELLED;
                 if !unprotected && !burst && !never_could && !stopped {
                     return Err(format!("job {job} fails with {harmed_disks} disks harmed: {reason}"));
                 }

@@ -16,7 +16,7 @@ use holdfast_protocol::event::Event;
 use holdfast_protocol::frame::JobFrame;
 use holdfast_protocol::manifest::{Manifest, Parcel};
 use holdfast_protocol::pool::{Decree, Ending};
-use holdfast_protocol::{DiskId, Epoch, JobId, MachineId, Millis, Rank, Stream, View};
+use holdfast_protocol::{DiskId, Epoch, JobId, MachineId, Millis, Offset, Rank, Stream, View};
 use rustc_hash::FxHashMap;
 
 use crate::program::Toy;
@@ -25,10 +25,9 @@ use crate::scenario::JobPlan;
 /// The place of an agent or launcher in the simulated world, which stays the same through its restarts.
 pub(crate) type SiteId = usize;
 
-/// Why a launcher ends a job: the user says so, or its output differs after a restart from its archive.
+/// Why a launcher ends a job: the user says so.
 pub(crate) const CANCELLED: &str = "the user has cancelled it";
 pub(crate) const GIVEN_UP: &str = "the user has given up waiting for copies";
-pub(crate) const NOT_REPEATED: &str = "a rank does not repeat what has been published";
 
 /// What a run must keep to. The first seven are those of docs/promises.md, in its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -130,12 +129,13 @@ pub(crate) enum Sight<'a> {
         event: &'a Event,
     },
     /// The job goes on with the output of the one that it comes `after`, from a generation of the one that was
-    /// `archived`, in which these ranks had `exited`.
+    /// `archived`, in which these ranks had `exited`. The output has been `returned_to` these lengths.
     Restarted {
         job: JobId,
         after: JobId,
         archived: JobId,
         exited: &'a [Rank],
+        returned_to: Option<&'a FxHashMap<Stream, Offset>>,
     },
     /// The job's launcher is gone.
     Detached(JobId),

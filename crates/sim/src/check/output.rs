@@ -22,8 +22,13 @@ impl Output {
                 self.published.entry(job).or_default().entry(stream).or_default().extend(bytes);
             }
             // Whatever is doubled or lost across a restart then shows as other bytes.
-            Sight::Restarted { job, after, .. } => {
-                let earlier = self.published.remove(&after).unwrap_or_default();
+            Sight::Restarted { job, after, returned_to, .. } => {
+                let mut earlier = self.published.remove(&after).unwrap_or_default();
+                if let Some(lengths) = returned_to {
+                    earlier
+                        .iter_mut()
+                        .for_each(|(stream, all)| all.truncate(*lengths.get(stream).unwrap_or(&0) as usize));
+                }
                 assert!(self.published.insert(job, earlier).is_none(), "job {job} has published too early");
             }
             Sight::Ended { job, plan, ending, .. } if ending.code == 0 => {

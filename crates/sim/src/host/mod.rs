@@ -10,7 +10,7 @@ pub(crate) use wing::{Blob, Chore, Wing};
 use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::{Host, JobHost, Network};
 use holdfast_protocol::pool::{Change, Decree, JobSpec, Pool};
-use holdfast_protocol::{Generation, JobId, MachineId, View};
+use holdfast_protocol::{JobId, MachineId, View};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -40,8 +40,6 @@ pub(crate) struct Body {
     pub log_disk: Option<u64>,
     pub unfit: bool,
     pub folds: Folds,
-    /// The last generation of each job that it has offered to the archive.
-    pub generations: BTreeMap<JobId, Generation>,
     /// In hundredths of a millisecond.
     pub idle: u64,
     pub idled_until: u64,

@@ -130,9 +130,6 @@ impl World<'_> {
             Role::Launcher(console) => (console.poll(now, &mut node.body), console.launcher.is_adrift(now), None),
         };
         self.carry_out(site, view_before);
-        if self.scenario.archived {
-            self.contribute(site);
-        }
         self.poll_after(site, (next.saturating_sub(now) * 100).div_ceil(self.sites[site].clock_rate).max(1));
         if self.sites[site].office.is_some() {
             self.tend_office(site);

@@ -122,6 +122,7 @@ impl World<'_> {
             Fault::Attach { go_back } => self.attach(0, go_back),
             Fault::ReplaceLauncher(job, after) => self.replace_launcher(job % self.scenario.jobs.len(), after),
             Fault::Cancel(job) => self.cancel(job % self.scenario.jobs.len()),
+            Fault::ArchiveOutage(lasting) => self.archives.entry(0).or_default().down_until = self.now + lasting,
             Fault::Suspend(lasting) => {
                 self.switch_jobs(true);
                 self.schedule(lasting, Event::Resume);

@@ -1,12 +1,15 @@
 //! A launcher's driver: it publishes output, answers requests for files, and ends the job when all of it is in.
 
 use bytes::Bytes;
+use holdfast_protocol::archive::{Cut, Uploads};
 use holdfast_protocol::pool::{Ending, Job, JobSpec};
-use holdfast_protocol::{Epoch, Errand, JobId, Lane, Launcher, Millis, Offset, Rank, Stamp, Stream};
+use holdfast_protocol::{Epoch, Errand, Generation, JobId, Lane, Launcher, Millis, Offset, Rank, Stamp, Stream};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use super::archive::Draft;
 use super::{Event, Local, Node, Role, SiteId, World};
-use crate::check::{CANCELLED, GIVEN_UP, NOT_REPEATED, Promise, Sight};
+use crate::check::{CANCELLED, GIVEN_UP, Promise, Sight};
 use crate::host::Body;
 use crate::host::tapes::{Memory, Tape};
 use crate::planted::Bug;
@@ -27,10 +30,9 @@ pub(super) struct Console {
     flushed: Vec<Rank>,
     attached: bool,
     unpublished: BTreeSet<Stream>,
-    /// After a restart from an archive: what must come next on each stream, since it has been published already.
-    echoes: BTreeMap<Stream, Vec<u8>>,
-    /// Something else came.
-    refused: bool,
+    /// The set that is being archived, and the last generation that this launcher has seen.
+    draft: Option<Draft>,
+    generation: Option<Generation>,
     /// The job that this one goes on from, until it has been submitted.
     predecessor: Option<JobId>,
     /// Since when the user has seen the job wait for copies, with no fault under way.
@@ -39,7 +41,8 @@ pub(super) struct Console {
     says_paused: bool,
 }
 
-/// What a launcher keeps on disk for the next.
+/// What a launcher keeps for the next: on its disk, or in an archive.
+#[derive(Clone)]
 pub(super) struct Legacy {
     job: JobId,
     relied_on: Stamp,
@@ -54,38 +57,31 @@ pub(super) struct Legacy {
 }
 
 impl Legacy {
-    /// Prepares for ranks that go back to where streams `resume`. Returns what they must write again.
-    fn rewind(&mut self, resumes: &BTreeMap<Stream, Offset>) -> BTreeMap<Stream, Vec<u8>> {
-        let resume = |stream: &Stream| resumes.get(stream).copied().unwrap_or(0);
-        for (stream, tape) in &mut self.logs {
-            let requests = &self.published[&Stream { from: stream.to, to: Rank::LAUNCHER, lane: Lane::Files }];
-            let start = tape.start.min(resume(stream));
-            let bytes = requests[start as usize..tape.end() as usize].chunks(8).flat_map(file_reply).collect();
-            *tape = Tape { start, bytes };
-        }
-        let echoes = self.published.iter_mut().map(|(stream, all)| (*stream, all.split_off(resume(stream) as usize)));
-        echoes.filter(|(_, bytes)| !bytes.is_empty()).collect()
+    fn sent(&self) -> Vec<(Stream, Range<Offset>)> {
+        self.logs.iter().map(|(stream, tape)| (*stream, tape.start..tape.end())).collect()
+    }
+
+    fn received(&self) -> Vec<(Stream, Offset)> {
+        self.published.iter().map(|(stream, all)| (*stream, all.len() as Offset)).collect()
     }
 }
 
 impl Console {
-    fn bequeath(&mut self, job: JobId, has_stopped: bool) -> Legacy {
+    fn bequeath(&self, job: JobId, has_stopped: bool) -> Legacy {
         let logs = self.memory.logs.iter().map(|(stream, log)| (*stream, log.tape.clone())).collect();
-        let mut published = std::mem::take(&mut self.published);
+        let mut published = self.published.clone();
         published.retain(|stream, _| stream.lane != Lane::Exit);
-        self.echoes.iter().for_each(|(stream, bytes)| published.entry(*stream).or_default().extend(bytes));
         let relied_on = self.launcher.relied_on();
         Legacy { job, relied_on, logs, published, has_stopped, has_halted: false, go_back: false }
     }
 
-    /// Takes the echo off the front of what has arrived. Nothing is new once that has differed.
-    fn sift(&mut self, stream: Stream, mut bytes: Vec<u8>, compares: bool) -> Vec<u8> {
-        if let Some(expected) = self.echoes.get_mut(&stream) {
-            let length = expected.len().min(bytes.len());
-            self.refused |= !expected.drain(..length).eq(bytes.drain(..length)) && compares;
-            self.echoes.retain(|_, expected| !expected.is_empty());
-        }
-        if self.refused { Vec::new() } else { bytes }
+    /// Begins a set when a generation has been committed.
+    fn begin_draft(&mut self) -> Option<Draft> {
+        let (id, job) = self.launcher.job()?;
+        self.generation.replace(job.generation).filter(|seen| *seen != job.generation && self.draft.is_none())?;
+        let checkpoint = self.bequeath(id, true);
+        let cut = Cut::new(job, checkpoint.relied_on, checkpoint.sent(), checkpoint.received());
+        Some(Draft::new(id, job.generation, cut, checkpoint, Uploads::new(job, &self.launcher.pool().members)))
     }
 
     pub fn poll(&mut self, now: Millis, body: &mut Body) -> Millis {
@@ -125,19 +121,13 @@ impl World<'_> {
             program: Bytes::from(vec![site as u8]),
         };
         let (mut errand, mut job, mut predecessor) = (Errand::Submit(spec.clone()), None, None);
-        let (mut memory, mut published, mut echoes) = (Memory::default(), BTreeMap::new(), BTreeMap::new());
+        let (mut memory, mut published) = (Memory::default(), BTreeMap::new());
         let (go_back, has_halted) = self.legacies.get(&site).map(|it| (it.go_back, it.has_halted)).unwrap_or_default();
-        if let Some(mut legacy) = self.legacies.remove(&site) {
-            let archive = self.archives.entry(site).or_default();
-            if let Some(whole) = archive.generations.last().filter(|_| legacy.has_stopped) {
-                echoes = legacy.rewind(&whole.index.resumes);
-            }
-            let sent = legacy.logs.iter().map(|(stream, tape)| (*stream, tape.start..tape.end())).collect();
-            let received = legacy.published.iter().map(|(stream, all)| (*stream, all.len() as Offset)).collect();
+        if let Some(legacy) = self.legacies.remove(&site) {
+            let (sent, received) = (legacy.sent(), legacy.received());
             legacy.logs.into_iter().for_each(|(stream, tape)| memory.open_log(stream, tape));
             if legacy.has_stopped {
-                let program = Bytes::from(vec![site as u8, archive.restarts.len() as u8]);
-                archive.restarts.push(archive.generations.len());
+                let program = Bytes::from(vec![site as u8, self.archives[&site].restarts.len() as u8 - 1]);
                 errand = Errand::Restart { spec: JobSpec { seeded: true, program, ..spec }, sent, received };
                 predecessor = Some(legacy.job);
             } else {
@@ -163,8 +153,8 @@ impl World<'_> {
             flushed: Vec::new(),
             attached: false,
             unpublished: BTreeSet::new(),
-            echoes,
-            refused: false,
+            draft: None,
+            generation: None,
             predecessor,
             waited_since: None,
             says_paused: false,
@@ -180,8 +170,7 @@ impl World<'_> {
             return;
         }
         let console = self.console(site);
-        // Only the launcher that has restarted a job knows what must be written again.
-        let Some(job) = console.job.filter(|_| console.echoes.is_empty() && !console.refused) else { return };
+        let Some(job) = console.job else { return };
         let legacy = console.bequeath(job, false);
         self.legacies.insert(site, legacy);
         self.see(Sight::Detached(job));
@@ -200,11 +189,7 @@ impl World<'_> {
         let longest = if self.up_to(9) == 0 { 2 * WAIT_FOR_COPIES } else { 5_000 };
         let delay = self.up_to(longest);
         self.replace_launcher(site, delay);
-        match self.legacies.get_mut(&site) {
-            Some(legacy) => (legacy.has_halted, legacy.go_back) = (true, true),
-            // No other launcher can attach yet, so the user restarts the job from its archive once more.
-            None => self.cancel(site),
-        }
+        self.legacies.entry(site).and_modify(|legacy| (legacy.has_halted, legacy.go_back) = (true, true));
     }
 
     pub(super) fn cancel(&mut self, site: SiteId) {
@@ -248,11 +233,13 @@ impl World<'_> {
 
     /// Restarts a job that has failed, if the user would. True if so.
     fn restart_from_archive(&mut self, site: SiteId, job: JobId) -> bool {
-        let archive = self.archives.entry(site).or_default();
-        if archive.generations.is_empty() || archive.restarts.len() >= MOST_RESTARTS || self.console(site).refused {
+        if self.archives.entry(site).or_default().restarts.len() >= MOST_RESTARTS {
             return false;
         }
-        let (legacy, delay) = (self.console(site).bequeath(job, true), self.up_to(2_000));
+        let Some(legacy) = self.choose_set(site).map(|set| Legacy { job, ..set.launcher.clone() }) else {
+            return false;
+        };
+        let delay = self.up_to(2_000);
         self.legacies.insert(site, legacy);
         self.schedule(delay, Event::Launch(site));
         true
@@ -289,16 +276,16 @@ impl World<'_> {
             }
         }
         if let Some(after) = self.console(site).predecessor.take() {
-            let whole = self.archives[&site].generations.last().expect("it began from one");
-            let (archived, exited) = (whole.job, whole.exited());
-            self.see(Sight::Restarted { job, after, archived, exited: &exited });
+            let set = self.archives[&site].restarted_from();
+            let (archived, exited, lengths) = (set.job, set.exited(), set.cut.received.iter().copied().collect());
+            let returned_to = Some(&lengths).filter(|_| self.scenario.bug != Some(Bug::NoUndo));
+            self.see(Sight::Restarted { job, after, archived, exited: &exited, returned_to });
             self.mark(site, "a job is restarted from its archive");
         }
         if self.scenario.archived {
             let console = self.console(site);
-            let wanted = console.echoes.is_empty() && !console.refused;
-            let generation = console.launcher.job().map_or(0, |(_, job)| job.generation);
-            self.tend_archive(site, (job, generation), wanted);
+            let draft = console.begin_draft().or_else(|| console.draft.take());
+            self.console(site).draft = draft.and_then(|draft| self.tend_draft(site, draft));
         }
         if let Some(ending) = ending {
             self.trace(site, || format!("ENDS {ending:?}"));
@@ -317,7 +304,6 @@ impl World<'_> {
 
     pub(super) fn publish(&mut self, site: SiteId) {
         let (now, size) = (self.clock(site), self.scenario.jobs[site].program.size);
-        let compares = self.scenario.bug != Some(Bug::NoEchoCheck);
         let console = self.console(site);
         console.memory.woken.clear();
         let mut news = Vec::new();
@@ -336,16 +322,13 @@ impl World<'_> {
             if stream.lane != Lane::Exit {
                 console.launcher.handle_published(&[(stream, end)], now, &mut console.memory);
             }
-            news.push((stream, console.sift(stream, bytes, compares)));
+            news.push((stream, bytes));
         }
         console.memory.reports.clear();
         while console.complete < size && console.is_complete(Rank(console.complete)) {
             console.complete += 1;
         }
-        console.refused |= console.complete == size && !console.echoes.is_empty();
-        if console.refused {
-            console.launcher.end(Ending::failure(NOT_REPEATED.into()));
-        } else if console.complete == size {
+        if console.complete == size {
             console.launcher.end(Ending { code: 0, reason: None });
         }
         if let Some(job) = console.job {

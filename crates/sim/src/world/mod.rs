@@ -22,7 +22,7 @@ use holdfast_protocol::frame::JobFrame;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{Decree, Ending};
 use holdfast_protocol::survey::Survey;
-use holdfast_protocol::{Annals, DiskId, Epoch, Generation, JobId, Machine, MachineId, Millis, Rank};
+use holdfast_protocol::{Annals, DiskId, Epoch, JobId, Machine, MachineId, Millis, Rank};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -120,7 +120,6 @@ enum Local {
         token: u64,
     },
     Synced(JobId),
-    Archived(JobId, Generation, Box<archive::Entry>),
     Unarchived {
         job: JobId,
         rank: Rank,
@@ -285,7 +284,6 @@ impl<'a> World<'a> {
             Local::Transferred(transfer) => self.transferred(site, transfer),
             Local::Written { job, parcel, blob, token } => self.written(site, job, parcel, blob, token),
             Local::Synced(job) => self.synced(site, job),
-            Local::Archived(job, generation, entry) => self.archived(job, generation, *entry),
             Local::Unarchived { job, rank, token } => self.unarchived(site, job, rank, token),
             Local::ReadLedger => self.read_ledger(site),
             Local::Scouted(from, decrees) => self.hand_in_decrees(site, from, decrees),

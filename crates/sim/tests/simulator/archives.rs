@@ -43,8 +43,20 @@ fn ranks_repeat_the_outcomes_that_other_archived_ranks_depend_on() {
 }
 
 #[test]
-fn a_restart_that_would_print_something_else_is_refused() {
+fn a_job_that_prints_its_clocks_and_wildcards_always_restarts() {
     let sound = campaign(None, true, true);
-    assert!(sound.failures.is_empty(), "{:#?}", sound.failures);
-    assert_breaks(campaign(Some(Bug::NoEchoCheck), true, true), Promise::Output);
+    assert!(sound.marks["a restart falls back to an older set"] > 0);
+    assert_completes(sound);
+    assert_breaks(campaign(Some(Bug::NoUndo), true, true), Promise::Output);
+}
+
+#[test]
+fn a_set_is_completed_although_the_store_fails_and_a_replica_is_lost_during_its_upload() {
+    let campaign = run_seeds(0..TIMINGS, THREADS, |seed| {
+        let uploading = When::After { mark: "an upload begins", count: 1, delay: 0 };
+        let scenario = Scenario { archived: true, ..Scenario::plain(seed, 9, 9) };
+        scenario.with(uploading, Burst(vec![ArchiveOutage(50 * seed), Destroy(HolderOf(seed as u32, 0))]))
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert_eq!(campaign.marks.get("a set is archived without one of its replicas"), Some(&TIMINGS));
 }

@@ -1,0 +1,177 @@
+//! An S3-compatible object store.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::io::{self, ErrorKind, Read, Write};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
+use holdfast_wire::StoreSettings;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::HttpError;
+use object_store::path::Path;
+use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, RetryError, WriteMultipart};
+use tokio::runtime::Runtime;
+
+use crate::store::{Contents, Store};
+
+/// The most that one request uploads. An object has at most 10,000 parts, so a checkpoint may have 160 GB.
+const PART: usize = 16 << 20;
+/// The parts of one object that are on their way at once.
+const PARTS_IN_FLIGHT: usize = 4;
+
+pub(crate) struct Bucket {
+    runtime: Runtime,
+    store: AmazonS3,
+    prefix: Path,
+}
+
+impl Bucket {
+    /// Sends nothing yet. A request fails if nothing of its reply comes for so much `time`.
+    pub fn new(bucket: &str, prefix: &str, settings: &StoreSettings, time: Duration) -> io::Result<Bucket> {
+        #[allow(deprecated, reason = "the one provider of this program; see net/src/tls.rs")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let endpoint = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"].into_iter().find_map(|name| settings.0.get(name));
+        let client = ClientOptions::new().with_timeout_disabled().with_read_timeout(time);
+        let client = client.with_allow_http(endpoint.is_some_and(|url| url.starts_with("http://")));
+        // Callers try again for as long as they like, and say so meanwhile.
+        let retry = RetryConfig { max_retries: 3, retry_timeout: time, ..RetryConfig::default() };
+        let mut builder = AmazonS3Builder::new().with_client_options(client).with_retry(retry);
+        for (name, value) in &settings.0 {
+            if let Ok(key) = name.to_ascii_lowercase().parse::<AmazonS3ConfigKey>() {
+                builder = builder.with_config(key, value);
+            }
+        }
+        Ok(Bucket {
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+            store: builder.with_bucket_name(bucket).build().map_err(explain)?,
+            prefix: Path::parse(prefix).map_err(io::Error::other)?,
+        })
+    }
+
+    fn path(&self, key: &str) -> Path {
+        self.prefix.parts().chain(key.split('/').map(Into::into)).collect()
+    }
+
+    fn wait<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+        self.runtime.block_on(async {
+            // Without a key the instance's role is asked for, and that nobody answers is no outage of the store.
+            self.store.credentials().get_credential().await.map_err(|error| {
+                let advice = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE";
+                io::Error::new(ErrorKind::PermissionDenied, format!("there are no credentials ({error}); {advice}"))
+            })?;
+            call.await.map_err(explain)
+        })
+    }
+}
+
+/// Tells an outage from a refusal, and keeps the store's own code out of all that the client library says.
+fn explain(error: object_store::Error) -> io::Error {
+    let causes = || std::iter::successors(Some(&error as &dyn Error), |cause| (*cause).source());
+    let reply = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
+    let Some((status, body)) = reply.and_then(|reply| Some((reply.status()?, reply.body().unwrap_or_default()))) else {
+        return match causes().any(|cause| cause.is::<HttpError>()) {
+            true => {
+                let cause = causes().last().expect("there is the error itself");
+                io::Error::new(ErrorKind::HostUnreachable, format!("the store does not answer ({cause})"))
+            }
+            false => io::Error::other(error),
+        };
+    };
+    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
+    let (kind, advice) = match status.as_u16() {
+        404 if code == "NoSuchBucket" => (ErrorKind::InvalidInput, "; make the bucket, or correct its name"),
+        404 => (ErrorKind::NotFound, ""),
+        401 | 403 => (ErrorKind::PermissionDenied, "; check the access key, and what it may do in this bucket"),
+        // The store may still fail a request after it has sent a good status.
+        200 | 408 | 429 | 500.. => (ErrorKind::HostUnreachable, ""),
+        416 => (ErrorKind::InvalidData, ""),
+        _ => (ErrorKind::InvalidInput, "; check the credentials, AWS_REGION and AWS_ENDPOINT_URL"),
+    };
+    io::Error::new(kind, format!("the store answers {} {code}{advice}", status.as_u16()))
+}
+
+impl Store for Bucket {
+    fn put(&self, key: &str, contents: Contents) -> io::Result<()> {
+        let mut upload = Upload { bucket: self, path: self.path(key), start: Vec::new(), parts: None };
+        match (contents(&mut upload), upload.parts) {
+            (Ok(()), None) => self.wait(self.store.put(&upload.path, upload.start.into())).map(drop),
+            (Ok(()), Some(parts)) => self.wait(parts.finish()).map(drop),
+            (Err(error), parts) => {
+                parts.into_iter().for_each(|parts| _ = self.wait(parts.abort()));
+                Err(error)
+            }
+        }
+    }
+
+    fn get(&self, key: &str) -> io::Result<Box<dyn Read + '_>> {
+        let body = self.wait(self.store.get(&self.path(key)))?.into_stream();
+        Ok(Box::new(Download { bucket: self, body, unread: Bytes::new() }))
+    }
+
+    fn sets(&self) -> io::Result<Vec<String>> {
+        let listing = self.wait(self.store.list_with_delimiter(Some(&self.prefix)))?;
+        Ok(listing.common_prefixes.iter().filter_map(|set| Some(set.filename()?.into())).collect())
+    }
+
+    fn sizes(&self, set: &str) -> io::Result<BTreeMap<String, u64>> {
+        let objects = self.store.list(Some(&self.path(set)));
+        self.wait(objects.map_ok(|it| (it.location.filename().unwrap_or_default().into(), it.size)).try_collect())
+    }
+
+    fn remove(&self, set: &str) -> io::Result<()> {
+        let paths = self.store.list(Some(&self.path(set))).map_ok(|object| object.location);
+        self.wait(self.store.delete_stream(paths.boxed()).try_collect::<Vec<_>>()).map(drop)
+    }
+}
+
+/// An object that is being written. A small one takes one request.
+struct Upload<'a> {
+    bucket: &'a Bucket,
+    path: Path,
+    start: Vec<u8>,
+    parts: Option<WriteMultipart>,
+}
+
+impl Write for Upload<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.parts.is_none() && self.start.len() + bytes.len() <= PART {
+            return self.start.write(bytes);
+        }
+        self.bucket.wait(async {
+            if self.parts.is_none() {
+                let upload = self.bucket.store.put_multipart(&self.path).await?;
+                let parts = self.parts.insert(WriteMultipart::new_with_chunk_size(upload, PART));
+                parts.put(std::mem::take(&mut self.start).into());
+            }
+            let parts = self.parts.as_mut().expect("made above");
+            parts.wait_for_capacity(PARTS_IN_FLIGHT).await?;
+            parts.write(bytes);
+            Ok(bytes.len())
+        })
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// An object that is being read.
+struct Download<'a> {
+    bucket: &'a Bucket,
+    body: BoxStream<'static, object_store::Result<Bytes>>,
+    unread: Bytes,
+}
+
+impl Read for Download<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        while self.unread.is_empty() {
+            let Some(next) = self.bucket.runtime.block_on(self.body.next()) else { break };
+            // A reply that breaks off says nothing against the object.
+            self.unread = next.map_err(|error| io::Error::new(ErrorKind::HostUnreachable, error))?;
+        }
+        (&mut self.unread).reader().read(into)
+    }
+}

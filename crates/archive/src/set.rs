@@ -1,0 +1,148 @@
+//! One set of checkpoints: its objects, and the index that vouches for every byte of them.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+
+use holdfast_protocol::manifest::{Holding, Parcel, Seed};
+use holdfast_protocol::{MachineId, Rank, Stamp};
+use holdfast_wire::{Object, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::store::Store;
+
+const INDEX: &str = "index";
+
+/// Written last: a set without it does not count.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Index {
+    /// See `Cut::stamp`.
+    pub cut: Stamp,
+    /// By rank: what its replica had, and then its image and the log that it owes.
+    pub ranks: Vec<Object>,
+    /// Where the job keeps the launcher's checkpoint, and the undo log that leads back to it.
+    pub undo_folder: OsString,
+}
+
+/// A rank, ready to be started.
+pub struct Unpacked<T = File> {
+    /// Where it stands, and what it replays first.
+    pub seed: Seed,
+    /// None if it has exited.
+    pub image: Option<T>,
+    /// None if it owes nothing.
+    pub owed: Option<T>,
+}
+
+/// A set that may or may not exist yet. All calls block, and damage is an error of the kind `InvalidData`.
+pub struct Set<'a> {
+    pub(crate) store: &'a dyn Store,
+    pub(crate) name: String,
+}
+
+/// Counts and sums what is written through it.
+struct Summing<'a>(&'a mut dyn Write, u64, crc32fast::Hasher);
+
+impl Write for Summing<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = self.0.write(bytes)?;
+        self.1 += length as u64;
+        self.2.update(&bytes[..length]);
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn summed(sink: &mut dyn Write, write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> io::Result<(u64, u32)> {
+    let mut summing = Summing(sink, 0, crc32fast::Hasher::new());
+    write(&mut summing).map(|()| (summing.1, summing.2.finalize()))
+}
+
+impl Set<'_> {
+    /// Adds a rank. `copy` writes out one of its parcels. Each `replica` has its own object, since one may be late.
+    pub fn put_rank(
+        &self,
+        replica: MachineId,
+        holding: &Holding,
+        mut copy: impl FnMut(Parcel, &mut dyn Write) -> io::Result<()>,
+    ) -> io::Result<Object> {
+        let (name, mut parts) = (format!("rank-{}-{:x}", holding.rank, replica.0), Vec::new());
+        self.store.put(&self.key(&name), &mut |sink| {
+            parts.push(summed(sink, |sink| sink.write_all(&encode(holding)))?);
+            for parcel in holding.manifest.parcels() {
+                parts.push(summed(sink, |sink| copy(parcel, sink))?);
+            }
+            Ok(())
+        })?;
+        Ok(Object { name, parts })
+    }
+
+    /// Makes the set count, if the store has all of it.
+    pub fn publish(&self, index: &Index) -> io::Result<()> {
+        let sizes = self.store.sizes(&self.name)?;
+        for Object { name, parts } in &index.ranks {
+            if sizes.get(name) != Some(&parts.iter().map(|(length, _)| length).sum()) {
+                return Err(self.damaged(name));
+            }
+        }
+        let bytes = encode(index);
+        let bytes = [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat();
+        self.store.put(&self.key(INDEX), &mut |sink| sink.write_all(&bytes))
+    }
+
+    /// Fails with `NotFound` if the set was never published.
+    pub fn index(&self) -> io::Result<Index> {
+        let mut bytes = Vec::new();
+        self.store.get(&self.key(INDEX))?.read_to_end(&mut bytes)?;
+        let checked =
+            bytes.split_first_chunk().filter(|(sum, rest)| u32::from_le_bytes(**sum) == crc32fast::hash(rest));
+        checked.and_then(|(_, rest)| decode(rest)).ok_or_else(|| self.damaged(INDEX))
+    }
+
+    /// Reads one rank into what `create` makes.
+    pub fn unpack<T: Write>(
+        &self,
+        index: &Index,
+        rank: Rank,
+        create: impl Fn() -> io::Result<T>,
+    ) -> io::Result<Unpacked<T>> {
+        let object = index.ranks.get(rank.0 as usize).ok_or_else(|| self.damaged(INDEX))?;
+        let (mut next_part, mut bytes) = (self.parts_of(object)?, Vec::new());
+        next_part(&mut bytes)?;
+        let holding: Holding = decode(&bytes).ok_or_else(|| self.damaged(&object.name))?;
+        let mut read = |_| create().and_then(|mut file| next_part(&mut file).map(|()| file));
+        let image = holding.manifest.image.map(&mut read).transpose()?;
+        let owed = holding.manifest.owed.map(&mut read).transpose()?;
+        Ok(Unpacked { seed: holding.into_seed(index.cut).ok_or_else(|| self.damaged(&object.name))?, image, owed })
+    }
+
+    /// Deletes it, whole or not.
+    pub fn remove(&self) -> io::Result<()> {
+        self.store.remove(&self.name)
+    }
+
+    /// Returns what copies and checks the object's next part.
+    fn parts_of(&self, object: &Object) -> io::Result<impl FnMut(&mut dyn Write) -> io::Result<()>> {
+        let is_damage = |error: &io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData);
+        let source = self.store.get(&self.key(&object.name));
+        let mut source = source.map_err(|error| if is_damage(&error) { self.damaged(&object.name) } else { error })?;
+        let mut parts = object.parts.iter();
+        Ok(move |sink: &mut dyn Write| {
+            let expected = *parts.next().ok_or_else(|| self.damaged(&object.name))?;
+            let mut part = io::BufReader::with_capacity(1 << 18, source.by_ref().take(expected.0));
+            let found = summed(sink, |sink| io::copy(&mut part, sink).map(drop))?;
+            if found == expected { Ok(()) } else { Err(self.damaged(&object.name)) }
+        })
+    }
+
+    fn key(&self, name: &str) -> String {
+        format!("{}/{name}", self.name)
+    }
+
+    fn damaged(&self, name: &str) -> io::Error {
+        io::Error::new(ErrorKind::InvalidData, format!("{} is damaged or missing", self.key(name)))
+    }
+}

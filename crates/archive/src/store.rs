@@ -1,0 +1,63 @@
+//! What an archive needs of a file system or an object store, and the first of those.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+/// Writes the contents of an object.
+pub(crate) type Contents<'a> = &'a mut dyn FnMut(&mut dyn Write) -> io::Result<()>;
+
+/// Keys are `NAME` or `SET/NAME`. All calls block.
+pub(crate) trait Store: Send + Sync {
+    /// The object appears whole or not at all, and is durable when this returns.
+    fn put(&self, key: &str, contents: Contents) -> io::Result<()>;
+    fn get(&self, key: &str) -> io::Result<Box<dyn Read + '_>>;
+    /// The sets of which there is any object.
+    fn sets(&self) -> io::Result<Vec<String>>;
+    /// The size of each object of a set, by its name.
+    fn sizes(&self, set: &str) -> io::Result<BTreeMap<String, u64>>;
+    fn remove(&self, set: &str) -> io::Result<()>;
+}
+
+/// Whether the store is down or overloaded, so that the same call may succeed later.
+pub fn is_outage(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::HostUnreachable
+}
+
+/// A folder that only its owner can read, since images hold a program's memory and environment.
+pub(crate) struct Folder(pub PathBuf);
+
+impl Store for Folder {
+    fn put(&self, key: &str, contents: Contents) -> io::Result<()> {
+        let (path, part) = (self.0.join(key), self.0.join(format!("{key}.{:x}.part", holdfast_wire::random_id())));
+        let folder = path.parent().expect("it is in the archive");
+        // A machine that has not mounted the archive must not fill its own disk, so only the top's files make the top.
+        match DirBuilder::new().recursive(folder == self.0).mode(0o700).create(folder) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&part)?;
+        let written = contents(&mut file).and_then(|()| file.sync_all()).and_then(|()| fs::rename(&part, &path));
+        written.inspect_err(|_| _ = fs::remove_file(&part))?;
+        [folder, &self.0].into_iter().try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+
+    fn get(&self, key: &str) -> io::Result<Box<dyn Read + '_>> {
+        Ok(Box::new(io::BufReader::with_capacity(1 << 20, File::open(self.0.join(key))?)))
+    }
+
+    fn sets(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn sizes(&self, set: &str) -> io::Result<BTreeMap<String, u64>> {
+        let entries = fs::read_dir(self.0.join(set))?.flatten();
+        Ok(entries.filter_map(|it| Some((it.file_name().into_string().ok()?, it.metadata().ok()?.len()))).collect())
+    }
+
+    fn remove(&self, set: &str) -> io::Result<()> {
+        fs::remove_dir_all(self.0.join(set))
+    }
+}

@@ -1,0 +1,78 @@
+//! The options for an archive, and the copy of the job that a restart goes on from.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use holdfast_archive::{Archive, is_outage, own_settings};
+use holdfast_launcher::UndoFolder;
+use holdfast_protocol::MachineId;
+use holdfast_protocol::pool::{JobSpec, Protect};
+use holdfast_sandbox::Access;
+use holdfast_wire::{ArchiveTerms, Place, Program, decode, encode, random_id};
+use serde::de::DeserializeOwned;
+
+use crate::staging::Files;
+use crate::units::parse_duration;
+
+const JOB: &str = "job";
+const FILES: &str = "staged";
+
+#[derive(clap::Args)]
+pub struct ArchiveOptions {
+    /// Keep whole sets of checkpoints for `holdfast restart`: in a folder that all machines share, or at s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    archive: Option<Place>,
+    /// The least time between archived sets
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "600s", requires = "archive")]
+    archive_every: Duration,
+    /// How many sets are kept, so that a restart can fall back when one is damaged
+    #[arg(long, value_name = "N", default_value_t = 2, requires = "archive")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    archive_keep: u32,
+}
+
+impl ArchiveOptions {
+    /// Gives the job its archive, if it is to have one.
+    pub fn apply(&self, program: &mut Program) {
+        let (id, every, keep) = (random_id(), self.archive_every, self.archive_keep);
+        program.archive = self.archive.clone().map(|place| ArchiveTerms { id, place, every, keep, seed: None });
+        program.grants.0.extend(UndoFolder::of(program).map(|folder| (folder.0, Access::Hidden)));
+    }
+}
+
+/// Claims a new job's archive, if it has one, and keeps the job beside its undo log.
+pub fn begin(spec: &JobSpec, program: &Program, files: &Files) -> Result<()> {
+    let Some((terms, folder)) = program.archive.as_ref().zip(UndoFolder::of(program)) else { return Ok(()) };
+    ensure!(spec.protect != Protect::None, "under --protect none there are no checkpoints to archive");
+    let kept = folder.write(JOB, &encode(&(spec, program))).and_then(|()| folder.write(FILES, &encode(files)));
+    let kept = kept.and_then(|()| folder.set_owner(spec.submitter, terms, &[]));
+    let claimed =
+        kept.with_context(|| format!("cannot write {}, which a restart needs", folder.0.display())).and_then(|()| {
+            // The launcher keeps trying a store that is down, and says so.
+            let claimed = Archive::claim(&terms.place, &own_settings(), terms.id);
+            let claimed = claimed.or_else(|error| if is_outage(&error) { Ok(()) } else { Err(error) });
+            claimed.with_context(|| format!("cannot archive to {}", terms.place))
+        });
+    claimed.inspect_err(|_| folder.remove())
+}
+
+/// The job as it was first submitted.
+pub fn read_job(folder: &UndoFolder) -> Result<(JobSpec, Program)> {
+    read(folder, JOB)
+}
+
+/// The files that were staged for it then, for the job of this submitter.
+pub fn read_files(program: &Program, submitter: MachineId) -> Result<Files> {
+    let mut files: Files = read(&UndoFolder::of(program).context("the job has no archive")?, FILES)?;
+    files.iter_mut().for_each(|(file, _)| file.job = submitter);
+    Ok(files)
+}
+
+fn read<T: DeserializeOwned>(folder: &UndoFolder, name: &str) -> Result<T> {
+    let bytes = fs::read(folder.0.join(name)).with_context(|| {
+        let path = folder.0.display();
+        format!("there is no undo log {path}; the job has completed, or its directory is not where it was")
+    })?;
+    decode(&bytes).context("another version of Holdfast has run the job; restart it with that")
+}

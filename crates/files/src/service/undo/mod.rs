@@ -1,0 +1,287 @@
+//! An undo log, with which the job's files can be returned to the moment at which the log was begun.
+//!
+//! It is a write-ahead log: how something was is on the disk before it is changed. That is needed once for each file, and
+//! for each block that the file had at that moment. Appends and new files cost nothing more, and reads nothing at all.
+
+mod record;
+mod rollback;
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FileType, OFlags, RenameFlags};
+
+use super::disk;
+use super::paths::Paths;
+use crate::wire::script::Cue;
+use crate::wire::{FileId, Request, Status, Target};
+use record::{DATA, LOG, Record};
+pub use rollback::roll_back;
+
+/// The start of the name of a folder of undo logs. A job does not see those when it lists its directory.
+pub const UNDO_PREFIX: &str = ".holdfast-undo-";
+/// Old contents are saved in aligned pieces of this size, so that small writes share a sync.
+const BLOCK: u64 = 1 << 20;
+
+/// One log, in a folder of its own.
+pub struct UndoLog {
+    folder: PathBuf,
+    /// Each with its length.
+    log: (File, u64),
+    data: (File, u64),
+    changed: HashMap<FileId, Changed>,
+    /// The file that the last request was to create.
+    creating: Option<PathBuf>,
+    /// Where the records of the last request begin.
+    last_request: u64,
+    /// By device, a folder on each file system in which something has changed.
+    file_systems: HashMap<u64, File>,
+}
+
+/// A file whose attributes are logged, or need not be.
+#[derive(Default)]
+struct Changed {
+    /// It was made after the log began.
+    is_new: bool,
+    old_size: u64,
+    saved_blocks: HashSet<u64>,
+}
+
+fn status(path: &Path) -> Option<Status> {
+    rustix::fs::lstat(path).ok().map(disk::status)
+}
+
+/// Where an open file is now. None if it has lost its name.
+pub(super) fn path_of(file: &File) -> Option<PathBuf> {
+    let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
+    (status(&path)?.id == disk::status(rustix::fs::fstat(file).ok()?).id).then_some(path)
+}
+
+/// Copies a file with its mode and time, durably. The kernel shares the blocks where the file system can.
+pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    fs::copy(from, to)?;
+    let copy = File::open(to)?;
+    copy.set_modified(from.metadata()?.modified()?)?;
+    copy.sync_all()
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+impl UndoLog {
+    /// Begins a log in a new `folder`.
+    pub fn create(folder: &Path) -> io::Result<UndoLog> {
+        // A folder without its log is taken to have lost it, so the two appear together.
+        let draft = folder.with_extension("new");
+        fs::create_dir_all(&draft)?;
+        let [log, data] = [LOG, DATA].map(|name| File::create(draft.join(name)));
+        let (log, data) = ((log?, 0), (data?, 0));
+        sync_folder(&draft)?;
+        fs::rename(&draft, folder)?;
+        sync_folder(folder.parent().unwrap_or(folder))?;
+        let (changed, file_systems) = Default::default();
+        Ok(UndoLog { folder: folder.into(), log, data, changed, creating: None, last_request: 0, file_systems })
+    }
+
+    /// Whether the log in `folder` has every change that was made while it was in use.
+    pub fn is_whole(folder: &Path) -> bool {
+        fs::read(folder.join(LOG)).is_ok_and(|log| Record::decode_all(&log).is_ok())
+    }
+
+    /// Makes all changes so far durable. Then the next log can start from them. That may take long.
+    pub fn sync_changes(self) -> io::Result<()> {
+        self.file_systems.values().chain([&self.log.0]).try_for_each(|file| Ok(rustix::fs::syncfs(file)?))
+    }
+
+    /// Gives the log up, because a change could not be logged.
+    pub(super) fn abandon(self) {
+        fs::remove_file(self.folder.join(LOG)).and_then(|()| sync_folder(&self.folder)).ok();
+    }
+
+    pub(super) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// Logs what `request` is about to change. `file` is its open file, and `is_open` tells which files any rank may write.
+    pub(super) fn before(
+        &mut self,
+        request: &Request,
+        file: Option<&File>,
+        paths: &Paths,
+        is_open: impl Fn(FileId) -> bool,
+    ) -> io::Result<()> {
+        if let Some(created) = self.creating.take().as_deref().and_then(status) {
+            self.changed.insert(created.id, Changed { is_new: true, ..Changed::default() });
+        }
+        self.last_request = self.log.1;
+        // What the job may not change is not looked at either.
+        let named = |path, follow| paths.writable(path, follow);
+        match (request, file) {
+            (&Request::Write { offset, bytes, .. }, Some(file)) => {
+                self.before_change_to(file, offset.map_or(0..0, |at| at..at.saturating_add(bytes.len() as u64)))
+            }
+            (&Request::Resize { size, grow_only: false, .. }, Some(file)) => {
+                self.before_change_to(file, size..u64::MAX)
+            }
+            (Request::Resize { .. } | Request::SetMode { .. } | Request::SetTimes { .. }, Some(file)) => {
+                self.before_change_to(file, 0..0)
+            }
+            (&Request::SetMode { target: Target::Path { path, follow }, .. }, _)
+            | (&Request::SetTimes { target: Target::Path { path, follow }, .. }, _) => {
+                let follow = follow || matches!(request, Request::SetMode { .. });
+                named(path, follow).map_or(Ok(()), |path| self.before_change(&path, 0..0))
+            }
+            (&Request::Open { path, flags, .. }, _) => {
+                let flags = OFlags::from_bits_retain(flags);
+                let path = flags.intersects(OFlags::CREATE | OFlags::TRUNC).then(|| named(path, true)).flatten();
+                path.map_or(Ok(()), |path| self.before_open(path, flags))
+            }
+            (
+                &Request::MakeFolder { path, .. } | &Request::Symlink { path, .. } | &Request::Link { to: path, .. },
+                _,
+            ) => {
+                let path = named(path, false).filter(|path| status(path).is_none());
+                path.map_or(Ok(()), |path| self.append(&path, Record::Absent(path.clone().into())))
+            }
+            (&Request::Remove { path, .. }, _) => {
+                named(path, false).map_or(Ok(()), |path| self.before_removal(&path, is_open))
+            }
+            (&Request::Rename { from, to, flags }, _) => match named(from, false).zip(named(to, false)) {
+                Some((from, to)) => self.before_rename(from, to, RenameFlags::from_bits_retain(flags), is_open),
+                None => Ok(()),
+            },
+            (Request::Run { command, .. }, _) => self.before_command(String::from_utf8_lossy(command).into()),
+            (Request::Script(Cue::Exit { .. }), _) => self.before_command("the rest of a rank's script".into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes back the records of a rename that has failed. Once other changes follow, a rollback could not tell that it has.
+    pub(super) fn retract(&mut self) {
+        fs::remove_file(self.folder.join(format!("kept-{}", self.last_request))).ok();
+        if self.log.0.set_len(self.last_request).is_ok() {
+            self.log.1 = self.last_request;
+        }
+    }
+
+    fn before_command(&mut self, command: String) -> io::Result<()> {
+        self.append(&self.folder.clone(), Record::Command(command))
+    }
+
+    fn before_open(&mut self, path: PathBuf, flags: OFlags) -> io::Result<()> {
+        match status(&path) {
+            Some(_) if flags.contains(OFlags::TRUNC) => self.before_change(&path, 0..u64::MAX),
+            None if flags.contains(OFlags::CREATE) => {
+                self.append(&path, Record::Absent(path.clone().into())).map(|()| self.creating = Some(path))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn before_change_to(&mut self, file: &File, range: Range<u64>) -> io::Result<()> {
+        let status = disk::status(rustix::fs::fstat(file)?);
+        if self.changed.get(&status.id).is_some_and(|known| known.unsaved(&range).next().is_none()) {
+            return Ok(());
+        }
+        match path_of(file) {
+            Some(path) => self.before_change(&path, range),
+            // There is a copy of it, from when it lost its name or from the launcher's checkpoint.
+            None if status.links == 0 || !file.metadata()?.is_file() => Ok(()),
+            None => Err(io::Error::other("it has lost the name under which it was opened, and has another")),
+        }
+    }
+
+    /// Logs the attributes of `path`, and the old contents of `range`.
+    fn before_change(&mut self, path: &Path, range: Range<u64>) -> io::Result<()> {
+        let Some(status) = status(path) else { return Ok(()) };
+        let is_file = FileType::from_raw_mode(status.mode).is_file();
+        if !self.changed.contains_key(&status.id) && (is_file || status.is_folder()) {
+            self.append(path, Record::Attributes(path.into(), status))?;
+            let old_size = if is_file { status.size } else { 0 };
+            self.changed.insert(status.id, Changed { old_size, ..Changed::default() });
+        }
+        let Some(changed) = self.changed.get(&status.id) else { return Ok(()) };
+        let (blocks, old_size): (Vec<_>, _) = (changed.unsaved(&range).collect(), changed.old_size);
+        for run in blocks.chunk_by(|one, next| one + 1 == *next) {
+            let (offset, (data, at)) = (run[0] * BLOCK, &mut self.data);
+            let mut source = File::open(path)?;
+            source.seek(SeekFrom::Start(offset))?;
+            data.seek(SeekFrom::Start(*at))?;
+            let length = io::copy(&mut source.take((run.len() as u64 * BLOCK).min(old_size - offset)), data)?;
+            data.sync_data()?;
+            let at = std::mem::replace(at, *at + length);
+            self.append(path, Record::Contents { path: path.into(), offset, length, at })?;
+            self.changed.entry(status.id).or_default().saved_blocks.extend(run);
+        }
+        Ok(())
+    }
+
+    fn before_removal(&mut self, path: &Path, is_open: impl Fn(FileId) -> bool) -> io::Result<()> {
+        let Some(status) = status(path) else { return Ok(()) };
+        let record = match FileType::from_raw_mode(status.mode) {
+            FileType::Directory => Record::Folder { path: path.into(), mode: status.mode },
+            FileType::Symlink => Record::Link { path: path.into(), text: fs::read_link(path)?.into() },
+            FileType::RegularFile if !self.changed.get(&status.id).is_some_and(|changed| changed.is_new) => {
+                let kept = format!("kept-{}", self.log.1);
+                let to = self.folder.join(&kept);
+                // It is left from an attempt that found no room.
+                fs::remove_file(&to).ok();
+                // A rank may go on writing to a file that has no name.
+                if is_open(status.id) && status.links == 1 || fs::hard_link(path, &to).is_err() {
+                    copy(path, &to)?;
+                }
+                sync_folder(&self.folder)?;
+                Record::File { path: path.into(), kept }
+            }
+            _ => return Ok(()),
+        };
+        self.append(path, record)
+    }
+
+    fn before_rename(
+        &mut self,
+        from: PathBuf,
+        to: PathBuf,
+        flags: RenameFlags,
+        is_open: impl Fn(FileId) -> bool,
+    ) -> io::Result<()> {
+        let Some(moved) = status(&from) else { return Ok(()) };
+        if let Some(other) = status(&to).filter(|_| flags.contains(RenameFlags::EXCHANGE)) {
+            if moved.is_folder() || other.is_folder() {
+                return Err(io::Error::other("it swapped a folder"));
+            }
+            return [from, to].into_iter().try_for_each(|path| {
+                self.before_removal(&path, &is_open)?;
+                self.append(&path, Record::Absent(path.clone().into()))
+            });
+        }
+        self.before_removal(&to, is_open)?;
+        self.append(&to, Record::Moved { from: from.into(), to: (&to).into() })
+    }
+
+    /// Adds a record about something at `path`. After a failure the next takes its place.
+    fn append(&mut self, path: &Path, record: Record) -> io::Result<()> {
+        if let Ok(folder) = File::open(path.parent().unwrap_or(path)) {
+            self.file_systems.entry(rustix::fs::fstat(&folder)?.st_dev).or_insert(folder);
+        }
+        let (bytes, (log, length)) = (record.encode(), &mut self.log);
+        log.write_all_at(&bytes, *length).and_then(|()| log.sync_data()).inspect_err(|_| _ = log.set_len(*length))?;
+        *length += bytes.len() as u64;
+        Ok(())
+    }
+}
+
+impl Changed {
+    /// The blocks of the old contents that a change to `range` would be the first to touch.
+    fn unsaved(&self, range: &Range<u64>) -> impl Iterator<Item = u64> {
+        let end = range.end.min(self.old_size);
+        let blocks = if range.start < end { range.start / BLOCK..end.div_ceil(BLOCK) } else { 0..0 };
+        blocks.filter(|block| !self.saved_blocks.contains(block))
+    }
+}

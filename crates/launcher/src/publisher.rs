@@ -1,0 +1,192 @@
+//! Has the replicas upload a set, publishes it when it is whole, and deletes old ones.
+//!
+//! It runs on a thread of its own, and no rank waits for it, whatever the store does.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use holdfast_archive::{Archive, Index, RETRY_AFTER, own_settings, side_by_side, through_outages};
+use holdfast_files::UndoLog;
+use holdfast_protocol::archive::{Assignment, Uploads};
+use holdfast_protocol::manifest::Holding;
+use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::{Generation, JobId, MachineId, Millis, Rank};
+use holdfast_wire::{ArchiveTerms, Object, Request, Response, UploadOrder, UploadReport, request};
+
+use crate::archivist::Checkpoint;
+use crate::mailbox::{Mail, Remote};
+use crate::undo_folder::UndoFolder;
+
+const ANSWER_TIME: Duration = Duration::from_secs(3);
+const ASKED_AT_ONCE: usize = 64;
+/// The least and the most time between questions to a replica.
+const ASK_EVERY: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(2));
+/// After so long without progress the user is told; and after so long the set is given up, since it takes room on the
+/// replicas' disks.
+const WARN_AFTER: Duration = Duration::from_secs(10);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
+
+/// A set of which only the launcher's checkpoint exists.
+pub(crate) struct Draft {
+    pub job: JobId,
+    pub generation: Generation,
+    pub set: u64,
+    pub checkpoint: Checkpoint,
+    /// The undo log that ends at that checkpoint.
+    pub earlier: Option<UndoLog>,
+    pub uploads: Uploads,
+    pub machines: BTreeMap<MachineId, Arc<MachineSpec>>,
+}
+
+pub(crate) struct Publisher {
+    pub terms: ArchiveTerms,
+    pub folder: UndoFolder,
+    pub secret: Vec<u8>,
+    pub session: Remote,
+}
+
+type Uploaded = BTreeMap<Rank, (Holding, Object)>;
+
+impl Publisher {
+    pub fn run(&self, drafts: &Receiver<Draft>) {
+        let mut failures = 0;
+        loop {
+            self.await_store();
+            self.session.post(Mail::ArchiveDue);
+            let Ok(draft) = drafts.recv() else { return };
+            let (began, set) = (Instant::now(), draft.set);
+            let archive = Archive::open(&self.terms.place, &own_settings());
+            let published = archive.and_then(|archive| {
+                let published = self.publish(&archive, draft);
+                self.prune(&archive, set, published.is_ok()).ok();
+                published
+            });
+            let rest = match published {
+                Ok(()) => {
+                    failures = 0;
+                    self.session.post(Mail::Archived(set));
+                    self.terms.every.saturating_sub(began.elapsed())
+                }
+                Err(error) => {
+                    failures += 1;
+                    self.warn(format!("generation {set} was not archived, and a later one will be: {error}"));
+                    (RETRY_AFTER * 2u32.saturating_pow(failures - 1)).min(self.terms.every)
+                }
+            };
+            std::thread::sleep(rest);
+        }
+    }
+
+    fn warn(&self, text: String) {
+        self.session.post(Mail::Warning(text));
+    }
+
+    fn warn_of_delay(&self, why: impl std::fmt::Display) {
+        self.warn(format!("archiving to {} is delayed, and the job goes on: {why}", self.terms.place));
+    }
+
+    fn await_store(&self) {
+        let mut is_told = false;
+        while let Err(error) = Archive::claim(&self.terms.place, &own_settings(), self.terms.id) {
+            if !std::mem::replace(&mut is_told, true) {
+                self.warn_of_delay(error);
+            }
+            std::thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    fn publish(&self, archive: &Archive, mut draft: Draft) -> io::Result<()> {
+        let (job, generation, place, settings) =
+            (draft.job, draft.generation, self.terms.place.clone(), own_settings());
+        let order = UploadOrder { job, generation, place, settings, set: draft.set, assignment: Assignment::default() };
+        let uploaded = self.collect(&mut draft, &order)?;
+        if !draft.checkpoint.cut.fits(uploaded.values().map(|(holding, _)| holding)) {
+            return Err(io::Error::other("the ranks' checkpoints are from different times"));
+        }
+        draft.checkpoint.write(&self.folder, draft.set)?;
+        draft.earlier.map_or_else(|| self.folder.sync_file_system(), UndoLog::sync_changes)?;
+        let ranks = uploaded.into_values().map(|(_, object)| object).collect();
+        let index = Index { cut: draft.checkpoint.cut.stamp, ranks, undo_folder: self.folder.0.clone().into() };
+        through_outages(|| archive.set(draft.set).publish(&index), |error| self.warn_of_delay(error))
+    }
+
+    /// Asks the replicas again and again, until the store has every rank.
+    fn collect(&self, draft: &mut Draft, order: &UploadOrder) -> io::Result<Uploaded> {
+        let (began, mut uploaded, mut bytes) = (Instant::now(), Uploaded::new(), BTreeMap::new());
+        let (mut advanced, mut is_told) = (began, false);
+        let outcome = loop {
+            let now = began.elapsed().as_millis() as Millis;
+            let mut trouble = None;
+            for (replica, report) in self.ask(draft, order, draft.uploads.assignments(now)) {
+                let Some(report) = report else {
+                    draft.uploads.handle_silence(replica, now);
+                    continue;
+                };
+                draft.uploads.handle_answer(replica, &report.lacks, report.trouble.is_some(), now);
+                // Bytes that are sent again after a failure are no progress.
+                if bytes.insert(replica, report.bytes) != Some(report.bytes) && report.trouble.is_none() {
+                    advanced = Instant::now();
+                }
+                let name = &draft.machines[&replica].name;
+                trouble = trouble.or(report.trouble.map(|why| format!("machine {name} cannot write there: {why}")));
+                for (holding, object) in report.uploaded {
+                    if draft.uploads.handle_uploaded(holding.rank) {
+                        uploaded.insert(holding.rank, (holding, object));
+                        advanced = Instant::now();
+                    }
+                }
+            }
+            let delay = trouble.or((advanced.elapsed() >= WARN_AFTER).then(|| "the uploads stand still".into()));
+            match (draft.uploads.unavailable(), delay) {
+                _ if draft.uploads.is_complete() => break Ok(uploaded),
+                (Some(rank), _) => break Err(io::Error::other(format!("both holders of rank {rank} were lost"))),
+                (_, Some(why)) if advanced.elapsed() >= GIVE_UP_AFTER => break Err(io::Error::other(why)),
+                (_, Some(why)) if !std::mem::replace(&mut is_told, true) => self.warn_of_delay(why),
+                _ => {}
+            }
+            std::thread::sleep((began.elapsed() / 4).clamp(ASK_EVERY.0, ASK_EVERY.1));
+        };
+        // With nothing to pin, they release all.
+        self.ask(draft, order, bytes.into_keys().map(|replica| (replica, Assignment::default())));
+        outcome
+    }
+
+    fn ask(
+        &self,
+        draft: &Draft,
+        order: &UploadOrder,
+        assignments: impl IntoIterator<Item = (MachineId, Assignment)>,
+    ) -> Vec<(MachineId, Option<UploadReport>)> {
+        let machines = &draft.machines;
+        side_by_side(assignments.into_iter().collect(), ASKED_AT_ONCE, |(replica, assignment)| {
+            let order = Request::Upload(UploadOrder { assignment, ..order.clone() });
+            match request(&machines[&replica].address, &self.secret, &order, ANSWER_TIME) {
+                Ok(Response::Upload(report)) => (replica, Some(report)),
+                _ => (replica, None),
+            }
+        })
+    }
+
+    /// Deletes what a failed `set` has left; or after it `is_published`, all sets and logs that are not to be kept.
+    fn prune(&self, archive: &Archive, set: u64, is_published: bool) -> io::Result<()> {
+        if !is_published {
+            self.folder.forget_set(set);
+            return archive.set(set).remove();
+        }
+        let mut kept = Vec::new();
+        for number in self.folder.reachable_sets().into_iter().filter(|number| *number <= set) {
+            match archive.set(number).index() {
+                Ok(_) if kept.len() < self.terms.keep as usize => kept.push(number),
+                Err(error) if holdfast_archive::is_outage(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        let Some(&oldest) = kept.last() else { return Ok(()) };
+        self.folder.prune(oldest);
+        let mut unwanted = archive.numbers()?.into_iter().filter(|number| *number < set && !kept.contains(number));
+        unwanted.try_for_each(|number| archive.set(number).remove())
+    }
+}

@@ -1,0 +1,147 @@
+//! Which checkpoints a job can be restarted from, and who uploads them.
+//!
+//! An archived set has every rank's saved checkpoint and a checkpoint of the launcher, taken after all of those. To the
+//! ranks the launcher is one more process: it owes them the replies that their checkpoints lack, and depends on some of
+//! their determinants. But its replies cannot be replayed, so nothing in the set may have happened after its checkpoint.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::*;
+use crate::manifest::{Holding, Manifest, Parcel, Seed};
+use crate::pool::{Job, Members};
+
+/// A replica that fails for this long is helped by the next.
+const HELP_AFTER: Millis = 3_000;
+/// A replica that does not answer for this long is not counted on any more.
+const GONE_AFTER: Millis = 10_000;
+
+/// Where the launcher's streams stood at its checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cut {
+    /// The set has the determinants stamped below this. Those are all that it depends on, and all were made before.
+    pub stamp: Stamp,
+    /// The replies that the launcher still had.
+    pub sent: Vec<(Stream, Range<Offset>)>,
+    /// How much output it had published.
+    pub received: Vec<(Stream, Offset)>,
+}
+
+impl Cut {
+    /// `relied_on` is the launcher's.
+    pub fn new(
+        job: &Job,
+        relied_on: Stamp,
+        sent: Vec<(Stream, Range<Offset>)>,
+        received: Vec<(Stream, Offset)>,
+    ) -> Cut {
+        Cut { stamp: job.committed_below.max(relied_on), sent, received }
+    }
+
+    /// Whether a job can go on from here with these ranks. Replicas are asked at different moments, so one may have a
+    /// later checkpoint than the launcher's, or a determinant log that is not complete.
+    pub fn fits<'a>(&self, ranks: impl Iterator<Item = &'a Holding>) -> bool {
+        let (mut sent, mut received) = (self.sent.clone(), BTreeMap::from_iter(self.received.iter().copied()));
+        let mut rollbacks = BTreeSet::new();
+        for Holding { manifest, settled, revivals, .. } in ranks {
+            let is_earlier = manifest.stamp < self.stamp && manifest.relied_on <= self.stamp;
+            if manifest.id == CheckpointId(0) || !is_earlier || *settled < self.stamp {
+                return false;
+            }
+            rollbacks.insert(revivals);
+            sent.extend(manifest.sent.iter().cloned());
+            received.extend(manifest.received.iter().copied());
+        }
+        let has_no_gap = |(stream, owed): &(Stream, Range<Offset>)| owed.start <= *received.get(stream).unwrap_or(&0);
+        rollbacks.len() == 1 && sent.iter().all(has_no_gap)
+    }
+}
+
+impl Holding {
+    /// What the rank starts from in a set with this [`Cut::stamp`]. None if its determinants do not reach its checkpoint.
+    pub fn into_seed(self, cut: Stamp) -> Option<Seed> {
+        let Holding { rank, manifest, mut journal, .. } = self;
+        journal.cut_below(cut);
+        journal.covers(manifest.journal).then_some(())?;
+        let (outcomes, polled) = (journal.bytes_from(manifest.journal), journal.tip().polled);
+        // Epochs, stamps and the journal's offsets all begin again. No parcel of the new job has serial 0.
+        let Manifest { image, exited, sent, received, .. } = manifest;
+        let image = image.map(|_| Parcel { rank, epoch: Epoch(0), serial: 0 });
+        Some(Seed { manifest: Manifest { image, exited, sent, received, ..Manifest::default() }, outcomes, polled })
+    }
+}
+
+/// What is asked of one replica.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Keep the checkpoints that it has of these ranks now, even when newer ones are saved. Release all others.
+    pub pin: Vec<Rank>,
+    /// Some of those.
+    pub upload: Vec<Rank>,
+}
+
+/// The ranks that a set still lacks. A large job loses a machine during most uploads, so both replicas of a rank pin its
+/// checkpoint at the start, and the second uploads it if the first does not.
+pub struct Uploads {
+    /// With the replicas that may yet upload them.
+    wanted: BTreeMap<Rank, Vec<MachineId>>,
+    /// Since when each replica has failed, if it does now.
+    failing: BTreeMap<MachineId, Millis>,
+    silent: BTreeMap<MachineId, Millis>,
+}
+
+impl Uploads {
+    pub fn new(job: &Job, members: &Members) -> Uploads {
+        let wanted = job.ranks().map(|(rank, post)| (rank, post.sources(members).collect())).collect();
+        Uploads { wanted, failing: BTreeMap::new(), silent: BTreeMap::new() }
+    }
+
+    /// What to ask of each replica now.
+    pub fn assignments(&self, now: Millis) -> BTreeMap<MachineId, Assignment> {
+        let mut assignments = BTreeMap::<_, Assignment>::new();
+        for (&rank, replicas) in &self.wanted {
+            let mut is_needed = true;
+            for replica in replicas {
+                let assignment = assignments.entry(*replica).or_default();
+                assignment.pin.push(rank);
+                assignment.upload.extend(is_needed.then_some(rank));
+                is_needed &= self.failing.get(replica).is_some_and(|since| now >= since + HELP_AFTER);
+            }
+        }
+        assignments
+    }
+
+    /// A replica has answered. It `lacks` a sound copy of some ranks, and `fails` if the store refuses it.
+    pub fn handle_answer(&mut self, replica: MachineId, lacks: &[Rank], fails: bool, now: Millis) {
+        self.silent.remove(&replica);
+        let since = self.failing.remove(&replica).unwrap_or(now);
+        self.failing.extend(fails.then_some((replica, since)));
+        for rank in lacks {
+            self.wanted.entry(*rank).and_modify(|replicas| replicas.retain(|other| *other != replica));
+        }
+    }
+
+    /// A replica has not answered.
+    pub fn handle_silence(&mut self, replica: MachineId, now: Millis) {
+        self.failing.entry(replica).or_insert(now);
+        if now >= *self.silent.entry(replica).or_insert(now) + GONE_AFTER {
+            self.wanted.values_mut().for_each(|replicas| replicas.retain(|other| *other != replica));
+        }
+    }
+
+    /// The store has a rank. True if that is news.
+    pub fn handle_uploaded(&mut self, rank: Rank) -> bool {
+        self.wanted.remove(&rank).is_some()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.wanted.is_empty()
+    }
+
+    /// A rank that nobody can upload any more, so that the set must be given up.
+    pub fn unavailable(&self) -> Option<Rank> {
+        self.wanted.iter().find(|(_, replicas)| replicas.is_empty()).map(|(rank, _)| *rank)
+    }
+}
