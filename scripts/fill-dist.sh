@@ -3,27 +3,36 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 built=${CARGO_TARGET_DIR:-target}/release
-mkdir -p dist/bin dist/include dist/lib
+# The compilers' libraries need this very glibc, and would be too old for programs that were built on a later system.
+runtime=lib/glibc-$(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2)
+mkdir -p dist/bin dist/include "dist/$runtime"
 
-# Replaces by rename, because a running program must keep the file that it has mapped.
+# put FROM TO [COMMAND]: replaces by rename, because a running program must keep the file that it has mapped.
 put() {
   local from=$1 to=dist/$2
   [[ -e $to && ! $from -nt $to && ! $from -ot $to ]] && return
-  cp --dereference --preserve=mode,timestamps "$from" "$to.$$"
+  cp --dereference --preserve=mode "$from" "$to.$$"
+  [[ -z ${3-} ]] || "$3" "$to.$$" || { rm "$to.$$"; exit 1; }
+  touch --reference="$from" "$to.$$"
   mv -f "$to.$$" "$to"
 }
 
+portable() { put "$1" "$2" scripts/lower-glibc.py; }
+
 link() { [[ -L dist/$2 ]] || ln -s "$1" "dist/$2"; }
 
-put "$built/holdfast" bin/holdfast
+portable "$built/holdfast" bin/holdfast
 put "$built/holdfast-restore" bin/holdfast-restore
-put build/ocean bin/ocean
-put "$(command -v etcd)" bin/etcd
+portable build/ocean bin/ocean
+portable "$(command -v etcd)" bin/etcd
 
 # Debian names MPICH's libraries libmpich*, and everyone else libmpi*.
-put "$built/libmpi.so" lib/libmpich.so.12
-for library in libmpichfort.so.12 libmpichcxx.so.12 libgfortran.so.5 libquadmath.so.0 libstdc++.so.6 libgcc_s.so.1; do
-  put "$(gcc -print-file-name=$library)" "lib/$library"
+portable "$built/libmpi.so" lib/libmpich.so.12
+for library in libmpichfort.so.12 libmpichcxx.so.12; do
+  portable "$(gcc -print-file-name=$library)" "lib/$library"
+done
+for library in libgfortran.so.5 libquadmath.so.0 libstdc++.so.6 libgcc_s.so.1; do
+  put "$(gcc -print-file-name=$library)" "$runtime/$library"
 done
 # The linker wants the names without a number, and mpi4py would take another MPI's libmpi.so if we had none.
 for name in "" fort cxx; do

@@ -70,6 +70,9 @@ impl Installation {
 
     /// Makes a program that starts in `environment` use our MPI.
     pub fn add_library(&self, environment: &mut Environment) {
+        // The compilers' libraries are there only for the glibc that they were built with. Other systems have their own.
+        let (major, minor) = holdfast_glibc::version();
+        prepend(environment, "LD_LIBRARY_PATH", &self.libraries.join(format!("glibc-{major}.{minor}")));
         prepend(environment, "LD_LIBRARY_PATH", &self.libraries);
         prepend(environment, "LD_PRELOAD", &self.mpi);
     }

@@ -114,6 +114,7 @@ fn on_names() -> Table {
         (&[c"__lxstat"], replacement!(|_, path, into| call(SYS_lstat, [path, into]))),
         (&[c"__fxstat"], replacement!(|_, fd, into| call(SYS_fstat, [fd, into]))),
         (&[c"__fxstatat"], replacement!(|_, fd, path, into, flags| call(SYS_newfstatat, [fd, path, into, flags]))),
+        (&[c"__xmknodat"], replacement!(|_, fd, path, mode| call(SYS_mknodat, [fd, path, mode, 0]))),
         (&[c"stat"], same!(SYS_stat)),
         (&[c"lstat"], same!(SYS_lstat)),
         (&[c"statx"], same!(SYS_statx)),
@@ -178,22 +179,42 @@ fn on_processes() -> Table {
     ]
 }
 
+/// What glibc has gained since 2.28.
+#[rustfmt::skip]
+const NEWER: [&CStr; 11] = [
+    c"__read_nocancel", c"__pread64_nocancel", c"close_range", c"getdents64", c"tgkill", c"fstat", c"fstatat", c"stat",
+    c"lstat", c"mknodat", c"__close_nocancel",
+];
+
 /// Redirects every wrapper.
 pub(crate) fn install() -> Result<(), String> {
-    // SAFETY: this finds a library that is loaded, and runs nothing.
-    let library = unsafe { libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD) };
-    let mut jumps = Vec::new();
-    for (names, replacement) in [on_descriptors(), on_names(), on_processes()].concat() {
-        for name in names {
+    let table = [on_descriptors(), on_names(), on_processes()].concat();
+    // Before glibc 2.34, libpthread had copies of some.
+    for file in [c"libc.so.6", c"libpthread.so.0"] {
+        // SAFETY: this finds a library that is loaded, and runs nothing.
+        let library = unsafe { libc::dlopen(file.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD) };
+        let mut jumps = Vec::new();
+        for (name, replacement) in table.iter().flat_map(|(names, new)| names.iter().map(|name| (*name, *new as usize)))
+        {
             // SAFETY: the handle and the name are valid.
-            match unsafe { libc::dlsym(library, name.as_ptr()) } as usize {
-                entry if entry == 0 || entry % 16 != 0 => return Err(format!("this libc's {name:?} is not glibc's")),
-                entry => jumps.push((entry, replacement as usize)),
+            let entry = if library.is_null() { 0 } else { unsafe { libc::dlsym(library, name.as_ptr()) as usize } };
+            if entry != 0 && entry % 16 == 0 {
+                jumps.extend((!is_redirected(entry, replacement)).then_some((entry, replacement)));
+            } else if !library.is_null() && (entry != 0 || !NEWER.contains(&name)) {
+                return Err(format!("this libc's {name:?} is not glibc's"));
             }
         }
+        if !jumps.is_empty() {
+            // SAFETY: each entry is one of this library's wrappers, and is replaced by a function that keeps its contract.
+            unsafe { write_jumps(&jumps) }?;
+        }
     }
-    // SAFETY: each entry is one of libc's wrappers, and is replaced by a function that keeps its contract.
-    unsafe { write_jumps(&jumps) }
+    Ok(())
+}
+
+fn is_redirected(entry: usize, replacement: usize) -> bool {
+    // SAFETY: a function's slot has 16 bytes that can be read.
+    unsafe { ((entry + 2) as *const usize).read_unaligned() == replacement }
 }
 
 /// Makes each function, at the first address, jump to the second.

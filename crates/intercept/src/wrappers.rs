@@ -122,9 +122,16 @@ fn exec(invocation: &Invocation) -> std::io::Error {
 
 /// One of the loader's variables, with this machine's folder of Holdfast's libraries in place of the launcher's.
 fn with_own_libraries(variable: &[u8], launchers: &[u8]) -> Vec<u8> {
+    if variable.starts_with(b"LD_") { with_own_folder(variable, launchers) } else { variable.to_vec() }
+}
+
+fn with_own_folder(variable: &[u8], launchers: &[u8]) -> Vec<u8> {
     let found = variable.windows(launchers.len().max(1)).position(|window| window == launchers);
-    match found.filter(|_| variable.starts_with(b"LD_")) {
-        Some(at) => [&variable[..at], &loaded::own_folder(), &variable[at + launchers.len()..]].concat(),
+    match found {
+        Some(at) => {
+            [&variable[..at], &loaded::own_folder(), &with_own_folder(&variable[at + launchers.len()..], launchers)]
+                .concat()
+        }
         None => variable.to_vec(),
     }
 }

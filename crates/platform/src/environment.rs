@@ -58,12 +58,16 @@ pub fn confine(environment: &mut Environment, level: Level, blas_threads: u32) {
 
 /// Only the last `glibc.cpu.hwcaps` counts, so the user's masks and ours go into one.
 fn with_masks<'a>(tunables: &str, masked: impl Iterator<Item = &'a str>) -> String {
-    const HWCAPS: &str = "glibc.cpu.hwcaps=";
+    let version = holdfast_glibc::version();
+    let hwcaps = if version < (2, 29) { "glibc.tune.hwcaps=" } else { "glibc.cpu.hwcaps=" };
+    // Before 2.33, what glibc may use of the vector registers had names of its own.
+    let spellings =
+        |name| ["", "_Usable"][..1 + usize::from(version < (2, 33))].iter().map(move |end| format!("-{name}{end}"));
     let tunables = tunables.split(':').filter(|tunable| !tunable.is_empty());
-    let theirs = tunables.clone().filter_map(|tunable| tunable.strip_prefix(HWCAPS)).map(String::from);
-    let masks: Vec<_> = theirs.chain(masked.map(|name| format!("-{name}"))).collect();
-    let others = tunables.filter(|tunable| !tunable.starts_with(HWCAPS));
-    others.chain([&*format!("{HWCAPS}{}", masks.join(","))]).collect::<Vec<_>>().join(":")
+    let theirs = tunables.clone().filter_map(|tunable| tunable.strip_prefix(hwcaps)).map(String::from);
+    let masks: Vec<_> = theirs.chain(masked.flat_map(spellings)).collect();
+    let others = tunables.filter(|tunable| !tunable.starts_with(hwcaps));
+    others.chain([&*format!("{hwcaps}{}", masks.join(","))]).collect::<Vec<_>>().join(":")
 }
 
 #[cfg(test)]

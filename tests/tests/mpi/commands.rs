@@ -42,3 +42,21 @@ fn mpiexec_refuses_what_it_cannot_do_in_one_line() {
         assert_eq!((refusal.status.code(), String::from_utf8_lossy(&refusal.stderr).lines().count()), (Some(2), 1));
     }
 }
+
+/// `make portability-check` runs them on other systems.
+#[test]
+fn what_is_shipped_asks_for_no_glibc_newer_than_2_28() {
+    let dist = Path::new(&shipped("holdfast")).ancestors().nth(2).expect("dist/bin/holdfast").to_owned();
+    let files = ["bin", "lib"].into_iter().flat_map(|it| dist.join(it).read_dir().expect("it is there")).flatten();
+    let mut seen = 0;
+    for file in files {
+        let headers =
+            Command::new("objdump").arg("-p").arg(file.path()).output().expect("binutils is installed").stdout;
+        for version in String::from_utf8_lossy(&headers).split("GLIBC_2.").skip(1) {
+            let minor: u32 = version.split(['.', '\n']).next().and_then(|it| it.parse().ok()).expect("a number");
+            assert!(minor <= 28, "{} needs glibc 2.{minor}", file.path().display());
+            seen += 1;
+        }
+    }
+    assert!(seen > 20, "only {seen} versions were found");
+}

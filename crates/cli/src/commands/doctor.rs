@@ -11,7 +11,8 @@ use holdfast_protocol::pool::{Member, Pool};
 use holdfast_sandbox::{Access, Grants, Support};
 use holdfast_wire::Program;
 use indicatif::HumanBytes;
-use rustix::process::{Resource, getrlimit};
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::process::{PidfdFlags, Resource, getpid, getrlimit, pidfd_open};
 
 use crate::confinement;
 use crate::console::print;
@@ -64,7 +65,9 @@ impl Doctor {
         let mut findings = Findings::default();
         let Processor { vendor, level, cores } = Processor::here();
         findings.require("processor", Ok(format!("{vendor} with {level}, {}", count(cores as usize, "core"))));
+        findings.require("kernel", kernel());
         findings.require("installation", installation());
+        findings.advise("Fortran", fortran());
         findings.require("open files", descriptors());
         findings.advise("job records", job_records());
         findings.advise("secret", self.secret());
@@ -112,6 +115,37 @@ fn installation() -> Result<String> {
         version.lines().next().and_then(|line| line.split(' ').next_back()).context("etcd tells no version")?;
     let folder = libraries.parent().unwrap_or(&libraries).display();
     Ok(format!("Holdfast {} in {folder}, with etcd {version}", env!("CARGO_PKG_VERSION")))
+}
+
+/// Distributions add calls to old kernels and sandboxes take them from new ones, so the version decides nothing.
+fn kernel() -> Result<String> {
+    pidfd_open(getpid(), PidfdFlags::empty())
+        .context("there is no pidfd_open; use Linux 5.3 or later, or RHEL 8.4's")?;
+    memfd_create("doctor", MemfdFlags::CLOEXEC).context("memfd_create is refused; allow it in the sandbox")?;
+    let mut address = 0_usize;
+    // SAFETY: the first call writes one pointer. The others change only how later programs start, and change it back.
+    let (has_checkpoints, has_personality) = unsafe {
+        let before = libc::personality(libc::ADDR_NO_RANDOMIZE as _);
+        (
+            libc::prctl(libc::PR_GET_TID_ADDRESS, &raw mut address) == 0,
+            before >= 0 && libc::personality(before as _) >= 0,
+        )
+    };
+    ensure!(has_checkpoints, "it was built without CONFIG_CHECKPOINT_RESTORE; use your distribution's own");
+    ensure!(
+        has_personality,
+        "ranks cannot be given fixed addresses; allow personality(2), as with `--security-opt seccomp=unconfined`"
+    );
+    let (major, minor) = holdfast_glibc::version();
+    Ok(format!("Linux {}, with glibc {major}.{minor}", rustix::system::uname().release().to_string_lossy()))
+}
+
+fn fortran() -> Result<String> {
+    let (installation, mut environment) = (Installation::find()?, std::env::vars_os().collect());
+    installation.add_library(&mut environment);
+    let found = holdfast_platform::libraries(&installation.libraries.join("libmpichfort.so.12"), &environment);
+    found.context("install libgfortran (libgfortran5 on Debian and Ubuntu) on every machine")?;
+    Ok("its libraries are here".into())
 }
 
 fn descriptors() -> Result<String> {

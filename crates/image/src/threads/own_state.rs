@@ -6,13 +6,6 @@ use super::tids;
 use crate::context::thread_pointer;
 use crate::error::{Context, Failure};
 
-unsafe extern "C" {
-    /// Where glibc keeps each thread's restartable-sequence area, from the thread pointer.
-    safe static __rseq_offset: isize;
-    /// How much of that area is in use; zero if glibc registered none.
-    safe static __rseq_size: u32;
-}
-
 pub struct OwnState {
     name: [u8; 16],
     /// Where glibc caches the thread's id. The kernel clears it when the thread ends, which is how a join returns.
@@ -50,10 +43,10 @@ impl OwnState {
                 syscall!(libc::SYS_set_robust_list, self.robust_list, self.robust_list_length)
                     .to("set a robust list")?;
             }
-            if __rseq_size != 0 {
-                let area = thread_pointer().wrapping_add_signed(__rseq_offset as i64);
+            if let Some((offset, size)) = holdfast_glibc::rseq_area() {
+                let area = thread_pointer().wrapping_add_signed(offset as i64);
                 // Without it `sched_getcpu` is stale, which is all that glibc uses it for.
-                let _ = syscall!(libc::SYS_rseq, area, __rseq_size.max(RSEQ_SIZE_MIN), 0, RSEQ_SIGNATURE);
+                let _ = syscall!(libc::SYS_rseq, area, size.max(RSEQ_SIZE_MIN), 0, RSEQ_SIGNATURE);
             }
             tids::note_revived(self.cached_tid);
         }
