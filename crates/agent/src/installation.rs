@@ -48,6 +48,9 @@ impl Installation {
         let numbers = [("HOLDFAST_RANK", rank), ("HOLDFAST_JOB", job.0), ("PMI_RANK", rank), ("PMI_SIZE", size)];
         environment.extend(numbers.map(|(name, number)| (name.into(), number.to_string().into())));
         environment.insert("HOLDFAST_APPNUM".into(), appnum.to_string().into());
+        // And these from Open MPI's. As far as a rank can tell, it is alone on its machine.
+        let numbers = [("RANK", rank), ("SIZE", size), ("LOCAL_RANK", 0), ("LOCAL_SIZE", 1)];
+        environment.extend(numbers.map(|(name, it)| (format!("OMPI_COMM_WORLD_{name}").into(), it.to_string().into())));
         environment.insert("HOLDFAST_DIR".into(), program.directory_of(app).into());
         pad(&mut environment, &app.path);
         let (path, arguments) = (app.path.clone(), app.arguments.clone());

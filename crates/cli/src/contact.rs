@@ -147,6 +147,11 @@ impl Contact {
     }
 }
 
+/// What the user calls a job.
+pub fn name_of(job: &Job) -> String {
+    holdfast_wire::decode::<holdfast_wire::Program>(&job.spec.program).map(|program| program.name).unwrap_or_default()
+}
+
 /// A lost seat's address may answer for a second pool, or for replaced coordinators that have woken. Either can be in
 /// touch with a majority of its own.
 fn is_foreign(known: &Lineage, survey: &Survey) -> bool {
@@ -180,13 +185,20 @@ impl Sight {
         }
     }
 
-    /// The job of this number, or the latest.
-    pub fn job(&self, number: Option<u32>) -> Result<(JobId, &Job)> {
-        let id = number.map(JobId).or(self.pool.jobs.keys().last().copied()).context("the pool has had no job")?;
-        Ok((
-            id,
-            self.pool.jobs.get(&id).with_context(|| format!("the pool has no job {id}; see `holdfast jobs --all`"))?,
-        ))
+    /// The job of this number or name, or the latest. A name means the one that runs, or else the latest.
+    pub fn job(&self, which: Option<&str>) -> Result<(JobId, &Job)> {
+        let mut jobs = self.pool.jobs.iter().map(|(id, job)| (*id, job));
+        let Some(which) = which else { return jobs.next_back().context("the pool has had no job") };
+        let matching: Vec<_> = match which.parse() {
+            Ok(number) => jobs.filter(|(id, _)| *id == JobId(number)).collect(),
+            Err(_) => jobs.filter(|(_, job)| name_of(job) == which).collect(),
+        };
+        let running: Vec<_> = matching.iter().filter(|(_, job)| job.ending.is_none()).collect();
+        if let [(one, _), (other, _), ..] = running[..] {
+            bail!("jobs {one} and {other} are both named {which}; give a number");
+        }
+        let found = running.first().copied().or(matching.last()).copied();
+        found.with_context(|| format!("the pool has no job {which}; see `holdfast jobs --all`"))
     }
 
     /// Catches up, through another of the pool's machines if the last one fails.

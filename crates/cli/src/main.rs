@@ -6,6 +6,7 @@ mod confinement;
 mod console;
 mod contact;
 mod detach;
+mod hints;
 mod job_folder;
 mod job_options;
 mod launch;
@@ -26,6 +27,8 @@ use std::process::ExitCode;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
 
+use crate::commands::current_pool;
+
 /// An MPI that outlives its machines: they vanish, stall and join, and the job still ends with the same bytes.
 #[derive(Parser)]
 #[command(name = "holdfast", version, after_help = EXAMPLES)]
@@ -41,13 +44,18 @@ Examples:
   holdfast status --pool a:7400";
 
 fn main() -> ExitCode {
+    let outline = Arguments::command().ignore_errors(true).try_get_matches().unwrap_or_default();
+    for (name, value) in outline.subcommand().into_iter().flat_map(current_pool::variables) {
+        // SAFETY: there is no other thread yet.
+        unsafe { std::env::set_var(name, value) };
+    }
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
             error.exit()
         }
         Err(error) => {
-            console::say(format_args!("{}; see --help", console::first_paragraph(&error)));
+            console::say(hints::explain(&error));
             return ExitCode::from(2);
         }
     };

@@ -10,7 +10,7 @@ use holdfast_wire::Program;
 use serde::Serialize;
 
 use crate::console::table;
-use crate::contact::Sight;
+use crate::contact::{Sight, name_of};
 use crate::launch::CANCELLED;
 
 pub const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
@@ -45,6 +45,7 @@ pub struct MachineRow {
 #[derive(Serialize)]
 pub struct JobRow {
     pub id: u32,
+    pub name: String,
     pub state: &'static str,
     pub reason: Option<String>,
     pub ranks: u32,
@@ -134,6 +135,7 @@ impl JobRow {
         let commands = apps.map(|app| app.arguments.join(OsStr::new(" ")).to_string_lossy().into_owned());
         JobRow {
             id: id.0,
+            name: name_of(job),
             state,
             reason,
             ranks: job.spec.size,
@@ -145,18 +147,18 @@ impl JobRow {
     }
 
     fn cells(&self) -> String {
-        let JobRow { id, ranks, losses, command, .. } = self;
+        let JobRow { id, name, ranks, losses, command, .. } = self;
         let launched = std::time::UNIX_EPOCH + std::time::Duration::from_secs(self.launched.unwrap_or(0.0) as u64);
         let code = self.exit_code.filter(|&code| code != 0).map(|code| format!(" ({code})")).unwrap_or_default();
         let reason = self.reason.as_deref().and_then(|reason| reason.lines().next()).unwrap_or("-");
         let (state, launched) = (self.state, humantime::format_rfc3339(launched));
-        format!("{id}\t{state}{code}\t{ranks}\t{losses}\t{launched}\t{reason}\t{command}")
+        format!("{id}\t{state}{code}\t{ranks}\t{losses}\t{launched}\t{name}\t{reason}\t{command}")
     }
 }
 
 /// None if there are no jobs.
 pub fn jobs_table<'a>(jobs: impl IntoIterator<Item = &'a JobRow>) -> Option<String> {
     let rows: Vec<_> = jobs.into_iter().map(JobRow::cells).collect();
-    let heading = "JOB\tSTATE\tRANKS\tLOSSES\tLAUNCHED\tREASON\tCOMMAND".to_owned();
+    let heading = "JOB\tSTATE\tRANKS\tLOSSES\tLAUNCHED\tNAME\tREASON\tCOMMAND".to_owned();
     (!rows.is_empty()).then(|| table([heading].into_iter().chain(rows)))
 }

@@ -21,10 +21,10 @@ use crate::console::first_paragraph;
 #[derive(clap::Args, Clone)]
 pub struct AppOptions {
     /// How many ranks
-    #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS.into()))]
+    #[arg(short = 'n', long, aliases = ["np", "ntasks"], value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS.into()))]
     ranks: u32,
     /// Start this program's ranks in another directory
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, alias = "chdir", value_name = "DIR")]
     wdir: Option<PathBuf>,
     /// Set a variable for this program's ranks
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_variable)]
@@ -80,8 +80,10 @@ impl AppOptions {
 
 /// The programs of a command line, with our environment and directory.
 pub fn describe(command_line: &AppOptions) -> Result<Program> {
+    let apps = command_line.apps()?;
     Ok(Program {
-        apps: command_line.apps()?,
+        name: apps[0].path.file_name().unwrap_or_default().to_string_lossy().into(),
+        apps,
         environment: std::env::vars_os().collect(),
         directory: std::env::current_dir().context("cannot tell the current directory")?,
         stack_limit: rustix::process::getrlimit(rustix::process::Resource::Stack).current,

@@ -161,7 +161,7 @@ impl Seating {
                 era.number
             ),
             Kinship::Contradicts if survey.serving && !self.serving => {
-                format!("the coordinator {name} has gone on from an old disk, without decrees that this machine knew")
+                format!("the coordinator {name} has gone on from an old disk, without entries that this machine knew")
             }
             Kinship::Stranger => return Finding::Stranger,
             Kinship::Agrees if survey.in_touch => {

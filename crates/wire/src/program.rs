@@ -15,6 +15,8 @@ const COMMAND_SHOWN: usize = 1024;
 /// The contents of `JobSpec::program`. The cluster log has only its [`Program::summary`], and the whole is staged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
+    /// What the user calls the job.
+    pub name: String,
     /// At least one. Ranks are numbered through them in order, and an index here is the ranks' `MPI_APPNUM`.
     pub apps: Vec<App>,
     /// The launcher's.

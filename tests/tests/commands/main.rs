@@ -3,6 +3,7 @@
 mod checking;
 mod documents;
 mod examples_shown;
+mod habits;
 mod launchers;
 mod many_jobs;
 mod monitoring;

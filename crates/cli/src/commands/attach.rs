@@ -32,15 +32,15 @@ pub struct Attach {
     /// Let a job that has halted for lost ranks go on: every rank goes back to its saved checkpoint, this once
     #[arg(long)]
     go_back: bool,
-    /// The job's number [default: the latest job]
-    job: Option<u32>,
+    /// The job's number or name [default: the latest job]
+    job: Option<String>,
 }
 
 impl Attach {
     pub fn run(self) -> Result<i32> {
         let contact = self.takeover.pool.contact()?;
         let mut sight = contact.look()?;
-        let (id, job) = sight.job(self.job)?;
+        let (id, job) = sight.job(self.job.as_deref())?;
         let cannot = |id: JobId| format!("cannot attach to job {id}");
         ensure!(
             job.ending.is_some() || job.spec.protect != Protect::None,

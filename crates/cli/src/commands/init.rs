@@ -49,7 +49,7 @@ impl Init {
         ensure!(seated, "the pool is founded, but not all coordinators have started; see `holdfast status`");
         let members = &sight.pool.members;
         let (machines, seats) = (count(members.live.len(), "machine"), count(members.seats.len(), "coordinator"));
-        say(format!("the pool is founded, with {machines} and {seats} so far"));
+        say(format!("the pool is founded, with {machines} and {seats} so far; `holdfast use` saves naming it again"));
         Ok(())
     }
 }

@@ -42,16 +42,16 @@ impl Jobs {
 pub struct Chosen {
     #[command(flatten)]
     pool: PoolOptions,
-    /// Their numbers, as in `holdfast jobs`
+    /// Their numbers or names, as in `holdfast jobs`
     #[arg(required = true)]
-    jobs: Vec<u32>,
+    jobs: Vec<String>,
 }
 
 impl Chosen {
     fn find(&self) -> Result<(Sight, Vec<JobId>)> {
         let sight = self.pool.contact()?.look()?;
-        let running = |number: &u32| {
-            let (id, job) = sight.job(Some(*number))?;
+        let running = |which: &String| {
+            let (id, job) = sight.job(Some(which))?;
             ensure!(job.ending.is_none(), "job {id} has already ended; see `holdfast jobs --all`");
             Ok(id)
         };

@@ -27,8 +27,8 @@ pub struct Logs {
     /// Go on until the job ends. Ctrl-C leaves the job running
     #[arg(short, long)]
     follow: bool,
-    /// The job's number [default: the latest job]
-    job: Option<u32>,
+    /// The job's number or name [default: the latest job]
+    job: Option<String>,
 }
 
 impl Logs {
@@ -41,7 +41,7 @@ impl Logs {
 
     fn copy(&self) -> Result<()> {
         let mut sight = self.pool.contact()?.look()?;
-        let (id, job) = sight.job(self.job)?;
+        let (id, job) = sight.job(self.job.as_deref())?;
         if let Some(rank) = self.rank.iter().find(|rank| **rank >= job.spec.size) {
             bail!("job {id} has no rank {rank}; its last is {}", job.spec.size - 1);
         }

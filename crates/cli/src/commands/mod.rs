@@ -4,6 +4,7 @@ mod agent;
 mod attach;
 mod chaos;
 mod check;
+pub mod current_pool;
 mod doctor;
 mod drain;
 mod init;
@@ -35,9 +36,11 @@ pub enum Command {
     Restart(restart::Restart),
     Logs(logs::Logs),
     #[command(after_help = "Example:\n  holdfast jobs --pool a:7400 --all --json")]
+    #[command(aliases = ["ps", "list", "queue", "squeue"])]
     Jobs(jobs::Jobs),
     /// End jobs, and delete their checkpoints
     #[command(after_help = "Example:\n  holdfast cancel --pool a:7400 3 4")]
+    #[command(aliases = ["kill", "delete", "scancel"])]
     Cancel(jobs::Chosen),
     /// Stop jobs where they are. They keep their machines and memory, and use no processor
     #[command(after_help = "Example:\n  holdfast suspend --pool a:7400 3")]
@@ -46,6 +49,7 @@ pub enum Command {
     #[command(after_help = "Example:\n  holdfast resume --pool a:7400 3")]
     Resume(jobs::Chosen),
     #[command(after_help = "Example:\n  holdfast status --pool a:7400,b:7400 --json")]
+    #[command(aliases = ["nodes", "info", "sinfo"])]
     Status(status::Status),
     #[command(after_help = "Example:\n  holdfast top --pool a:7400")]
     Top(top::Top),
@@ -55,6 +59,7 @@ pub enum Command {
     Chaos(chaos::Chaos),
     #[command(after_help = "Example:\n  holdfast doctor --pool a:7400")]
     Doctor(doctor::Doctor),
+    Use(current_pool::Use),
     Agent(agent::Agent),
     #[command(after_help = "Example:\n  holdfast init --pool a:7400,b:7400,c:7400")]
     Init(init::Init),
@@ -96,6 +101,7 @@ impl Command {
                 print(String::from_utf8(script)?.trim_end());
             }
             Command::Agent(command) => command.run()?,
+            Command::Use(command) => command.run()?,
             Command::Init(command) => command.run()?,
             Command::Drain(command) => command.run()?,
             Command::Rebuild(command) => command.run()?,

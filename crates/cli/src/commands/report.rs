@@ -25,8 +25,8 @@ pub struct Report {
     /// Where to write the page
     #[arg(short, long, value_name = "FILE", default_value = "holdfast-report.html")]
     output: PathBuf,
-    /// The job's number [default: the latest job]
-    job: Option<u32>,
+    /// The job's number or name [default: the latest job]
+    job: Option<String>,
 }
 
 impl Report {
@@ -35,7 +35,7 @@ impl Report {
             Some(events) => events,
             None => {
                 let sight = Contact { addresses: self.pool, secret: self.token.read()? }.look()?;
-                let (id, job) = sight.job(self.job)?;
+                let (id, job) = sight.job(self.job.as_deref())?;
                 JobFolder::find(id, &job.spec)?.events()
             }
         };

@@ -32,7 +32,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Run {
-    /// Any of the pool's agents [default: a local pool, started and removed for you]
+    /// Any of the pool's agents [default: the one that `holdfast use` named, or a local pool, started and removed for you]
     #[arg(
         long,
         env = "HOLDFAST_POOL",
@@ -43,6 +43,9 @@ pub struct Run {
     pool: Vec<String>,
     #[command(flatten)]
     token: Token,
+    /// What to call the job, in `holdfast jobs` and in place of its number [default: the program's name]
+    #[arg(short = 'J', long, alias = "job-name", value_parser = parse_name)]
+    name: Option<String>,
     /// Print the job's number and return; `holdfast logs` and `holdfast attach` give its output
     #[arg(short, long, requires = "pool", conflicts_with = "machines")]
     detach: bool,
@@ -60,10 +63,16 @@ pub struct Run {
     job: JobOptions,
 }
 
+fn parse_name(text: &str) -> Result<String, &'static str> {
+    let is_fit = (1..=64).contains(&text.len()) && text.parse::<u32>().is_err() && !text.contains(char::is_whitespace);
+    is_fit.then(|| text.into()).ok_or("a name is one word of up to 64 bytes, and not a number")
+}
+
 impl Run {
     pub fn run(self) -> Result<ExitCode> {
         let (mut program, mut progress) = (self.job.program()?, self.telling.progress()?);
         self.archive.apply(&mut program);
+        program.name = self.name.clone().unwrap_or(program.name);
         if self.pool.is_empty() {
             let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
             let (_pool, launch) = self.job.launch_locally(program, output, progress)?;
