@@ -41,6 +41,12 @@ for name in "" fort cxx; do
   done
 done
 
+# One layer gives both other interfaces, and takes its own from its name.
+name_layer() { scripts/lower-glibc.py "$1" && patchelf --set-soname "$layer" "$1"; }
+for layer in libmpi_abi.so.1 libmpi.so.40; do put "$built/libmpi_abi.so" "lib/$layer" name_layer; done
+link libmpi_abi.so.1 lib/libmpi_abi.so
+link libmpi.so.40 lib/libmpi_cxx.so.40
+
 # The usual MPI commands, and MPICH's headers and Fortran modules for the compilers among them.
 put scripts/commands/mpiexec bin/mpiexec
 link mpiexec bin/mpirun

@@ -14,6 +14,7 @@ mod identity;
 mod kernel;
 mod loaded;
 mod openmp;
+mod other_interfaces;
 mod python;
 mod random;
 mod redirect;

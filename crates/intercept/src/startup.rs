@@ -6,10 +6,12 @@
 
 use holdfast_files::wire::script::Setting;
 use holdfast_rank::{Hooks, World, stack};
+use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::kernel::hidden;
+use crate::other_interfaces::{self, LAYERS};
 use crate::{children, clocks, early_writes, files, loaded, openmp, python, random, redirect, stand_in, wrappers};
 
 /// What a script at the launcher arranged for this program.
@@ -17,15 +19,16 @@ static SETTING: OnceLock<Setting> = OnceLock::new();
 
 #[used]
 #[unsafe(link_section = ".init_array")]
-static ON_LOAD: extern "C" fn() = on_load;
+static ON_LOAD: extern "C" fn(c_int, *const *const c_char) = on_load;
 
-extern "C" fn on_load() {
+extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
     let Some(rank) = std::env::var_os("HOLDFAST_RANK") else { return };
+    other_interfaces::put_layer_first(command_line);
     stack::use_second_stacks();
     holdfast_rank::set_hooks(Hooks {
         before_attach: stand_in::stand_in_late,
         after_attach,
-        when_attached: refuse_open_mpi,
+        when_attached: other_interfaces::refuse_unserved,
         before_snapshot: clocks::before_snapshot,
         after_snapshot: clocks::after_snapshot,
         before_send: files::settle,
@@ -35,7 +38,8 @@ extern "C" fn on_load() {
     let early = std::env::var_os("HOLDFAST_ATTACH").is_none_or(|when| when != "init");
     let is_python = python::find();
     let imports_mpi = || is_python && arguments().iter().any(|argument| python::names_mpi4py(argument));
-    let is_program = || early && (loaded::needs_any(&[c"libmpi.so.12", c"libmpich.so.12"]) || imports_mpi());
+    let links_mpi = || loaded::needs_any(&[c"libmpi.so.12", c"libmpich.so.12"]) || loaded::needs_any(&LAYERS);
+    let is_program = || early && (links_mpi() || imports_mpi());
     if stand_in::prepare() {
         if is_program() {
             stand_in::stand_in(false);
@@ -102,17 +106,6 @@ fn after_attach(world: World) {
     early_writes::report();
     // SAFETY: the handler does no more than a write to a file does.
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };
-}
-
-/// Such a program calls our functions, since they are preloaded, but with handles that mean nothing to them.
-fn refuse_open_mpi() {
-    if loaded::needs_any(&[c"libmpi.so.40", c"libmpi.so.20"]) {
-        holdfast_rank::abort(
-            1,
-            "the program, or a library of its, is built for Open MPI, and Holdfast has MPICH's binary interface; build \
-             it again with Holdfast's or MPICH's mpicc or mpifort",
-        );
-    }
 }
 
 fn arguments() -> Vec<Vec<u8>> {

@@ -20,7 +20,7 @@ pub enum Unfit {
     #[error("cannot find the library {0}")]
     MissingLibrary(String),
     #[error(
-        "it is built for Open MPI, and Holdfast has MPICH's binary interface; build it again with Holdfast's or MPICH's \
+        "it is built for Open MPI's Fortran or for Open MPI 2; build it again with Holdfast's or MPICH's \
          mpicc or mpifort"
     )]
     OpenMpi,

@@ -4,5 +4,6 @@ mod commands;
 mod epochs;
 mod examples;
 mod interface;
+mod other_interfaces;
 mod outside;
 mod stage;

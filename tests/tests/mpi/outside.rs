@@ -1,4 +1,4 @@
-//! Debian's prebuilt MPICH binaries, which nobody here wrote or compiled.
+//! Debian's prebuilt binaries, which nobody here wrote or compiled.
 
 use std::fs;
 
@@ -7,7 +7,7 @@ use holdfast_testbed::site::Site;
 
 use crate::stage::Stage;
 
-const SCALAPACK: &str = "/usr/lib/x86_64-linux-gnu/scalapack/mpich-tests";
+const SCALAPACK: &str = "/usr/lib/x86_64-linux-gnu/scalapack";
 
 /// What ScaLAPACK's tester of LU factorisation reads. It tries every combination.
 fn lu_problems(sizes: &[usize]) -> String {
@@ -18,10 +18,19 @@ fn lu_problems(sizes: &[usize]) -> String {
 
 #[test]
 fn scalapack_passes_its_own_checks_while_machines_are_destroyed() {
+    scalapack_passes("mpich-tests");
+}
+
+#[test]
+fn so_does_the_scalapack_that_was_built_for_open_mpi() {
+    scalapack_passes("openmpi-tests");
+}
+
+fn scalapack_passes(build: &str) {
     let mut stage = Stage::new();
     let sizes: Vec<usize> = (0..20).map(|index| 500 + 7 * index).collect();
     fs::write(stage.pool.site.path("work/LU.dat"), lu_problems(&sizes)).expect("the folder is ours");
-    let report = stage.losing_machines(8, &format!("{SCALAPACK}/xdlu")).stdout;
+    let report = stage.losing_machines(8, &format!("{SCALAPACK}/{build}/xdlu")).stdout;
     assert_eq!(
         report.lines().filter(|line| line.starts_with("WALL") && line.ends_with("PASSED")).count(),
         80,

@@ -1,0 +1,171 @@
+//! Writes an entry point for each prototype. A parameter's type and name say how it is converted.
+
+const KINDS: [&str; 11] =
+    ["Comm", "Datatype", "Errhandler", "File", "Group", "Info", "Message", "Op", "Request", "Session", "Win"];
+
+struct Call<'a> {
+    /// Without `MPI_`.
+    name: &'a str,
+    result: &'a str,
+    parameters: Vec<Parameter<'a>>,
+}
+
+struct Parameter<'a> {
+    /// Without `const`, stars and brackets.
+    base: &'a str,
+    name: &'a str,
+    is_const: bool,
+    is_pointer: bool,
+    is_array: bool,
+}
+
+/// `header` is `mpi.h` after the preprocessor.
+pub fn generate(header: &str) -> String {
+    let mut calls: Vec<_> = header.split(';').filter_map(Call::parse).collect();
+    calls.sort_by_key(|call| call.name);
+    calls.dedup_by_key(|call| call.name);
+    // The conversions of handles are written by hand.
+    calls.retain(|call| !["Info_c2f", "Info_f2c", "File_c2f", "File_f2c"].contains(&call.name));
+    assert!(calls.len() > 600, "mpi.h has only {} calls", calls.len());
+    calls.iter().map(Call::entry_point).collect()
+}
+
+impl<'a> Parameter<'a> {
+    fn parse(text: &'a str) -> Option<Parameter<'a>> {
+        let declarator = text.split('[').next()?;
+        let mut words = declarator.split([' ', '\n', '\t', '*']).filter(|word| !["", "const"].contains(word));
+        let base = words.next().filter(|base| !["void", "..."].contains(base) || text.contains('*'))?;
+        let (is_const, is_pointer, is_array) = (text.contains("const "), text.contains('*'), text.contains('['));
+        Some(Parameter { base, name: words.next().unwrap_or_default(), is_const, is_pointer, is_array })
+    }
+
+    fn kind(&self) -> Option<String> {
+        let kind = self.base.strip_prefix("MPI_").or(self.base.strip_prefix("MPIO_"))?;
+        KINDS.contains(&kind).then(|| format!("Kind::{kind}"))
+    }
+}
+
+impl<'a> Call<'a> {
+    fn parse(declaration: &'a str) -> Option<Call<'a>> {
+        let (result, rest) = declaration.trim().split_once(" MPI_")?;
+        let (name, rest) = rest.split_once('(').filter(|(name, _)| !result.contains(' ') && !name.contains(' '))?;
+        let parameters = rest.split(')').next()?.split(',').filter_map(|it| Parameter::parse(it.trim())).collect();
+        Some(Call { name, result, parameters })
+    }
+
+    fn entry_point(&self) -> String {
+        let labels: Vec<_> = (0..self.parameters.len()).map(|index| format!("a{index}")).collect();
+        let arguments = self.parameters.iter().zip(&labels).map(|(parameter, label)| {
+            // The tool interface is declined whatever it is given.
+            let converted = (!self.name.starts_with("T_")).then(|| self.convert(parameter, label)).flatten();
+            format!("{label} = {}", converted.unwrap_or(label.clone()))
+        });
+        let (result, finish) = match self.result {
+            "int" => ("i32", "|code| ERROR.to_program(code)"),
+            "double" => ("f64", "std::convert::identity"),
+            _ => ("usize", "std::convert::identity"),
+        };
+        format!("forward!({:?}({}) -> {result}, {finish});\n", self.name, Vec::from_iter(arguments).join(", "))
+    }
+
+    /// The label of the first of these parameters that the call has.
+    fn label(&self, names: &[&str]) -> Option<String> {
+        let index = names.iter().find_map(|name| self.parameters.iter().position(|it| it.name == *name))?;
+        Some(format!("a{index}"))
+    }
+
+    /// Whether the call reads the handle that it may write.
+    fn updates(&self, parameter: &Parameter) -> bool {
+        let completes = ["Wait", "Test", "Start", "Cancel"].iter().any(|it| self.name.starts_with(it));
+        let ends = ["_free", "_free_keyval", "_commit", "_close", "_finalize", "_disconnect"];
+        let receives = parameter.name == "message" && self.name.contains("recv");
+        completes || receives || ends.iter().any(|it| self.name.ends_with(it))
+    }
+
+    /// How many items an array has, as an expression.
+    fn length(&self, array: &Parameter) -> Option<String> {
+        if let "sendtypes" | "recvtypes" = array.name {
+            let (comm, sending) = (self.label(&["comm"])?, array.name == "sendtypes");
+            return Some(match self.name.contains("eighbor") {
+                true => format!("neighbours({comm}, {sending})"),
+                false => format!("if {sending} && a0 == IN_PLACE {{ 0 }} else {{ peers({comm}) }}"),
+            });
+        }
+        Some(format!("length({})", self.label(&["max_datatypes", "count", "incount", "ndims", "n"])?))
+    }
+
+    /// The expression that the library is given, if it is not the argument itself.
+    fn convert(&self, parameter: &Parameter, it: &str) -> Option<String> {
+        let is_value = !parameter.is_pointer && !parameter.is_array;
+        let item = match (parameter.base, parameter.name) {
+            _ if parameter.kind().is_some() => parameter.kind()?,
+            ("MPI_Status", _) => "Status".into(),
+            ("int", name) if name.ends_with("weights") => return Some(format!("weights({it})")),
+            ("int", "assert") => return Some(format!("ASSERTION.flags_to_library({it})")),
+            ("int", "amode") if is_value => return Some(format!("FILE_MODE.flags_to_library({it})")),
+            ("int", "amode") => "Flags(&FILE_MODE)".into(),
+            ("int", "array_of_integers") => return Some(format!("Contents::new({it}, a0).pointer()")),
+            ("int", name) => format!("&{}", self.integers(name)?),
+            ("void", "sendbuf" | "recvbuf") => return Some(format!("buffer({it})")),
+            ("void", "attribute_val") if self.name.ends_with("get_attr") || self.name == "Attr_get" => {
+                return Some(format!("Attribute::new({it}, a1).pointer()"));
+            }
+            ("char", "string" | "version") if !parameter.is_const => {
+                return Some(format!("Text::new({it}, {}).pointer()", self.label(&["resultlen"])?));
+            }
+            (base, _) => return Some(format!("callback({}, {it})", callback_form(base)?)),
+        };
+        if is_value {
+            return Some(format!("({item}).to_library({it} as _) as usize"));
+        }
+        let access = match () {
+            () if parameter.is_const || parameter.is_array && self.name == "Type_struct" => "In",
+            () if item == "Status" || self.updates(parameter) && parameter.base != "int" => "InOut",
+            () if parameter.name.ends_with("keyval") && self.updates(parameter) => "InOut",
+            () => "Out",
+        };
+        let length = if parameter.is_array { self.length(parameter)? } else { "1".into() };
+        Some(format!("Converted::new({item}, {it}, {length}, Access::{access}).pointer()"))
+    }
+
+    /// The set of `constants.txt` that an integer parameter takes its special values from.
+    fn integers(&self, name: &str) -> Option<&'static str> {
+        Some(match name {
+            "source" | "dest" | "root" | "target_rank" | "rank_source" | "rank_dest" | "ranks1" | "ranks2" => "RANK",
+            "rank" if self.name.starts_with("Win_") => "RANK",
+            "tag" | "sendtag" | "recvtag" => "TAG",
+            "errorcode" | "errorclass" if self.name != "Abort" => "ERROR",
+            "required" | "provided" => "THREAD",
+            "order" => "ORDER",
+            "array_of_distribs" => "DISTRIBUTION",
+            "array_of_dargs" => "DISTRIBUTION_SIZE",
+            "combiner" => "COMBINER",
+            "typeclass" => "TYPE_CLASS",
+            "result" => "COMPARISON",
+            "status" => "TOPOLOGY",
+            "split_type" => "SPLIT",
+            "lock_type" => "LOCK",
+            "whence" => "WHENCE",
+            _ if name.ends_with("keyval") => "KEYVAL",
+            _ => return None,
+        })
+    }
+}
+
+fn callback_form(type_name: &str) -> Option<String> {
+    let name = type_name.strip_prefix("MPI_")?;
+    let kind = match name.split('_').next()? {
+        "Type" => "Datatype",
+        "Copy" | "Delete" => "Comm",
+        kind => kind,
+    };
+    match name {
+        "User_function" | "User_function_c" => Some("Form::Operation".into()),
+        "Grequest_query_function" => Some("Form::Query".into()),
+        _ if name.ends_with("_errhandler_function") => Some(format!("Form::Errhandler(Kind::{kind})")),
+        _ if name.ends_with("_attr_function") || ["Copy_function", "Delete_function"].contains(&name) => {
+            Some(format!("Form::Attribute(Kind::{kind})"))
+        }
+        _ => None,
+    }
+}
