@@ -1,9 +1,9 @@
 //! The figures behind the metrics, `top` and `doctor`.
 
 use holdfast_protocol::host::Processes;
-use holdfast_protocol::pool::{COPIES, Place};
-use holdfast_protocol::{Machine, Millis};
-use holdfast_wire::Vitals;
+use holdfast_protocol::pool::{Job, Place, Protect};
+use holdfast_protocol::{Machine, Millis, Rank};
+use holdfast_wire::{NO_MAJORITY, Vitals};
 
 use crate::host::RealHost;
 
@@ -13,7 +13,17 @@ pub(crate) fn vitals(machine: &Machine, host: &mut RealHost, now: Millis) -> Vit
     let posts = || pool.running().flat_map(|(_, job)| &job.posts);
     let own = || posts().filter(|post| post.place == Place::On(me));
     let gauges: Vec<_> = host.jobs.values_mut().map(|job| job.gauges()).collect();
-    let paused = pool.running().filter(|(_, job)| machine.lacks_majority(now) || job.why_waiting(members).is_some());
+    let pause =
+        |job: &Job| if machine.lacks_majority(now) { Some(NO_MAJORITY.into()) } else { job.why_waiting(members) };
+    let protected = || pool.running().filter(|(_, job)| job.spec.protect != Protect::None);
+    let short = protected().flat_map(|(id, job)| {
+        let is_here = |rank: &Rank| job.posts[rank.0 as usize].place == Place::On(me);
+        job.short_of_copies(members).filter(is_here).map(|rank| (id.0, rank.0)).collect::<Vec<_>>()
+    });
+    let progress = || protected().flat_map(|(id, _)| machine.progress(id));
+    let (waited, passed) =
+        host.jobs.values().fold((0.0, 0.0), |sum, job| (sum.0 + job.waiting.waited, sum.1 + job.waiting.passed));
+    let disk = rustix::fs::statvfs(&host.services.scratch).ok();
     Vitals {
         version: env!("CARGO_PKG_VERSION").into(),
         view: pool.view,
@@ -23,14 +33,21 @@ pub(crate) fn vitals(machine: &Machine, host: &mut RealHost, now: Millis) -> Vit
         is_draining: member.is_some_and(|member| member.draining),
         ranks: own().count() as u32,
         copies: posts().filter(|post| post.sources(members).any(|holder| holder == me)).count() as u32,
-        ranks_short_of_copies: own().filter(|post| post.sources(members).count() < COPIES).count() as u32,
+        short_of_copies: short.collect(),
+        ranks_replaying: progress().filter(|(_, caught_up)| !caught_up).count() as u32,
+        waiting: (passed > 0.0).then(|| (waited / passed).min(1.0) as f32),
+        checkpoint_age: progress()
+            .map(|(saved_at, _)| now.saturating_sub(saved_at))
+            .max()
+            .map(|age| age as f64 / 1000.0),
         log_bytes: gauges.iter().map(|gauges| gauges.log_bytes).sum(),
         log_budget: gauges.iter().map(|gauges| gauges.log_budget).sum(),
-        disk_free: rustix::fs::statvfs(&host.services.scratch).map_or(0, |disk| disk.f_bavail * disk.f_frsize),
+        disk_free: disk.as_ref().map_or(0, |disk| disk.f_bavail * disk.f_frsize),
+        disk_size: disk.map_or(0, |disk| (disk.f_blocks - disk.f_bfree + disk.f_bavail) * disk.f_frsize),
         load: rustix::system::sysinfo().loads[0] as f32 / 65_536.0,
         pool_machines: members.live.len() as u32,
         pool_jobs: pool.running().count() as u32,
-        pool_jobs_paused: paused.count() as u32,
+        pauses: pool.running().filter_map(|(id, job)| Some((id.0, pause(job)?))).collect(),
         pool_losses: pool.jobs.values().map(|job| job.losses).sum(),
     }
 }

@@ -6,6 +6,7 @@ mod confinement;
 mod console;
 mod contact;
 mod detach;
+mod health;
 mod hints;
 mod job_folder;
 mod job_options;

@@ -6,14 +6,14 @@ use std::collections::BTreeMap;
 
 use holdfast_protocol::pool::{Job, Place};
 use holdfast_protocol::{JobId, MachineId, Rank, name_ranks};
-use holdfast_wire::Program;
+use holdfast_wire::{NO_MAJORITY, Program, Vitals};
 use serde::Serialize;
 
 use crate::console::table;
 use crate::contact::{Sight, name_of};
+use crate::health;
 use crate::launch::CANCELLED;
 
-pub const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
 const ENDED_SHOWN: usize = 5;
 
 #[derive(Serialize)]
@@ -24,6 +24,9 @@ pub struct Overview {
     pub majority: bool,
     /// The length of the ledger.
     pub decrees: u64,
+    /// What is wrong, in sentences, once [`health::examine`] has asked the machines.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub concerns: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -38,6 +41,9 @@ pub struct MachineRow {
     /// How many ranks it holds copies of.
     pub copies: usize,
     pub state: &'static str,
+    /// None unless it was asked, and answered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub figures: Option<Vitals>,
     #[serde(skip)]
     ranks_by_job: BTreeMap<JobId, Vec<Rank>>,
 }
@@ -50,6 +56,8 @@ pub struct JobRow {
     pub reason: Option<String>,
     pub ranks: u32,
     pub losses: u32,
+    /// The ranks with fewer than two live holders.
+    pub short_of_copies: Vec<u32>,
     pub exit_code: Option<i32>,
     /// In Unix seconds.
     pub launched: Option<f64>,
@@ -87,23 +95,31 @@ impl Overview {
                     () if ranks_by_job.is_empty() => "spare",
                     () => "working",
                 },
+                figures: None,
                 ranks_by_job,
             }
         });
         let jobs = sight.pool.jobs.iter().map(|(id, job)| JobRow::of(*id, job, sight)).collect();
-        Overview { machines: machines.collect(), jobs, majority: sight.in_touch, decrees: sight.pool.view }
+        Overview {
+            machines: machines.collect(),
+            jobs,
+            majority: sight.in_touch,
+            decrees: sight.pool.view,
+            concerns: Vec::new(),
+        }
     }
 
     /// The machines, the jobs that have not ended, and the latest that have.
     pub fn text(&self) -> String {
-        let heading = "MACHINE\tADDRESS\tZONE\tSTATE\tCOORDINATOR\tSLOTS\tCOPIES\tRANKS".to_owned();
+        let heading = format!("MACHINE\tADDRESS\tZONE\tSTATE\tCOORDINATOR\tSLOTS\tCOPIES\t{}\tRANKS", health::HEADING);
         let machines = table([heading].into_iter().chain(self.machines.iter().map(MachineRow::cells)));
         let jobs = jobs_table(self.jobs.iter().filter(|job| job.exit_code.is_none()));
         let warning = if self.majority { String::new() } else { format!("This may be stale: {NO_MAJORITY}.\n\n") };
         let ended: Vec<_> = self.jobs.iter().filter(|job| job.exit_code.is_some()).collect();
         let ended = jobs_table(ended[ended.len().saturating_sub(ENDED_SHOWN)..].iter().copied());
         let ended = ended.map(|table| format!("\n\nThe latest jobs that have ended:\n{table}")).unwrap_or_default();
-        format!("{warning}{machines}\n\n{}{ended}", jobs.unwrap_or("No job is running.".into()))
+        let concerns: String = self.concerns.iter().map(|concern| format!("\n{concern}")).collect();
+        format!("{warning}{machines}\n\n{}{concerns}{ended}", jobs.unwrap_or("No job is running.".into()))
     }
 }
 
@@ -113,7 +129,7 @@ impl MachineRow {
         let ranks = self.ranks_by_job.iter().map(|(job, ranks)| format!("job {job}: {}", name_ranks(ranks)));
         let ranks = ranks.collect::<Vec<_>>().join("; ");
         let (zone, seat) = (self.zone.as_deref().unwrap_or("-"), if self.coordinator { "yes" } else { "-" });
-        format!("{name}\t{address}\t{zone}\t{state}\t{seat}\t{slots}\t{copies}\t{ranks}")
+        format!("{name}\t{address}\t{zone}\t{state}\t{seat}\t{slots}\t{copies}\t{}\t{ranks}", health::cells(self))
     }
 }
 
@@ -140,6 +156,7 @@ impl JobRow {
             reason,
             ranks: job.spec.size,
             losses: job.losses,
+            short_of_copies: job.short_of_copies(&sight.pool.members).map(|rank| rank.0).collect(),
             exit_code: job.ending.as_ref().map(|ending| ending.code),
             command: commands.collect::<Vec<_>>().join(" : "),
             launched: program.map(|program| program.launched),

@@ -35,6 +35,8 @@ fn this_core() -> u32 {
 #[derive(Default)]
 struct Spin {
     began: Option<f64>,
+    /// How much of the wait the agent has been told of.
+    counted: f64,
     /// When it was last seen to have its core.
     seen: Option<f64>,
     /// Since when it has needed an agent that dozes.
@@ -118,6 +120,7 @@ impl Runtime {
         }
         let (waited, freely) = (now - *spin.began.get_or_insert(now), arena.spinning() == Spinning::Freely);
         let agent_is_here = self.hosts_agent() && matches!(bell.attention(), Attention::Awake | Attention::Called);
+        self.count_waiting(waited - std::mem::replace(&mut spin.counted, waited));
         if !agent_is_here && waited > WARM_AFTER && arena.warm_ahead() {
             spin.seen = None;
             return true;
@@ -135,11 +138,18 @@ impl Runtime {
         waited < if freely { LONG_SPIN } else { BRIEF_SPIN }
     }
 
+    fn count_waiting(&self, seconds: f64) {
+        self.link.berth().waited.fetch_add((seconds * 1e6) as u32, Relaxed);
+    }
+
     pub fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
         let tape: Option<TapeId> = source.and_then(|at| self.ports.sources.all[at].cursor).map(|cursor| cursor.tape);
         self.link.call_agent();
         self.link.note_waiting();
+        let began = seconds(ClockId::Monotonic);
         self.link.berth().sleep(tape, timeout, || ready(self) || self.link.has_mail());
+        // The agent sees a longer sleep for itself.
+        self.count_waiting((seconds(ClockId::Monotonic) - began).min(0.1));
         self.safe_point();
     }
 }

@@ -86,6 +86,8 @@ pub struct Berth {
     pub core: AtomicU32,
     /// For how many microseconds something else had its core while it spun. The agent takes the count.
     pub displaced: AtomicU32,
+    /// For how many microseconds it has waited, asleep or spinning. The agent takes this count too.
+    pub waited: AtomicU32,
     /// Every choice before this one was made; those without a record came out as usual.
     pub polled: AtomicU64,
     /// The process that took the berth.

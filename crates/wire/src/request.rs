@@ -45,17 +45,28 @@ pub struct Vitals {
     pub is_draining: bool,
     pub ranks: u32,
     pub copies: u32,
-    pub ranks_short_of_copies: u32,
+    /// Its ranks that have fewer than two live holders, by job and rank.
+    pub short_of_copies: Vec<(u32, u32)>,
+    pub ranks_replaying: u32,
+    /// The share of the last seconds that its ranks spent waiting.
+    pub waiting: Option<f32>,
+    /// In seconds, of the oldest of its ranks' last saved checkpoints. A rank with none here counts from its arrival.
+    pub checkpoint_age: Option<f64>,
     pub log_bytes: u64,
     pub log_budget: u64,
     pub disk_free: u64,
+    pub disk_size: u64,
     /// The load average of the last minute.
     pub load: f32,
     pub pool_machines: u32,
     pub pool_jobs: u32,
-    pub pool_jobs_paused: u32,
+    /// The jobs that make no progress, and why.
+    pub pauses: Vec<(u32, String)>,
     pub pool_losses: u32,
 }
+
+/// Why every job pauses when an agent is out of touch.
+pub const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
 
 /// The answer to a [`Request`].
 #[derive(Debug, Serialize, Deserialize)]

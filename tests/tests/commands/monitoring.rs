@@ -10,6 +10,49 @@ use holdfast_testbed::{programs, wait};
 
 use crate::{hardware, pool};
 
+fn scrape(pool: &Pool, machine: &str) -> String {
+    let mut scrape = pool.site.command(pool.host(machine), "/usr/bin/python3");
+    scrape.args(["-c", "import http.client as h; c = h.HTTPConnection('127.0.0.1:7409'); c.request('GET', '/metrics'); print(c.getresponse().read().decode())"]);
+    pool.site.start("scrape", &mut scrape).finish().succeeded().stdout
+}
+
+#[track_caller]
+fn until_status_says(pool: &Pool, words: &str) -> String {
+    let look = || Some(pool.holdfast("status", "").finish().stdout).filter(|text| text.contains(words));
+    wait::within(wait::PATIENCE, words, look)
+}
+
+#[test]
+fn status_and_the_metrics_name_a_straggler_a_deadlock_a_pause_and_ranks_short_of_copies() {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 3, "--slots 1 --metrics 127.0.0.1:7409");
+    programs::compile("tests/programs/laggard.c", &pool.site.path("work"));
+    let mut job = pool.holdfast("run", "-n 3 --min-machines 3 --checkpoint-every 500ms ./laggard");
+    job.until_all_saved(3);
+    let history = job.history();
+    let [slow, _, last] = [0, 1, 2].map(|rank| history.machine_of(rank));
+    let status = until_status_says(&pool, &format!("The straggler is {slow}:"));
+    assert!(status.contains("The oldest saved checkpoint is") && !status.contains("short of copies"), "{status}");
+    fs::write(pool.site.path("work/jam"), "").unwrap();
+    until_status_says(&pool, "all ranks only wait");
+    pool.destroy(&[&last]);
+    until_status_says(&pool, "Job 1 is short of copies of ranks");
+
+    let metrics = scrape(&pool, &slow);
+    for start in
+        ["holdfast_job_paused{job_id=\"1\",reason=\"only 2", "holdfast_rank_short_of_copies{job_id=\"1\",rank=\"0\"}"]
+    {
+        assert!(metrics.contains(start), "no `{start}` in:\n{metrics}");
+    }
+    for file in ["deploy/monitoring/alerts.yaml", "deploy/monitoring/dashboard.json", "docs/operating.md"] {
+        let text = fs::read_to_string(programs::repository().join(file)).unwrap();
+        let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+        for name in words.filter(|word| word.starts_with("holdfast_")) {
+            assert!(metrics.contains(&format!("# TYPE {name} ")), "{file} has {name}, which no agent serves");
+        }
+    }
+}
+
 #[test]
 fn metrics_and_logs_can_be_read_by_programs() {
     let lane = Lane::take();
@@ -17,9 +60,7 @@ fn metrics_and_logs_can_be_read_by_programs() {
     programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
     let mut job = pool.holdfast("run", "-n 6 --checkpoint-every 500ms ./logbook");
     job.until_all_saved(6);
-    let mut scrape = pool.site.command(pool.host("m1"), "/usr/bin/python3");
-    scrape.args(["-c", "import http.client as h; c = h.HTTPConnection('127.0.0.1:7409'); c.request('GET', '/metrics'); print(c.getresponse().read().decode())"]);
-    let metrics = pool.site.start("scrape", &mut scrape).finish().succeeded().stdout;
+    let metrics = scrape(&pool, "m1");
     for line in [
         "holdfast_ranks 2",
         "holdfast_copies 4",

@@ -4,6 +4,14 @@ use holdfast_testbed::programs;
 use crate::{OCEAN, pool};
 
 #[test]
+fn promtool_passes_the_alert_rules_and_their_tests() {
+    for arguments in [["check", "rules", "alerts.yaml"], ["test", "rules", "alerts-test.yaml"]] {
+        let folder = programs::repository().join("deploy/monitoring");
+        assert!(std::process::Command::new("promtool").args(arguments).current_dir(folder).status().unwrap().success());
+    }
+}
+
+#[test]
 fn promtool_passes_a_working_agents_metrics() {
     let lane = Lane::take();
     let pool = pool(&lane, 3, "--slots 2 --metrics 127.0.0.1:7409");

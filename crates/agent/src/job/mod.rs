@@ -5,6 +5,7 @@ mod processes;
 mod spilling;
 mod storage;
 mod tapes;
+mod waiting;
 
 pub(crate) use process::ProcessToken;
 pub(crate) use storage::{name as parcel_name, parse_parcel};
@@ -65,6 +66,7 @@ pub(crate) struct Job {
     storing: BTreeSet<Parcel>,
     frozen: bool,
     snapshot_micros: u64,
+    pub waiting: waiting::Waiting,
     pub reports: VecDeque<Report>,
 }
 
@@ -95,6 +97,7 @@ impl Job {
             storing: BTreeSet::new(),
             frozen: false,
             snapshot_micros: 0,
+            waiting: Default::default(),
             reports: VecDeque::new(),
         }
     }
@@ -188,6 +191,7 @@ impl Job {
     pub fn tidy(&mut self) {
         self.tidy_spill();
         let Some(arena) = &self.arena else { return };
+        self.waiting.sample(self.processes.values().map(|process| arena.berth(process.berth)));
         self.stash.release(arena);
         self.inboxes.values_mut().for_each(|inbox| inbox.trim(arena));
         self.processes.values_mut().for_each(|process| process.trim(arena));

@@ -188,7 +188,7 @@ fn examine_pool(sight: &Sight, secret: &[u8], findings: &mut Findings) {
     findings.advise("processors", processors(&machines));
     let addresses: Vec<_> = machines.iter().map(|member| &*member.spec.address).collect();
     let mut sound = 0;
-    for (member, vitals) in machines.iter().zip(vitals::of_all(&addresses, secret)) {
+    for (member, vitals) in machines.iter().zip(vitals::of_all(&addresses, secret, TIMEOUT)) {
         let (subject, ours) = (format!("machine {}", member.spec.name), env!("CARGO_PKG_VERSION"));
         let problem = match vitals {
             Err(error) => format!("{}: {error}", member.spec.address),

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use indicatif::HumanBytes;
+use holdfast_wire::NO_MAJORITY;
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 use ratatui::layout::{Constraint, Layout};
 use ratatui::style::Stylize;
@@ -10,9 +10,9 @@ use ratatui::{DefaultTerminal, Frame};
 
 use crate::console::table;
 use crate::contact::{PoolOptions, Sight};
-use crate::overview::{MachineRow, NO_MAJORITY, Overview, jobs_table};
+use crate::health;
+use crate::overview::{MachineRow, Overview, jobs_table};
 use crate::units::{count, parse_duration};
-use crate::vitals;
 
 /// Watch the pool live
 #[derive(clap::Args)]
@@ -28,6 +28,7 @@ pub struct Top {
 struct Picture {
     headline: String,
     trouble: Option<String>,
+    concerns: Vec<String>,
     jobs: String,
     machines: String,
 }
@@ -66,21 +67,18 @@ impl Top {
 }
 
 impl Picture {
-    /// Only the machines that fit on the screen are asked for their figures.
     fn take(sight: &Sight, secret: &[u8], first: usize, height: usize) -> Picture {
-        let Overview { machines, mut jobs, majority, .. } = Overview::of(sight);
+        let mut overview = Overview::of(sight);
+        health::examine(&mut overview, secret);
+        let Overview { machines, mut jobs, majority, concerns, .. } = overview;
         jobs.retain(|job| job.exit_code.is_none());
-        let shown: Vec<_> = machines.iter().skip(first).take(height).collect();
-        let addresses: Vec<_> = shown.iter().map(|machine| &*machine.address).collect();
-        let rows = shown.iter().zip(vitals::of_all(&addresses, secret)).map(|(machine, vitals)| {
-            let MachineRow { name, state, slots, copies, .. } = machine;
-            let figures = vitals.map_or("silent\t-\t-".into(), |vitals| {
-                format!("{:.1}\t{}\t{}", vitals.load, HumanBytes(vitals.log_bytes), HumanBytes(vitals.disk_free))
-            });
+        let rows = machines.iter().skip(first).take(height).map(|machine| {
+            let MachineRow { name, state, slots, copies, figures, .. } = machine;
+            let load = figures.as_ref().map_or("-".into(), |figures| format!("{:.1}", figures.load));
             let (seat, ranks) = (if machine.coordinator { "yes" } else { "-" }, machine.ranks.len());
-            format!("{name}\t{state}\t{seat}\t{ranks}/{slots}\t{copies}\t{figures}")
+            format!("{name}\t{state}\t{seat}\t{ranks}/{slots}\t{copies}\t{load}\t{}", health::cells(machine))
         });
-        let heading = "MACHINE\tSTATE\tCOORDINATOR\tRANKS\tCOPIES\tLOAD\tLOGS\tDISK FREE".to_owned();
+        let heading = format!("MACHINE\tSTATE\tCOORDINATOR\tRANKS\tCOPIES\tLOAD\t{}", health::HEADING);
         let ranks = machines.iter().map(|machine| machine.ranks.len()).sum();
         Picture {
             headline: format!(
@@ -90,6 +88,7 @@ impl Picture {
                 count(ranks, "rank")
             ),
             trouble: (!majority).then(|| NO_MAJORITY.into()),
+            concerns,
             jobs: jobs_table(&jobs).unwrap_or_default(),
             machines: table([heading].into_iter().chain(rows)),
         }
@@ -97,10 +96,16 @@ impl Picture {
 
     fn draw(&self, frame: &mut Frame) {
         let jobs_height = (self.jobs.lines().count() as u16).min(frame.area().height / 3);
-        let parts = [Constraint::Length(2), Constraint::Length(jobs_height + 1), Constraint::Fill(1)];
+        let parts = [
+            Constraint::Length(2 + self.concerns.len() as u16),
+            Constraint::Length(jobs_height + 1),
+            Constraint::Fill(1),
+        ];
         let [top, jobs, machines] = Layout::vertical(parts).areas(frame.area());
         let headline = Line::from(vec![self.headline.as_str().bold(), "    q quits, arrows scroll".dim()]);
-        frame.render_widget(Text::from(vec![headline, self.trouble.as_deref().unwrap_or("").red().into()]), top);
+        let notes =
+            self.trouble.iter().map(|it| it.as_str().red()).chain(self.concerns.iter().map(|it| it.as_str().yellow()));
+        frame.render_widget(Text::from_iter([headline].into_iter().chain(notes.map(Line::from))), top);
         for (table, area) in [(&self.jobs, jobs), (&self.machines, machines)] {
             let mut text = Text::from(table.as_str());
             text.lines.iter_mut().take(1).for_each(|heading| heading.style = heading.style.reversed());

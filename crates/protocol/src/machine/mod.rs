@@ -102,6 +102,11 @@ impl Machine {
         &self.spec
     }
 
+    /// For each of a job's ranks here: when it was last saved or else began here, and whether its replay is over.
+    pub fn progress(&self, job: JobId) -> impl Iterator<Item = (Millis, bool)> {
+        self.shares.get(&job).into_iter().flat_map(Share::progress)
+    }
+
     /// As of the last [`Machine::poll`].
     pub fn standing(&self) -> Standing {
         self.standing

@@ -161,6 +161,13 @@ impl Job {
         self.switches % 2 == 1
     }
 
+    /// The ranks that should have copies on two other live machines, and do not.
+    pub fn short_of_copies(&self, members: &Members) -> impl Iterator<Item = Rank> {
+        let needs_copies = self.ending.is_none() && self.spec.protect != Protect::None;
+        let copies = move |post: &Post| post.sources(members).filter(|holder| post.place != Place::On(*holder)).count();
+        self.ranks().filter(move |(_, post)| needs_copies && copies(post) < super::COPIES).map(|(rank, _)| rank)
+    }
+
     /// Nothing may be called durable while this is so, or a revival would take for whole a journal that is not.
     pub(crate) fn has_outcomes_in_doubt(&self, members: &Members) -> bool {
         self.posts.unplaced().any(|(_, post)| post.is_in_doubt(members))

@@ -80,6 +80,11 @@ impl Share {
         self.tenants.iter().map(|(rank, tenant)| (*rank, tenant.epoch))
     }
 
+    /// For each rank here: when it was last saved, and whether its replay is over.
+    pub fn progress(&self) -> impl Iterator<Item = (Millis, bool)> {
+        self.tenants.values().map(|tenant| (tenant.saved_at, tenant.caught_up))
+    }
+
     /// The machines that the job cannot go on without a link to.
     pub fn needs(&self, context: &Context, needed: &mut BTreeSet<MachineId>) {
         let sources = self.restores.keys().flat_map(|rank| context.post(*rank).sources(context.members));

@@ -89,7 +89,8 @@ pub(crate) struct Tenant {
     replay_end: Offset,
     /// The last saved checkpoint, or a later one that a holder has.
     base: Manifest,
-    saved_at: Millis,
+    /// When that was saved, or else when this process began.
+    pub saved_at: Millis,
     /// The tenure whose wanted holders have that checkpoint, if it was saved in a generation.
     committed_in: Option<u32>,
     copies: Copies,

@@ -1,0 +1,31 @@
+//! The share of their time that a job's ranks here have lately spent waiting. The straggler's ranks wait least.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use holdfast_shm::Berth;
+
+/// Older samples fade with this time constant, in seconds.
+const REMEMBERED: f64 = 5.0;
+
+#[derive(Default)]
+pub(crate) struct Waiting {
+    sampled: Option<Instant>,
+    /// Seconds, summed over the ranks.
+    pub waited: f64,
+    pub passed: f64,
+}
+
+impl Waiting {
+    /// To be called about ten times a second, with each rank's berth.
+    pub fn sample<'a>(&mut self, berths: impl ExactSizeIterator<Item = &'a Berth>) {
+        let elapsed = self.sampled.replace(Instant::now()).map_or(0.0, |last| last.elapsed().as_secs_f64());
+        let kept = if berths.len() == 0 { 0.0 } else { (-elapsed / REMEMBERED).exp() };
+        self.passed = self.passed * kept + elapsed * berths.len() as f64;
+        let waited = |berth: &Berth| match berth.waited.swap(0, Relaxed) {
+            0 if berth.is_asleep() => elapsed,
+            micros => f64::from(micros) / 1e6,
+        };
+        self.waited = self.waited * kept + berths.map(waited).sum::<f64>();
+    }
+}
