@@ -25,6 +25,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The checkpointer](checkpointer.md)
 - [Files, clocks and seeds](files.md)
 - [Mixed machines](mixed-machines.md)
+- [Programs built for Open MPI, and the MPI-5 ABI](other-interfaces.md)
+- [One build for glibc 2.28 and later](installing.md)
 - [Uninitialised bytes, and a second stack](second-stack.md)
 - [Keeping a job's program, and forgetting ended jobs](kept-programs.md)
 
