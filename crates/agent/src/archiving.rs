@@ -1,17 +1,18 @@
 //! A replica's part in archiving: it pins the checkpoints that the launcher names, and uploads some of them.
 
 use holdfast_archive::{Archive, RETRY_AFTER, Set};
-use holdfast_net::{Depot, Loan};
+use holdfast_net::{Depot, Loan, RequestId};
 use holdfast_protocol::journal::Journal;
 use holdfast_protocol::manifest::{Holding, Parcel};
 use holdfast_protocol::{JobId, Machine, MachineId, Rank};
-use holdfast_wire::{Object, UploadOrder, UploadReport};
+use holdfast_wire::{CheckOrder, Object, Response, UploadOrder, UploadReport};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use crate::job::parcel_name;
+use crate::mailbox::{Mailbox, News};
 
 /// Pinned checkpoints take room on the disk, so they are released if the launcher does not ask again in this time.
 const LEASE: Duration = Duration::from_secs(30);
@@ -64,6 +65,16 @@ impl Archiving {
     pub fn tidy(&mut self) {
         self.0.retain(|_, (_, ordered_at)| ordered_at.elapsed() < LEASE);
     }
+}
+
+/// Answers with [`News::Answered`].
+pub(crate) fn check(id: RequestId, CheckOrder { place, settings, set, rank }: CheckOrder, mailbox: &Mailbox) {
+    let mailbox = mailbox.clone();
+    holdfast_net::spawn(c"unarchive", move || {
+        let checked = Archive::open(&place, &settings).and_then(|archive| archive.set(set).check(rank));
+        let response = checked.map_or_else(|error| Response::Refused(error.to_string()), |()| Response::Done);
+        mailbox.send(News::Answered(id, response));
+    });
 }
 
 impl Task {

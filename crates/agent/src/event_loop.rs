@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use crate::archiving::Archiving;
+use crate::archiving::{self, Archiving};
 use crate::binding::Binding;
 use crate::coordination::Coordination;
 use crate::crowding::Crowding;
@@ -266,6 +266,7 @@ impl Agent {
             }
             Incoming::Bulk(stream) => self.host.services.depot.serve(stream),
             Incoming::Request(id, Request::Staging(staging)) => self.stockkeeper.answer(id, staging),
+            Incoming::Request(id, Request::Check(order)) => archiving::check(id, order, &self.host.services.mailbox),
             Incoming::Request(id, request) => {
                 let response = self.answer(request, now);
                 self.host.transport.links.reply(id, encode(&response));
@@ -283,7 +284,7 @@ impl Agent {
             Request::Upload(order) => {
                 Response::Upload(self.archiving.answer(order, &self.machine, &self.host.services.depot))
             }
-            Request::Staging(_) => unreachable!("answered off the event loop"),
+            Request::Staging(_) | Request::Check(_) => unreachable!("answered off the event loop"),
             Request::Propose(decree) => {
                 self.machine.propose(decree);
                 Response::Done

@@ -35,7 +35,10 @@ impl Bucket {
         rustls::crypto::ring::default_provider().install_default().ok();
         let endpoint = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"].into_iter().find_map(|name| settings.0.get(name));
         let client = ClientOptions::new().with_timeout_disabled().with_read_timeout(time);
-        let client = client.with_allow_http(endpoint.is_some_and(|url| url.starts_with("http://")));
+        let is_plain = endpoint.is_some_and(|url| url.starts_with("http://"));
+        // A bare machine has no certificates, and the client would insist on some although it needs none.
+        let needs_none = is_plain && settings.0.contains_key("AWS_ACCESS_KEY_ID");
+        let client = client.with_allow_http(is_plain).with_no_system_certificates(needs_none);
         // Callers try again for as long as they like, and say so meanwhile.
         let retry = RetryConfig { max_retries: 3, retry_timeout: time, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::new().with_client_options(client).with_retry(retry);

@@ -83,10 +83,8 @@ impl Set<'_> {
     /// Makes the set count, if the store has all of it.
     pub fn publish(&self, index: &Index) -> io::Result<()> {
         let sizes = self.store.sizes(&self.name)?;
-        for Object { name, parts } in &index.ranks {
-            if sizes.get(name) != Some(&parts.iter().map(|(length, _)| length).sum()) {
-                return Err(self.damaged(name));
-            }
+        if let Some(short) = index.ranks.iter().find(|object| sizes.get(&object.name) != Some(&object.size())) {
+            return Err(self.damaged(&short.name));
         }
         let bytes = encode(index);
         let bytes = [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat();
@@ -103,12 +101,8 @@ impl Set<'_> {
     }
 
     /// Reads one rank into what `create` makes.
-    pub fn unpack<T: Write>(
-        &self,
-        index: &Index,
-        rank: Rank,
-        create: impl Fn() -> io::Result<T>,
-    ) -> io::Result<Unpacked<T>> {
+    pub fn unpack<T: Write>(&self, rank: Rank, create: impl Fn() -> io::Result<T>) -> io::Result<Unpacked<T>> {
+        let index = self.index()?;
         let object = index.ranks.get(rank.0 as usize).ok_or_else(|| self.damaged(INDEX))?;
         let (mut next_part, mut bytes) = (self.parts_of(object)?, Vec::new());
         next_part(&mut bytes)?;
@@ -117,6 +111,11 @@ impl Set<'_> {
         let image = holding.manifest.image.map(&mut read).transpose()?;
         let owed = holding.manifest.owed.map(&mut read).transpose()?;
         Ok(Unpacked { seed: holding.into_seed(index.cut).ok_or_else(|| self.damaged(&object.name))?, image, owed })
+    }
+
+    /// Reads one rank, and keeps nothing.
+    pub fn check(&self, rank: Rank) -> io::Result<()> {
+        self.unpack(rank, || Ok(io::sink())).map(drop)
     }
 
     /// Deletes it, whole or not.

@@ -370,7 +370,7 @@ fn archive_faults(rng: &mut Rng, kinds: &[u32]) -> Vec<(When, Fault)> {
         let (when, kind) = (after(rng, mark), pick(rng, kinds));
         let fault = match rng.u32(..6) {
             0 => Fault::Cancel(0),
-            1 => Fault::ArchiveOutage(rng.u64(..8_000)),
+            1 => Fault::ArchiveOutage(pick(rng, &[300, 4_000, 40_000])),
             _ => fault(rng, kind),
         };
         faults.push((when, fault));

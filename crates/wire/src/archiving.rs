@@ -100,6 +100,16 @@ pub struct UploadReport {
     pub trouble: Option<String>,
 }
 
+/// Asks a machine to read one rank of a set, and to say only whether it is sound.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "as in an UploadOrder")]
+pub struct CheckOrder {
+    pub place: Place,
+    pub settings: StoreSettings,
+    pub set: u64,
+    pub rank: Rank,
+}
+
 /// One file or object of a set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Object {
@@ -107,4 +117,11 @@ pub struct Object {
     pub name: String,
     /// The length and CRC-32 of each of the parts that follow one another in it.
     pub parts: Vec<(u64, u32)>,
+}
+
+impl Object {
+    /// In bytes.
+    pub fn size(&self) -> u64 {
+        self.parts.iter().map(|(length, _)| length).sum()
+    }
 }

@@ -7,7 +7,7 @@ mod scout;
 mod staging;
 mod transport;
 
-pub use archiving::{ArchiveTerms, Object, Place, StoreSettings, UploadOrder, UploadReport};
+pub use archiving::{ArchiveTerms, CheckOrder, Object, Place, StoreSettings, UploadOrder, UploadReport};
 pub use holdfast_protocol::survey::Survey;
 pub use program::{App, Program};
 pub use request::{Error, NO_MAJORITY, Request, Response, Vitals, request, survey};

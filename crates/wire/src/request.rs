@@ -7,7 +7,7 @@ use holdfast_protocol::survey::Survey;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-use crate::{Staging, UploadOrder, UploadReport, decode, encode};
+use crate::{CheckOrder, Staging, UploadOrder, UploadReport, decode, encode};
 
 /// What a command, or an agent outside the pool, may ask.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub enum Request {
     Consult(String),
     /// Upload checkpoints to a job's archive.
     Upload(UploadOrder),
+    /// Check part of an archive, before a restart.
+    Check(CheckOrder),
 }
 
 /// One machine's figures, and the pool's as it knows them.

@@ -17,6 +17,8 @@ fn a_wrong_bucket_or_key_is_refused_at_launch_and_a_store_that_is_down_is_not() 
     let lane = Lane::take();
     let mut site = Site::open(lane.cores());
     let mut store = ObjectStore::open(&mut site, lane.cores());
+    // As on a machine without certificates.
+    site.desk_environment.extend([("SSL_CERT_FILE", "/dev/null".into()), ("SSL_CERT_DIR", "/nowhere".into())]);
     let historian = compile(&site, "historian");
     let assert_refused = |site: &Site, place: &str, reason: &str| {
         let outcome = site.holdfast("run", &format!("-n 4 --archive {place} {historian} 0")).finish();
@@ -101,7 +103,7 @@ fn a_lost_pool_restarts_from_before_a_torn_upload_and_a_truncated_object_through
     store.slow_down(8000);
     job.until("it chose a set", |job| job.stderr().contains("restarting from"));
     store.kill();
-    job.until_events("the job was submitted", |history| history.kinds().next().is_some());
+    job.until("it said why it waits", |job| job.stderr().contains("still reading ranks from the archive"));
     store.host.drop_nothing();
     store.start();
     let stderr = finish_historian(site, &printed, job);

@@ -100,7 +100,7 @@ fn unarchive(runnable: Option<&Arc<Runnable>>, rank: Rank) -> io::Result<Unpacke
     let (place, number) = named.ok_or_else(|| io::Error::other("the job names none"))?;
     let archive = Archive::open(place, &settings_in(program.environment.clone()))?;
     let create = || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into());
-    archive.set(number).unpack(&archive.set(number).index()?, rank, create)
+    archive.set(number).unpack(rank, create)
 }
 
 impl Job {

@@ -1,22 +1,25 @@
 use std::io;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use holdfast_archive::{Archive, Index, own_settings, side_by_side, through_outages};
 use holdfast_launcher::{Legacy, Task, UndoFolder};
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{MachineId, Rank};
-use holdfast_wire::{Place, Program};
+use holdfast_wire::{CheckOrder, Object, Place, Program, Request, request};
 
 use crate::archiving;
 use crate::confinement;
 use crate::console::{Outlet, say};
-use crate::contact::{Contact, Sight, Token};
+use crate::contact::{Contact, Sight, TIMEOUT, Token};
 use crate::job_folder::JobFolder;
 use crate::job_options::MACHINES_TO_SAVE;
 use crate::launch::{Launch, Output, Telling};
 use crate::local::pool::{LocalPool, Shape};
 
-const CHECKED_AT_ONCE: usize = 16;
+const CHECKED_AT_ONCE: usize = 256;
+/// In bytes a second. The launcher reads a rank itself if a machine is slower than this.
+const SLOWEST_CHECK: u64 = 4 << 20;
 const COMMANDS_NAMED: usize = 3;
 
 /// Go on with a job that has stopped, from the last sound set of checkpoints in its archive
@@ -58,7 +61,8 @@ impl Restart {
         refuse_while_it_runs(&sight, earlier)?;
         let lock = folder.lock();
         ensure!(lock.is_some() || self.force, "the job's launcher still runs; cancel the job first, or pass --force");
-        let (set, legacy) = newest_sound_set(&archive, &folder)?;
+        let (set, legacy) =
+            newest_sound_set(&archive, &folder, |set, index| self.check(&archive, set, index, &sight, &contact))?;
 
         let submitter = MachineId(holdfast_wire::random_id());
         self.point_at(set, &mut program);
@@ -88,6 +92,22 @@ impl Restart {
             LocalPool::start(&self.machines.map_or_else(together, |count| Shape::spread(ranks, count)), None)?;
         let (contact, _) = pool.assemble()?;
         Ok((Some(pool), contact))
+    }
+
+    /// Has the machines read every byte of a set, side by side. What one of them does not find sound is read here too.
+    fn check(&self, archive: &Archive, set: u64, index: Index, sight: &Sight, contact: &Contact) -> io::Result<()> {
+        let (machines, settings) = (Vec::from_iter(sight.pool.members.live.values()), own_settings());
+        let check = |(rank, object): (u32, Object)| {
+            let order = CheckOrder { place: self.archive.clone(), settings: settings.clone(), set, rank: Rank(rank) };
+            let time = TIMEOUT + Duration::from_secs(object.size() / SLOWEST_CHECK);
+            let machine = machines.get(rank as usize % machines.len().max(1));
+            match machine.map(|machine| request(&machine.spec.address, &contact.secret, &Request::Check(order), time)) {
+                Some(Ok(_)) => Ok(()),
+                _ => patiently(|| archive.set(set).check(Rank(rank))),
+            }
+        };
+        let at_once = (2 * machines.len()).clamp(1, CHECKED_AT_ONCE);
+        side_by_side((0..).zip(index.ranks).collect(), at_once, check).into_iter().collect()
     }
 
     /// Has the machines read `set`, with today's credentials. Restored ranks have their own environment in their images.
@@ -126,15 +146,14 @@ fn refuse_while_it_runs(sight: &Sight, submitter: Option<MachineId>) -> Result<(
 }
 
 /// Every byte is checked first, since the files cannot be brought forward again once they have gone back.
-fn newest_sound_set(archive: &Archive, folder: &UndoFolder) -> Result<(u64, Legacy)> {
-    let check = |number, index: Index| {
-        let ranks = (0..index.ranks.len() as u32).map(Rank).collect();
-        let read = |rank| patiently(|| archive.set(number).unpack(&index, rank, || Ok(io::sink())).map(drop));
-        side_by_side(ranks, CHECKED_AT_ONCE, read).into_iter().collect::<io::Result<()>>()?;
-        Legacy::of_set(folder, number)
-    };
+fn newest_sound_set(
+    archive: &Archive,
+    folder: &UndoFolder,
+    check: impl Fn(u64, Index) -> io::Result<()>,
+) -> Result<(u64, Legacy)> {
     for number in folder.reachable_sets() {
-        match patiently(|| archive.set(number).index()).and_then(|index| check(number, index)) {
+        let checked = patiently(|| archive.set(number).index()).and_then(|index| check(number, index));
+        match checked.and_then(|()| Legacy::of_set(folder, number)) {
             Ok(legacy) => return Ok((number, legacy)),
             // It was never published.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}

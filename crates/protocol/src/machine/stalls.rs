@@ -19,6 +19,8 @@ struct Waits {
     launcher: (MachineId, Millis),
     /// The write that the disk is at, and for how long it has been.
     write: (Option<u64>, Millis),
+    /// Whether a rank waits for the archive, and for how long that has been so.
+    archive: (bool, Millis),
 }
 
 #[derive(Default)]
@@ -48,10 +50,12 @@ impl Machine {
         for (id, job) in self.node.pool.running() {
             let waits = self.stalls.waits.entry(id).or_insert(before.remove(&id).unwrap_or_default());
             let write = self.shares.get(&id).and_then(|share| share.awaited_write());
+            let reads = self.shares.get(&id).is_some_and(|share| share.reads_archive(job));
             let waited = [
                 self.detector.longest_silence().map(|(waited, peer)| (waited, Stall::Link(peer))),
                 write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk))),
                 Some((prolong(&mut waits.launcher, job.launcher.1, elapsed), Stall::Launcher)),
+                Some((prolong(&mut waits.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
             ];
             let has_part = !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty();
             // A recovery from the disks also needs machines that have no part yet, and which the launcher does not ping.

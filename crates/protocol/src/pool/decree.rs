@@ -160,6 +160,8 @@ pub enum Stall {
     Disk,
     /// Any word from the job's launcher.
     Launcher,
+    /// A rank from the archive that the job was restarted from.
+    Archive,
 }
 
 /// How a job ended.

@@ -7,10 +7,15 @@ use crate::host::{JobHost, Start, TransferError};
 use crate::ids::*;
 use crate::journal::Journal;
 use crate::manifest::{Manifest, Seed};
-use crate::pool::Origin;
+use crate::pool::{Job, Origin};
 use crate::tenant::{Restore, Tenant};
 
 impl Share {
+    /// Whether some rank here waits for the archive.
+    pub fn reads_archive(&self, job: &Job) -> bool {
+        self.restores.values().any(|restore| restore.reads_archive(job))
+    }
+
     pub(super) fn admit(
         &mut self,
         context: &mut Context,

@@ -9,7 +9,7 @@ use crate::ids::*;
 use crate::journal::Journal;
 use crate::manifest::Manifest;
 use crate::marks::mark;
-use crate::pool::JobDecree;
+use crate::pool::{Job, JobDecree};
 
 /// A holder is given up after this many unsound answers. One may only mean that it had just replaced its checkpoint.
 const TRIES: u32 = 2;
@@ -48,6 +48,11 @@ impl Restore {
     /// The determinant log that the rank is to start with, once a holder has given it.
     pub fn journal(&self) -> Option<&Journal> {
         if let Step::Fetching(_, estate) = &self.step { Some(&estate.1) } else { None }
+    }
+
+    /// Whether it waits for the archive.
+    pub fn reads_archive(&self, job: &Job) -> bool {
+        matches!(&self.step, Step::Fetching(_, estate) if job.spec.seeded && estate.0.id == CheckpointId(0))
     }
 
     fn failed(&mut self, holder: MachineId, unsound: bool, now: Millis) {

@@ -9,7 +9,7 @@ use holdfast_protocol::{Epoch, Generation, JobId, MachineId, Millis, Rank};
 use std::collections::BTreeMap;
 
 use super::launcher::Legacy;
-use super::{Node, Role, SiteId, World};
+use super::{Local, Node, Role, SiteId, World};
 use crate::check::Promise;
 use crate::host::Blob;
 use crate::planted::Bug;
@@ -176,6 +176,10 @@ impl World<'_> {
     pub(super) fn unarchived(&mut self, site: SiteId, job: JobId, rank: Rank, token: u64) {
         let number = self.ledger.pool.jobs[&job].spec.program[1] as usize;
         let archive = &self.archives[&self.ledger.pool.jobs[&job].spec.program[0].into()];
+        if self.now < archive.down_until {
+            self.schedule_at(site, archive.down_until - self.now, Local::Unarchived { job, rank, token });
+            return self.mark(site, "the store is down during a restart");
+        }
         let Set { cut, entries, .. } = &archive.sets[archive.restarts[number]];
         let Entry { holding, blobs } = &entries[&rank];
         let mut seed = holding.clone().into_seed(cut.stamp).expect("a set that counts can be unpacked");

@@ -51,6 +51,17 @@ fn a_job_that_prints_its_clocks_and_wildcards_always_restarts() {
 }
 
 #[test]
+fn a_restarted_job_says_that_it_waits_for_a_store_that_is_down() {
+    let campaign = run_seeds(0..TIMINGS, THREADS, |seed| {
+        let after = |mark| When::After { mark, count: 1, delay: 0 };
+        Scenario { archived: true, calm_at: 100_000, ..Scenario::plain(seed, 9, 9) }
+            .with(after("a generation is archived"), Burst(vec![Cancel(0), ArchiveOutage(60_000)]))
+    });
+    assert_eq!(campaign.marks.get("the store is down during a restart"), Some(&TIMINGS));
+    assert_completes(campaign);
+}
+
+#[test]
 fn a_set_is_completed_although_the_store_fails_and_a_replica_is_lost_during_its_upload() {
     let campaign = run_seeds(0..TIMINGS, THREADS, |seed| {
         let uploading = When::After { mark: "an upload begins", count: 1, delay: 0 };
