@@ -1,42 +1,86 @@
 # The archive
 
-**The problem.** A generation is a place to go back to, but output has been published beyond it, and the outcomes behind
-that output died with the rank's holders.
+**The problem.** A generation is a place to go back to, but output has been published beyond it, and the determinants behind
+that output died with the rank's replicas. The first design compared what the restarted ranks wrote with what had been
+published, and refused the job if it differed. That refused every program that prints a time, and every one whose ranks
+share a file. It also needed the launcher's own folder, and so its computer.
 
-| Option | Cost |
-| --- | --- |
-| Publish nothing until it is archived | Always right, but a file read would wait for the next archive: minutes. |
-| Stream every journal to the archive too | Always right, but output would wait for a shared file system at every roll call. |
-| Make the outcomes afresh, and compare the output | No cost while running. Programs that print their clocks are refused. |
+| Option | While the job runs | At a restart |
+| --- | --- | --- |
+| Compare the output, and refuse (until 21b83b1) | Every file request and reply is written down again. | Refuses nearly every model. |
+| Keep the determinants in the archive | Output commit waits for the store, so a store that is down stops the job. | Exact |
+| Keep them in the job's directory | Every rank's determinants pass through the launcher before any output. All that ranks have *read* must be kept too, for two intervals, since a file may have changed since. | Exact |
+| **Return the output to the archived moment** | A sync for each file that is first changed, made or removed, and a copy of what is overwritten. | Files are exact. Stdout repeats from the first line that differs, and says so. |
 
-I chose the third. A run that repeats all that was published is a run that could have happened.
+I chose the last, and did not build the two in the middle. One breaks a requirement outright. The other's cost grows with the
+number of ranks and with their input, in the one process that already limits I/O, and it buys only a few lines of stdout.
 
-**The archived rank is checkpoint 0.** My first plan was a revival with the archive as one more disk. That needs the old
-job's stamps, epochs and ledger, and so the old pool. Instead a restart is a new job, in which "the program's start" is
-read from the archive. Holders, repairs and inquests already treat checkpoint 0 as something that anybody can restore, and
-did not change. The protocol gained one flag, one way to start a rank (`Share::sow`), and a read-only view of a holder.
+## The design
 
-**Snapshots do not line up,** so a rank may have received what its sender's image has yet to send. The journals from the
-snapshots to the commit are therefore archived, and cut by a revival's rule. They become the head of the new journal, so a
-rank that is lost again replays them from its holders.
+**The launcher is one more process with a checkpoint.** It takes that just after a commit: its offsets, the replies that
+ranks may need again, and its open files. The ranks' checkpoints are earlier, so their determinants are archived too, up to
+what the launcher's checkpoint depends on. A restart is then an `attach` to that checkpoint, by a new job.
 
-**Holders write, not owners.** An owner's image is overwritten by its next snapshot, while a holder's parcel stays
-readable for as long as it is open. The archive may thus be slower than the checkpoints.
+**But it is not piecewise deterministic.** A reply may differ the second time. So no archived determinant or checkpoint may
+come after the launcher's checkpoint. My first plan cut the determinants where the replicas' logs ended, as a global rollback
+does, and would have replayed wildcard matches that depended on replies which no longer exist. `Commit` now carries a round that
+is known to be over, and the cut is there (`protocol/src/archive.rs`).
 
-**Compared at the launcher, not by the replay check.** The senders' check would have needed no new code, but it keeps
-checksums of stretches that need not begin at a snapshot, and the launcher would never learn that it is over.
+**The undo log is a write-ahead log** (`files/src/service/undo`). It has each file's size once, each old MiB once, and a hard
+link to each file that loses its name. Files that were made since the log began are not kept, or a model that renames a new
+restart file over the old every minute would fill the disk. There is one log for each set, so going further back is only
+applying more of them. A property test of random requests found two mistakes in my first version, both from guessing at
+rollback whether a rename had happened: a failed one is now taken out of the log at once, and a swap is logged as two removals.
 
-**Order between ranks.** Comparing each rank's requests is not enough. In `tests/programs/queue.c` a wildcard decides who
-appends next, every rank's own requests stay the same, and the restart ended with code 0 and 56 bytes of the file in an order that its
-ranks never took. Holding replies back cannot enforce the old order, since an owner's writes wait for nothing, and the
-order of arrival proves nothing for the same reason. So the transcript also notes what each request touched, and a restart
-is refused if two ranks' touches do not commute (`launcher/src/crossings.rs`). That also refuses programs whose order is
-fixed, which the launcher cannot tell apart; their users have `--same-order`.
+**The archived rank is checkpoint 0.** A global rollback with the archive as one more disk would need the old job's rounds,
+epochs and cluster log, and so the old pool. Instead a restart is a new job, whose "program's start" is read from the archive.
 
-**Not measured:** a real shared file system, or any job beyond 16 ranks.
+**Replicas upload, not owners.** An owner's image is overwritten by its next snapshot, while a replica's stays readable for as
+long as it is open. Both replicas pin it at the start. At one loss in 70 s an upload of some minutes nearly always loses a
+machine, and the first design, which gave the set up then, would never have finished one.
 
-**In the simulator** (`world/archive.rs`) one seed in eight has archives. Its job is cancelled or loses a copyset's disks, is restarted,
-and is struck again. Holders, the rule for which drafts count (`archive/src/fit.rs`) and the restarted job's protocol are the real code.
-The checker of promise 1 takes all that the job and its successors have published as one output. Of 20,000 seeds 1,188 restarted
-and 974 then completed; none broke a promise. Dropping the archived outcomes, or the comparison, is caught. The launcher's comparison
-is a model of `echoes.rs`, and files that ranks share are not simulated.
+**The launcher asks the replicas directly.** They used to watch the folder for its request, which a thousand machines should
+not do to an object store. The request also carries the credentials, so that they are in no log.
+
+**A set is checked before it is used,** by the machines, and so is read twice. Finding damage while the ranks start would save
+that, but then a job that has been submitted would have to be withdrawn.
+
+## Object storage
+
+The client is the `object_store` crate. The tests' server is rclone's: it checks signatures, keeps objects as files that a test
+can truncate, and is one wheel. It answers a range with status 200, which the client refuses, so objects are read as streams.
+With `--dir-cache-time 0` it spins until it answers nothing; I first took that for a slow `syncfs`.
+
+## What it costs
+
+`tests/programs/historian.c` on 4 local machines and 3 cores of a shared host, with 128 MiB a rank, at 21b83b1. A run lasts 16 s and
+archives 4 sets, which is 150 times the default rate; the differences are divided by that. The S3 server had the same cores.
+
+| Place | Job's time lost, a set | Share of 600 s | Processor time of agents and launcher, a GiB |
+| --- | --- | --- | --- |
+| Folder | 0.51 s | 0.0009 | 0.9 s |
+| S3 | 1.1 s | 0.0018 | 2.1 s |
+
+By the last column, and not by measurement: with every core busy, 0.01 of goodput is reached at 7 GiB a core for a folder, and
+at 2.8 GiB for S3. The undo log alone, at three files made, one truncated, one renamed and two removed in every step, cost 1.4% of the
+steps, which is about the noise of these runs.
+
+**Not measured:** a real shared file system, Amazon's own service or any over TLS, and any job beyond 16 ranks.
+
+## In the simulator
+
+One seed in eight has archives (`world/archive.rs`). Its uploads are struck by faults and by outages of the store; its job is cancelled
+or loses a copyset's disks, is restarted, one time in three from the older set, and is struck again. Who uploads, which sets count and the
+restarted job's protocol are the real code. The checker of promise 1 cuts the old output back to the set, and takes that and the new as
+one. Of 10,000 seeds at 21b83b1, 477 restarted, 59 fell back, 26 finished a set without a replica, and none broke a promise. Dropping the
+archived determinants, or the rollback of the output, is caught. The undo log itself is not simulated.
+
+## Appendix: the runs
+
+| Archive | MiB a rank | Seconds | Steps | Processor seconds |
+| --- | --- | --- | --- | --- |
+| None | 128 | 16 | 221, 285, 283 | 8.64, 7.54, 7.40 |
+| Folder, 4 sets | 128 | 16 | 195, 239, 253 | 10.01, 9.25, 9.60 |
+| S3, 4 sets | 128 | 16 | (no first run), 210, 201 | 11.22, 12.28 |
+| None | 0 | 8 | 146, 143 | 2.66, 2.86 |
+| Folder, 1 set | 0 | 8 | 143, 142 | 2.56, 2.70 |

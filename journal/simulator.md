@@ -383,7 +383,6 @@ with their disks stalled first, caught the bug in 59 runs of 60. Synced determin
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
   vote. Runs go on only where rebuilt coordinators continue the whole ledger, and two rebuildings never compete.
-- No seed has produced an archive's draft that does not fit together, so only the archive's own tests refuse one.
 - The toy ranks have no synchronous sends, stderr or aborts.
 - A newcomer folds the whole ledger, and nothing compacts it. At about 20 decrees a loss, joining gets slower for as long
   as the pool lives.

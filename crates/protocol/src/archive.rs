@@ -145,3 +145,39 @@ impl Uploads {
         self.wanted.iter().find(|(_, replicas)| replicas.is_empty()).map(|(rank, _)| *rank)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MESSAGES: Stream = Stream { from: Rank(0), to: Rank(1), lane: Lane::Data };
+    const PRINTED: Stream = Stream::to_launcher(Rank(1), Lane::Stdout);
+    const REPLIES: Stream = Stream { from: Rank::LAUNCHER, to: Rank(1), lane: Lane::Files };
+
+    fn holding(rank: u32, sent: Vec<(Stream, Range<Offset>)>, received: Vec<(Stream, Offset)>) -> Holding {
+        let manifest = Manifest { id: CheckpointId(1), stamp: 5, relied_on: 6, sent, received, ..Manifest::default() };
+        Holding { rank: Rank(rank), manifest, journal: Default::default(), settled: 8, revivals: 0 }
+    }
+
+    #[test]
+    fn a_set_never_counts_with_a_gap_in_a_stream_or_in_the_determinants_or_with_a_later_checkpoint() {
+        let cut = Cut { stamp: 8, sent: vec![(REPLIES, 20..30)], received: vec![(PRINTED, 10)] };
+        let sender = holding(0, vec![(MESSAGES, 50..60)], vec![]);
+        let sound = holding(1, vec![(PRINTED, 10..15)], vec![(MESSAGES, 50), (REPLIES, 20)]);
+        assert!(cut.fits([&sender, &sound].into_iter()));
+        let flaws: [fn(&mut Holding); 7] = [
+            |it| it.manifest.received[0].1 = 49,
+            |it| it.manifest.received[1].1 = 19,
+            |it| it.manifest.sent[0].1.start = 11,
+            |it| it.manifest.stamp = 8,
+            |it| it.manifest.relied_on = 9,
+            |it| it.settled = 7,
+            |it| it.revivals = 1,
+        ];
+        for (index, flaw) in flaws.into_iter().enumerate() {
+            let mut flawed = sound.clone();
+            flaw(&mut flawed);
+            assert!(!cut.fits([&sender, &flawed].into_iter()), "flaw {index}");
+        }
+    }
+}
