@@ -40,7 +40,7 @@ pub struct Communicator {
     /// The other group of an intercommunicator.
     pub remote: Option<Members>,
     pub topology: Option<Rc<Topology>>,
-    /// Collectives begun so far, which all ranks count alike.
+    /// Non-blocking and persistent collectives so far, which all ranks count alike.
     collectives: Cell<i32>,
     /// Partitioned requests made so far, by whether they send, their peer and their tag.
     pub partitioned: RefCell<BTreeMap<(bool, u32, i32), u64>>,
@@ -121,7 +121,7 @@ impl Communicator {
     }
 
     pub fn next_collective(&self) -> i32 {
-        self.collectives.replace(self.collectives.get().wrapping_add(1))
+        self.collectives.replace(self.collectives.get().wrapping_add(1) & i32::MAX)
     }
 
     pub fn require_intra(&self) -> Result {

@@ -147,11 +147,12 @@ pub fn of_collective(comm: Comm, algorithm: impl Future<Output = Result> + 'stat
 }
 
 pub fn of_algorithm(comm: Comm, algorithm: impl Algorithm) -> i32 {
+    let algorithm = algorithm.overlapping(&comm);
     of_collective(comm, async move { algorithm.run().await })
 }
 
 pub fn persistent_collective(comm: Comm, algorithm: impl Algorithm) -> i32 {
-    let algorithm = Rc::new(algorithm);
+    let algorithm = Rc::new(algorithm.overlapping(&comm));
     persistent(comm, move || {
         let algorithm = algorithm.clone();
         Ok(Work::Ticket(progress::spawn(async move { algorithm.run().await })))

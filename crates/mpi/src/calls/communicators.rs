@@ -67,7 +67,7 @@ fn compare(first: Comm, second: Comm, result: Out<i32>) -> Result {
 
 /// Makes the duplicate now, as the standard asks of `MPI_Comm_idup`. It can be used once the future has named it.
 fn duplicate(comm: &Comm, info: Option<&Info>, new: Out<i32>) -> Result<impl Future<Output = Result> + use<>> {
-    let round = Round::next(comm);
+    let round = Round::next(comm).overlapping(comm);
     let copy = comm.derive(Identity::mint(), comm.membership()).expect("this rank is in its own communicator");
     adopt_hints(&copy, info);
     new.put(abi::COMM_NULL);

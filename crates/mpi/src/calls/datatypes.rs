@@ -8,12 +8,13 @@ use holdfast_mpi_bindings::local;
 use super::arguments::{Array, Count, Out, Text};
 use crate::abi;
 use crate::datatype::arrays::{self, Stripes};
-use crate::datatype::{Block, Combiner, Datatype, Layout, Recipe, Type, predefined};
+use crate::datatype::{Arguments, Block, Combiner, Datatype, Layout, Recipe, Type, predefined};
 use crate::error::{Result, ensure, error};
 use crate::handles::{self, Global, Object};
 
-fn publish(layout: Rc<Layout>, recipe: Recipe, new: Out<i32>) -> Result {
+fn publish<C: Count>(layout: Rc<Layout>, recipe: Recipe, new: Out<i32>) -> Result {
     ensure!(layout.size <= isize::MAX as usize, Count, "the datatype would be larger than memory");
+    let recipe = Recipe { is_large: size_of::<C>() == size_of::<i64>(), ..recipe };
     new.set(handles::give(&handles::create(|handle| Datatype::new(handle, layout, recipe))))
 }
 
@@ -28,7 +29,7 @@ fn in_bytes(items: i64, of: &Type) -> isize {
 #[local(Type_contiguous)]
 fn contiguous<C: Count>(count: C, old: Type, new: Out<i32>) -> Result {
     let layout = Layout::of([Block::array(0, count.count()?, &old.layout)]);
-    publish(layout, Recipe::new(Combiner::Contiguous, &[&[count.into()]], &[], &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::Contiguous, &[&[count.into()]], &[], &[old]), new)
 }
 
 fn strided(count: impl Count, length: impl Count, stride: isize, old: &Type) -> Result<Rc<Layout>> {
@@ -40,13 +41,13 @@ fn strided(count: impl Count, length: impl Count, stride: isize, old: &Type) -> 
 #[local(Type_vector)]
 fn vector<C: Count>(count: C, length: C, stride: C, old: Type, new: Out<i32>) -> Result {
     let layout = strided(count, length, in_bytes(stride.into(), &old), &old)?;
-    publish(layout, Recipe::new(Combiner::Vector, &[&[count, length, stride].map(C::into)], &[], &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::Vector, &[&[count, length, stride].map(C::into)], &[], &[old]), new)
 }
 
 #[local(Type_create_hvector, Type_hvector)]
 fn hvector<C: Count>(count: C, length: C, stride: isize, old: Type, new: Out<i32>) -> Result {
     let layout = strided(count, length, stride, &old)?;
-    publish(layout, Recipe::new(Combiner::Hvector, &[&[count, length].map(C::into)], &[stride], &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::Hvector, &[&[count, length].map(C::into)], &[stride], &[old]), new)
 }
 
 fn listed(lengths: &[i64], offsets: impl Iterator<Item = isize>, old: &Type) -> Result<Rc<Layout>> {
@@ -59,28 +60,32 @@ fn listed(lengths: &[i64], offsets: impl Iterator<Item = isize>, old: &Type) -> 
 fn indexed<C: Count>(count: C, lengths: Array<C>, places: Array<C>, old: Type, new: Out<i32>) -> Result {
     let (lengths, places) = (widened(lengths, count.count()?)?, widened(places, count.count()?)?);
     let layout = listed(&lengths, places.iter().map(|&place| in_bytes(place, &old)), &old)?;
-    publish(layout, Recipe::new(Combiner::Indexed, &[&[count.into()], &lengths, &places], &[], &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::Indexed, &[&[count.into()], &lengths, &places], &[], &[old]), new)
 }
 
 #[local(Type_create_hindexed, Type_hindexed)]
 fn hindexed<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, old: Type, new: Out<i32>) -> Result {
     let (lengths, offsets) = (widened(lengths, count.count()?)?, offsets.read(count.count()?)?);
     let layout = listed(&lengths, offsets.iter().copied(), &old)?;
-    publish(layout, Recipe::new(Combiner::Hindexed, &[&[count.into()], &lengths], offsets, &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::Hindexed, &[&[count.into()], &lengths], offsets, &[old]), new)
 }
 
 #[local(Type_create_indexed_block)]
 fn indexed_block<C: Count>(count: C, length: C, places: Array<C>, old: Type, new: Out<i32>) -> Result {
     let places = widened(places, count.count()?)?;
     let layout = listed(&[length.into()], places.iter().map(|&place| in_bytes(place, &old)), &old)?;
-    publish(layout, Recipe::new(Combiner::IndexedBlock, &[&[count, length].map(C::into), &places], &[], &[old]), new)
+    publish::<C>(
+        layout,
+        Recipe::new(Combiner::IndexedBlock, &[&[count, length].map(C::into), &places], &[], &[old]),
+        new,
+    )
 }
 
 #[local(Type_create_hindexed_block)]
 fn hindexed_block<C: Count>(count: C, length: C, offsets: Array<isize>, old: Type, new: Out<i32>) -> Result {
     let offsets = offsets.read(count.count()?)?;
     let layout = listed(&[length.into()], offsets.iter().copied(), &old)?;
-    publish(layout, Recipe::new(Combiner::HindexedBlock, &[&[count, length].map(C::into)], offsets, &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::HindexedBlock, &[&[count, length].map(C::into)], offsets, &[old]), new)
 }
 
 #[local(Type_create_struct, Type_struct)]
@@ -99,12 +104,12 @@ fn structure<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, types
     let layout = Layout::structure(blocks);
     let (lower, upper) = (lower.unwrap_or(layout.bounds.start), upper.unwrap_or(layout.bounds.end));
     let recipe = Recipe::new(Combiner::Struct, &[&[count.into()], &lengths], offsets, &types);
-    publish(layout.resized(lower, upper - lower), recipe, new)
+    publish::<C>(layout.resized(lower, upper - lower), recipe, new)
 }
 
-#[local(Type_create_resized, Type_create_resized_c)]
-fn resized(old: Type, lower: isize, extent: isize, new: Out<i32>) -> Result {
-    publish(old.layout.resized(lower, extent), Recipe::new(Combiner::Resized, &[], &[lower, extent], &[old]), new)
+#[local(Type_create_resized)]
+fn resized<C: Count>(old: Type, lower: isize, extent: isize, new: Out<i32>) -> Result {
+    publish::<C>(old.layout.resized(lower, extent), Recipe::new(Combiner::Resized, &[], &[lower, extent], &[old]), new)
 }
 
 fn dimension_count(dimensions: i32) -> Result<usize> {
@@ -127,7 +132,7 @@ fn subarray<C: Count>(
     let windows: Vec<_> = (0..n).map(|i| Stripes::window(sizes[i], widths[i], starts[i])).collect::<Result<_>>()?;
     let layout = arrays::select(&windows, order, &old.layout)?;
     let integers: [&[i64]; 5] = [&[dimensions.into()], &sizes, &widths, &starts, &[order.into()]];
-    publish(layout, Recipe::new(Combiner::Subarray, &integers, &[], &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::Subarray, &integers, &[], &[old]), new)
 }
 
 #[local(Type_create_darray)]
@@ -156,7 +161,7 @@ fn darray<C: Count>(
     let layout = arrays::select(&(0..n).map(share).collect::<Result<Vec<_>>>()?, order, &old.layout)?;
     let head = [size, rank, dimensions].map(i64::from);
     let integers: [&[i64]; 6] = [&head, &sizes, &distributions, &widths, &processes, &[order.into()]];
-    publish(layout, Recipe::new(Combiner::Darray, &integers, &[], &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::Darray, &integers, &[], &[old]), new)
 }
 
 #[local(Type_dup)]
@@ -227,18 +232,17 @@ fn get_name(datatype: Type, name: Array<u8>, length: Out<i32>) -> Result {
 
 fn envelope<C: Count>(
     datatype: &Type,
-    integers: Out<C>,
-    addresses: Out<C>,
-    types: Out<C>,
+    form: &Arguments,
+    [integers, addresses, types]: [Out<C>; 3],
     combiner: Out<i32>,
 ) -> Result {
-    let recipe = &datatype.recipe;
-    integers.put(C::or_undefined(Some(recipe.integers.len())));
-    addresses.put(C::or_undefined(Some(recipe.addresses.len())));
-    types.put(C::or_undefined(Some(recipe.types.len())));
-    combiner.set(recipe.combiner as i32)
+    integers.put(C::or_undefined(Some(form.integers.len())));
+    addresses.put(C::or_undefined(Some(form.addresses.len())));
+    types.put(C::or_undefined(Some(datatype.recipe.types.len())));
+    combiner.set(datatype.recipe.combiner as i32)
 }
 
+/// Describes a type in the classic form whichever constructor made it.
 #[local(Type_get_envelope)]
 fn get_envelope(
     datatype: Type,
@@ -247,10 +251,9 @@ fn get_envelope(
     types: Out<i32>,
     combiner: Out<i32>,
 ) -> Result {
-    envelope(&datatype, integers, addresses, types, combiner)
+    envelope(&datatype, &datatype.recipe.classic(), [integers, addresses, types], combiner)
 }
 
-/// A type is described in the classic form whichever constructor made it.
 #[local(Type_get_envelope_c)]
 fn get_envelope_large(
     datatype: Type,
@@ -260,8 +263,9 @@ fn get_envelope_large(
     types: Out<i64>,
     combiner: Out<i32>,
 ) -> Result {
-    large.put(0);
-    envelope(&datatype, integers, addresses, types, combiner)
+    let form = datatype.recipe.as_given();
+    large.put(form.large.len() as i64);
+    envelope(&datatype, &form, [integers, addresses, types], combiner)
 }
 
 #[local(Type_get_contents)]
@@ -274,7 +278,8 @@ fn get_contents(
     addresses: Array<isize>,
     types: Array<i32>,
 ) -> Result {
-    contents(&datatype.recipe, [integer_room, address_room, type_room].map(i64::from), integers, addresses, types)
+    let room = [integer_room, address_room, 0, type_room].map(i64::from);
+    contents(&datatype.recipe, &datatype.recipe.classic(), room, integers, addresses, types)
 }
 
 #[local(Type_get_contents_c)]
@@ -282,34 +287,34 @@ fn get_contents_large(
     datatype: Type,
     integer_room: i64,
     address_room: i64,
-    _large_room: i64,
+    large_room: i64,
     type_room: i64,
     integers: Array<i32>,
     addresses: Array<isize>,
-    _large: usize,
+    large: Array<i64>,
     types: Array<i32>,
 ) -> Result {
-    contents(&datatype.recipe, [integer_room, address_room, type_room], integers, addresses, types)
+    let form = datatype.recipe.as_given();
+    contents(&datatype.recipe, &form, [integer_room, address_room, large_room, type_room], integers, addresses, types)?;
+    large.fill(form.large.len(), form.large)
 }
 
 fn contents(
     recipe: &Recipe,
-    room: [i64; 3],
+    form: &Arguments,
+    room: [i64; 4],
     integers: Array<i32>,
     addresses: Array<isize>,
     types: Array<i32>,
 ) -> Result {
     ensure!(recipe.combiner != Combiner::Named, Type, "a named datatype has no contents");
-    let needed = [recipe.integers.len(), recipe.addresses.len(), recipe.types.len()];
+    let needed = [form.integers.len(), form.addresses.len(), form.large.len(), recipe.types.len()];
     ensure!(room.iter().zip(needed).all(|(&room, needed)| room >= needed as i64), Arg, "the arrays are too short");
-    ensure!(
-        recipe.integers.iter().all(|&value| i32::try_from(value).is_ok()),
-        Type,
-        "an argument is too large for an int"
-    );
-    integers.fill(needed[0], recipe.integers.iter().map(|&value| value as i32))?;
-    addresses.fill(needed[1], recipe.addresses.iter().copied())?;
-    types.fill(needed[2], recipe.types.iter().map(handles::give))
+    let fits = form.integers.iter().all(|&value| i32::try_from(value).is_ok());
+    ensure!(fits, Type, "an argument is too large for an int; call MPI_Type_get_contents_c");
+    integers.fill(needed[0], form.integers.iter().map(|&value| value as i32))?;
+    addresses.fill(needed[1], form.addresses.iter().copied())?;
+    types.fill(needed[3], recipe.types.iter().map(handles::give))
 }
 
 #[local(Type_match_size)]

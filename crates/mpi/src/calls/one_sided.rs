@@ -5,7 +5,7 @@ use holdfast_mpi_bindings::call;
 use super::arguments::{Address, Count, Out, committed};
 use super::windows;
 use crate::buffer::{Buffer, Scratch};
-use crate::datatype::{Combiner, Description, Family, Type};
+use crate::datatype::{Combiner, Family, Type};
 use crate::error::{Result, ensure, error};
 use crate::handles;
 use crate::reduction::{self, Function, Predefined, Reduction};
@@ -78,20 +78,20 @@ impl Target {
 
 impl Access {
     /// The target's world rank and what it is asked, unless there is nothing to do.
-    fn operation(&self) -> Option<(u32, Operation)> {
+    fn operation(&self) -> Option<(u32, Operation<'_>)> {
         let Target { peer, displacement, count, ref datatype } = self.target;
         let peer = peer.filter(|_| self.target.bytes() > 0 && (self.data.is_some() || self.into.is_some()))?;
-        Some((peer, Operation { action: self.action, displacement, target: Description::of(&datatype.layout, count) }))
+        Some((peer, Operation { action: self.action, displacement, count, layout: datatype.description() }))
     }
 
     fn issue(self, window: &Win) -> Result {
         self.operation()
-            .map_or(Ok(()), |(peer, operation)| window.access(peer, operation, self.data.as_ref(), self.into))
+            .map_or(Ok(()), |(peer, operation)| window.access(peer, operation, self.data.as_ref(), self.into.clone()))
     }
 
     fn request(self, window: &Win) -> Result<i32> {
         let Some((peer, operation)) = self.operation() else { return Ok(request::SENT) };
-        let reply = window.access_under_lock(peer, operation, self.data.as_ref(), self.into)?;
+        let reply = window.access_under_lock(peer, operation, self.data.as_ref(), self.into.clone())?;
         Ok(reply.map_or(request::SENT, |reply| request::of(window.comm.clone(), Work::Ticket(reply))))
     }
 }

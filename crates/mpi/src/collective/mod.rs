@@ -33,10 +33,15 @@ pub struct Round {
 }
 
 impl Round {
-    /// Takes the communicator's next turn now, although the algorithm may run later.
+    /// For a blocking call. Those never overlap, so they share a tag. As in MPICH, ranks may then even disagree on
+    /// whether one comes before or after a non-blocking call.
     pub fn next(comm: &Comm) -> Round {
-        let (context, tag) = (comm.context(Traffic::Collective), comm.next_collective());
-        Round::among(comm.local.clone(), comm.rank, comm.remote.clone(), context, tag)
+        Round::among(comm.local.clone(), comm.rank, comm.remote.clone(), comm.context(Traffic::Collective), -1)
+    }
+
+    /// For a call that may overlap others. It takes the communicator's next tag now, although it may run later.
+    pub fn overlapping(self, comm: &Comm) -> Round {
+        Round { tag: comm.next_collective(), ..self }
     }
 
     pub fn among(local: Members, rank: usize, remote: Option<Members>, context: Context, tag: i32) -> Round {
@@ -75,12 +80,18 @@ impl Round {
     }
 }
 
-/// A collective whose arguments are checked and whose turn is taken.
+/// A collective whose arguments are checked.
 pub trait Algorithm: 'static {
+    /// See [`Round::overlapping`].
+    fn overlapping(self, comm: &Comm) -> Self;
     async fn run(&self) -> Result;
 }
 
 impl<F: AsyncFn(&Round) + 'static> Algorithm for (Round, F) {
+    fn overlapping(self, comm: &Comm) -> Self {
+        (self.0.overlapping(comm), self.1)
+    }
+
     async fn run(&self) -> Result {
         let (round, steps) = self;
         steps(round).await;

@@ -42,7 +42,8 @@ impl Block {
         Block { offset, count, stride: of.extent(), of: of.clone() }
     }
 
-    fn spread(&self, one: &Range<isize>) -> Range<isize> {
+    /// The hull of its copies, where that of one is `one`.
+    pub fn spread(&self, one: &Range<isize>) -> Range<isize> {
         let last = (self.count as isize - 1).wrapping_mul(self.stride);
         let shift = |bound: isize, by: isize| self.offset.wrapping_add(bound).wrapping_add(by);
         shift(one.start, last.min(0))..shift(one.end, last.max(0))

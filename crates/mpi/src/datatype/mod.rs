@@ -1,16 +1,15 @@
 //! Datatypes: a [`Layout`] that says where the bytes are, and the recipe by which the program built it.
 
 pub mod arrays;
-mod description;
+pub mod description;
 pub mod external;
 mod layout;
 mod operand;
 pub mod predefined;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
-pub use description::Description;
 pub use layout::{Block, Element, Layout};
 pub use operand::{Family, Operand, Scalar};
 
@@ -28,6 +27,7 @@ pub struct Datatype {
     pub committed: Cell<bool>,
     pub name: RefCell<Vec<u8>>,
     pub attributes: Attributes,
+    description: OnceCell<Vec<u8>>,
 }
 object!(Datatype, null: 0x0c00_0000, Type, "datatype");
 
@@ -38,8 +38,13 @@ impl Datatype {
             Combiner::Contiguous => recipe.types[0].operands.map(|(kind, n)| (kind, n * recipe.integers[0] as usize)),
             _ => None,
         };
-        let (committed, name, attributes) = Default::default();
-        Datatype { handle, layout, recipe, operands, committed, name, attributes }
+        let (committed, name, attributes, description) = Default::default();
+        Datatype { handle, layout, recipe, operands, committed, name, attributes, description }
+    }
+
+    /// Its layout, in the form that can be sent.
+    pub fn description(&self) -> &[u8] {
+        self.description.get_or_init(|| description::encode(&self.layout))
     }
 
     /// What all of its data are, if they are of one predefined type, as an accumulate needs.
@@ -61,11 +66,44 @@ pub struct Recipe {
     pub integers: Vec<i64>,
     pub addresses: Vec<isize>,
     pub types: Vec<Type>,
+    /// The constructor was the large-count form.
+    pub is_large: bool,
+}
+
+/// A recipe's numbers, in the three arrays of `MPI_Type_get_contents_c`.
+pub struct Arguments {
+    pub integers: Vec<i64>,
+    pub addresses: Vec<isize>,
+    pub large: Vec<i64>,
 }
 
 impl Recipe {
     pub fn new(combiner: Combiner, integers: &[&[i64]], addresses: &[isize], types: &[Type]) -> Recipe {
-        Recipe { combiner, integers: integers.concat(), addresses: addresses.to_vec(), types: types.to_vec() }
+        Recipe {
+            combiner,
+            integers: integers.concat(),
+            addresses: addresses.to_vec(),
+            types: types.to_vec(),
+            is_large: false,
+        }
+    }
+
+    pub fn classic(&self) -> Arguments {
+        Arguments { integers: self.integers.clone(), addresses: self.addresses.clone(), large: Vec::new() }
+    }
+
+    /// Each number in the array for the type that its constructor gave it.
+    pub fn as_given(&self) -> Arguments {
+        let mut form = self.classic();
+        if self.is_large {
+            let counts = match self.combiner {
+                Combiner::Subarray => 1..self.integers.len() - 1,
+                Combiner::Darray => 3..3 + self.integers[2] as usize,
+                _ => 0..self.integers.len(),
+            };
+            form.large = form.integers.drain(counts).chain(form.addresses.drain(..).map(|it| it as i64)).collect();
+        }
+        form
     }
 }
 

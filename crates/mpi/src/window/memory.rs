@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use crate::buffer::Buffer;
-use crate::datatype::Layout;
+use crate::datatype::{Block, Layout};
 use crate::error::{Result, ensure, error};
 
 /// The values of `MPI_WIN_CREATE_FLAVOR`.
@@ -52,8 +52,8 @@ impl Memory {
         self.regions.borrow_mut().remove(&base).map(drop).ok_or_else(|| error!(Base, "nothing is attached there"))
     }
 
-    /// One item of a layout, so many units into the window.
-    pub fn locate(&self, displacement: isize, layout: Rc<Layout>) -> Result<Buffer> {
+    /// `count` items of a layout, so many units into the window.
+    pub fn locate(&self, displacement: isize, count: usize, layout: Rc<Layout>) -> Result<Buffer> {
         let start = self.base.wrapping_add_signed(displacement.wrapping_mul(self.unit as isize));
         let regions = self.regions.borrow();
         let mut is_exposed = |offset: isize, length: usize| {
@@ -63,10 +63,10 @@ impl Memory {
                 .next_back()
                 .is_some_and(|(base, &size)| (first - base).saturating_add(length) <= size)
         };
-        let hull = &layout.true_bounds;
-        let is_inside = is_exposed(hull.start, hull.len()) || layout.runs(0, 1, 0, &mut is_exposed);
+        let hull = Block::array(0, count, &layout).spread(&layout.true_bounds);
+        let is_inside = is_exposed(hull.start, hull.len()) || layout.runs(0, count, layout.extent(), &mut is_exposed);
         ensure!(is_inside, RmaRange, "bytes {hull:?} from displacement {displacement} are not all in the window");
         // SAFETY: each byte lies in a region that the caller of `new` or `attach` vouched for.
-        Ok(unsafe { Buffer::new(start as *mut u8, 1, layout) })
+        Ok(unsafe { Buffer::new(start as *mut u8, count, layout) })
     }
 }

@@ -22,6 +22,7 @@ use crate::attributes::Attributes;
 use crate::buffer::Buffer;
 use crate::collective::{Round, spread};
 use crate::communicator::Comm;
+use crate::datatype::description;
 use crate::errhandler::{ERRORS_ARE_FATAL, Errhandler};
 use crate::error::{Result, ensure, error};
 use crate::group::Members;
@@ -145,7 +146,7 @@ impl Window {
     }
 
     fn send(&self, traffic: Traffic, to: u32, tag: i32, what: &impl Serialize, data: Option<&Buffer>) {
-        let what = postcard::to_stdvec(what).expect("numbers can be encoded");
+        let what = postcard::to_extend(what, Vec::with_capacity(128)).expect("numbers can be encoded");
         let header = Header::new(self.comm.context(traffic), to, tag, what.len() + data.map_or(0, Buffer::bytes));
         match data {
             Some(data) => matcher().send_after(header, &what, data),
@@ -160,7 +161,7 @@ impl Window {
     /// Carries out an operation, and sends back what it fetches. After a failure that is nothing, so that no rank hangs.
     fn apply(&self, operation: &Operation, data: &[u8], traffic: Traffic, origin: u32, tag: i32) -> Result {
         let header = |bytes| Header::new(self.comm.context(traffic), origin, tag, bytes);
-        let target = self.memory.locate(operation.displacement, operation.target.layout());
+        let target = self.memory.locate(operation.displacement, operation.count, description::decode(operation.layout));
         if operation.action.fetches() {
             match &target {
                 Ok(target) => matcher().send(header(target.bytes()), target),

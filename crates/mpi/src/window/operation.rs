@@ -3,16 +3,19 @@
 use serde::{Deserialize, Serialize};
 
 use crate::buffer::{Buffer, Scratch};
-use crate::datatype::{Description, Operand, predefined};
+use crate::datatype::{Operand, predefined};
 use crate::error::Result;
 use crate::reduction::{Predefined, Reduction};
 
 /// The origin's data follow this in its message.
 #[derive(Serialize, Deserialize)]
-pub struct Operation {
+pub struct Operation<'a> {
     pub action: Action,
     pub displacement: isize,
-    pub target: Description,
+    /// So many items of the layout that is described here.
+    pub count: usize,
+    #[serde(with = "serde_bytes")]
+    pub layout: &'a [u8],
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

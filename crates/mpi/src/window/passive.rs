@@ -56,7 +56,7 @@ impl Window {
     }
 
     /// Asks all the targets, and then waits for all their answers.
-    pub(super) fn round_trips(&self, targets: &[u32], kind: impl Fn() -> Kind) -> Result {
+    pub(super) fn round_trips(&self, targets: &[u32], kind: impl Fn() -> Kind<'static>) -> Result {
         let ask = |&target: &u32| {
             self.request(target, kind(), None);
             (target, self.targets.borrow()[&target].issued, self.post(Traffic::Reply, target, 0, None))

@@ -13,20 +13,21 @@ use crate::matching::Message;
 use crate::progress::{EXPOSED, matcher};
 
 #[derive(Serialize, Deserialize)]
-pub struct Request {
+pub struct Request<'a> {
     /// It waits until the target has posted the window to this origin so many times.
     pub posts: u64,
-    pub kind: Kind,
+    #[serde(borrow)]
+    pub kind: Kind<'a>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Kind {
+pub enum Kind<'a> {
     /// It waits until the target has these windows, and has returned from so many fences on each.
     Lock {
         lock: Lock,
         fences: Vec<(u64, u64)>,
     },
-    Access(Operation),
+    Access(#[serde(borrow)] Operation<'a>),
     Flush,
     Unlock,
 }
