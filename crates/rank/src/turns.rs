@@ -4,7 +4,7 @@
 //! other. Its default result is the thread that had the last one, so only a change of thread leaves a record. A thread
 //! that must wait for a message gives up both, and one such thread watches the ports for all.
 //!
-//! Nothing is recorded until the program has started a second thread.
+//! Nothing is recorded until the program has started a second thread, other than a worker of OpenBLAS.
 
 use std::cell::Cell;
 use std::mem::ManuallyDrop;

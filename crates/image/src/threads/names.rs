@@ -1,6 +1,7 @@
 //! Names for threads that are the same in every run, as their ids and addresses are not.
 
 use std::cell::Cell;
+use std::ffi::{CStr, c_void};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -16,14 +17,29 @@ pub fn thread_name() -> u64 {
     OWN.get().0
 }
 
-/// Whether the program has ever started a thread.
+/// Whether the program has ever started a thread that might call MPI.
 #[inline]
 pub fn has_started_threads() -> bool {
     ANY_STARTED.load(Relaxed)
 }
 
-pub(super) fn name_next_child() -> u64 {
-    ANY_STARTED.store(true, Relaxed);
+/// NumPy's BLAS starts its workers as it is loaded, in programs that otherwise have one thread.
+fn is_in_blas(code: *const c_void) -> bool {
+    // SAFETY: a structure of pointers may be all zeros, and after success its file name is a C string.
+    let path = unsafe {
+        let mut place: libc::Dl_info = std::mem::zeroed();
+        (libc::dladdr(code, &mut place) != 0).then(|| CStr::from_ptr(place.dli_fname).to_string_lossy())
+    };
+    path.is_some_and(|path| {
+        path.rsplit('/').next().is_some_and(|name| name.starts_with("lib") && name.contains("openblas"))
+    })
+}
+
+/// For a thread that will run `routine`.
+pub(super) fn name_next_child(routine: *const c_void) -> u64 {
+    if !has_started_threads() && !is_in_blas(routine) {
+        ANY_STARTED.store(true, Relaxed);
+    }
     let ((name, children), mut hasher) = (OWN.get(), DefaultHasher::new());
     OWN.replace((name, children + 1)).hash(&mut hasher);
     hasher.finish()

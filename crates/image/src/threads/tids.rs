@@ -192,7 +192,7 @@ unsafe fn pthread_create(
     // SAFETY: the caller keeps to the C function's contract, and `begin` takes the box that is made here.
     unsafe {
         let glibc = next!(c"pthread_create" as Function);
-        let start = Box::into_raw(Box::new((Start { routine, argument }, names::name_next_child())));
+        let start = Box::into_raw(Box::new((Start { routine, argument }, names::name_next_child(routine as _))));
         let result = glibc(thread, attributes, begin, start.cast());
         if result != 0 {
             drop(Box::from_raw(start));
