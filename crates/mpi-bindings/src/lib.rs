@@ -1,7 +1,7 @@
 //! Generates the C entry points of MPI calls, so that each call is written once, in Rust, with checked arguments.
 //!
 //! An entry point takes the `Raw` form of each parameter, decodes it through `calls::arguments::Argument`, runs the
-//! function, and gives any error to the handler of the call's first communicator, window or session. Each is exported as
+//! function, and gives any error to the handler of the call's first communicator, window, file or session. Each is exported as
 //! `MPI_` and `PMPI_`.
 //!
 //! # Safety
@@ -64,7 +64,7 @@ enum Form {
 }
 
 /// The types of the parameters that have an error handler.
-const HANDLER_OWNERS: [&str; 3] = ["Comm", "Win", "Rc < Session >"];
+const HANDLER_OWNERS: [&str; 4] = ["Comm", "Win", "Opened", "Rc < Session >"];
 
 fn is_generic(function: &ItemFn) -> bool {
     !function.sig.generics.params.is_empty()
@@ -124,7 +124,7 @@ fn entry_point(function: &ItemFn, name: &str, form: Form) -> Tokens {
     let parameters = quote!(#(#raws: #raw_types),*);
     let forwarded = quote!(#(#raws),*);
     quote! {
-        #[allow(clippy::too_many_arguments, clippy::undocumented_unsafe_blocks, clippy::redundant_closure_call)]
+        #[allow(clippy::too_many_arguments, clippy::undocumented_unsafe_blocks, clippy::redundant_closure_call, clippy::unnecessary_cast)]
         const _: () = {
             #[allow(unused_imports)]
             use crate::calls::arguments::{Argument, decode};
@@ -133,7 +133,7 @@ fn entry_point(function: &ItemFn, name: &str, form: Form) -> Tokens {
                 let _call = holdfast_rank::Call::#order();
                 match (|| -> crate::error::Result { #guard #body })() {
                     Ok(()) => 0,
-                    Err(error) => crate::calls::raise(#shown, #comm, error),
+                    Err(error) => crate::calls::raise(#shown, #comm as i32, error),
                 }
             }
             #(const _: holdfast_rank::stack::EntryPoint = holdfast_rank::entry_point!(

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::ptr;
 use std::rc::Rc;
 
-use crate::datatype::{Element, Layout};
+use crate::datatype::{Element, Layout, external};
 
 /// Scattered data pass to and from the runtime in pieces of this size, which stay in cache.
 const STAGING_BYTES: usize = 32 << 10;
@@ -34,6 +34,10 @@ impl Buffer {
 
     pub fn count(&self) -> usize {
         self.count
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
     }
 
     pub fn bytes(&self) -> usize {
@@ -68,14 +72,38 @@ impl Buffer {
         plain.then(|| unsafe { &*self.memory(self.layout.true_bounds.start, self.bytes()) })
     }
 
+    /// As [`Buffer::pack_into`], in the external32 representation.
+    pub fn pack_external(&self, mut packed: &mut [u8]) {
+        self.each_element(|element, native| {
+            external::encode(
+                element,
+                native,
+                packed.split_off_mut(..external::size(element)).expect("it was measured"),
+            );
+        });
+    }
+
+    /// Fills the elements that `packed` covers, and says how many bytes of the buffer those are.
+    pub fn unpack_external(&self, mut packed: &[u8]) -> usize {
+        let mut filled = 0;
+        self.each_element_mut(|element, native| match packed.split_off(..external::size(element)) {
+            Some(bytes) => {
+                external::decode(element, bytes, native);
+                filled += native.len();
+            }
+            None => packed = &[],
+        });
+        filled
+    }
+
     /// Visits each element, to read it. A buffer that is only sent may lie in memory that cannot be written.
-    pub fn each_element(&self, mut visit: impl FnMut(Element, &[u8])) {
+    fn each_element(&self, mut visit: impl FnMut(Element, &[u8])) {
         // SAFETY: the layout names these bytes.
         self.each_place(|element, bytes| visit(element, unsafe { &*bytes }));
     }
 
     /// Visits each element, to write it.
-    pub fn each_element_mut(&self, mut visit: impl FnMut(Element, &mut [u8])) {
+    fn each_element_mut(&self, mut visit: impl FnMut(Element, &mut [u8])) {
         // SAFETY: the layout names these bytes, and each slice ends before the next is made.
         self.each_place(|element, bytes| visit(element, unsafe { &mut *bytes }));
     }

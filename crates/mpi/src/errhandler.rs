@@ -7,9 +7,10 @@ use crate::error::{Result, describe, ensure, error};
 use crate::handles::{self, Global, Handle, Object, object};
 
 pub const ERRORS_ARE_FATAL: i32 = 0x5400_0000;
+pub const ERRORS_RETURN: i32 = 0x5400_0001;
 
 pub type HandlerFn = unsafe extern "C" fn(*mut i32, *mut i32, ...);
-/// MPICH's C++ library calls the program's handler for us. The first argument is 0 for a communicator and 2 for a window.
+/// MPICH's C++ library calls the program's handler for us. The first argument is 0 for a communicator, 1 for a file and 2 for a window.
 pub type HandlerProxy = unsafe extern "C" fn(i32, *mut i32, *mut i32, HandlerFn);
 
 #[derive(Clone, Copy)]

@@ -40,11 +40,22 @@ classes! {
     Other = 15 "Other MPI error",
     InStatus = 17 "See the error field of each status",
     Request = 19 "Invalid request",
+    Access = 20 "Permission denied",
+    Amode = 21 "Invalid access mode",
+    BadFile = 22 "Invalid file name",
+    FileExists = 25 "File exists",
+    File = 27 "Invalid file handle",
     Info = 28 "Invalid info object",
     InfoKey = 29 "Invalid info key",
     InfoValue = 30 "Invalid info value",
     InfoNoKey = 31 "No such info key",
+    Io = 32 "I/O error",
     NoMemory = 34 "Out of memory",
+    NoSpace = 36 "Not enough space",
+    NoSuchFile = 37 "File does not exist",
+    Quota = 39 "Quota exceeded",
+    ReadOnly = 40 "File is read-only",
+    Datarep = 43 "Unsupported data representation",
     Unsupported = 44 "Unsupported operation",
     Win = 45 "Invalid window",
     Base = 46 "Invalid base address",
@@ -68,7 +79,7 @@ pub struct Error(Box<Failure>);
 struct Failure {
     code: i32,
     detail: String,
-    /// The communicator or window whose handler must hear of it, where the call names only a request.
+    /// The communicator, window or file whose handler must hear of it, where the call names only a request.
     comm: Option<i32>,
 }
 

@@ -9,7 +9,7 @@
 //! | Modules | Hold |
 //! | --- | --- |
 //! | `calls` | The C interface: each call once, with checked arguments |
-//! | `window`, `partitioned` | One-sided and partitioned communication |
+//! | `file`, `window`, `partitioned` | MPI-IO; one-sided and partitioned communication |
 //! | `request`, `collective`, `creation` | Requests; collective algorithms; agreeing on new communicators |
 //! | `communicator`, `topology`, `group`, `errhandler`, `info`, `session` | MPI's objects |
 //! | `progress`, `matching` | Which port to read next; which receive takes which message |
@@ -27,6 +27,7 @@ mod creation;
 mod datatype;
 mod errhandler;
 mod error;
+mod file;
 mod group;
 mod handles;
 mod header;

@@ -1,4 +1,4 @@
-//! One-sided communication, MPI-4 and threads, with faults in the middle of their epochs.
+//! One-sided communication, MPI-4, threads and MPI-IO, with faults in the middle of their epochs.
 
 use std::fs;
 use std::process::Command;
@@ -68,6 +68,19 @@ fn threads_replay_in_the_order_in_which_they_first_called() {
 fn python_threads_replay_although_they_share_the_interpreters_lock() {
     let [python, script] = ["build/python/bin/python", "tests/programs/threads.py"].map(in_repository);
     gives_stock_bytes_despite_faults(Stage::new(), &format!("{} {}", python.display(), script.display()));
+}
+
+#[test]
+fn views_shared_pointers_and_atomic_mode_write_each_byte_once() {
+    c_gives_stock_bytes_despite_faults("parallel_file", "");
+}
+
+#[test]
+fn parallel_hdf5_writes_the_same_files() {
+    let stage = Stage::new();
+    let options = "-I/usr/include/hdf5/mpich -lhdf5_mpich";
+    let program = build(&stage.pool.site, "mpicc.mpich", "tests/programs/hdf5_file.c", options);
+    gives_stock_bytes_despite_faults(stage, &program);
 }
 
 /// Runs a program on three ranks that take no checkpoint, until it has printed a line.

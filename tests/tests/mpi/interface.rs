@@ -39,7 +39,11 @@ fn an_unsupported_call_ends_the_job_with_its_name() {
     let program = build(&site, "mpicc.mpich", "tests/programs/promised.c", "");
     let outcome = site.holdfast("run", &format!("-n 2 {program} some-file")).finish();
     assert_ne!(outcome.code, Some(0));
-    assert!(outcome.stderr.contains("MPI_File_open: Holdfast does not support MPI-IO"), "{}", outcome.stderr);
+    assert!(
+        outcome.stderr.contains("MPI_Comm_spawn: Holdfast does not support dynamic processes"),
+        "{}",
+        outcome.stderr
+    );
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::abi::{self, Status};
 use crate::buffer::Buffer;
 use crate::datatype::{Datatype, Layout, Type};
 use crate::error::{Result, ensure, error};
+use crate::file::{self, File};
 use crate::handles::{self, Object};
 
 pub trait Argument: Sized {
@@ -54,6 +55,23 @@ impl<T: Object> Argument for Rc<T> {
     #[inline]
     fn from_raw(raw: i32, _: &'static str, _: Promise) -> Result<Self> {
         handles::find(raw)
+    }
+}
+
+/// An `MPI_File`.
+pub struct Opened(Rc<File>);
+
+impl Argument for Opened {
+    type Raw = usize;
+    fn from_raw(raw: usize, _: &'static str, _: Promise) -> Result<Self> {
+        handles::find(file::handle_of(raw)).map(Opened).map_err(|error| error.on(Some(File::NULL)))
+    }
+}
+
+impl std::ops::Deref for Opened {
+    type Target = File;
+    fn deref(&self) -> &File {
+        &self.0
     }
 }
 

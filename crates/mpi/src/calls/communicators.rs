@@ -125,11 +125,15 @@ fn split(comm: Comm, colour: i32, key: i32, new: Out<i32>) -> Result {
 /// Any rank may be moved away from any other, so the only answer that stays true is that each is alone.
 #[call(Comm_split_type)]
 fn split_type(comm: Comm, kind: i32, _key: i32, info: Nullable<Info>, new: Out<i32>) -> Result {
-    let resource = info.0.and_then(|info| info.hints.borrow().get(b"mpi_hw_resource_type").map(<[u8]>::to_vec));
+    let resource =
+        info.0.as_ref().and_then(|info| info.hints.borrow().get(b"mpi_hw_resource_type").map(<[u8]>::to_vec));
     let shared =
         kind == TYPE_SHARED || (kind == TYPE_HARDWARE_GUIDED && resource.as_deref() == Some(b"mpi_shared_memory"));
     let alone = || comm.derive(Identity::mint(), Members::range(comm.me(), 1).into());
-    publish((shared && comm.remote.is_none()).then(alone).flatten(), new)
+    publish(
+        (shared && comm.remote.is_none()).then(alone).flatten().inspect(|comm| adopt_hints(comm, info.0.as_deref())),
+        new,
+    )
 }
 
 #[call(Intercomm_create)]

@@ -217,8 +217,8 @@ functions! {
     MPI_Wtick() -> f64 = 1e-6;
     MPI_Aint_add(base: isize, offset: isize) -> isize = base.wrapping_add(offset);
     MPI_Aint_diff(first: isize, second: isize) -> isize = first.wrapping_sub(second);
-    MPI_File_c2f(_file: usize) -> i32 = 0;
-    MPI_File_f2c(_file: i32) -> usize = 0;
+    MPI_File_c2f(file: usize) -> i32 = file as i32;
+    MPI_File_f2c(file: i32) -> usize = file as u32 as usize;
     MPIX_Query_cuda_support() -> i32 = 0;
     MPIX_Query_hip_support() -> i32 = 0;
     MPIX_Query_ze_support() -> i32 = 0;

@@ -11,6 +11,7 @@ use crate::abi;
 use crate::communicator::{Comm, Communicator};
 use crate::errhandler::{self, Errhandler, HandlerFn, HandlerProxy, Reaction};
 use crate::error::{Error, Result};
+use crate::file::{self, File};
 use crate::handles::{self, Global, Object};
 use crate::session::Session;
 use crate::window::{Win, Window};
@@ -22,28 +23,38 @@ fn handler_of(owner: i32) -> Option<Rc<Errhandler>> {
     let of_comm = handles::find(owner).map(|comm: Comm| comm.errhandler.borrow().clone());
     let of_window = |_| handles::find(owner).map(|window: Win| window.errhandler.borrow().clone());
     let of_session = |_| handles::find(owner).map(|session: Rc<Session>| session.errhandler.borrow().clone());
-    of_comm.or_else(of_window).or_else(of_session).ok()
+    let of_file = |_| match owner {
+        File::NULL => file::default_handler(),
+        _ => handles::find(owner).map(|file: Rc<File>| file.errhandler.borrow().clone()),
+    };
+    of_comm.or_else(of_file).or_else(of_window).or_else(of_session).ok()
 }
 
-/// Gives a failure to the handler of a communicator, window or session, or else the world's, and returns the code for
+/// Gives a failure to the handler of a communicator, window, file or session, or else the world's, and returns the code for
 /// the caller.
 #[cold]
 pub fn raise(call: &str, owner: i32, error: Error) -> i32 {
     let (mut code, detail) = (error.code(), format!("{call}: {}", error.detail()));
     let owners = [error.comm().unwrap_or(owner), abi::COMM_WORLD];
     let found = owners.into_iter().find_map(|owner| Some((owner, handler_of(owner)?))).filter(|_| is_running());
-    let Some((mut handle, errhandler)) = found else { holdfast_rank::abort(1, &detail) };
-    let reaction = errhandler.reaction.get();
+    let Some((owner, errhandler)) = found else { holdfast_rank::abort(1, &detail) };
+    // A file's handler reads a whole `MPI_File`, and any other the first half of this.
+    let mut handle = [if owner == File::NULL { 0 } else { owner }, 0];
+    let (reaction, handle) = (errhandler.reaction.get(), handle.as_mut_ptr());
     LATEST.replace(Some((code, detail)));
     match reaction {
         Reaction::Abort => holdfast_rank::abort(exit_code(code), &String::from_utf8_lossy(&explain(code))),
         Reaction::Return => {}
         // SAFETY: the program registered the function as an error handler for this kind of object.
-        Reaction::Call(handler, None) => unsafe { handler(&mut handle, &mut code) },
+        Reaction::Call(handler, None) => unsafe { handler(handle, &mut code) },
         Reaction::Call(handler, Some(proxy)) => {
-            let kind = if errhandler.owner_kind == Some(Window::NULL) { 2 } else { 0 };
+            let kind = match errhandler.owner_kind {
+                Some(File::NULL) => 1,
+                Some(Window::NULL) => 2,
+                _ => 0,
+            };
             // SAFETY: the C++ library gave this proxy for the handlers that it registers.
-            unsafe { proxy(kind, &mut handle, &mut code, handler) };
+            unsafe { proxy(kind, handle, &mut code, handler) };
             // That library would call the handler again for any code that came back.
             return 0;
         }
@@ -72,6 +83,16 @@ fn explain(code: i32) -> Vec<u8> {
     }
 }
 
+fn create_for<T: Object>(function: Callback<HandlerFn>, errhandler: Out<i32>) -> Result {
+    let (reaction, owner_kind) = (Reaction::Call(function.required()?, None).into(), Some(T::NULL));
+    errhandler.set(handles::give(&handles::create(|handle| Errhandler { handle, reaction, owner_kind })))
+}
+
+fn raise_for_program(call: &str, owner: i32, code: i32) -> Result {
+    raise(call, owner, Error::with_code(code, format_args!("the program raised {code}")));
+    Ok(())
+}
+
 /// The four calls that each kind of object with a handler has.
 macro_rules! handler_calls {
     ($($kind:ident as $parameter:ty: ($($create:ident),+), ($($set:ident),+), ($($get:ident),+), $call:ident;)*) => {$(
@@ -81,8 +102,7 @@ macro_rules! handler_calls {
 
             #[local($($create),+, anytime)]
             fn create(function: Callback<HandlerFn>, errhandler: Out<i32>) -> Result {
-                let (reaction, owner_kind) = (Reaction::Call(function.required()?, None).into(), Some($kind::NULL));
-                errhandler.set(handles::give(&handles::create(|handle| Errhandler { handle, reaction, owner_kind })))
+                create_for::<$kind>(function, errhandler)
             }
 
             #[local($($set),+)]
@@ -98,9 +118,7 @@ macro_rules! handler_calls {
 
             #[local($call)]
             fn invoke(owner: $parameter, code: i32) -> Result {
-                let error = Error::with_code(code, format_args!("the program raised {code}"));
-                raise(concat!("MPI_", stringify!($call)), owner.handle(), error);
-                Ok(())
+                raise_for_program(concat!("MPI_", stringify!($call)), owner.handle(), code)
             }
         }
     )*};
@@ -122,10 +140,36 @@ fn errhandler_set_cxx(errhandler: Rc<Errhandler>, proxy: Callback<HandlerProxy>)
     Ok(())
 }
 
-/// C++ programs set the default for files whether or not they use any. No file can be opened, so it has no effect.
+#[local(File_create_errhandler)]
+fn file_create_errhandler(function: Callback<HandlerFn>, errhandler: Out<i32>) -> Result {
+    create_for::<File>(function, errhandler)
+}
+
+/// `MPI_FILE_NULL` has a handler too.
+fn file_or_null(file: usize) -> Result<Option<Rc<File>>> {
+    (file != 0).then(|| handles::find(file::handle_of(file))).transpose()
+}
+
 #[local(File_set_errhandler)]
-fn file_set_errhandler(_file: usize, _errhandler: Rc<Errhandler>) -> Result {
+fn file_set_errhandler(file: usize, errhandler: i32) -> Result {
+    let errhandler = handles::find(errhandler).and_then(Errhandler::suiting::<File>);
+    let errhandler = errhandler.map_err(|error| error.on(Some(file::handle_of(file))))?;
+    match file_or_null(file)? {
+        Some(file) => drop(file.errhandler.replace(errhandler)),
+        None => drop(file::DEFAULT_HANDLER.replace(Some(errhandler))),
+    }
     Ok(())
+}
+
+#[local(File_get_errhandler)]
+fn file_get_errhandler(file: usize, errhandler: Out<i32>) -> Result {
+    let found = file_or_null(file)?.map_or_else(file::default_handler, |file| Ok(file.errhandler.borrow().clone()))?;
+    errhandler.set(handles::give(&found))
+}
+
+#[local(File_call_errhandler)]
+fn file_call_errhandler(file: usize, code: i32) -> Result {
+    raise_for_program("MPI_File_call_errhandler", file::handle_of(file), code)
 }
 
 #[local(Errhandler_free, anytime)]

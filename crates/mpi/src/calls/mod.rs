@@ -13,6 +13,8 @@ mod completion;
 mod datatypes;
 mod environment;
 mod errors;
+mod file_access;
+mod files;
 mod groups;
 mod info;
 mod movement;

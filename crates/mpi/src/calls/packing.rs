@@ -67,11 +67,8 @@ fn pack_external<C: Count>(
     position: Out<i64>,
 ) -> Result {
     let data = data.items(count, datatype)?;
-    let mut window = advance(&mut packed, size, position, external_bytes(&representation, count, datatype)?)?;
-    data.each_element(|element, native| {
-        external::encode(element, native, window.split_off_mut(..external::size(element)).expect("it was measured"));
-    });
-    Ok(())
+    advance(&mut packed, size, position, external_bytes(&representation, count, datatype)?)
+        .map(|window| data.pack_external(window))
 }
 
 #[local(Unpack_external)]
@@ -85,11 +82,8 @@ fn unpack_external<C: Count>(
     datatype: i32,
 ) -> Result {
     let data = data.items(count, datatype)?;
-    let mut window = &*advance(&mut packed, size, position, external_bytes(&representation, count, datatype)?)?;
-    data.each_element_mut(|element, native| {
-        external::decode(element, window.split_off(..external::size(element)).expect("it was measured"), native);
-    });
-    Ok(())
+    advance(&mut packed, size, position, external_bytes(&representation, count, datatype)?)
+        .map(|window| _ = data.unpack_external(window))
 }
 
 #[local(Pack_external_size)]

@@ -58,10 +58,14 @@ impl Memory {
         let regions = self.regions.borrow();
         let mut is_exposed = |offset: isize, length: usize| {
             let first = start.wrapping_add_signed(offset);
-            regions
-                .range(..=first)
-                .next_back()
-                .is_some_and(|(base, &size)| (first - base).saturating_add(length) <= size)
+            // Regions that abut count as one.
+            let mut reached = first;
+            while let Some((base, size)) =
+                regions.range(..=reached).next_back().filter(|(base, size)| *base + *size > reached)
+            {
+                reached = base + size;
+            }
+            reached - first >= length
         };
         let hull = Block::array(0, count, &layout).spread(&layout.true_bounds);
         let is_inside = is_exposed(hull.start, hull.len()) || layout.runs(0, count, layout.extent(), &mut is_exposed);

@@ -1,0 +1,146 @@
+//! Reading and writing through a view.
+
+use std::fs;
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+
+use super::{File, View, exchange, failure, mode, options};
+use crate::buffer::Buffer;
+use crate::datatype::external;
+use crate::error::{Result, ensure};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
+/// Where an access begins.
+#[derive(Clone, Copy)]
+pub enum Place {
+    /// So many elementary types into the view.
+    At(i64),
+    Individual,
+    Shared,
+    /// At the shared pointer, after the lower ranks' data.
+    Ordered,
+}
+
+impl File {
+    pub(super) fn require(&self, direction: Direction) -> Result {
+        match direction {
+            Direction::Read => ensure!(self.mode & mode::WRONLY == 0, Access, "the file is open only for writing"),
+            Direction::Write => ensure!(self.mode & mode::RDONLY == 0, ReadOnly, "the file is open only for reading"),
+        }
+        Ok(())
+    }
+
+    /// As [`File::access`], by all ranks. Programs count on reading what others wrote in the last such call, or on
+    /// writing over it through another view, although the standard asks them to sync. A barrier makes the launcher wait
+    /// for the ranks' determinants, so there is none within a series of like accesses.
+    pub fn access_together(&self, direction: Direction, place: Place, data: &Buffer) -> Result<usize> {
+        let this = (direction, if direction == Direction::Write { self.shared.views.get() } else { 0 });
+        if self.last_together.replace(Some(this)).is_some_and(|last| last != this) {
+            self.barrier()?;
+        }
+        self.access(direction, place, data)
+    }
+
+    /// Gives how many bytes of the buffer were read or written.
+    pub fn access(&self, direction: Direction, place: Place, data: &Buffer) -> Result<usize> {
+        self.require(direction)?;
+        let view = self.current_view();
+        let bytes =
+            if view.is_external() { data.count() * data.layout().measure(external::size) } else { data.bytes() } as u64;
+        ensure!(bytes.is_multiple_of(view.unit()), Io, "the data are not a whole number of the view's elementary type");
+        let is_sequential = self.mode & mode::SEQUENTIAL != 0;
+        ensure!(
+            !is_sequential || matches!(place, Place::Shared | Place::Ordered),
+            Unsupported,
+            "the file is sequential"
+        );
+        let position = match place {
+            Place::At(offset) => self.seek_from(0, offset, super::SEEK_SET)?,
+            Place::Individual => self.position.get(),
+            Place::Shared => self.shared.advance(bytes)?,
+            Place::Ordered => {
+                let (first, all) = (self.shared.agree(&self.comm)?, exchange(&self.comm, Ok(bytes))?);
+                self.shared.shift(first, first + all.iter().sum::<u64>());
+                first + all[..self.comm.rank].iter().sum::<u64>()
+            }
+        };
+        if bytes == 0 || view.is_empty() {
+            return Ok(0);
+        }
+        let transfer = |file: &fs::File| {
+            let mut cursor = Cursor { file, view: &view, position, result: Ok(()) };
+            let moved = if direction == Direction::Read { cursor.read(data, bytes) } else { cursor.write(data, bytes) };
+            cursor.result.map(|()| (moved, cursor.position))
+        };
+        let (moved, end) = if self.is_atomic.get() && self.comm.local.size() > 1 {
+            // A descriptor of its own has nothing that was read ahead before the lock was taken.
+            let afresh = || options(self.mode).open(&self.path).and_then(|file| transfer(&file));
+            self.shared.exclusively(|| afresh().map_err(failure(&self.path)))?
+        } else {
+            transfer(&self.descriptor).map_err(failure(&self.path))?
+        };
+        if let Place::Individual = place {
+            self.position.set(end);
+        }
+        Ok(moved)
+    }
+}
+
+/// A position in a view. After a failure it does nothing more.
+struct Cursor<'a> {
+    file: &'a fs::File,
+    view: &'a View,
+    position: u64,
+    result: io::Result<()>,
+}
+
+impl Cursor<'_> {
+    /// Passes over `bytes`, and gives `act` each run of them: its place among those, and its offset in the file.
+    fn advance(&mut self, bytes: usize, mut act: impl FnMut(&fs::File, std::ops::Range<usize>, u64) -> io::Result<()>) {
+        let mut done = 0;
+        while done < bytes && self.result.is_ok() {
+            let (offset, room) = self.view.locate(self.position);
+            let length = room.min((bytes - done) as u64);
+            self.result = act(self.file, done..done + length as usize, offset);
+            (done, self.position) = (done + length as usize, self.position + length);
+        }
+    }
+
+    fn write(&mut self, data: &Buffer, bytes: u64) -> usize {
+        let is_external = self.view.is_external();
+        let mut write =
+            |piece: &[u8]| self.advance(piece.len(), |file, run, offset| file.write_all_at(&piece[run], offset));
+        if is_external {
+            let mut packed = vec![0; bytes as usize];
+            data.pack_external(&mut packed);
+            write(&packed);
+        } else {
+            data.stream_out(&[], &mut Vec::new(), write);
+        }
+        data.bytes()
+    }
+
+    fn read(&mut self, data: &Buffer, wanted: u64) -> usize {
+        let size = (&mut self.file).seek(SeekFrom::End(0)).unwrap_or_else(|problem| {
+            self.result = Err(problem);
+            0
+        });
+        let (bytes, is_external) =
+            (wanted.min(self.view.end(size).saturating_sub(self.position)) as usize, self.view.is_external());
+        let mut read = |piece: &mut [u8]| {
+            self.advance(piece.len(), |file, run, offset| file.read_exact_at(&mut piece[run], offset))
+        };
+        if is_external {
+            let mut packed = vec![0; bytes];
+            read(&mut packed);
+            return data.unpack_external(&packed);
+        }
+        data.stream_in(bytes, &mut Vec::new(), read);
+        bytes
+    }
+}

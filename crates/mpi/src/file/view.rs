@@ -1,0 +1,115 @@
+//! Which bytes of a file a rank sees.
+
+use crate::datatype::{Type, external};
+use crate::error::{Result, ensure, error};
+
+const REPRESENTATIONS: [&str; 3] = ["native", "internal", "external32"];
+
+/// A run of bytes in the file type.
+struct Run {
+    offset: u64,
+    length: u64,
+    /// The bytes of the runs before it.
+    before: u64,
+}
+
+/// A *position* counts the bytes that the view shows, and an *offset* all the bytes of the file.
+pub struct View {
+    pub displacement: u64,
+    pub elementary: Type,
+    pub file_type: Type,
+    pub representation: &'static str,
+    runs: Vec<Run>,
+    /// Of the file type, as it is in the file.
+    size: u64,
+    extent: u64,
+}
+
+/// Refuses a type whose data do not lie in order. They may overlap only in a file that is not written.
+pub fn require_ascending(datatype: &Type, may_overlap: bool) -> Result {
+    let mut least = 0;
+    let ascends = datatype.layout.runs(0, 1, 0, &mut |offset, length| {
+        offset >= std::mem::replace(&mut least, if may_overlap { offset } else { offset + length as isize })
+    });
+    ensure!(ascends, Io, "a type of the view has displacements that are negative, decrease or overlap");
+    Ok(())
+}
+
+impl View {
+    /// The file type must pass [`require_ascending`].
+    pub fn new(displacement: u64, elementary: Type, file_type: Type, representation: &[u8]) -> Result<View> {
+        let known = REPRESENTATIONS.into_iter().find(|it| it.as_bytes().eq_ignore_ascii_case(representation));
+        let representation = known.ok_or_else(|| error!(Datarep, "it is none of {REPRESENTATIONS:?}"))?;
+        let layout = file_type.layout.clone();
+        ensure!(
+            layout.size.is_multiple_of(elementary.layout.size),
+            Type,
+            "the file type is not made of the elementary type"
+        );
+        let mut view =
+            View { displacement, elementary, file_type, representation, runs: Vec::new(), size: 0, extent: 0 };
+        let (mut runs, mut size) = (Vec::<Run>::new(), 0);
+        layout.runs(0, 1, 0, &mut |offset, length| {
+            let (offset, length) =
+                (view.scale(&view.file_type, offset as u64), view.scale(&view.file_type, length as u64));
+            match runs.last_mut() {
+                Some(last) if last.offset + last.length == offset => last.length += length,
+                _ => runs.push(Run { offset, length, before: size }),
+            }
+            size += length;
+            true
+        });
+        (view.extent, view.runs, view.size) = (view.scale(&view.file_type, layout.extent().max(0) as u64), runs, size);
+        Ok(view)
+    }
+
+    pub fn is_external(&self) -> bool {
+        self.representation == "external32"
+    }
+
+    /// What a distance within a datatype becomes in the file, where external32 makes some integers narrower.
+    pub fn scale(&self, datatype: &Type, bytes: u64) -> u64 {
+        let layout = &datatype.layout;
+        if !self.is_external() || layout.size == 0 {
+            return bytes;
+        }
+        (u128::from(bytes) * layout.measure(external::size) as u128 / layout.size as u128) as u64
+    }
+
+    /// The bytes of one elementary type in the file.
+    pub fn unit(&self) -> u64 {
+        self.scale(&self.elementary, self.elementary.layout.size as u64).max(1)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.size == 0
+    }
+
+    /// The offset of a position, and how many bytes follow there without a gap.
+    pub fn locate(&self, position: u64) -> (u64, u64) {
+        if self.is_empty() {
+            return (self.displacement, 0);
+        }
+        let (tile, within) = (position / self.size, position % self.size);
+        let run = &self.runs[self.runs.partition_point(|run| run.before <= within) - 1];
+        let offset = self
+            .displacement
+            .saturating_add(tile.saturating_mul(self.extent))
+            .saturating_add(run.offset + within - run.before);
+        (
+            offset,
+            if run.length == self.extent && self.runs.len() == 1 { u64::MAX } else { run.before + run.length - within },
+        )
+    }
+
+    /// The first position that is not within a file of this size.
+    pub fn end(&self, file_size: u64) -> u64 {
+        // Offsets never decrease along a view, as the standard demands.
+        let (mut low, mut high) = (0, if self.is_empty() { 0 } else { i64::MAX as u64 });
+        while low < high {
+            let middle = low + (high - low) / 2;
+            if self.locate(middle).0 < file_size { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+}
