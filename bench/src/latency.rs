@@ -8,7 +8,7 @@ use holdfast_testbed::site::Site;
 use holdfast_testbed::{cores, programs};
 
 use crate::statistics::{median, with_all};
-use crate::workload::{checkpoints_saved, describe_host, pinned_pool};
+use crate::workload::{checkpoints_saved, describe_host, one_machine, pinned_pool};
 
 const SOURCE: &str = "bench/pingpong.c";
 
@@ -72,7 +72,7 @@ pub fn pingpong(options: &PingPong) -> Result<(), String> {
 
 fn inside(options: &PingPong) -> Result<(), String> {
     println!("\nInside a machine of 2 cores, logging on:");
-    let pool = pinned_pool(3, 2, 2)?;
+    let pool = one_machine(2)?;
     let mpich = |warm_up: &str| {
         let mut command = pool.site.command(pool.host("m1"), "mpiexec.mpich");
         pool.site.start("rival", command.args(["-n", "2", "./pingpong", warm_up]))

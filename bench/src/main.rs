@@ -6,6 +6,7 @@ mod drain;
 mod goodput;
 mod latency;
 mod plot;
+mod program;
 mod report;
 mod scale;
 mod stall;
@@ -30,6 +31,8 @@ enum Benchmark {
     Drain(drain::Options),
     /// The solver, protected but undisturbed, against stock MPICH
     Undisturbed(undisturbed::Options),
+    /// Any programs that are built for MPICH, protected but undisturbed inside one machine, against stock MPICH
+    Program(program::Options),
     /// One-way times inside a machine against MPICH, and between machines against Open MPI over TCP
     Pingpong(latency::PingPong),
     /// The time that `holdfast run -n 8` takes for an empty program
@@ -44,6 +47,7 @@ fn main() -> ExitCode {
         Benchmark::Analyse(options) => report::analyse(&options),
         Benchmark::Drain(options) => drain::measure(&options),
         Benchmark::Undisturbed(options) => undisturbed::measure(&options),
+        Benchmark::Program(options) => program::measure(&options),
         Benchmark::Pingpong(options) => latency::pingpong(&options),
         Benchmark::Launch(options) => latency::launch(&options),
         Benchmark::Scale(options) => scale::measure(&options),

@@ -80,6 +80,22 @@ pub fn pinned_pool(machines: usize, cores_each: usize, slots: usize) -> Result<P
     Ok(Pool::found(Site::open(&all[needed.min(all.len() - 1)..]), &founders))
 }
 
+/// A machine with a core for each of `ranks`, and two like it that hold its copies. Short of cores, those two share.
+pub fn one_machine(ranks: usize) -> Result<Pool, String> {
+    let all = cores::available();
+    if all.len() >= 3 * ranks {
+        return pinned_pool(3, ranks, ranks);
+    }
+    let (own, rest) = all.split_at_checked(ranks).ok_or(format!("there are only {} cores; use fewer", all.len()))?;
+    let rest = if rest.is_empty() { own } else { rest };
+    let hardware = |cores: &[usize]| Hardware {
+        cores: cores.to_vec(),
+        agent_options: format!("--slots {ranks}"),
+        disk_size: None,
+    };
+    Ok(Pool::found(Site::open(rest), &[own, rest, rest].map(hardware)))
+}
+
 /// How many checkpoints a job saved of each of its ranks, on average.
 pub fn checkpoints_saved(outcome: &Outcome, ranks: usize) -> f64 {
     outcome.history.kinds().filter(|kind| matches!(kind, Kind::Saved { .. })).count() as f64 / ranks as f64
