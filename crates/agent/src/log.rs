@@ -43,6 +43,11 @@ impl Log {
         if self.spilled.offset >= self.head.offset { self.spilled } else { self.head }
     }
 
+    /// How far the agent has read it, to send it on. Only a hint.
+    pub fn sent(&self) -> Offset {
+        self.ahead.offset
+    }
+
     /// Puts an extent's copy in its place. False if the log has been trimmed that far since it was chosen.
     pub fn replace(&mut self, arena: &Arena, extent: &Extent, segment: &Segment) -> bool {
         let Some(spilled) = self.spilled().replace_next(arena, extent, segment) else { return false };

@@ -133,6 +133,8 @@ pub const COMPUTING_AFTER: Millis = 2_500;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LogLimits {
     pub on_disk: u64,
+    /// A hint: beyond this much memory, writing to disk what only this machine has read costs less than fresh pages.
+    pub warm: u64,
     /// In memory and on disk together. From here on, no rank begins a message.
     pub in_all: u64,
 }
@@ -237,6 +239,8 @@ pub struct Exit {
 pub enum Report {
     /// A log has grown, or been opened.
     Wrote(Stream),
+    /// The logs have grown by many megabytes since this was last said.
+    LogsGrew,
     /// A receiver has read as much as [`Tapes::consumed`] asked to hear of.
     Consumed(Stream),
     /// The rank waits for the file service to reply. The range is the last of its requests that followed the ones before

@@ -12,6 +12,7 @@ use crate::host::{COMPUTING_AFTER, JobHost, LogLimits, Space};
 use crate::ids::*;
 use crate::marks::mark;
 use crate::pool::{COPIES, JobDecree, Protect};
+use crate::schedule;
 
 const MEASURE_EVERY: Millis = 100;
 /// For so long every rank must have waited, with the logs full, before that is taken for a deadlock.
@@ -26,6 +27,10 @@ const RESERVE: u64 = 256 << 20;
 /// image is tried after this long in any case, and twice as late each time.
 const RETRY_ANYWAY: Millis = 600_000;
 
+/// A fresh MiB of shared memory costs 0.7 ms to get and give back, so this rate takes about a hundredth of a core.
+const WARM_AT_FIRST: u64 = 128 << 20;
+const WARMED_A_MILLISECOND: u64 = 16 << 10;
+
 /// What the job is doing, as far as this machine knows.
 pub(crate) struct Activity {
     pub call: Call,
@@ -38,7 +43,10 @@ pub(crate) struct Activity {
 pub(crate) struct Quota {
     /// What the logs may hold, in memory and on disk, before the limit is raised.
     pub capacity: u64,
+    /// The memory that the logs can have touched by now, at a cost that does not show.
+    pub warm: u64,
     pub is_computing: bool,
+    began_at: Option<Millis>,
     next_at: Millis,
     doublings: u32,
     /// Since when the logs have been full, with no rank computing and no checkpoint on its way.
@@ -56,6 +64,7 @@ pub(crate) struct Quota {
 /// The agents that share this machine's file system, and what they need of it for the job's checkpoints.
 struct Need {
     sharers: u64,
+    hosted: u64,
     image: u64,
     checkpoints: u64,
 }
@@ -75,7 +84,7 @@ impl Need {
         let size = u64::from(job.spec.size);
         let each = size.div_ceil(live.len() as u64).max(spec.slots.into());
         let held = (COPIES as u64 * size.min(sharers as u64 * each)).min(sharers as u64 * size);
-        Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * held * image }
+        Need { sharers: sharers as u64, hosted, image, checkpoints: GENERATIONS * held * image }
     }
 }
 
@@ -114,16 +123,26 @@ impl Quota {
         };
         let on_disk = space.log_disk.min(for_logs(need.checkpoints + need.checkpoints / 8));
         self.capacity = space.log_budget + on_disk;
+        let (cores, age) =
+            (context.members.live[&context.me].spec.cores, context.now - *self.began_at.get_or_insert(context.now));
+        self.warm = WARM_AT_FIRST + WARMED_A_MILLISECOND * u64::from(cores) * age;
         self.is_computing = space.is_computing;
         // In need, the logs take the room of the next checkpoints, and their memory a second time.
-        let most = LogLimits { on_disk: for_logs(0), in_all: for_logs(0) + 2 * space.log_budget };
-        self.watch_for_deadlock(context, &space, &activity, self.capacity << self.doublings >= most.in_all);
+        let most = for_logs(0) + 2 * space.log_budget;
+        self.watch_for_deadlock(context, &space, &activity, self.capacity << self.doublings >= most);
         if self.doublings > 0 && host.gauges().log_bytes < self.capacity / 2 {
             self.doublings = 0;
         }
         // No generation is saved before a replay has ended, and the whole job waits for that.
-        let in_all = (self.capacity << self.doublings.max(activity.replaying.into())).min(most.in_all);
-        host.limit_logs(LogLimits { on_disk: most.on_disk.min(in_all - space.log_budget), in_all });
+        let in_all = (self.capacity << self.doublings.max(activity.replaying.into())).min(most);
+        // Transfers and a replay have better uses for the disk, and a checkpoint soon empties the logs of small ranks.
+        let is_quiet = activity.call.order.is_none() && activity.call.all_caught_up && space.logs < on_disk / 2;
+        let warm = if is_quiet && !schedule::is_outgrown(context.job, self.warm, 0, || need.image * need.hosted) {
+            self.warm
+        } else {
+            u64::MAX
+        };
+        host.limit_logs(LogLimits { on_disk: for_logs(0).min(in_all - space.log_budget), warm, in_all });
 
         self.tell_of_pause(context, in_all);
         self.plan_retry(context, &need, usable >= need.checkpoints && space.free >= space.refused.max(1), space.free);

@@ -44,9 +44,10 @@ pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally) -> Millis 
 }
 
 /// Whether a machine's log has `grown` so far beyond its ranks' `state` that a checkpoint is cheap beside it. A saved
-/// one lets the log's memory be used again, where fresh pages cost several times the copy into them.
-pub(crate) fn is_outgrown(job: &Job, grown: u64, state: impl FnOnce() -> u64) -> bool {
-    job.spec.checkpoint_every.is_none() && grown > SMALL_LOG && grown > LOG_TO_STATE * state()
+/// one lets the log's memory be used again, where fresh pages cost several times the copy into them. So
+/// it comes sooner while little memory is `warm`.
+pub(crate) fn is_outgrown(job: &Job, grown: u64, warm: u64, state: impl FnOnce() -> u64) -> bool {
+    job.spec.checkpoint_every.is_none() && grown > SMALL_LOG.min(warm) && grown > LOG_TO_STATE * state()
 }
 
 /// The size of a machine's log that calls for a generation, so that it is trimmed before it outgrows its `budget`.

@@ -181,6 +181,8 @@ unsafe impl Sync for Arena {}
 impl Arena {
     /// Where a rank maps the arena: far from anything that the kernel would give the program.
     pub const IN_RANKS: std::ops::Range<usize> = 0x2000_0000_0000..0x2000_0000_0000 + SPAN;
+    /// Messages within a machine do not wake the agent, so ranks call it each time that the logs have grown by this much.
+    pub const GROWTH_STEP: u64 = 32 << 20;
     /// The most processes that can have berths at once.
     pub const BERTHS: u32 = BERTHS as u32 - 1;
 
@@ -288,6 +290,10 @@ impl Arena {
         while pressure == Pressure::SlowDown && self.blocks_in_memory() >= header.allowance.load(Relaxed) {
             self.doorbell().ring();
             std::thread::sleep(Duration::from_micros(500));
+        }
+        let (used, step) = (header.memory.used.load(Relaxed), (Self::GROWTH_STEP / BLOCK as u64) as u32);
+        if pressure == Pressure::SlowDown && used / step != (used + most) / step {
+            self.doorbell().ring();
         }
         if let Some(chain) = header.memory.reuse(self.block_links(), most) {
             return chain;

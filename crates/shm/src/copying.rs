@@ -7,12 +7,15 @@
 
 use std::arch::x86_64::{__m128i, _MM_HINT_T1, _mm_loadu_si128, _mm_prefetch, _mm_sfence, _mm_stream_si128};
 use std::mem::MaybeUninit;
+use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 
 /// A shorter stretch reaches its reader sooner through the caches.
 pub(crate) const LONG: usize = 8 << 10;
 const LINE: usize = 64;
 /// How far a read asks ahead. The processor's own guesses stop at the end of each page.
-const AHEAD: usize = 2 << 10;
+const AHEAD: usize = 8 << 10;
+/// A write goes through this many parts side by side, which keeps more of the memory's banks busy.
+const PARTS: usize = 4;
 
 /// Writes `bytes` past the caches. [`settle`] must follow before they are read or published.
 ///
@@ -24,10 +27,14 @@ pub(crate) unsafe fn write_long(bytes: &[u8], to: *mut u8) {
     // SAFETY: the three parts together are as long as `bytes`, and the lines are aligned at `to`.
     unsafe {
         to.copy_from_nonoverlapping(start.as_ptr(), start.len());
-        for (index, line) in lines.iter().enumerate() {
-            let (from, to) = (line.as_ptr().cast::<__m128i>(), to.add(start.len() + index * LINE).cast::<__m128i>());
+        let write = |index: usize| {
+            let (from, to) =
+                (lines[index].as_ptr().cast::<__m128i>(), to.add(start.len() + index * LINE).cast::<__m128i>());
             (0..4).for_each(|quarter| _mm_stream_si128(to.add(quarter), _mm_loadu_si128(from.add(quarter))));
-        }
+        };
+        let part = lines.len() / PARTS;
+        (0..part).for_each(|index| (0..PARTS).for_each(|which| write(which * part + index)));
+        (PARTS * part..lines.len()).for_each(write);
         to.add(bytes.len() - end.len()).copy_from_nonoverlapping(end.as_ptr(), end.len());
     }
 }
@@ -47,6 +54,8 @@ pub(crate) fn read_long(bytes: &[u8], next: *const u8, into: &mut [MaybeUninit<u
         let ahead = at.checked_sub(bytes.len()).map_or(bytes.as_ptr().wrapping_add(at), |at| next.wrapping_add(at));
         // SAFETY: a prefetch is a hint, and cannot fault.
         unsafe { _mm_prefetch(ahead.cast(), _MM_HINT_T1) };
+        // Without this the compiler makes one `memcpy` of all lines, and asks for them afterwards.
+        compiler_fence(SeqCst);
         target.write_copy_of_slice(line);
     }
     last.write_copy_of_slice(end);

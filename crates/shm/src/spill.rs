@@ -40,9 +40,9 @@ impl Segment {
         u64::from(SEGMENT_BLOCKS) - self.blocks.len() as u64
     }
 
-    /// Fills it with what follows the block of `after`, as far as that is published, and moves `after` to the last of those.
-    pub fn add(&mut self, arena: &Arena, after: &mut Cursor) -> Option<Extent> {
-        let (count, place) = (after.whole_blocks_ahead(arena).min(self.room()), self.blocks.len());
+    /// Fills it with what follows the block of `after`, up to `before`, and moves `after` to the last of those.
+    pub fn add(&mut self, arena: &Arena, after: &mut Cursor, before: Offset) -> Option<Extent> {
+        let (count, place) = (after.whole_blocks_before(before).min(self.room()), self.blocks.len());
         let start = (after.offset + 1).next_multiple_of(BLOCK as u64);
         for index in 0..count {
             *after = after.at(arena, start + index * BLOCK as u64);
@@ -107,9 +107,9 @@ impl Extent {
 }
 
 impl Cursor {
-    /// How many blocks after this cursor's own have been filled and published.
-    pub fn whole_blocks_ahead(&self, arena: &Arena) -> u64 {
-        (self.tape.end(arena) / BLOCK as u64).saturating_sub(self.offset / BLOCK as u64 + 1)
+    /// How many blocks after this cursor's own end at or before `offset`.
+    pub fn whole_blocks_before(&self, offset: Offset) -> u64 {
+        (offset / BLOCK as u64).saturating_sub(self.offset / BLOCK as u64 + 1)
     }
 
     /// If `extent` follows this cursor's block, chains its copy in its place, and returns a cursor in the last block of that.

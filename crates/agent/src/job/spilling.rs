@@ -1,9 +1,9 @@
 //! Keeps a job's logs within their limits: writes their older blocks to disk, and holds the ranks back meanwhile.
 
-use holdfast_protocol::host::{COMPUTING_AFTER, LogLimits, Space};
+use holdfast_protocol::host::{COMPUTING_AFTER, LogLimits, Report, Space};
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::{Lane, Offset, Rank, Stream};
-use holdfast_shm::{Arena, BLOCK, Extent, SEGMENT, SEGMENT_BLOCKS, Segment, TapeId};
+use holdfast_shm::{Arena, Cursor, Extent, SEGMENT, SEGMENT_BLOCKS, Segment, TapeId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 
 use super::Job;
 use super::process::State;
-use super::tapes::made;
+use super::tapes::{Inbox, made};
+use crate::log::Log;
 use crate::mailbox::{JobNews, News};
 
 /// The most that is written at one go. Writing begins when the budget has room for no more than two of these.
@@ -23,6 +24,15 @@ const BATCH: u64 = 16 * SEGMENT;
 const RETRY: Duration = Duration::from_secs(1);
 /// While the logs are full, a rank's pipes are left unread once the launcher is this far behind.
 const UNPUBLISHED: u64 = 4 << 20;
+
+/// Bytes of a log, from those that are least likely to be read again.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    /// The receiver is on this machine, and is lost only with the sender unless its process crashes.
+    ReadHere,
+    Sent,
+    Unread,
+}
 
 type Filled = (Segment, Vec<(Stream, Extent)>);
 
@@ -36,8 +46,10 @@ pub(super) struct Spilling {
     /// Blocks of memory that are on disk now, and that a rank or a transfer may still be reading.
     replaced: Vec<(Stream, TapeId, Extent)>,
     failed_at: Option<Instant>,
-    /// The memory that ranks may fill, if that is more than the budget.
-    allowed: u64,
+    /// The memory in use when that was last looked at, in steps of growth.
+    steps: u64,
+    /// The logs have been searched in vain since the last tidying.
+    has_found_nothing: bool,
     /// Some pipe has been left unread since the last tidying.
     has_held_back: bool,
 }
@@ -50,7 +62,7 @@ impl Spilling {
 
 impl Job {
     fn limits(&self) -> LogLimits {
-        self.spilling.limits.unwrap_or(LogLimits { on_disk: 0, in_all: self.log_budget() })
+        self.spilling.limits.unwrap_or(LogLimits { on_disk: 0, warm: u64::MAX, in_all: self.log_budget() })
     }
 
     /// Starts a write if the memory is nearly used up, and tells the ranks how far they may go.
@@ -58,44 +70,62 @@ impl Job {
         let Some(arena) = &self.arena else { return };
         let (budget, in_memory) = (self.log_budget().max(SEGMENT), arena.in_memory());
         let batch = (budget / 8).clamp(SEGMENT, BATCH);
-        if in_memory + 2 * batch < budget && self.spilling.allowed == 0 && !arena.is_full() {
-            return;
+        let steps = in_memory / Arena::GROWTH_STEP;
+        if steps > std::mem::replace(&mut self.spilling.steps, steps) {
+            self.reports.push_back(Report::LogsGrew);
         }
-        if in_memory + 2 * batch >= budget && self.spilling.writing.is_none() && !self.spilling.has_failed() {
-            self.begin_spilling(batch);
+        let is_pressing = in_memory + 2 * batch >= budget;
+        let may_try = self.spilling.writing.is_none() && (is_pressing || !self.spilling.has_found_nothing);
+        if may_try && (is_pressing || in_memory > self.limits().warm / 2) && !self.spilling.has_failed() {
+            self.begin_spilling(batch, is_pressing);
         }
         let (arena, was_full) = (made(&self.arena), made(&self.arena).is_full());
         let is_writing = self.spilling.writing.is_some();
         // With nothing to wait for, a rank must still be able to finish its message.
         let is_stuck = !is_writing && in_memory >= budget;
-        self.spilling.allowed = if is_stuck { in_memory + SEGMENT } else { 0 };
+        let allowed = if is_stuck { in_memory + SEGMENT } else { budget };
         let is_full = in_memory >= budget && arena.used() >= self.limits().in_all;
-        arena.allow(budget.max(self.spilling.allowed), is_full);
+        arena.allow(allowed, is_full);
         if was_full && !is_full {
             self.processes.values().for_each(|process| process.berth.wake(arena));
         }
     }
 
-    /// Fills segments from the logs that have most in memory, oldest bytes first.
-    fn begin_spilling(&mut self, batch: u64) {
+    /// The logs that have most to spill of the least needed kind: where they are spilled to, and how far they may be.
+    fn choose_logs(&self, blocks: u64, is_pressing: bool) -> Vec<(Stream, Cursor, Offset)> {
+        let arena = made(&self.arena);
+        let before = |kind, stream: &Stream, log: &Log| match (kind, self.inboxes.get(stream)) {
+            (Kind::Unread, _) => log.head.tape.end(arena),
+            (_, Some(inbox @ Inbox::Shared(_))) => inbox.consumed(arena),
+            (Kind::Sent, _) => log.sent(),
+            (Kind::ReadHere, _) => 0,
+        };
+        let kinds = if is_pressing { &[Kind::ReadHere, Kind::Sent, Kind::Unread][..] } else { &[Kind::ReadHere] };
+        let choose = |kind: &Kind| {
+            let logs = self.logs.iter().map(|(stream, log)| (*stream, log.spilled(), before(*kind, stream, log)));
+            let mut logs: Vec<_> = logs.filter(|(_, after, before)| after.whole_blocks_before(*before) > 0).collect();
+            logs.sort_unstable_by_key(|(_, after, before)| Reverse(after.whole_blocks_before(*before)));
+            logs.truncate(blocks as usize);
+            let found: u64 = logs.iter().map(|(_, after, before)| after.whole_blocks_before(*before)).sum();
+            (found >= blocks || *kind == Kind::Unread).then_some(logs)
+        };
+        kinds.iter().find_map(choose).unwrap_or_default()
+    }
+
+    fn begin_spilling(&mut self, batch: u64, is_pressing: bool) {
         let arena = made(&self.arena).clone();
         let segments: Vec<_> = arena.free_segments(self.limits().on_disk).take((batch / SEGMENT) as usize).collect();
-        if segments.is_empty() {
-            return;
-        }
-        let mut logs: Vec<_> = self.logs.iter().map(|(stream, log)| (*stream, log.spilled())).collect();
-        let mut filled: Vec<Filled> = Vec::new();
-        for mut segment in segments {
-            logs.retain(|(_, after)| after.whole_blocks_ahead(&arena) > 0);
-            logs.sort_by_cached_key(|(_, after)| Reverse(after.whole_blocks_ahead(&arena)));
-            logs.truncate((batch / BLOCK as u64) as usize);
-            if logs.iter().map(|(_, after)| after.whole_blocks_ahead(&arena)).sum::<u64>() < SEGMENT_BLOCKS.into() {
-                break;
-            }
-            let extents = logs.iter_mut().map_while(|(stream, after)| Some((*stream, segment.add(&arena, after)?)));
-            let extents = extents.collect();
-            filled.push((segment, extents));
-        }
+        let blocks = segments.len() as u64 * u64::from(SEGMENT_BLOCKS);
+        let mut logs = if blocks > 0 { self.choose_logs(blocks, is_pressing) } else { Vec::new() };
+        let mut fill = |mut segment: Segment| {
+            let add = |(stream, after, before): &mut (Stream, Cursor, Offset)| {
+                Some((*stream, segment.add(&arena, after, *before)?))
+            };
+            let extents = logs.iter_mut().filter_map(add).collect();
+            (segment.room() == 0).then_some((segment, extents))
+        };
+        let filled: Vec<Filled> = segments.into_iter().map_while(&mut fill).collect();
+        self.spilling.has_found_nothing = filled.is_empty();
         for (stream, _) in filled.iter().flat_map(|(_, extents)| extents) {
             self.logs.get_mut(stream).expect("chosen above").is_spilling = true;
         }
@@ -171,7 +201,7 @@ impl Job {
             // Its pipes may have been left unread, and will not say so again.
             process.has_output |= self.spilling.has_held_back;
         }
-        self.spilling.has_held_back = false;
+        (self.spilling.has_held_back, self.spilling.has_found_nothing) = (false, false);
         self.free_replaced();
         let limit = self.limits().on_disk;
         if self.spilling.writing.is_none() && arena.spill_length() > limit + BATCH {

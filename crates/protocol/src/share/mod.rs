@@ -108,9 +108,12 @@ impl Share {
         !self.restores.is_empty() || self.tenants.values().any(|tenant| !tenant.caught_up)
     }
 
-    fn is_outgrown(&self, context: &Context, host: &mut dyn JobHost) -> bool {
+    fn is_outgrown(&mut self, context: &Context, host: &mut dyn JobHost) -> bool {
+        // The logs are trimmed a moment after the save, when the receivers' word comes.
+        let now = self.gauges(host).log_bytes;
+        self.at_save.log_bytes = self.at_save.log_bytes.min(now);
         let grown = host.gauges().log_bytes.saturating_sub(self.at_save.log_bytes);
-        schedule::is_outgrown(context.job, grown, || match context.job.image_bytes {
+        schedule::is_outgrown(context.job, grown, self.quota.warm, || match context.job.image_bytes {
             0 => host.state_bytes(),
             each => each * self.tenants.len() as u64,
         })
@@ -303,6 +306,7 @@ impl Share {
         }
         match report {
             Report::Wrote(stream) => self.streams.wrote(context, stream),
+            Report::LogsGrew => {}
             Report::Consumed(stream) => {
                 self.streams.consumed(context, host, stream);
                 let is_free = || self.tenants.get(&stream.to).is_some_and(Tenant::is_between_snapshots);

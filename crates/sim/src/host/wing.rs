@@ -189,7 +189,7 @@ impl Processes for Wing {
             Report::Running { rank: of, .. } | Report::Exited { rank: of, .. } => of == rank,
             Report::Snapshotted(of, _) | Report::CannotSnapshot(of, _) | Report::Crashed(of, _) => of == rank,
             Report::AwaitsReply(of, _) | Report::CannotRun(of, _) => of == rank,
-            Report::Stored(..) | Report::Fetched(..) | Report::Persisted { .. } => false,
+            Report::LogsGrew | Report::Stored(..) | Report::Fetched(..) | Report::Persisted { .. } => false,
         });
     }
 
