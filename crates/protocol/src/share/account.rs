@@ -80,17 +80,19 @@ impl Share {
         self.at_save.log_bytes = log_floor;
         let is_asked = self.roll_call.call.order.is_some_and(|order| order.pack);
         let slack = self.meter.slack.with(context.job.posts.residents_of(context.me).len()).filter(|_| is_asked);
+        let is_outgrown = self.is_outgrown(context, host);
         let mut tally = Tally {
             outcomes_below: self.streams.depends.max(self.keep.outcomes_below()),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
-            wants_generation: self.is_outgrown(context, host)
+            wants_generation: is_outgrown
                 || gauges.log_bytes > schedule::log_limit(self.quota.capacity, log_floor, self.meter.sent_while_saving)
                 || self.quota.wants_generation(),
             computing: self.quota.is_computing,
             hurry: self.gate.is_awaited(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
-            wants_haste: self.meter.wants_haste,
+            // The log grows by more than the images in a moment, and on fresh pages.
+            wants_haste: self.meter.wants_haste || is_outgrown,
             slacks: slack.map(|slack| (context.me, slack)).into_iter().collect(),
             ranks_a_core: (self.tenants.len() as u32).div_ceil(member.spec.cores.max(1)),
             ..Tally::default()
