@@ -1,8 +1,13 @@
 //! A stream's log, as the agent finds its way on the tape.
 
+use bytes::Bytes;
 use holdfast_protocol::Offset;
-use holdfast_shm::{Arena, Cursor, Extent, Pressure, Segment};
+use holdfast_shm::{Arena, BLOCK, Cursor, Extent, Pressure, Segment};
 use std::ops::Range;
+use std::sync::Arc;
+
+/// So much is read back from the disk at once, and up to twice as much ahead.
+const LOAD: u64 = 4 << 20;
 
 pub(crate) struct Log {
     pub head: Cursor,
@@ -16,11 +21,23 @@ pub(crate) struct Log {
     spilled: Cursor,
     /// A write of some of its blocks is under way.
     pub is_spilling: bool,
+    /// What has been read back from the disk, and the serial and the end of the read that is under way.
+    loaded: Range<Offset>,
+    loading: Option<(u64, Offset)>,
 }
 
 impl Log {
     pub fn new(head: Cursor) -> Log {
-        Log { head, recent: head, ahead: head, tail: head, spilled: head, is_spilling: false }
+        Log {
+            head,
+            recent: head,
+            ahead: head,
+            tail: head,
+            spilled: head,
+            is_spilling: false,
+            loaded: 0..0,
+            loading: None,
+        }
     }
 
     pub fn append(&mut self, arena: &Arena, bytes: &[u8]) {
@@ -41,6 +58,35 @@ impl Log {
     /// All blocks after this one are in memory.
     pub fn spilled(&self) -> Cursor {
         if self.spilled.offset >= self.head.offset { self.spilled } else { self.head }
+    }
+
+    /// All from here on is in memory.
+    pub fn disk_end(&self) -> Offset {
+        let last = self.spilled();
+        if last.is_on_disk() { (last.offset + 1).next_multiple_of(BLOCK as u64) } else { 0 }
+    }
+
+    /// How far it can be read from `start` on without waiting, and what to load next under `serial`, if anything.
+    pub fn load(&mut self, arena: &Arc<Arena>, start: Offset, serial: u64) -> (Offset, Option<Vec<Bytes>>) {
+        let disk_end = self.disk_end();
+        if !(self.loaded.start..=self.loaded.end).contains(&start) {
+            (self.loaded, self.loading) = (start..start, None);
+        }
+        let from = self.loaded.end;
+        if from >= disk_end {
+            return (Offset::MAX, None);
+        }
+        if self.loading.is_some() || from >= start + LOAD {
+            return (from, None);
+        }
+        let end = disk_end.min(from + LOAD);
+        self.loading = Some((serial, end));
+        (from, Some(self.seek(arena, start).at(arena, from).lend(arena, end - from)))
+    }
+
+    /// False if that load is no longer wanted.
+    pub fn handle_loaded(&mut self, serial: u64) -> bool {
+        self.loading.take_if(|(of, _)| *of == serial).map(|(_, end)| self.loaded.end = end).is_some()
     }
 
     /// How far the agent has read it, to send it on. Only a hint.

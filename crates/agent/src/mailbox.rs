@@ -17,6 +17,7 @@ pub(crate) enum JobNews {
     Unarchived(u64, io::Result<holdfast_archive::Unpacked>),
     Unpacked(u64, Vec<(Stream, Log)>, Result<(), TransferError>),
     Spilled(u64, io::Result<()>),
+    Loaded(u64, Stream),
 }
 
 /// What other threads have done.

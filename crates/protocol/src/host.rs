@@ -36,6 +36,14 @@ pub trait Tapes {
     fn watch_log(&mut self, stream: Stream);
     /// These bytes have been written, and not trimmed.
     fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes;
+    /// How far the log can be read from `start` on without waiting for a disk. [`Report::Wrote`] says when more can.
+    fn load_log(&mut self, _stream: Stream, _start: Offset) -> Offset {
+        Offset::MAX
+    }
+    /// All of the log from here on is in memory.
+    fn log_spilled(&mut self, _stream: Stream) -> Offset {
+        0
+    }
     /// No receiver will need the earlier bytes again.
     fn trim_log(&mut self, stream: Stream, before: Offset);
     /// The writer is gone. If the log is shared, it becomes the receiver's inbox.

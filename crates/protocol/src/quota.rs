@@ -136,7 +136,7 @@ impl Quota {
         // No generation is saved before a replay has ended, and the whole job waits for that.
         let in_all = (self.capacity << self.doublings.max(activity.replaying.into())).min(most);
         // Transfers and a replay have better uses for the disk, and a checkpoint soon empties the logs of small ranks.
-        let is_quiet = activity.call.order.is_none() && activity.call.all_caught_up && space.logs < on_disk / 2;
+        let is_quiet = activity.call.order.is_none() && activity.call.all_caught_up && space.logs < on_disk / 4;
         let warm = if is_quiet && !schedule::is_outgrown(context.job, self.warm, 0, || need.image * need.hosted) {
             self.warm
         } else {

@@ -53,6 +53,6 @@ pub(crate) fn is_outgrown(job: &Job, grown: u64, warm: u64, state: impl FnOnce()
 /// The size of a machine's log that calls for a generation, so that it is trimmed before it outgrows its `budget`.
 /// `floor` is what the last one left.
 pub(crate) fn log_limit(budget: u64, floor: u64, sent_while_saving: Option<u64>) -> u64 {
-    let margin = sent_while_saving.map_or(u64::MAX, |sent| 2 * sent).clamp(budget / 8, budget / 2);
+    let margin = sent_while_saving.map_or(u64::MAX, |sent| 2 * sent).clamp((budget / 8).min(SMALL_LOG / 2), budget / 2);
     (budget - margin).max(floor + budget / 4)
 }

@@ -16,6 +16,6 @@ pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure, SEGMENT_BLOCKS, Spinning
 pub use doorbell::{Attention, Doorbell};
 pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};
 pub use outcomes::{OutcomeHeader, collect_outcomes};
-pub use spill::{Extent, READ_STEP, SEGMENT, Segment};
+pub use spill::{Extent, READ_STEP, SEGMENT, Segment, load};
 pub use stash::Stash;
 pub use tape::{Cursor, TapeId};

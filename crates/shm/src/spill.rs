@@ -3,9 +3,11 @@
 //! Blocks are written to the file past the page cache, and then their copies take their places in the chain. The file is
 //! mapped, so a cursor reads on through it unawares. The blocks of memory are freed once no reader can be in them.
 
+use bytes::Bytes;
 use holdfast_protocol::Offset;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
+use rustix::mm::Advice;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -112,6 +114,11 @@ impl Cursor {
         (offset / BLOCK as u64).saturating_sub(self.offset / BLOCK as u64 + 1)
     }
 
+    /// Whether its block is in the spill file.
+    pub fn is_on_disk(&self) -> bool {
+        self.block >= FIRST_ON_DISK
+    }
+
     /// If `extent` follows this cursor's block, chains its copy in its place, and returns a cursor in the last block of that.
     pub fn replace_next(&self, arena: &Arena, extent: &Extent, segment: &Segment) -> Option<Cursor> {
         if (self.offset + 1).next_multiple_of(BLOCK as u64) != extent.range.start {
@@ -126,6 +133,16 @@ impl Cursor {
         }
         links[self.block as usize].store(first, SeqCst);
         Some(Cursor { tape: self.tape, offset: extent.range.end - BLOCK as u64, block: last })
+    }
+}
+
+/// Has the kernel read and map what [`Cursor::lend`] gave, so that a later read does not wait. This takes a while.
+pub fn load(pieces: &[Bytes]) {
+    for piece in pieces {
+        let before = piece.as_ptr() as usize % 4096;
+        let start = piece.as_ptr().wrapping_sub(before).cast_mut().cast();
+        // SAFETY: the advice changes no byte, and where the file has been cut since, it merely fails.
+        let _ = unsafe { rustix::mm::madvise(start, before + piece.len(), Advice::LinuxPopulateRead) };
     }
 }
 

@@ -139,6 +139,7 @@ impl Job {
             JobNews::Spawned(serial, result) => self.handle_spawned(serial, result),
             JobNews::Unarchived(serial, result) => self.handle_unarchived(serial, result),
             JobNews::Unpacked(serial, logs, result) => self.handle_unpacked(serial, logs, result),
+            JobNews::Loaded(serial, stream) => self.handle_loaded(serial, stream),
             JobNews::Spilled(serial, result) => self.handle_spilled(serial, result),
         }
     }

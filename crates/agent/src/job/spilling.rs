@@ -76,7 +76,7 @@ impl Job {
         }
         let is_pressing = in_memory + 2 * batch >= budget;
         let may_try = self.spilling.writing.is_none() && (is_pressing || !self.spilling.has_found_nothing);
-        if may_try && (is_pressing || in_memory > self.limits().warm / 2) && !self.spilling.has_failed() {
+        if may_try && (is_pressing || in_memory > self.limits().warm) && !self.spilling.has_failed() {
             self.begin_spilling(batch, is_pressing);
         }
         let (arena, was_full) = (made(&self.arena), made(&self.arena).is_full());
@@ -167,6 +167,25 @@ impl Job {
         self.spilling.failed_at = result.is_err().then(Instant::now);
         self.free_replaced();
         self.make_room();
+    }
+
+    /// Reads a log back on another thread, since a disk can take longer than the event loop may stand still.
+    pub(super) fn load(&mut self, stream: Stream, start: Offset) -> Offset {
+        let (job, serial, mailbox) = (self.id, self.services.serial(), self.services.mailbox.clone());
+        let (end, pieces) = self.logs.get_mut(&stream).expect("open").load(made(&self.arena), start, serial);
+        if let Some(pieces) = pieces {
+            holdfast_net::spawn(c"load", move || {
+                holdfast_shm::load(&pieces);
+                mailbox.send(News::Job(job, JobNews::Loaded(serial, stream)));
+            });
+        }
+        end
+    }
+
+    pub(super) fn handle_loaded(&mut self, serial: u64, stream: Stream) {
+        if self.logs.get_mut(&stream).is_some_and(|log| log.handle_loaded(serial)) {
+            self.reports.push_back(Report::Wrote(stream));
+        }
     }
 
     fn free_replaced(&mut self) {

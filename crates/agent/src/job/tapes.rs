@@ -60,6 +60,14 @@ impl Tapes for Job {
         self.logs.get_mut(&stream).expect("open").read(made(&self.arena), range).into()
     }
 
+    fn load_log(&mut self, stream: Stream, start: Offset) -> Offset {
+        if start >= self.log_spilled(stream) { Offset::MAX } else { self.load(stream, start) }
+    }
+
+    fn log_spilled(&mut self, stream: Stream) -> Offset {
+        self.logs[&stream].disk_end()
+    }
+
     fn trim_log(&mut self, stream: Stream, before: Offset) {
         let (arena, log) = (made(&self.arena), self.logs.get_mut(&stream).expect("open"));
         let shared = self.inboxes.get(&stream).filter(|inbox| matches!(inbox, Inbox::Shared(_)));

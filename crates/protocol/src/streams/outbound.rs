@@ -66,9 +66,11 @@ impl Outbound {
         let is_local = self.end.is_local(context);
         let Some(flow) = self.flow.as_mut().filter(|flow| flow.check.is_done() && !is_local) else { return };
         let protected = context.job.spec.protect != Protect::None;
-        while flow.next < self.cleared.min(flow.credit) {
+        let end = self.cleared.min(flow.credit);
+        let end = if flow.next < end { end.min(tapes.load_log(stream, flow.next)) } else { end };
+        while flow.next < end {
             let start = flow.next;
-            flow.next = self.cleared.min(flow.credit).min(start + FRAME);
+            flow.next = end.min(start + FRAME);
             let bytes = tapes.read_log(stream, start..flow.next);
             let checksum = if outlasts_sender(context, stream) { crc32fast::hash(&bytes) } else { 0 };
             let frame = StreamFrame::Data { start, bytes, checksum, stamp, depends, replayable: self.replayable };

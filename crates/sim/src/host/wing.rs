@@ -66,6 +66,7 @@ pub(crate) struct Wing {
     /// Writes that are not on disk yet, as `persist` was given them.
     pub writes: VecDeque<(Vec<Record>, bool, u64)>,
     tokens: u64,
+    loads: u64,
     work: u64,
 }
 
@@ -94,6 +95,7 @@ impl Wing {
             seeds: BTreeMap::new(),
             writes: VecDeque::new(),
             tokens: 0,
+            loads: 0,
             work: 0,
         }
     }
@@ -336,6 +338,16 @@ impl Tapes for Wing {
 
     fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {
         self.memory.read_log(stream, range)
+    }
+
+    /// Every third read waits for the disk.
+    fn load_log(&mut self, stream: Stream, start: Offset) -> Offset {
+        self.loads += u64::from(self.log_disk.is_some());
+        if self.loads % 3 != 1 {
+            return Offset::MAX;
+        }
+        self.memory.reports.push(Report::Wrote(stream));
+        start
     }
 
     fn trim_log(&mut self, stream: Stream, before: Offset) {
