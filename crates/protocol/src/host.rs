@@ -141,8 +141,6 @@ pub const COMPUTING_AFTER: Millis = 2_500;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LogLimits {
     pub on_disk: u64,
-    /// A hint: beyond this much memory, writing to disk what only this machine has read costs less than fresh pages.
-    pub warm: u64,
     /// In memory and on disk together. From here on, no rank begins a message.
     pub in_all: u64,
 }

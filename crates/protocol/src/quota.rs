@@ -12,7 +12,6 @@ use crate::host::{COMPUTING_AFTER, JobHost, LogLimits, Space};
 use crate::ids::*;
 use crate::marks::mark;
 use crate::pool::{COPIES, JobDecree, Protect};
-use crate::schedule;
 
 const MEASURE_EVERY: Millis = 100;
 /// For so long every rank must have waited, with the logs full, before that is taken for a deadlock.
@@ -64,7 +63,6 @@ pub(crate) struct Quota {
 /// The agents that share this machine's file system, and what they need of it for the job's checkpoints.
 struct Need {
     sharers: u64,
-    hosted: u64,
     image: u64,
     checkpoints: u64,
 }
@@ -84,7 +82,7 @@ impl Need {
         let size = u64::from(job.spec.size);
         let each = size.div_ceil(live.len() as u64).max(spec.slots.into());
         let held = (COPIES as u64 * size.min(sharers as u64 * each)).min(sharers as u64 * size);
-        Need { sharers: sharers as u64, hosted, image, checkpoints: GENERATIONS * held * image }
+        Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * held * image }
     }
 }
 
@@ -135,14 +133,7 @@ impl Quota {
         }
         // No generation is saved before a replay has ended, and the whole job waits for that.
         let in_all = (self.capacity << self.doublings.max(activity.replaying.into())).min(most);
-        // Transfers and a replay have better uses for the disk, and a checkpoint soon empties the logs of small ranks.
-        let is_quiet = activity.call.order.is_none() && activity.call.all_caught_up && space.logs < on_disk / 4;
-        let warm = if is_quiet && !schedule::is_outgrown(context.job, self.warm, 0, || need.image * need.hosted) {
-            self.warm
-        } else {
-            u64::MAX
-        };
-        host.limit_logs(LogLimits { on_disk: for_logs(0).min(in_all - space.log_budget), warm, in_all });
+        host.limit_logs(LogLimits { on_disk: for_logs(0).min(in_all - space.log_budget), in_all });
 
         self.tell_of_pause(context, in_all);
         self.plan_retry(context, &need, usable >= need.checkpoints && space.free >= space.refused.max(1), space.free);

@@ -48,8 +48,6 @@ pub(super) struct Spilling {
     failed_at: Option<Instant>,
     /// The memory in use when that was last looked at, in steps of growth.
     steps: u64,
-    /// The logs have been searched in vain since the last tidying.
-    has_found_nothing: bool,
     /// Some pipe has been left unread since the last tidying.
     has_held_back: bool,
 }
@@ -62,7 +60,7 @@ impl Spilling {
 
 impl Job {
     fn limits(&self) -> LogLimits {
-        self.spilling.limits.unwrap_or(LogLimits { on_disk: 0, warm: u64::MAX, in_all: self.log_budget() })
+        self.spilling.limits.unwrap_or(LogLimits { on_disk: 0, in_all: self.log_budget() })
     }
 
     /// Starts a write if the memory is nearly used up, and tells the ranks how far they may go.
@@ -74,10 +72,8 @@ impl Job {
         if steps > std::mem::replace(&mut self.spilling.steps, steps) {
             self.reports.push_back(Report::LogsGrew);
         }
-        let is_pressing = in_memory + 2 * batch >= budget;
-        let may_try = self.spilling.writing.is_none() && (is_pressing || !self.spilling.has_found_nothing);
-        if may_try && (is_pressing || in_memory > self.limits().warm) && !self.spilling.has_failed() {
-            self.begin_spilling(batch, is_pressing);
+        if in_memory + 2 * batch >= budget && self.spilling.writing.is_none() && !self.spilling.has_failed() {
+            self.begin_spilling(batch);
         }
         let (arena, was_full) = (made(&self.arena), made(&self.arena).is_full());
         let is_writing = self.spilling.writing.is_some();
@@ -92,7 +88,7 @@ impl Job {
     }
 
     /// The logs that have most to spill of the least needed kind: where they are spilled to, and how far they may be.
-    fn choose_logs(&self, blocks: u64, is_pressing: bool) -> Vec<(Stream, Cursor, Offset)> {
+    fn choose_logs(&self, blocks: u64) -> Vec<(Stream, Cursor, Offset)> {
         let arena = made(&self.arena);
         let before = |kind, stream: &Stream, log: &Log| match (kind, self.inboxes.get(stream)) {
             (Kind::Unread, _) => log.head.tape.end(arena),
@@ -100,7 +96,6 @@ impl Job {
             (Kind::Sent, _) => log.sent(),
             (Kind::ReadHere, _) => 0,
         };
-        let kinds = if is_pressing { &[Kind::ReadHere, Kind::Sent, Kind::Unread][..] } else { &[Kind::ReadHere] };
         let choose = |kind: &Kind| {
             let logs = self.logs.iter().map(|(stream, log)| (*stream, log.spilled(), before(*kind, stream, log)));
             let mut logs: Vec<_> = logs.filter(|(_, after, before)| after.whole_blocks_before(*before) > 0).collect();
@@ -109,14 +104,14 @@ impl Job {
             let found: u64 = logs.iter().map(|(_, after, before)| after.whole_blocks_before(*before)).sum();
             (found >= blocks || *kind == Kind::Unread).then_some(logs)
         };
-        kinds.iter().find_map(choose).unwrap_or_default()
+        [Kind::ReadHere, Kind::Sent, Kind::Unread].iter().find_map(choose).unwrap_or_default()
     }
 
-    fn begin_spilling(&mut self, batch: u64, is_pressing: bool) {
+    fn begin_spilling(&mut self, batch: u64) {
         let arena = made(&self.arena).clone();
         let segments: Vec<_> = arena.free_segments(self.limits().on_disk).take((batch / SEGMENT) as usize).collect();
         let blocks = segments.len() as u64 * u64::from(SEGMENT_BLOCKS);
-        let mut logs = if blocks > 0 { self.choose_logs(blocks, is_pressing) } else { Vec::new() };
+        let mut logs = if blocks > 0 { self.choose_logs(blocks) } else { Vec::new() };
         let mut fill = |mut segment: Segment| {
             let add = |(stream, after, before): &mut (Stream, Cursor, Offset)| {
                 Some((*stream, segment.add(&arena, after, *before)?))
@@ -125,7 +120,6 @@ impl Job {
             (segment.room() == 0).then_some((segment, extents))
         };
         let filled: Vec<Filled> = segments.into_iter().map_while(&mut fill).collect();
-        self.spilling.has_found_nothing = filled.is_empty();
         for (stream, _) in filled.iter().flat_map(|(_, extents)| extents) {
             self.logs.get_mut(stream).expect("chosen above").is_spilling = true;
         }
@@ -220,7 +214,7 @@ impl Job {
             // Its pipes may have been left unread, and will not say so again.
             process.has_output |= self.spilling.has_held_back;
         }
-        (self.spilling.has_held_back, self.spilling.has_found_nothing) = (false, false);
+        self.spilling.has_held_back = false;
         self.free_replaced();
         let limit = self.limits().on_disk;
         if self.spilling.writing.is_none() && arena.spill_length() > limit + BATCH {
