@@ -16,6 +16,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Syncing determinants: the same promise at every size](syncing.md)
 - [Outliving a zone](zones.md)
 - [Full disks](full-disks.md)
+- [Sender logs on disk, and senders that wait](log-on-disk.md)
 - [Coordinators](coordinators.md)
 - [The archive](archive.md)
 

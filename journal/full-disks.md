@@ -30,8 +30,7 @@ A pool with fewer than three machines that are not draining goes on as before.
 
 ## What remains
 
-A machine cannot tell that an image would fit except by trying, so a disk with room for outcomes alone ends the pause at each try.
-The simulator's full disks refuse every write, so only the test with real processes has such a disk.
+A disk with room for outcomes alone once ended the pause at each try. [It is now measured first](log-on-disk.md#pausing-once).
 
 Of 100,000 fresh seeds after the change one failed (47037135), and it had no full disk. A `restored` reached the launcher after the warning that
 every rank goes back, so nothing explained the next one. The warning is now given again in that case.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use holdfast_testbed::cores::Lane;
@@ -65,6 +66,28 @@ fn a_sender_rests_while_its_receiver_on_the_same_machine_stands_still() {
 #[test]
 fn a_sender_rests_while_its_receiver_on_another_machine_stands_still() {
     rest_while_the_receiver_stands_still(1);
+}
+
+#[test]
+fn an_agent_that_runs_out_of_descriptors_for_a_while_keeps_its_ranks() {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 3, hardware(&lane, 2));
+    let mut job = pool.holdfast("run", &format!("-n 2 {OFTEN} {} stop 1", flood(&pool)));
+    job.until_printed(1);
+    job.until_events("both ranks started", |history| history.placement().len() == 2);
+    let receiver = job.history().placement()[&1].clone();
+    let agent = pool.host(&receiver.machine).processes().into_iter().find(|it| it.name == "holdfast").unwrap();
+    let limit = |soft: &str| {
+        let status =
+            Command::new("prlimit").args([format!("--pid={}", agent.id), format!("--nofile={soft}:")]).status();
+        assert!(status.unwrap().success());
+    };
+    limit("3");
+    std::thread::sleep(Duration::from_secs(5));
+    assert_eq!(pool.agent_exit(&receiver.machine), None);
+    limit("4096");
+    pool.host(&receiver.machine).process(receiver.pid).expect("it is only stopped").signal(Signal::CONT);
+    judge(job.finish(), &printed_by_flood(1), &pool);
 }
 
 #[test]

@@ -8,10 +8,12 @@ use holdfast_protocol::{JobId, Lane, Offset, Rank};
 use holdfast_shm::{Arena, BerthId, Cursor, Mail};
 use mio::Token;
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
+use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::ExitStatus;
+use std::sync::Arc;
 use std::time::Instant;
 
 use crate::child::{Child, Dying, signal_group};
@@ -82,7 +84,7 @@ pub(super) struct Process {
     pub waited_at: Instant,
     pub last_words: Vec<u8>,
     /// The buffer for snapshots, and the length of the last.
-    pub snapshot: (OwnedFd, u64),
+    pub snapshot: (Arc<File>, u64),
     /// Our view of that buffer, once an image has been sent from it.
     pub mapping: Option<holdfast_net::Mapping>,
     /// The image that is in that buffer, until another snapshot is asked for.

@@ -12,6 +12,7 @@ use rustix::process::PidfdFlags;
 use rustix::time::{ClockId, clock_gettime};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
@@ -77,7 +78,7 @@ impl Job {
             waited_at: Instant::now(),
             last_words: Vec::new(),
             // Fresh pages are dear, so the image that it is restored from becomes its buffer.
-            snapshot: (image.map_or_else(|| memfd_create("holdfast-snapshot", sealable), Ok)?, 0),
+            snapshot: (Arc::new(image.map_or_else(|| memfd_create("holdfast-snapshot", sealable), Ok)?.into()), 0),
             mapping: None,
             image: start.manifest.image,
             scratch: self.services.scratch.join(serial.to_string()),
@@ -107,7 +108,7 @@ impl Job {
             let ticket_file = memfd_create("holdfast-ticket", MemfdFlags::CLOEXEC)?;
             rustix::io::write(&ticket_file, &ticket.encode())?;
             let [memory, spill, doorbell] = arena.descriptors().map(|descriptor| descriptor.try_clone_to_owned());
-            let inherited = [ticket_file, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?];
+            let inherited = [ticket_file, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?.into()];
             let output =
                 [self.open_pipe(rank, &mut process, Lane::Stdout)?, self.open_pipe(rank, &mut process, Lane::Stderr)?];
             self.services.spawner.spawn(Spawn {
@@ -144,9 +145,17 @@ impl Job {
         match (awaited.map(|(rank, _)| *rank), result) {
             (Some(rank), Ok(child)) => {
                 let pidfd = rustix::process::pidfd_open(child.pid, PidfdFlags::empty()).map_err(io::Error::from);
-                let pidfd = pidfd.and_then(|pidfd| self.watch(rank, &pidfd).map(|()| pidfd));
+                let _pidfd = match pidfd.and_then(|pidfd| self.watch(rank, &pidfd).map(|()| pidfd)) {
+                    Ok(pidfd) => pidfd,
+                    Err(error) => {
+                        self.services.dying.borrow_mut().push(Dying::kill(child));
+                        return self
+                            .reports
+                            .push_back(Report::CannotRun(rank, format!("it cannot watch a rank: {error}")));
+                    }
+                };
                 let process = self.processes.get_mut(&rank).expect("found above");
-                process.state = State::Alive { child, _pidfd: pidfd.expect("the agent can watch its own child") };
+                process.state = State::Alive { child, _pidfd };
                 if self.frozen {
                     process.freeze(true);
                 }
@@ -292,7 +301,7 @@ impl Processes for Job {
         let Some(process) = self.processes.remove(&rank) else { return };
         // A rank that has crashed may have scribbled on its buffer.
         if let Some(image) = process.image.filter(|_| self.rolls_back && !matches!(process.state, State::Crashed)) {
-            self.left_images.extend(process.snapshot.0.try_clone().map(|file| (image, file)));
+            self.left_images.extend(process.snapshot.0.try_clone().map(|file| (image, file.into())));
         }
         self.vacated.push(process.berth);
         self.graveyard.extend(process.kill(&self.services));

@@ -214,8 +214,7 @@ impl Storage for Job {
         process.image = Some(parcel);
         let (file, length) = &process.snapshot;
         process.mapping = Mapping::new(file, *length, process.mapping.as_ref()).ok();
-        let unmapped =
-            || Source::File { file: file.try_clone().expect("the agent has descriptors to spare"), length: *length };
+        let unmapped = || Source::File { file: file.clone(), length: *length };
         let source = process.mapping.clone().map_or_else(unmapped, Source::Mapped);
         self.publish(parcel, source);
     }

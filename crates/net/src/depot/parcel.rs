@@ -2,10 +2,9 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
@@ -20,8 +19,8 @@ pub(super) const STEP: usize = 512 << 10;
 pub enum Source {
     /// The start of a memfd or any other file. Its file position is not used.
     File {
-        /// The descriptor, which the depot closes when it is done.
-        file: OwnedFd,
+        /// Shared, so that publishing takes no descriptor.
+        file: Arc<File>,
         /// The parcel's length.
         length: u64,
     },
@@ -51,7 +50,7 @@ impl Checksum {
 }
 
 enum Contents {
-    File(File),
+    File(Arc<File>),
     Mapped(Mapping),
     Stored(File),
     /// Each range with the offset at which it ends.
@@ -70,7 +69,7 @@ pub(super) struct Parcel {
 impl Parcel {
     pub fn published(source: Source) -> Self {
         let (contents, length) = match source {
-            Source::File { file, length } => (Contents::File(file.into()), length),
+            Source::File { file, length } => (Contents::File(file), length),
             Source::Mapped(mapping) => {
                 let length = mapping.bytes().len() as u64;
                 (Contents::Mapped(mapping), length)

@@ -1,0 +1,75 @@
+# Sender logs on disk, and senders that wait
+
+**The problem.** Beyond its budget, a log took blocks from a file that every rank had mapped for writing. That had four faults.
+
+- A full disk made the agent panic, since it may not wait and had nowhere else to write.
+- A sender was slowed but never stopped, for fear of deadlock. One sent all of 400 MiB to a stopped receiver, with a budget of 32.
+- The *newest* bytes went to disk, through the page cache, with a fault for each page. So spilling had to be avoided, and the budget set the
+  interval: 40 s for a solver that logs 20 MB/s.
+- A disk with room for records but not for images ended a pause at every try, 600 times in one job.
+
+## Where old blocks go
+
+| Option | Verdict |
+| --- | --- |
+| Writers take blocks of a mapped file | As before. A fresh page costs about 0.5 ms a MiB, in the rank. |
+| The agent copies old bytes to a file, and reads them with `pread` | Not built. A receiver on the same machine reads the log in place, so it would need a second way to read. |
+| **A thread writes old blocks with `O_DIRECT`, and their copies take their places in the chain** | Chosen. The file is mapped read-only, so no reader knows. About 0.1 ms a MiB, off the ranks. |
+
+A block of memory is freed once no reader can be in it. A rank already reports how far it has read, and now does so every 128 KiB, so that costs it nothing.
+What was read on the same machine goes first, since it is needed only if a single process crashes; then what has been sent; then the rest.
+After a loss another thread reads 4 MiB ahead, and the event loop sends only what is there. The replay of a crashed process is checked against the first 2 MiB of
+what is on disk, and all that is in memory: reading gigabytes would get the machine given up.
+
+The agent never waits: it takes memory beyond the budget, and gives it back later.
+
+## When senders wait
+
+`MPI_Isend` copies its message, so a correct program may need any amount in transit, and no fixed limit is safe.
+
+| Option | Verdict |
+| --- | --- |
+| Wait only when the disk is full | A stopped receiver would fill it, and others share it. |
+| A receiver that waits in MPI grants more | Not built. It also grants while it waits for a third rank that stands still. |
+| **Wait at a limit, between messages; raise it when every rank of the job waits and two checkpoints have not helped** | Chosen (`quota.rs`). One bit in the roll call. |
+
+A rank that polls counts as waiting. That errs towards using disk, and not towards a hang.
+
+## Pausing once
+
+A full disk is tried again when `statvfs` shows room for the checkpoints that it would hold. Agents of one computer that share a file system add their needs up.
+The launcher repeats a write that met `ENOSPC`, and holds all later file requests behind it.
+
+## A cheap log
+
+A fresh MiB of shared memory costs 0.5 ms, 0.07 ms more in each process that maps it, and 0.25 ms to give back. A copy into a used one costs 0.1 ms. So the
+time of a cold ping-pong follows from the *peak* of its log. That was 2 to 3 GB, because the agent hears of no message within its machine and looked only
+at its ticks, and because the checkpoint then travelled on idle time, of which there was none.
+
+| Change | Verdict |
+| --- | --- |
+| Ranks call the agent at every 32 MiB of growth | Kept. |
+| A log that is 48 times the state orders a checkpoint from 128 MiB, rising to 512 MiB by 16 MiB a second and core | Kept. |
+| That checkpoint travels in haste | Kept: on two cores it took 0.03 s where it had taken 0.2 (medians). |
+| Write four parts of a block side by side; keep the compiler from making one `memcpy` of the prefetching read | Kept: 94 us a MiB for 114, and 138 for 155, on a Xeon. No change on an EPYC. |
+| Spill what was read on this machine long before the budget, so that less memory is ever touched | **Lost** (the commit "Spill only at the budget again" takes it out). See below. |
+| Huge pages by `MADV_COLLAPSE`; `pwrite` or `fallocate` for fresh pages | 3 ms, 0.6 ms and 1 ms a MiB until it is mapped. Not built. |
+
+Early spilling took the kernel's share of NAS FT from 12% to 10% and of CG from 8% to 5%, the writing included. But three of four runs were slower, and it uses gigabytes of disk.
+
+@@FIGURES
+
+## What I had wrong
+
+- That a commit should restart the wait for a deadlock. Checkpoints came every 2 s, so the wait of 3 s never ended.
+- That nothing relied on the tries of a full disk. A restored process was stopped at its birth while the job was paused, and had said `restored` only during a try.
+- That copying was what a cold log loses on. The median message was already faster than MPICH's.
+
+## What remains
+
+- A rank that moves, or is saved without the others, takes its whole log along, and the receiving machine holds that in memory. With logs on disk it can be several budgets.
+- A machine whose disk has no room for the job's program is passed over.
+
+## Appendix: raw runs
+
+Seconds, four ranks on four cores of a shared Xeon, in turn, without and with early spilling: FT class B 12.10, 12.33 and 12.10, 13.13; CG class B 13.38, 10.19 and 15.58, 12.26.
