@@ -18,8 +18,10 @@ use super::tapes::{Inbox, made};
 use crate::log::Log;
 use crate::mailbox::{JobNews, News};
 
-/// The most that is written at one go. Writing begins when the budget has room for no more than two of these.
+/// The most that is written at one go. Even unread messages are once the budget has room for only two of these.
 const BATCH: u64 = 16 * SEGMENT;
+/// While the disk keeps up, the logs take this much memory for each core.
+const WORKING_SET: u64 = 96 << 20;
 /// After a failed write, the disk is taken to be full for this long.
 const RETRY: Duration = Duration::from_secs(1);
 /// While the logs are full, a rank's pipes are left unread once the launcher is this far behind.
@@ -48,6 +50,8 @@ pub(super) struct Spilling {
     failed_at: Option<Instant>,
     /// The memory in use when that was last looked at, in steps of growth.
     steps: u64,
+    /// The logs have been searched in vain since the last tidying.
+    has_found_nothing: bool,
     /// Some pipe has been left unread since the last tidying.
     has_held_back: bool,
 }
@@ -72,8 +76,11 @@ impl Job {
         if steps > std::mem::replace(&mut self.spilling.steps, steps) {
             self.reports.push_back(Report::LogsGrew);
         }
-        if in_memory + 2 * batch >= budget && self.spilling.writing.is_none() && !self.spilling.has_failed() {
-            self.begin_spilling(batch);
+        // Fresh pages cost far more than writing old ones out, so the rest of the budget is for when the disk falls behind.
+        let is_pressing = in_memory + 2 * batch >= budget;
+        let is_early = in_memory > WORKING_SET * u64::from(self.services.cores) && !self.spilling.has_found_nothing;
+        if (is_pressing || is_early) && self.spilling.writing.is_none() && !self.spilling.has_failed() {
+            self.begin_spilling(batch, is_pressing);
         }
         let (arena, was_full) = (made(&self.arena), made(&self.arena).is_full());
         let is_writing = self.spilling.writing.is_some();
@@ -88,7 +95,7 @@ impl Job {
     }
 
     /// The logs that have most to spill of the least needed kind: where they are spilled to, and how far they may be.
-    fn choose_logs(&self, blocks: u64) -> Vec<(Stream, Cursor, Offset)> {
+    fn choose_logs(&self, blocks: u64, is_pressing: bool) -> Vec<(Stream, Cursor, Offset)> {
         let arena = made(&self.arena);
         let before = |kind, stream: &Stream, log: &Log| match (kind, self.inboxes.get(stream)) {
             (Kind::Unread, _) => log.head.tape.end(arena),
@@ -104,14 +111,18 @@ impl Job {
             let found: u64 = logs.iter().map(|(_, after, before)| after.whole_blocks_before(*before)).sum();
             (found >= blocks || *kind == Kind::Unread).then_some(logs)
         };
-        [Kind::ReadHere, Kind::Sent, Kind::Unread].iter().find_map(choose).unwrap_or_default()
+        [Kind::ReadHere, Kind::Sent]
+            .iter()
+            .chain(is_pressing.then_some(&Kind::Unread))
+            .find_map(choose)
+            .unwrap_or_default()
     }
 
-    fn begin_spilling(&mut self, batch: u64) {
+    fn begin_spilling(&mut self, batch: u64, is_pressing: bool) {
         let arena = made(&self.arena).clone();
         let segments: Vec<_> = arena.free_segments(self.limits().on_disk).take((batch / SEGMENT) as usize).collect();
         let blocks = segments.len() as u64 * u64::from(SEGMENT_BLOCKS);
-        let mut logs = if blocks > 0 { self.choose_logs(blocks) } else { Vec::new() };
+        let mut logs = if blocks > 0 { self.choose_logs(blocks, is_pressing) } else { Vec::new() };
         let mut fill = |mut segment: Segment| {
             let add = |(stream, after, before): &mut (Stream, Cursor, Offset)| {
                 Some((*stream, segment.add(&arena, after, *before)?))
@@ -120,6 +131,7 @@ impl Job {
             (segment.room() == 0).then_some((segment, extents))
         };
         let filled: Vec<Filled> = segments.into_iter().map_while(&mut fill).collect();
+        self.spilling.has_found_nothing = filled.is_empty();
         for (stream, _) in filled.iter().flat_map(|(_, extents)| extents) {
             self.logs.get_mut(stream).expect("chosen above").is_spilling = true;
         }
@@ -214,7 +226,7 @@ impl Job {
             // Its pipes may have been left unread, and will not say so again.
             process.has_output |= self.spilling.has_held_back;
         }
-        self.spilling.has_held_back = false;
+        (self.spilling.has_held_back, self.spilling.has_found_nothing) = (false, false);
         self.free_replaced();
         let limit = self.limits().on_disk;
         if self.spilling.writing.is_none() && arena.spill_length() > limit + BATCH {
