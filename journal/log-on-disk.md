@@ -52,12 +52,12 @@ at its ticks, and because the checkpoint then travelled on idle time, of which t
 | A log that is 48 times the state orders a checkpoint from 128 MiB, rising to 512 MiB by 16 MiB a second and core | Kept. |
 | That checkpoint travels in haste | Kept: on two cores it took 0.03 s where it had taken 0.2 (medians). |
 | Write four parts of a block side by side; keep the compiler from making one `memcpy` of the prefetching read | Kept: 94 us a MiB for 114, and 138 for 155, on a Xeon. No change on an EPYC. |
-| Spill what was read on this machine long before the budget, so that less memory is ever touched | **Lost** (the commit "Spill only at the budget again" takes it out). See below. |
+| Spill long before the budget, so that less memory is ever touched | Taken out, and put back from 96 MiB a core on. See below. |
 | Huge pages by `MADV_COLLAPSE`; `pwrite` or `fallocate` for fresh pages | 3 ms, 0.6 ms and 1 ms a MiB until it is mapped. Not built. |
 
-Early spilling took the kernel's share of NAS FT from 12% to 10% and of CG from 8% to 5%, the writing included. But three of four runs were slower, and it uses gigabytes of disk.
-
-@@FIGURES
+Early spilling took the kernel's share of NAS FT from 12% to 10% and of CG from 8% to 5%, the writing included. But three of four runs were slower, on a busy host, so I took it out.
+Real one-core machines then decided it. A fresh MiB costs them 5 ms, and on 64 of them a quiet step of `deep` took 1.22 times as long as unprotected with 1 GB of log memory,
+and 1.09 times with 96 MiB and the rest on disk. No rank waits for the disk until the whole budget is used.
 
 ## What I had wrong
 
