@@ -44,7 +44,7 @@ groups:
         expr: holdfast_log_bytes > 0.9 * holdfast_log_budget_bytes
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "Logs on {{ $labels.instance }} spill to disk; raise --log-budget."}
+        annotations: {summary: "Logs on {{ $labels.instance }} force early checkpoints; free some disk or raise --log-disk."}
       - alert: HoldfastDiskNearlyFull
         expr: holdfast_disk_free_bytes < 0.1 * holdfast_disk_size_bytes
         for: 5m

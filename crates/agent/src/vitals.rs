@@ -41,7 +41,7 @@ pub(crate) fn vitals(machine: &Machine, host: &mut RealHost, now: Millis) -> Vit
             .max()
             .map(|age| age as f64 / 1000.0),
         log_bytes: gauges.iter().map(|gauges| gauges.log_bytes).sum(),
-        log_budget: gauges.iter().map(|gauges| gauges.log_budget).sum(),
+        log_budget: host.jobs.values().map(|job| job.limits().in_all).sum(),
         disk_free: disk.as_ref().map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         disk_size: disk.map_or(0, |disk| (disk.f_blocks - disk.f_bfree + disk.f_bavail) * disk.f_frsize),
         load: rustix::system::sysinfo().loads[0] as f32 / 65_536.0,

@@ -64,7 +64,7 @@ fn concerns(Overview { machines, jobs, .. }: &Overview) -> Vec<String> {
     if found.is_empty() && jobs.iter().all(|job| job.exit_code.is_some() || job.state == "running") {
         found.extend(bottleneck(waiting));
     }
-    found.extend(on_machines("Logs fill their budget of memory, and spill to disk, on", &|it| {
+    found.extend(on_machines("Logs fill their memory and their disk, and force early checkpoints, on", &|it| {
         it.is_some_and(|it| is_full(it.log_bytes, it.log_budget))
     }));
     found.extend(on_machines("The disk is nearly full on", &|it| {

@@ -63,7 +63,7 @@ impl Spilling {
 }
 
 impl Job {
-    fn limits(&self) -> LogLimits {
+    pub fn limits(&self) -> LogLimits {
         self.spilling.limits.unwrap_or(LogLimits { on_disk: 0, in_all: self.log_budget() })
     }
 

@@ -39,7 +39,7 @@ fn render(vitals: &Vitals) -> Result<String> {
         ("ranks_short_of_copies", "Its ranks with fewer than two live holders.", vitals.short_of_copies.len() as u64),
         ("ranks_replaying", "Its ranks that have not caught up.", vitals.ranks_replaying.into()),
         ("log_bytes", "Memory that message logs take.", vitals.log_bytes),
-        ("log_budget_bytes", "Memory that message logs may take.", vitals.log_budget),
+        ("log_budget_bytes", "Memory and disk that message logs may take.", vitals.log_budget),
         ("disk_free_bytes", "Room on the disk of its data folder.", vitals.disk_free),
         ("disk_size_bytes", "That room, and what is used.", vitals.disk_size),
         ("pool_machines", "Live machines in the pool.", vitals.pool_machines.into()),
