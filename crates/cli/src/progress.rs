@@ -134,6 +134,7 @@ impl Progress {
                 console::hide_live();
                 if self.introduced {
                     say(self.summary(*time));
+                    self.tell_time_spent();
                 }
                 reason.iter().for_each(say);
             }
@@ -170,6 +171,14 @@ impl Progress {
         let (saved, machines) = (saved.unwrap_or("not saved yet".into()), count(tally.machines.len(), "machine"));
         let goodput = 100.0 * (1.0 - tally.stalled(now) / (now - tally.began));
         console::show_live(format!("{machines} | {state} | {saved} | goodput up to {goodput:.0}%"));
+    }
+
+    fn tell_time_spent(&self) {
+        let parts = self.tally.time_spent();
+        if parts.len() > 1 {
+            let parts: Vec<_> = parts.iter().map(|(name, time)| format!("{name} {}", seconds(*time))).collect();
+            say(format!("where the time went: {}", parts.join(", ")));
+        }
     }
 
     fn summary(&self, now: f64) -> String {

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
-use holdfast_launcher::event::{Event, Record};
+use holdfast_launcher::event::{Event, Record, TimeSpent};
 
 /// The events in a file. A line that is none, as from a later version or a launcher that was killed, is skipped.
 pub fn read_events(path: &Path) -> io::Result<impl Iterator<Item = Record> + use<>> {
@@ -29,6 +29,8 @@ pub struct Tally {
     /// Each rank's machine and process id.
     places: BTreeMap<u32, (String, u32)>,
     saves: BTreeMap<u32, Save>,
+    /// As last said, by this launcher and by those before it.
+    time_spent: Vec<TimeSpent>,
     stalled: f64,
     stalled_since: Option<f64>,
 }
@@ -42,6 +44,7 @@ impl Tally {
     pub fn add(&mut self, Record { time, event }: &Record) {
         match event {
             Event::Accepted { job, ranks, machines } => {
+                self.time_spent.push(TimeSpent::default());
                 self.began = if self.ranks == 0 { *time } else { self.began };
                 (self.job, self.ranks, self.machines) = (*job, *ranks, machines.iter().cloned().collect());
             }
@@ -68,6 +71,7 @@ impl Tally {
                 self.saves.insert(*rank, Save { time: *time, logged_bytes: *logged_bytes });
             }
             Event::Paused { reason } => self.pause = Some(reason.clone()),
+            Event::TimeSpent(spent) => self.time_spent.last_mut().into_iter().for_each(|last| *last = *spent),
             Event::Resumed => self.pause = None,
             _ => {}
         }
@@ -94,6 +98,13 @@ impl Tally {
     /// Seconds of pauses and recoveries. The time that it took to notice a loss is not known here.
     pub fn stalled(&self, now: f64) -> f64 {
         self.stalled + self.stalled_since.map_or(0.0, |since| now - since)
+    }
+
+    /// The parts of the wall time that are worth a mention, useful work first.
+    pub fn time_spent(&self) -> Vec<(&'static str, f64)> {
+        let sum = |at: usize| self.time_spent.iter().map(|spent| spent.parts()[at].1).sum::<f64>();
+        let parts = TimeSpent::default().parts().into_iter().enumerate().map(|(at, (name, _))| (name, sum(at)));
+        parts.filter(|(_, seconds)| *seconds >= 0.05).collect()
     }
 
     /// When the oldest of the ranks' last checkpoints was saved, if all have one.

@@ -7,23 +7,29 @@ use holdfast_protocol::event::{self as protocol, RankEvent};
 use holdfast_protocol::pool::Members;
 use holdfast_protocol::{Epoch, Launcher, MachineId, Rank, View, name_ranks};
 
-use crate::event::{Event, Record};
+use crate::accounting::Accounting;
+use crate::event::{Event, Record, unix_time};
 
 pub(crate) struct Chronicle {
     records: Sender<Record>,
     /// The view that `live` is of, once the job is this launcher's.
     view: Option<View>,
     live: BTreeSet<MachineId>,
+    accounting: Accounting,
 }
 
 impl Chronicle {
     pub fn new(records: Sender<Record>) -> Chronicle {
-        Chronicle { records, view: None, live: BTreeSet::new() }
+        Chronicle { records, view: None, live: BTreeSet::new(), accounting: Accounting::new(unix_time()) }
     }
 
     pub fn note(&self, event: Event) {
         // The job does not depend on anybody listening.
         self.records.send(Record::now(event)).ok();
+    }
+
+    pub fn note_time_spent(&self) {
+        self.note(Event::TimeSpent(self.accounting.total(unix_time())));
     }
 
     pub fn warn(&self, message: String) {
@@ -60,6 +66,9 @@ impl Chronicle {
         let members = &launcher.pool().members;
         match event {
             protocol::Event::Rank { rank, epoch, machine, what } => {
+                if what == RankEvent::Replaced {
+                    self.accounting.handle_lost_ranks(unix_time());
+                }
                 self.note(of_rank(rank, epoch, members.name(machine), what, members));
             }
             protocol::Event::Lost(machine) => {
@@ -86,8 +95,21 @@ impl Chronicle {
                 from.map_or("the launcher".into(), |from| members.name(from)),
                 members.name(peer)
             )),
-            protocol::Event::Paused(reason) => self.note(Event::Paused { reason }),
-            protocol::Event::Resumed => self.note(Event::Resumed),
+            protocol::Event::Paused(reason) => {
+                self.accounting.handle_pause(true, unix_time());
+                self.note(Event::Paused { reason })
+            }
+            protocol::Event::Resumed => {
+                self.accounting.handle_pause(false, unix_time());
+                self.note(Event::Resumed)
+            }
+            protocol::Event::Progress(progress) => {
+                let Some((_, job)) = launcher.job() else { return };
+                let cores = job.roster.iter().filter_map(|id| members.spec(*id)).map(|spec| spec.cores).sum::<u32>();
+                if self.accounting.handle_progress(progress, cores.min(job.spec.size), unix_time()) {
+                    self.note_time_spent();
+                }
+            }
         }
     }
 }

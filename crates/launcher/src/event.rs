@@ -4,6 +4,8 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::accounting::TimeSpent;
+
 /// One line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
@@ -86,6 +88,8 @@ pub enum Event {
         reason: String,
     },
     Resumed,
+    /// Where the wall time has gone so far.
+    TimeSpent(TimeSpent),
     Warning {
         message: String,
     },

@@ -4,6 +4,7 @@
 //! written by a [`Sink`] on a thread of its own, and holds back only the ranks that print.
 #![forbid(unsafe_code)]
 
+mod accounting;
 mod archivist;
 mod chronicle;
 mod diary;

@@ -229,6 +229,7 @@ impl Session {
             // It holds what the ranks have read, and a script's environment.
             self.diary.iter().for_each(Diary::delete);
             self.archivist.take().into_iter().for_each(|archivist| archivist.finish(*code));
+            self.chronicle.note_time_spent();
             self.chronicle.note(Event::Finished { exit_code: *code, reason: reason.clone() });
         }
         Ok(parting)

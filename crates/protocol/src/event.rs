@@ -35,6 +35,27 @@ pub enum RankEvent {
     Warning(String),
 }
 
+/// What the runtime is doing beside the program. Where several go on at once, the last of these counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Activity {
+    #[default]
+    Quiet,
+    /// Checkpoints are copied to new replicas.
+    Repair,
+    Migration,
+    Checkpoint,
+    Replay,
+    Restore,
+}
+
+/// What a stability round has found, for the launcher's account of the job's time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// All that the ranks have sent from their start. It falls when one is restored, until that has caught up.
+    pub sent: u64,
+    pub activity: Activity,
+}
+
 /// What happened to a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
@@ -54,4 +75,5 @@ pub enum Event {
     RolledBack(Vec<Rank>),
     Paused(String),
     Resumed,
+    Progress(Progress),
 }

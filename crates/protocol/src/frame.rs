@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::event::Event;
+use crate::event::{Event, Progress};
 use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::journal::{Journal, Piece};
@@ -242,6 +242,8 @@ pub struct Tally {
     pub wants_haste: bool,
     /// Only while a generation is packed.
     pub slacks: Slacks,
+    /// What has been sent is summed.
+    pub progress: Progress,
 }
 
 impl Tally {
@@ -260,5 +262,7 @@ impl Tally {
         self.ranks_a_core = self.ranks_a_core.max(other.ranks_a_core);
         self.wants_haste |= other.wants_haste;
         self.slacks.merge(&other.slacks);
+        self.progress.sent = self.progress.sent.saturating_add(other.progress.sent);
+        self.progress.activity = self.progress.activity.max(other.progress.activity);
     }
 }

@@ -225,6 +225,7 @@ impl Launcher {
                     }
                 }
                 (JobFrame::Event(Event::Relayed(from, peer)), Some(_)) => self.handle_relayed(from, peer),
+                (JobFrame::Event(event @ Event::Progress(_)), Some(_)) => self.news.ready.push_back(event),
                 (JobFrame::Sounded { rank, epoch, serial, end }, _) => {
                     self.soundings.handle_end(rank, epoch, serial, end)
                 }

@@ -11,6 +11,7 @@
 use std::collections::BTreeSet;
 
 use crate::context::Context;
+use crate::event::{Activity, Event, Progress};
 use crate::frame::{Call, JobFrame, Order, Tally};
 use crate::ids::*;
 use crate::pool::{JobDecree, Protect};
@@ -65,6 +66,8 @@ pub(crate) struct RollCall {
     pub uncommitted: bool,
     /// Set when snapshots are ordered afresh.
     pub fresh_order: bool,
+    /// When the launcher was last told of the job's progress, and what was going on.
+    reported: (Millis, Activity),
 }
 
 fn restraint(context: &Context) -> Millis {
@@ -175,7 +178,20 @@ impl RollCall {
         }
     }
 
+    fn report_progress(&mut self, context: &mut Context, mut progress: Progress) {
+        if context.job.posts.unplaced().next().is_some() {
+            progress.activity = Activity::Restore;
+        }
+        // A rank that moved during the round may have been counted twice.
+        let is_sound = self.chair.as_ref().is_some_and(|chair| !chair.may_have_missed);
+        if is_sound && (progress.activity != self.reported.1 || context.now >= self.reported.0 + IDLE) {
+            self.reported = (context.now, progress.activity);
+            context.send(context.job.launcher.1, JobFrame::Event(Event::Progress(progress)));
+        }
+    }
+
     fn conclude(&mut self, context: &mut Context, mut tally: Tally) {
+        self.report_progress(context, tally.progress);
         let (Some(chair), job) = (&mut self.chair, context.job) else { return };
         let homeless = job.posts.unplaced().next().is_some();
         tally.replaying |= homeless || chair.may_have_missed;

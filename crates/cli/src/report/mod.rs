@@ -52,6 +52,7 @@ pub fn page(story: &Story) -> Result<String> {
             p { @for (wait, name) in WAITS { (key(colour(wait), name)) } (key(MOVED, "moved")) }
             (PreEscaped(charts.ranks()?))
             h2 { "Where the lost time went" }
+            (time_spent(story))
             @if story.stalls.is_empty() { p { "The job never stalled." } } @else { (lost_time(story)) }
             h2 { "Logs and checkpoints" }
             @if story.samples.is_empty() { p { "No checkpoint was saved." } } @else {
@@ -93,6 +94,18 @@ fn key(colour: RGBColor, meaning: &str) -> Markup {
     html! { span.key { i style=(background(colour)) {} (meaning) } }
 }
 
+fn time_spent(story: &Story) -> Markup {
+    let parts = story.tally.time_spent();
+    let all: f64 = parts.iter().map(|(_, time)| time).sum();
+    html! {
+        table {
+            @for (name, time) in parts {
+                tr { td { (name) } td { (seconds(time)) } td { (format!("{:.1}%", 100.0 * time / all)) } }
+            }
+        }
+    }
+}
+
 fn lost_time(story: &Story) -> Markup {
     let total = |wait| story.stalls.iter().filter_map(|stall| stall.waits.get(&wait)).fold(0.0, |sum, part| sum + part);
     let length = |stall: &Stall| stall.time.end - stall.time.start;
@@ -104,7 +117,7 @@ fn lost_time(story: &Story) -> Markup {
         .bar { @for (wait, _) in WAITS { div style={ (background(colour(wait))) ";flex:" (total(wait) * 1000.0) } {} } }
         p { @for (wait, name) in WAITS { (key(colour(wait), &format!("{name} {}", seconds(total(wait))))) } }
         p.note {
-            "Not counted: the silence before a machine is given up, and the steady cost of logs and checkpoints."
+            "Each stall is timed from the moment that a machine is given up."
             @if longest.len() < story.stalls.len() { " Below are the longest of " (story.stalls.len()) " stalls." }
         }
         table {

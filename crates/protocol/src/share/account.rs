@@ -2,6 +2,7 @@
 
 use super::Share;
 use crate::context::Context;
+use crate::event::{Activity, Progress};
 use crate::frame::Tally;
 use crate::hearsay::Rumour;
 use crate::host::JobHost;
@@ -95,6 +96,10 @@ impl Share {
             wants_haste: self.meter.wants_haste || is_outgrown,
             slacks: slack.map(|slack| (context.me, slack)).into_iter().collect(),
             ranks_a_core: (self.tenants.len() as u32).div_ceil(member.spec.cores.max(1)),
+            progress: Progress {
+                sent: self.streams.all_written(host),
+                activity: if self.restores.is_empty() { Activity::Quiet } else { Activity::Restore },
+            },
             ..Tally::default()
         };
         self.with_tenants(context, host, |tenants, context, around| {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::context::Context;
-use crate::event::RankEvent;
+use crate::event::{Activity, Progress, RankEvent};
 use crate::frame::{Call, Reply, Tally};
 use crate::gate::Gate;
 use crate::hearsay::Entry;
@@ -374,7 +374,17 @@ impl Tenant {
         let post = context.post(self.rank);
         let starting = matches!(self.life, Life::Starting(..));
         let pledge = self.pledge.filter(|(of, _)| around.call.order.is_some_and(|order| order.generation == *of));
+        let activity = match self.life {
+            Life::Starting(Origin::Failure | Origin::Revival, _) | Life::Crashed(..) => Activity::Restore,
+            _ if !self.caught_up => Activity::Replay,
+            _ if self.draft.is_some() || around.call.order.is_some() => Activity::Checkpoint,
+            Life::Starting(Origin::Move, _) => Activity::Migration,
+            _ if self.moving.is_some() => Activity::Migration,
+            _ if !post.is_secure() => Activity::Repair,
+            _ => Activity::Quiet,
+        };
         Tally {
+            progress: Progress { sent: 0, activity },
             outcomes_below: self.journal.outcomes_below(),
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
             unsettled: starting || self.has_crashed() || self.moving.is_some(),

@@ -1,0 +1,179 @@
+//! Where a job's wall time goes (journal/accounting.md).
+//!
+//! Bytes sent stand for the program's progress. Any stretch of time is useful for as long as its progress would have
+//! taken at the pace of the quiet times around it. The rest was lost to whatever the runtime was doing.
+
+use holdfast_protocol::event::{Activity, Progress};
+use serde::{Deserialize, Serialize};
+
+/// The pace is worked out afresh after so many quiet seconds, since programs have phases and machines drift.
+const QUIET_A_WINDOW: f64 = 60.0;
+/// What a logged byte takes from its core, in seconds: a copy into cold memory, and its checksum.
+const LOGGING_A_BYTE: f64 = 0.3e-9;
+
+/// Seconds of wall time, which add up to all that this launcher has seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "docs/events.md describes them")]
+pub struct TimeSpent {
+    pub useful: f64,
+    pub detection: f64,
+    pub restore: f64,
+    pub replay: f64,
+    pub checkpoints: f64,
+    pub moves: f64,
+    pub repair: f64,
+    pub logging: f64,
+    pub paused: f64,
+}
+
+impl TimeSpent {
+    /// Each part with its name, the useful one first.
+    pub fn parts(&self) -> [(&'static str, f64); 9] {
+        [
+            ("useful work", self.useful),
+            ("detection", self.detection),
+            ("restore", self.restore),
+            ("replay", self.replay),
+            ("checkpoints", self.checkpoints),
+            ("moves", self.moves),
+            ("repair", self.repair),
+            ("logging", self.logging),
+            ("paused", self.paused),
+        ]
+    }
+
+    fn lost_to(&mut self, cause: Cause) -> &mut f64 {
+        match cause {
+            Cause::Runtime(Activity::Quiet) => &mut self.useful,
+            Cause::Runtime(Activity::Repair) => &mut self.repair,
+            Cause::Runtime(Activity::Migration) => &mut self.moves,
+            Cause::Runtime(Activity::Checkpoint) => &mut self.checkpoints,
+            Cause::Runtime(Activity::Replay) => &mut self.replay,
+            Cause::Runtime(Activity::Restore) => &mut self.restore,
+            Cause::Detection => &mut self.detection,
+            Cause::Pause => &mut self.paused,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    Runtime(Activity),
+    Detection,
+    Pause,
+}
+
+const QUIET: Cause = Cause::Runtime(Activity::Quiet);
+
+#[derive(Clone, Copy, Default)]
+struct Stretch {
+    seconds: f64,
+    bytes: f64,
+}
+
+#[derive(Clone)]
+pub(crate) struct Accounting {
+    closed: TimeSpent,
+    /// The open window by cause, and the quiet time of the one before.
+    window: std::collections::BTreeMap<Cause, Stretch>,
+    earlier_quiet: Stretch,
+    /// Since when time has not been booked, and to what it will be.
+    since: f64,
+    cause: Cause,
+    /// The most that the ranks have been seen to have sent. A replay is no progress.
+    sent: Option<u64>,
+    /// Those that share the work of logging.
+    cores: u32,
+}
+
+impl Accounting {
+    pub fn new(now: f64) -> Accounting {
+        let (closed, window, earlier_quiet) = Default::default();
+        Accounting { closed, window, earlier_quiet, since: now, cause: QUIET, sent: None, cores: 1 }
+    }
+
+    fn book(&mut self, cause: Cause, now: f64, bytes: u64) {
+        let stretch = self.window.entry(cause).or_default();
+        stretch.seconds += (now - std::mem::replace(&mut self.since, now)).max(0.0);
+        stretch.bytes += bytes as f64;
+    }
+
+    /// True if that has closed a window.
+    pub fn handle_progress(&mut self, progress: Progress, cores: u32, now: f64) -> bool {
+        let before = self.sent.unwrap_or(progress.sent);
+        (self.sent, self.cores) = (Some(before.max(progress.sent)), cores.max(1));
+        let next = if self.cause == Cause::Pause { Cause::Pause } else { Cause::Runtime(progress.activity) };
+        // Reports come as soon as the activity changes, so the time before this one belongs to the last.
+        let cause = std::mem::replace(&mut self.cause, next);
+        self.book(cause, now, progress.sent.saturating_sub(before));
+        let is_full = cause == QUIET && self.window[&QUIET].seconds >= QUIET_A_WINDOW;
+        if is_full {
+            self.close_window();
+        }
+        is_full
+    }
+
+    /// No round is completed while one of the job's machines is silent, so the last report marks the failure.
+    pub fn handle_lost_ranks(&mut self, now: f64) {
+        if self.cause != Cause::Pause {
+            self.book(Cause::Detection, now, 0);
+            self.cause = Cause::Runtime(Activity::Restore);
+        }
+    }
+
+    pub fn handle_pause(&mut self, is_paused: bool, now: f64) {
+        self.book(Cause::Pause, now, 0);
+        self.cause = if is_paused { Cause::Pause } else { QUIET };
+    }
+
+    fn close_window(&mut self) {
+        let mut quiet = self.window.get(&QUIET).copied().unwrap_or_default();
+        if quiet.seconds < QUIET_A_WINDOW {
+            quiet.seconds += self.earlier_quiet.seconds;
+            quiet.bytes += self.earlier_quiet.bytes;
+        }
+        self.earlier_quiet = quiet;
+        for (cause, stretch) in std::mem::take(&mut self.window) {
+            let is_stall = cause >= Cause::Runtime(Activity::Replay);
+            // Of a program that sends nothing, only the stalls are known.
+            let unmeasured = if is_stall { 0.0 } else { stretch.seconds };
+            let useful = if quiet.bytes > 0.0 { stretch.bytes * quiet.seconds / quiet.bytes } else { unmeasured };
+            let useful = if cause == QUIET { stretch.seconds } else { useful.min(stretch.seconds) };
+            let logging = (stretch.bytes * LOGGING_A_BYTE / f64::from(self.cores)).min(useful);
+            *self.closed.lost_to(cause) += stretch.seconds - useful;
+            self.closed.logging += logging;
+            self.closed.useful += useful - logging;
+        }
+    }
+
+    pub fn total(&self, now: f64) -> TimeSpent {
+        let mut all = self.clone();
+        all.close_window();
+        *all.closed.lost_to(if self.cause >= Cause::Runtime(Activity::Replay) { self.cause } else { QUIET }) +=
+            (now - self.since).max(0.0);
+        all.closed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_checkpoint_costs_what_it_fell_behind_and_a_replay_is_no_progress() {
+        let mut accounting = Accounting::new(0.0);
+        let report = |accounting: &mut Accounting, now, sent, activity| {
+            accounting.handle_progress(Progress { sent, activity }, 1, now);
+        };
+        report(&mut accounting, 0.0, 0, Activity::Quiet);
+        report(&mut accounting, 10.0, 100, Activity::Checkpoint);
+        report(&mut accounting, 20.0, 140, Activity::Quiet);
+        report(&mut accounting, 30.0, 240, Activity::Quiet);
+        accounting.handle_lost_ranks(31.0);
+        report(&mut accounting, 33.0, 200, Activity::Replay);
+        report(&mut accounting, 37.0, 240, Activity::Quiet);
+        report(&mut accounting, 40.0, 270, Activity::Quiet);
+        let seconds = accounting.total(40.0).parts().map(|(_, seconds)| seconds.round());
+        assert_eq!(seconds, [27.0, 1.0, 2.0, 4.0, 6.0, 0.0, 0.0, 0.0, 0.0]);
+    }
+}

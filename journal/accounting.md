@@ -1,0 +1,1 @@
+# Accounting for a job's wall time
