@@ -10,6 +10,7 @@ mod hooks;
 mod journal;
 mod link;
 mod lull;
+mod polling;
 mod readings;
 mod rerun;
 mod runtime;
@@ -149,7 +150,8 @@ pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
     runtime.as_in_first_run(kind, 0, bytes)
 }
 
-/// As [`outcome`], for one of the caller's clocks. In a tight loop it may repeat its last reading for up to 20 µs.
+/// As [`outcome`], for one of the caller's clocks. In a tight loop it may repeat its last reading for up to 20 µs,
+/// and in a loop of empty polls for a quarter of the wait so far.
 pub fn clock_reading(kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
     match try_enter() {
         Some(mut runtime) => {

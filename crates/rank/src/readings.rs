@@ -2,7 +2,7 @@
 //!
 //! A record for each would swamp the agent and the holders. So once a clock is read faster than [`SPACING`] allows, for
 //! longer than a burst, it ticks only that often. A reading that repeats the last is a choice that came out as usual,
-//! and needs no record.
+//! and needs no record. In a loop of empty polls it ticks more coarsely still ([`crate::polling`]).
 
 use rustix::time::ClockId;
 use std::collections::BTreeMap;
@@ -24,6 +24,7 @@ struct Latest {
     value: [u8; 8],
     /// When the clock may next be recorded. Of this machine, and only ever consulted for choices that are made afresh.
     due: f64,
+    recorded_at: f64,
 }
 
 impl Runtime {
@@ -40,12 +41,14 @@ impl Runtime {
             None => {
                 let (value, now) = (live(), seconds(ClockId::Monotonic));
                 // A time further ahead than this was set on another machine.
-                if (now..now + SPACING).contains(&latest.due) {
+                let is_within_tick = (0.0..self.busy_wait_tick(now)).contains(&(now - latest.recorded_at));
+                if (now..now + SPACING).contains(&latest.due) || is_within_tick && previous.is_some() {
                     self.chose_as_usual();
                     self.vouch_for_choices();
                     return latest.value;
                 }
-                latest = Latest { value, due: latest.due.clamp(now - BURST * SPACING, now) + SPACING };
+                let due = latest.due.clamp(now - BURST * SPACING, now) + SPACING;
+                latest = Latest { value, due, recorded_at: now };
                 self.record(kind, &value);
             }
         }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use crate::journal::Journal;
 use crate::link::Link;
 use crate::lull::Lull;
+use crate::polling::BusyWait;
 use crate::readings::Readings;
 use crate::rerun::Rerun;
 use crate::streams::Ports;
@@ -31,6 +32,7 @@ pub(crate) struct Runtime {
     pub journal: Journal,
     pub readings: Readings,
     pub rerun: Option<Rerun>,
+    pub busy_wait: BusyWait,
     pub snapshot_wanted: bool,
     /// What the wanted snapshot waits for.
     pub lull: Option<Lull>,
@@ -139,6 +141,7 @@ fn join() -> World {
         journal: Journal::default(),
         readings: Readings::default(),
         rerun: Rerun::from_environment(world.rank),
+        busy_wait: BusyWait::default(),
         snapshot_wanted: false,
         lull: None,
         snapshots_barred: false,

@@ -2,7 +2,7 @@
 
 use holdfast_protocol::envelope::Envelope;
 use holdfast_protocol::{Lane, Offset};
-use holdfast_shm::{Arena, Cursor, Note, Port, Pressure, READ_STEP, Spinning};
+use holdfast_shm::{Arena, Cursor, Note, Port, Pressure, READ_STEP};
 use rustix::time::ClockId;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -75,7 +75,6 @@ pub(crate) struct Ports {
     synchronous: bool,
     /// See [`crate::expect_requests`].
     pub expects_requests: bool,
-    empty_polls: u64,
     /// The count of choices and outcomes, and of messages received, at this process's last file request.
     pub known_at_request: Option<(u64, u64)>,
     /// The file requests that were made since the first one that knew as much.
@@ -89,6 +88,7 @@ impl Runtime {
             // The order of acknowledgements follows from which waits ended as usual.
             self.vouch_for_choices();
         }
+        self.busy_wait.end();
         self.ports.synchronous |= envelope.token != 0 || port.lane == Lane::Ack;
         let index = self.ports.logs.index(port);
         let end = &mut self.ports.logs.all[index];
@@ -163,6 +163,7 @@ impl Runtime {
 
     #[inline]
     pub fn next(&mut self, port: Port) -> Envelope {
+        self.busy_wait.end();
         let mut header = [0; Envelope::SIZE];
         self.read(port, &mut header);
         let (sequence, envelope) = Envelope::decode(&header);
@@ -258,17 +259,12 @@ impl Runtime {
                 self.record_choice(port);
                 return Some(port);
             }
+            let any = |runtime: &Self| (0..runtime.ports.sources.all.len()).any(|at| runtime.is_ready(at, wanted));
             if !block {
-                // Even a core of its own may be shared with ranks that the agent does not know of.
-                self.ports.empty_polls += 1;
                 self.link.note_waiting();
-                self.link.call_agent();
-                if self.link.arena.spinning() == Spinning::Never || self.ports.empty_polls.is_multiple_of(64) {
-                    rustix::thread::sched_yield();
-                }
+                self.after_empty_poll(any);
                 break;
             }
-            let any = |runtime: &Self| (0..runtime.ports.sources.all.len()).any(|at| runtime.is_ready(at, wanted));
             self.wait(None, PATIENCE, any);
         }
         self.chose_as_usual();

@@ -67,6 +67,9 @@ struct Header {
     full: AtomicBool,
     /// How many segments of the spill file have a block in use.
     segments: AtomicU32,
+    /// How many berths have been in use, and how many cores the agent has no use for.
+    berths: AtomicU32,
+    cores_for_ranks: AtomicU32,
 }
 
 /// Which berth a rank's process has in the arena. Never zero.
@@ -90,7 +93,7 @@ pub struct Berth {
     pub waited: AtomicU32,
     /// Every choice before this one was made; those without a record came out as usual.
     pub polled: AtomicU64,
-    /// The process that took the berth.
+    /// The process that took the berth, or zero once that has ended.
     pub pid: AtomicU32,
     /// The rank has waited or polled in vain since the agent last took this.
     pub has_waited: AtomicBool,
@@ -426,6 +429,20 @@ impl Arena {
         if self.spinning() != spinning {
             self.header().spinning.store(spinning as u32, Relaxed);
         }
+    }
+
+    /// Tells [`Self::has_work_for_every_core_without`] what to count.
+    pub fn set_cores_for_ranks(&self, cores: u32, berths: u32) {
+        self.header().cores_for_ranks.store(cores, Relaxed);
+        self.header().berths.store(berths, Relaxed);
+    }
+
+    /// Whether no core would be idle if this rank slept. Only a hint.
+    pub fn has_work_for_every_core_without(&self, sleeper: BerthId) -> bool {
+        let (berths, cores) = (self.header().berths.load(Relaxed), self.header().cores_for_ranks.load(Relaxed));
+        let others = (1..=berths).filter(|id| *id != sleeper.0).map(|id| self.berth(BerthId(id)));
+        let awake = others.filter(|berth| berth.pid.load(Relaxed) != 0 && !berth.is_asleep());
+        awake.take(cores as usize).count() == cores as usize
     }
 
     /// The number that ranks stamp their outcomes with; see [`crate::collect_outcomes`].

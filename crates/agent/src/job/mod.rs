@@ -193,6 +193,8 @@ impl Job {
         self.tidy_spill();
         let Some(arena) = &self.arena else { return };
         self.waiting.sample(self.processes.values().map(|process| arena.berth(process.berth)));
+        let is_transferring = !self.published.is_empty() || !self.storing.is_empty() || !self.fetches.is_empty();
+        arena.set_cores_for_ranks(self.services.cores.saturating_sub(is_transferring.into()), self.berths);
         self.stash.release(arena);
         self.inboxes.values_mut().for_each(|inbox| inbox.trim(arena));
         self.processes.values_mut().for_each(|process| process.trim(arena));

@@ -171,6 +171,7 @@ impl Job {
         let Some(process) = self.processes.get_mut(&rank) else { return };
         process.has_output = true;
         let Some(ended) = process.reap() else { return };
+        made(&self.arena).berth(process.berth).pid.store(0, SeqCst);
         self.read_notes(rank);
         while self.read_output(rank) {}
         let ends: Vec<_> = self.log_ends(rank).collect();
@@ -303,6 +304,7 @@ impl Processes for Job {
         if let Some(image) = process.image.filter(|_| self.rolls_back && !matches!(process.state, State::Crashed)) {
             self.left_images.extend(process.snapshot.0.try_clone().map(|file| (image, file.into())));
         }
+        made(&self.arena).berth(process.berth).pid.store(0, SeqCst);
         self.vacated.push(process.berth);
         self.graveyard.extend(process.kill(&self.services));
         self.graveyard.extend(self.abandoned.extract_if(|_, (reader, _)| *reader == rank).map(|(_, (_, head))| head));

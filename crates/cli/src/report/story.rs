@@ -125,7 +125,11 @@ impl Story {
             Event::Resumed => self.resume(),
             Event::Warning { message } => _ = self.warnings.insert(message.clone()),
             Event::Finished { exit_code, reason } => self.ending = Some((*exit_code, reason.clone())),
-            Event::Archived { .. } | Event::TimeSpent(_) | Event::Fenced { .. } | Event::Injected { .. } | Event::Mended { .. } => {}
+            Event::Archived { .. }
+            | Event::TimeSpent(_)
+            | Event::Fenced { .. }
+            | Event::Injected { .. }
+            | Event::Mended { .. } => {}
         }
         self.close_stall();
     }
