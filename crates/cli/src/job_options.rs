@@ -54,9 +54,9 @@ pub struct JobOptions {
     /// Sync clock readings and wildcard matches to disk before messages leave, which large or busy jobs do anyway
     #[arg(long)]
     sync_determinants: bool,
-    /// Keep ranks off the spares, even while slow machines hold the job back
-    #[arg(long)]
-    idle_spares: bool,
+    /// Leave ranks where they are, even while slow machines hold the job back
+    #[arg(long, alias = "idle-spares")]
+    no_balancing: bool,
     /// The most that libraries may use of a processor: sse2, sse4, avx, avx2 or avx512. Newcomers need as much
     #[arg(long, value_name = "LEVEL", default_value = "avx2")]
     cpu_features: Level,
@@ -106,8 +106,8 @@ impl JobOptions {
             checkpoint_every: self.checkpoint_every.map(|interval| interval.as_millis() as u64),
             wait_for_copies: self.wait_for_copies.map(|limit| limit.as_millis() as u64),
             go_back: self.go_back,
-            idle_spares: self.idle_spares,
             sync_determinants: self.sync_determinants,
+            balances: !self.no_balancing,
             seeded: false,
             program: holdfast_wire::encode(&program).into(),
         })

@@ -1,7 +1,6 @@
-//! What a generation costs the job, and how much time there is to spare between them, as one machine sees it.
+//! What a generation costs the job, as one machine sees it.
 
 use crate::ids::Millis;
-use crate::slack::SlackMeter;
 
 /// A generation takes from the job about this many times our own processor time, even where that is idle time: it
 /// shares cores, caches and memory with the ranks, and disks and networks need the kernel (journal/goodput.md).
@@ -24,8 +23,6 @@ pub(crate) struct Reading {
     pub ranks: usize,
     /// Each core's time on snapshots and their transfer.
     pub work: Millis,
-    /// Each core's time with nothing to do.
-    pub idle: Millis,
 }
 
 impl Reading {
@@ -49,7 +46,6 @@ pub(crate) struct CostMeter {
     cost: Option<Millis>,
     /// How much the ranks would send, at their usual pace, while a generation is saved.
     pub sent_while_saving: Option<u64>,
-    pub slack: SlackMeter,
     /// The last generation held the job up although it gave way, as on a slow network. Then it is best got over with.
     pub wants_haste: bool,
 }
@@ -60,7 +56,6 @@ impl CostMeter {
     }
 
     fn note_usual(&mut self, since: &Reading, now: &Reading) {
-        self.slack.note(now.at - since.at, now.idle.saturating_sub(since.idle), since.ranks);
         self.usual = now.pace_since(since).or(self.usual);
     }
 
@@ -107,9 +102,9 @@ mod tests {
 
     fn meter_with(sent_meanwhile: u64) -> CostMeter {
         let mut meter = CostMeter::default();
-        meter.quiet(|| Reading { at: 0, sent: 0, ranks: 16, work: 0, idle: 0 });
-        meter.ordered(Reading { at: 10_000, sent: 1_000, ranks: 16, work: 0, idle: 3_000 });
-        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, ranks: 16, work: 500, idle: 3_000 });
+        meter.quiet(|| Reading { at: 0, sent: 0, ranks: 16, work: 0 });
+        meter.ordered(Reading { at: 10_000, sent: 1_000, ranks: 16, work: 0 });
+        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, ranks: 16, work: 500 });
         meter
     }
 
@@ -124,14 +119,9 @@ mod tests {
     }
 
     #[test]
-    fn slack_is_measured_between_generations() {
-        assert_eq!(meter_with(300).slack.with(16), Some(30));
-    }
-
-    #[test]
     fn a_spare_that_once_had_a_guest_sees_no_slowdown_in_sending_nothing() {
         let mut meter = CostMeter::default();
-        let idle = |at| Reading { at, sent: 0, ranks: 0, work: 0, idle: at };
+        let idle = |at| Reading { at, sent: 0, ranks: 0, work: 0 };
         meter.quiet(|| Reading { ranks: 1, ..idle(0) });
         meter.disturbed(|| Reading { sent: 1_000, ranks: 1, ..idle(10_000) });
         meter.ordered(idle(60_000));

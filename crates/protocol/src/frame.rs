@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::event::{Event, Progress};
+use crate::event::{Activity, Event, Progress};
 use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::journal::{Journal, Piece};
@@ -210,6 +210,10 @@ pub struct Call {
     pub haste: bool,
     /// As the last call found.
     pub computing: bool,
+    /// What the last round found going on.
+    pub activity: Activity,
+    /// Each machine is to say how idle it has been.
+    pub wants_slacks: bool,
 }
 
 /// Comes back up the tree. Each field is the most that any machine says.
@@ -240,7 +244,7 @@ pub struct Tally {
     pub ranks_a_core: u32,
     /// The last generation held the job up although it gave way.
     pub wants_haste: bool,
-    /// Only while a generation is packed.
+    /// Only if the call wants them.
     pub slacks: Slacks,
     /// What has been sent is summed.
     pub progress: Progress,

@@ -68,6 +68,7 @@ pub(crate) struct RollCall {
     pub fresh_order: bool,
     /// When the launcher was last told of the job's progress, and what was going on.
     reported: (Millis, Activity),
+    rebalancing: schedule::Rebalancing,
 }
 
 fn restraint(context: &Context) -> Millis {
@@ -116,6 +117,7 @@ impl RollCall {
 
     pub fn committed(&mut self) {
         self.uncommitted = false;
+        self.rebalancing.logs_are_trimmed();
         self.chair.iter_mut().for_each(|chair| chair.has_committed = true);
         self.drop_order();
     }
@@ -199,6 +201,8 @@ impl RollCall {
         tally.wants_generation &= !std::mem::take(&mut chair.has_committed);
         let interval = schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally);
         let number = self.call.number;
+        let until_due = (self.ordered_at + interval).saturating_sub(context.now);
+        let wants_slacks = self.rebalancing.advance(context, &tally, (until_due, interval));
         let order = match chair.next.order {
             None => {
                 let due = schedule::is_due(context.now - self.ordered_at, interval, &tally);
@@ -211,7 +215,6 @@ impl RollCall {
                         settled: self.call.settled,
                         layout: job.layout,
                         image_bytes: tally.image_bytes,
-                        slacks: tally.slacks.clone(),
                     });
                 }
                 Some(Order { pack: order.pack || !tally.unpledged && !tally.insecure, ..order })
@@ -242,6 +245,8 @@ impl RollCall {
             interval,
             haste: tally.wants_haste,
             computing: tally.computing || tally.unsettled || tally.insecure && !tally.replaying,
+            activity: tally.progress.activity,
+            wants_slacks,
         };
         (chair.closed, chair.due) = (number, Some(context.now + pause + restraint(context)));
     }

@@ -1,8 +1,10 @@
-//! When to checkpoint.
+//! When to checkpoint, and when to rebalance.
 
+use crate::context::Context;
+use crate::event::Activity;
 use crate::frame::Tally;
 use crate::ids::*;
-use crate::pool::Job;
+use crate::pool::{Job, JobDecree};
 
 /// Until a job has seen losses, it behaves as if it had seen one in this long.
 const PRIOR_GAP: Millis = 70_000;
@@ -55,4 +57,40 @@ pub(crate) fn is_outgrown(job: &Job, grown: u64, warm: u64, state: impl FnOnce()
 pub(crate) fn log_limit(budget: u64, floor: u64, sent_while_saving: Option<u64>) -> u64 {
     let margin = sent_while_saving.map_or(u64::MAX, |sent| 2 * sent).clamp((budget / 8).min(SMALL_LOG / 2), budget / 2);
     (budget - margin).max(floor + budget / 4)
+}
+
+/// Machines' speeds wander within a minute (journal/balancing.md).
+const REBALANCE_EVERY: Millis = 20_000;
+/// Ranks migrate for balance only while their logs are no more than this many times their images.
+const SHORT_LOG_TO_IMAGE: u64 = 4;
+
+/// When the root of the tree reports the machines' idle time to the cluster log.
+#[derive(Default)]
+pub(crate) struct Rebalancing {
+    next: Millis,
+    /// What the ranks had sent at the first round after the last commit.
+    sent_at_trim: Option<u64>,
+}
+
+impl Rebalancing {
+    pub fn logs_are_trimmed(&mut self) {
+        *self = Rebalancing { next: self.next.saturating_sub(REBALANCE_EVERY / 2), sent_at_trim: None };
+    }
+
+    /// True if the next round should gather idle times. The next checkpoint is `until_due`, of an `interval`.
+    pub fn advance(&mut self, context: &mut Context, tally: &Tally, (until_due, interval): (Millis, Millis)) -> bool {
+        let job = context.job;
+        let logged = tally.progress.sent.saturating_sub(*self.sent_at_trim.get_or_insert(tally.progress.sent));
+        // Migrations would break a generation off, and cost less after it.
+        let is_quiet = tally.progress.activity == Activity::Quiet && until_due > (interval / 2).min(REBALANCE_EVERY);
+        if !is_quiet || tally.ranks_a_core <= 1 || job.generation == 0 || context.now < self.next {
+            return false;
+        }
+        if tally.slacks.mean().is_some() {
+            let logs_are_short = logged <= SHORT_LOG_TO_IMAGE * job.image_bytes.max(1 << 20) * u64::from(job.spec.size);
+            context.propose(JobDecree::Rebalance { layout: job.layout, slacks: tally.slacks.clone(), logs_are_short });
+            self.next = context.now + REBALANCE_EVERY;
+        }
+        context.now >= self.next
+    }
 }

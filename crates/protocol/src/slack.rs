@@ -6,9 +6,10 @@ use crate::ids::*;
 
 /// So many are listed at each end, so that a tally is no longer in a larger job.
 const AT_EACH_END: usize = 64;
-/// A machine's speed wavers within seconds, but over a minute the slow stay slow (journal/relief.md).
+/// A machine's speed wavers within seconds, but over a minute the slow stay slow (journal/balancing.md).
 const LEAST_SEEN: f64 = 10_000.0;
-const REMEMBERED: f64 = 60_000.0;
+const REMEMBERED: f64 = 30_000.0;
+const SAMPLE_EVERY: Millis = 1_000;
 
 /// The share of the time, in percent, for which some machines' cores are idle.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,13 +60,24 @@ pub(crate) struct SlackMeter {
     seen: f64,
     /// The time for which the cores were busy, over the number of ranks then.
     busy_a_rank: f64,
+    /// The time, and the idle time so far, at the last sample.
+    sampled: Option<(Millis, Millis)>,
 }
 
 impl SlackMeter {
-    pub fn note(&mut self, elapsed: Millis, idle: Millis, ranks: usize) {
-        if elapsed == 0 || ranks == 0 {
-            return;
+    /// `ranks` is zero while the runtime disturbs the job, since that time says nothing of the program.
+    pub fn sample(&mut self, now: Millis, ranks: usize, idle_so_far: impl FnOnce() -> Millis) {
+        if ranks == 0 {
+            self.sampled = None;
+        } else if self.sampled.is_none_or(|(at, _)| now >= at + SAMPLE_EVERY) {
+            let idle = idle_so_far();
+            if let Some((at, before)) = self.sampled.replace((now, idle)) {
+                self.note(now - at, idle.saturating_sub(before), ranks);
+            }
         }
+    }
+
+    fn note(&mut self, elapsed: Millis, idle: Millis, ranks: usize) {
         let kept = ((REMEMBERED - elapsed as f64) / self.seen.max(1.0)).clamp(0.0, 1.0);
         self.seen = self.seen * kept + elapsed as f64;
         self.busy_a_rank = self.busy_a_rank * kept + elapsed.saturating_sub(idle) as f64 / ranks as f64;

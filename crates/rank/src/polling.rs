@@ -46,6 +46,14 @@ impl BusyWait {
 }
 
 impl Runtime {
+    /// Looking at hundreds of sources takes long, and must not pass for the program's work.
+    #[inline]
+    pub fn before_poll(&mut self) {
+        if self.busy_wait.empty_polls > 0 && self.link.arena.spinning() == Spinning::Never {
+            self.busy_wait.worked += seconds(ClockId::Monotonic) - self.busy_wait.returned;
+        }
+    }
+
     /// Gives the core away after an empty poll. A sleep ends early if `has_message`.
     pub fn after_empty_poll(&mut self, has_message: impl Fn(&Self) -> bool) {
         self.busy_wait.empty_polls += 1;
@@ -57,14 +65,16 @@ impl Runtime {
             }
             return;
         }
-        let (wait, now) = (&mut self.busy_wait, seconds(ClockId::Monotonic));
-        let waited = wait.waited(now);
-        wait.worked = if wait.empty_polls % POLLS_A_SLEEP == 1 { 0.0 } else { wait.worked + now - wait.returned };
+        let wait = &mut self.busy_wait;
+        if wait.empty_polls % POLLS_A_SLEEP == 1 {
+            wait.worked = 0.0;
+        }
         let only_waits =
             wait.empty_polls.is_multiple_of(POLLS_A_SLEEP) && wait.worked < WORK_BETWEEN_POLLS * POLLS_A_SLEEP as f64;
         // Yielding gives a rank that computes no more than its fair share. But a program may do a little work between
         // polls after all, so it sleeps only while that leaves no core idle.
         if only_waits && self.link.arena.has_work_for_every_core_without(self.link.ticket.berth) {
+            let waited = self.busy_wait.waited(seconds(ClockId::Monotonic));
             let timeout = Duration::from_secs_f64((waited * PART_OF_WAIT).clamp(SLEEP.0, SLEEP.1));
             self.link.berth().sleep(None, timeout, || has_message(self) || self.link.has_mail());
         } else {

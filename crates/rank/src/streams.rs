@@ -255,6 +255,7 @@ impl Runtime {
                 Past::Usual => break,
                 Past::Unknown => {}
             }
+            self.before_poll();
             if let Some(port) = self.ready_source(wanted, |_, _| true) {
                 self.record_choice(port);
                 return Some(port);

@@ -60,8 +60,8 @@ pub struct JobSpec {
     pub wait_for_copies: Option<Millis>,
     /// The user consents in advance that survivors go back, whenever nothing else will do.
     pub go_back: bool,
-    /// Slow machines may not lend ranks to spares.
-    pub idle_spares: bool,
+    /// Slow machines may offload ranks to others.
+    pub balances: bool,
     /// Determinants are synced from the start, and never piggybacked.
     pub sync_determinants: bool,
     /// Its ranks begin from an archive, not from the program's start.
@@ -235,7 +235,9 @@ pub enum JobDecree {
     Fit(MachineId),
     /// Every rank's checkpoint of this generation is at its holders, so together they are saved. All were taken
     /// in rounds below `settled`, and those rounds are over.
-    Commit { generation: Generation, settled: Stamp, layout: View, image_bytes: u64, slacks: Slacks },
+    Commit { generation: Generation, settled: Stamp, layout: View, image_bytes: u64 },
+    /// How idle the machines have been. A rank takes its sender log along, so they migrate only if `logs_are_short`.
+    Rebalance { layout: View, slacks: Slacks, logs_are_short: bool },
     /// Find out whether the stranded ranks alone can go back to what their holders have returned with.
     Rescue { layout: View },
     /// Take every rank back to what the disks have, unless that takes a consent which the job does not have.

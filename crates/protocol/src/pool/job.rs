@@ -37,11 +37,11 @@ pub struct Job {
     pub generation: Generation,
     /// The size of the largest image in the last generation.
     pub image_bytes: u64,
-    /// The view in which it was committed, and how much time the machines had to spare before that.
-    pub(super) committed_in: View,
+    /// The last view in which ranks could be rebalanced, and how much time the machines have lately had to spare.
+    pub(super) rebalanced_in: View,
     pub(super) slacks: Slacks,
-    /// The ranks whose home is a spare for now, and the slow machines that they belong to.
-    pub(super) loans: BTreeMap<Rank, MachineId>,
+    /// The ranks that slow machines have offloaded, and those machines.
+    pub(super) offloaded: BTreeMap<Rank, MachineId>,
     /// What the launcher has last said that its output relies on.
     pub(crate) relied_on: Stamp,
     /// The `settled` of the last commit.
@@ -99,9 +99,9 @@ impl Job {
             roster: Vec::new(),
             generation: 0,
             image_bytes: 0,
-            committed_in: 0,
+            rebalanced_in: 0,
             slacks: Slacks::default(),
-            loans: BTreeMap::new(),
+            offloaded: BTreeMap::new(),
             relied_on: 0,
             committed_below: 0,
             short_in: None,
@@ -231,7 +231,7 @@ impl Job {
         self.ending.get_or_insert(ending);
         (self.posts, self.roster, self.stranded, self.halt) = Default::default();
         (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
-        (self.slacks, self.loans, self.unfit, self.hearsay, self.stall) = Default::default();
+        (self.slacks, self.offloaded, self.unfit, self.hearsay, self.stall) = Default::default();
     }
 
     /// The post of a rank that still runs under `epoch`.
@@ -351,12 +351,15 @@ impl Job {
                 self.canvass_from = None;
                 self.hear_rumours(rumours);
             }
-            JobDecree::Commit { generation, settled, layout, image_bytes, ref slacks }
+            JobDecree::Commit { generation, settled, layout, image_bytes }
                 if layout == self.layout && generation > self.generation =>
             {
                 (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
-                (self.committed_in, self.committed_below, self.slacks) = (view, settled, slacks.clone());
+                self.committed_below = settled;
                 self.piggybacked_below = self.piggybacked_below.map(|_| 0);
+            }
+            JobDecree::Rebalance { layout, ref slacks, logs_are_short } if layout == self.layout => {
+                (self.rebalanced_in, self.slacks) = (if logs_are_short { view } else { 0 }, slacks.clone());
             }
             JobDecree::Inventory { revival, witness, ref claims, ref account } => {
                 self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));

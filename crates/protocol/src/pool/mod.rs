@@ -3,6 +3,7 @@
 //! Every node folds the same decrees with the same code, placement included. So there is no leader to lose, and the
 //! update that a loss spreads is a few bytes.
 
+mod balancing;
 mod copysets;
 mod decree;
 mod deposits;
@@ -14,7 +15,6 @@ mod placement;
 mod post;
 mod posts;
 mod recollection;
-mod relief;
 mod rescue;
 mod revival;
 
@@ -228,7 +228,7 @@ impl Pool {
         let is_waiting = |(_, post): (Rank, &Post)| post.place == Place::Waiting;
         let can_move = job.spec.protect != Protect::None || job.posts.unplaced().any(is_waiting);
         if rehome && (enough || started) && can_move {
-            changed |= job.review_loans(members, is_alone, view) | job.choose_homes(members, &loads);
+            changed |= job.review_balance(members, is_alone, view) | job.choose_homes(members, &loads);
         }
         if enough {
             changed |= job.place_waiting(members);

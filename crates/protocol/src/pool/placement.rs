@@ -100,9 +100,15 @@ impl Job {
 
         // Ranks that have a home give it up only for room that the homeless leave over.
         let left_over = hosts.iter().map(Host::room).sum::<u32>().saturating_sub(homeless.len() as u32);
+        // Ranks that are offloaded to a machine are there on purpose, beyond its share.
+        for home in self.offloaded.keys().filter_map(|rank| self.posts[rank.0 as usize].home) {
+            let at = hosts.binary_search_by_key(&home, |host| host.member.spec.id);
+            at.into_iter().for_each(|at| hosts[at].fair += u32::from(hosts[at].load > hosts[at].fair));
+        }
         let crowded = hosts.iter().enumerate().filter(|(_, host)| left_over > 0 && host.load > host.fair);
         let residents = |(at, host): (usize, &Host)| parts.of(host.member.spec.id).residents.iter().zip(repeat(at));
         let mut residents: Vec<_> = crowded.flat_map(residents).collect();
+        residents.retain(|(rank, _)| !self.offloaded.contains_key(rank));
         residents.sort_by_key(|(rank, _)| Reverse((self.posts[rank.0 as usize].crowding, **rank)));
         let leaves = |(_, at): &(&Rank, usize)| {
             let is_too_many = hosts[*at].load > hosts[*at].fair;
@@ -119,10 +125,10 @@ impl Job {
     pub(super) fn choose_homes(&mut self, members: &Members, loads: &Loads) -> bool {
         let mut changed = false;
         let (homeless, mut hosts) = loop {
-            let ((homeless, mut hosts), parties) = (self.evict(members, loads), self.parties_to_loans());
+            let ((homeless, mut hosts), parties) = (self.evict(members, loads), self.balancing_machines());
             hosts.retain(|host| host.room() > 0 && !parties.contains(&host.member.spec.id));
             let room: u64 = hosts.iter().map(|host| u64::from(host.room())).sum();
-            if room >= homeless.len() as u64 || !self.free_a_borrower() {
+            if room >= homeless.len() as u64 || !self.free_a_taker() {
                 break (homeless, hosts);
             }
             changed = true;
@@ -138,7 +144,7 @@ impl Job {
             (host.load..host.load + host.room()).map(|bed| (spec.id, bed >= spec.slots))
         });
         for rank in homeless {
-            self.loans.remove(&rank);
+            self.offloaded.remove(&rank);
             let (bed, post) = (beds.next(), &mut self.posts[rank.0 as usize]);
             let home = bed.map(|(home, _)| home);
             changed |= post.home != home;
@@ -244,7 +250,7 @@ mod tests {
         let chosen: Vec<_> = strangers.copied().step_by(2).take(3).collect();
 
         let slacks = holders.iter().chain(&chosen).copied().zip((0..90).rev()).collect();
-        pool.apply(&Decree::Job(id, JobDecree::Commit { generation: 1, settled: 1, layout, image_bytes: 1, slacks }));
+        pool.apply(&Decree::Job(id, JobDecree::Rebalance { layout, slacks, logs_are_short: false }));
         pool.apply(&Decree::Lost(lost));
         for witness in holders {
             let (testimony, rumours) = (Testimony::default(), Vec::new());

@@ -79,8 +79,8 @@ impl Share {
         let gauges = self.gauges(host);
         let log_floor = self.at_save.log_bytes.min(gauges.log_bytes);
         self.at_save.log_bytes = log_floor;
-        let is_asked = self.roll_call.call.order.is_some_and(|order| order.pack);
-        let slack = self.meter.slack.with(context.job.posts.residents_of(context.me).len()).filter(|_| is_asked);
+        let is_asked = self.roll_call.call.wants_slacks;
+        let slack = self.slack.with(context.job.posts.residents_of(context.me).len()).filter(|_| is_asked);
         let is_outgrown = self.is_outgrown(context, host);
         let mut tally = Tally {
             outcomes_below: self.streams.depends.max(self.keep.outcomes_below()),

@@ -12,6 +12,7 @@ use crate::canvass::Canvass;
 use crate::context::Context;
 use crate::cost::{CostMeter, Reading};
 use crate::door::Door;
+use crate::event::Activity;
 use crate::gate::Gate;
 use crate::grapevine::Grapevine;
 use crate::hearsay::Rumour;
@@ -23,6 +24,7 @@ use crate::pool::Protect;
 use crate::quota::{Activity, Quota};
 use crate::roll_call::RollCall;
 use crate::schedule;
+use crate::slack::SlackMeter;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
 use crate::write_numbers::WriteNumbers;
@@ -56,6 +58,7 @@ pub(crate) struct Share {
     /// The gauges when a checkpoint was last saved.
     at_save: Gauges,
     meter: CostMeter,
+    slack: SlackMeter,
     /// Something has happened beyond messages passing.
     pub stirred: bool,
 }
@@ -67,7 +70,6 @@ fn reading(streams: &Streams, context: &Context, host: &mut dyn JobHost) -> Read
         sent: streams.all_written(host),
         ranks: streams.ranks(),
         work: host.gauges().checkpoint_work / u64::from(cores),
-        idle: host.idle_time(),
     }
 }
 
@@ -371,6 +373,8 @@ impl Share {
             true => self.meter.quiet(|| reading(&self.streams, context, host)),
             false => self.meter.disturbed(|| reading(&self.streams, context, host)),
         }
+        let is_quiet = self.roll_call.call.all_caught_up && self.roll_call.call.activity == Activity::Quiet && !paused;
+        self.slack.sample(context.now, if is_quiet { self.tenants.len() } else { 0 }, || host.idle_time());
         self.restores.values_mut().for_each(|restore| restore.advance(context, host));
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));

@@ -115,8 +115,8 @@ impl World<'_> {
             checkpoint_every: plan.checkpoint_every,
             wait_for_copies: self.scenario.limits_wait().then_some(WAIT_FOR_COPIES),
             go_back: self.scenario.consents_in_advance(),
-            idle_spares: false,
             sync_determinants: self.scenario.sync_determinants,
+            balances: true,
             seeded: false,
             program: Bytes::from(vec![site as u8]),
         };

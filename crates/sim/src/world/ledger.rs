@@ -376,6 +376,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::End(_) => "decree End",
             JobDecree::Switch { .. } => "decree Switch",
             JobDecree::NoRoom { .. } => "decree NoRoom",
+            JobDecree::Rebalance { .. } => "decree Rebalance",
         },
     }
 }
