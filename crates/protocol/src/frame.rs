@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
 use crate::event::{Activity, Event, Progress};
 use crate::hearsay::Rumour;
@@ -115,13 +116,22 @@ pub struct Digest {
     pub checksum: u32,
 }
 
+/// Consecutive small messages between two ranks of one machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CachedMessages {
+    pub stream: Stream,
+    pub start: Offset,
+    pub bytes: Bytes,
+}
+
 /// A frame between the two ends of a stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StreamFrame {
     /// From the sender: this stream exists.
     Ask,
     /// From the receiver, once for each pair of epochs. Bytes before `from` are duplicates, and must match `digests`.
-    Resume { from: Offset, saved: Offset, credit: Offset, digests: Vec<Digest> },
+    /// Those of `cached`, which lie further on, need not be sent.
+    Resume { from: Offset, saved: Offset, credit: Offset, digests: Vec<Digest>, cached: VecDeque<Digest> },
     /// From the sender: it knows now how far it has to come to catch up.
     Resumed,
     /// `replayable` is where the sender's saved checkpoint stands; digests before that are of no use.
@@ -150,6 +160,8 @@ pub enum HostFrame {
     /// Get the parcels from `source`, and make them and the manifest durable. With a generation, the checkpoint may be
     /// used only once that is committed.
     Seal { number: u32, manifest: Box<Manifest>, source: MachineId, generation: Option<Generation> },
+    /// Keep these messages to the rank in memory, until its checkpoint is past them.
+    Cache(Vec<CachedMessages>),
     /// What do you have of this rank?
     Query,
     /// The rank wants to move here. This is its log so far; say when you have that, and have time for the rest.
@@ -175,6 +187,8 @@ pub struct Handover {
 pub enum Reply {
     /// To the seal of this number. Unless `done`, it has failed.
     Sealed { number: u32, done: bool },
+    /// To a query, ahead of the answer.
+    Cached(Vec<CachedMessages>),
     /// To a query: the holder's checkpoint and journal, if they are sound.
     Estate(Option<Box<(Manifest, Journal)>>),
     /// To the knock or handover of this number. Unless `done`, it has failed.

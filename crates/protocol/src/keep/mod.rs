@@ -1,13 +1,14 @@
 //! A holder's side: other machines' checkpoints and journals, for one job.
 
 mod deposit;
+mod message_cache;
 mod own_log;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::Context;
-use crate::frame::{JobFrame, Reply};
+use crate::frame::{CachedMessages, JobFrame, Reply};
 use crate::hearsay::Rumour;
 use crate::host::{Checkpoints, Record, Storage, TransferError};
 use crate::ids::*;
@@ -52,6 +53,9 @@ struct Estate {
     written: Option<(Mark, Stamp)>,
     /// The `settled` that the disk has at least, whatever comes of the writes under way.
     durable: Stamp,
+    /// Small messages to the rank that its checkpoint may lack, and their size.
+    cached: Vec<CachedMessages>,
+    cached_bytes: usize,
 }
 
 impl Estate {
@@ -62,6 +66,7 @@ impl Estate {
     fn adopt(&mut self, manifest: Manifest) {
         self.journal.trim(manifest.journal, manifest.stamp);
         self.checkpoints.usable = manifest;
+        self.trim_cache();
     }
 
     fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {

@@ -34,6 +34,7 @@ impl Share {
                             self.sync_arrival(context, host, rank, epoch, &journal);
                         }
                     }
+                    (Some(_), Reply::Cached(cached)) => self.streams.prefetch(context, rank, cached),
                     (_, reply) => self.with_tenant(context, host, rank, |tenant, context, around| {
                         tenant.handle_reply(around, from, reply, context.now);
                     }),
@@ -84,7 +85,11 @@ impl Share {
             HostFrame::Seal { number, manifest, source, generation } => {
                 self.keep.handle_seal(context, host, rank, (number, source), *manifest, generation);
             }
+            HostFrame::Cache(cached) => self.keep.handle_cached(rank, cached),
             HostFrame::Query => {
+                if let Some(cached) = self.keep.cached(rank) {
+                    context.send(from, JobFrame::ToHost { rank, epoch, frame: Reply::Cached(cached) });
+                }
                 context.send(from, JobFrame::ToHost { rank, epoch, frame: self.keep.answer_query(rank) })
             }
             HostFrame::Knock { number, log } => {

@@ -2,6 +2,7 @@
 
 mod account;
 mod arrivals;
+mod caching;
 mod carry;
 mod frames;
 mod securing;
@@ -28,6 +29,7 @@ use crate::slack::SlackMeter;
 use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
 use crate::write_numbers::WriteNumbers;
+use caching::Caching;
 use securing::Securing;
 
 /// A spare keeps memory ready for logs of this many times the size of the images.
@@ -55,6 +57,7 @@ pub(crate) struct Share {
     losses: u32,
     frozen: bool,
     securing: Securing,
+    caching: Caching,
     /// The gauges when a checkpoint was last saved.
     at_save: Gauges,
     meter: CostMeter,
@@ -253,6 +256,10 @@ impl Share {
         host: &mut dyn JobHost,
         closes: impl Fn(Rank, Epoch, &Context) -> bool,
     ) {
+        // What a new process writes may not be stable where the old one's was.
+        if self.tenants.iter().any(|(rank, tenant)| closes(*rank, tenant.epoch, context)) {
+            self.caching = Caching::default();
+        }
         let before = self.tenants.len();
         self.with_tenants(context, host, |tenants, context, around| {
             for (rank, tenant) in tenants.extract_if(.., |rank, tenant| closes(*rank, tenant.epoch, context)) {
@@ -380,6 +387,7 @@ impl Share {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });
         self.door.advance(context);
+        self.advance_caching(context, host);
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
             self.give_account(context, host);
         }

@@ -1,9 +1,11 @@
 //! The receiving end of a stream.
 
+use std::collections::VecDeque;
+
 use super::End;
 use super::replay_check::Digests;
 use crate::context::Context;
-use crate::frame::StreamFrame;
+use crate::frame::{CachedMessages, StreamFrame};
 use crate::host::Tapes;
 use crate::ids::*;
 
@@ -27,15 +29,27 @@ pub(super) struct Inbound {
     pub digests: Digests,
     /// The receiver reads the sender's log in place.
     pub shared: bool,
+    /// From the message cache, in order and all beyond `delivered`.
+    pub cached: VecDeque<CachedMessages>,
 }
 
 impl Inbound {
     pub fn resume(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
         if self.open && !self.resumed && self.end.peer.is_some() {
-            (self.resumed, self.unconfirmed) = (true, self.delivered > 0);
+            if self.end.is_local(context) {
+                self.cached.clear();
+            }
+            self.deliver_cached(tapes, stream);
+            (self.resumed, self.unconfirmed) = (true, self.delivered > 0 || !self.cached.is_empty());
             let credit = tapes.consumed(stream, REPORT_EVERY) + WINDOW;
             let digests = self.digests.0.iter().copied().collect();
-            let frame = StreamFrame::Resume { from: self.delivered, saved: self.saved, credit, digests };
+            let frame = StreamFrame::Resume {
+                from: self.delivered,
+                saved: self.saved,
+                credit,
+                digests,
+                cached: self.cached_digests(),
+            };
             self.end.send_back(context, stream, frame);
         }
     }

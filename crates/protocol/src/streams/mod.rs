@@ -5,6 +5,7 @@
 //! suppression of duplicates.
 
 mod inbound;
+mod message_cache;
 mod outbound;
 mod replay_check;
 mod trimming;
@@ -142,7 +143,7 @@ impl Streams {
             // A receiver that spoke first was taken to need the stream from its start.
             if let Some(flow) = out.flow.take() {
                 mark("a receiver resumes before its sender is restored");
-                let resumed = out.resume(*stream, flow.next, flow.credit, flow.check.into_digests());
+                let resumed = out.resume(*stream, flow.next, flow.credit, flow.check.into_digests(), flow.cached);
                 self.failure = self.failure.take().or(resumed.err());
             }
             self.wrote(context, *stream);
@@ -283,14 +284,15 @@ impl Streams {
                     inbound.digests.push(Digest { start, length: bytes.len() as u32, checksum }, replayable);
                 }
                 tapes.deliver(stream, &bytes);
+                inbound.deliver_cached(tapes, stream);
             }
-            StreamFrame::Resume { from, saved, credit, digests } => {
+            StreamFrame::Resume { from, saved, credit, digests, cached } => {
                 let out = self.outbound(context, stream);
                 out.saved = out.saved.max(saved);
-                if from > 0 {
+                if from > 0 || !cached.is_empty() {
                     out.end.send_forward(context, stream, StreamFrame::Resumed);
                 }
-                let resumed = out.resume(stream, from, credit, digests);
+                let resumed = out.resume(stream, from, credit, digests, cached);
                 self.failure = self.failure.take().or(resumed.err());
                 self.written.push(stream);
             }
@@ -300,7 +302,8 @@ impl Streams {
                 let stamp = self.stamp_for(stream);
                 let out = self.outbound(context, stream);
                 out.flow.iter_mut().for_each(|flow| flow.credit = credit);
-                out.pump(context, tapes, stream, stamp);
+                let pumped = out.pump(context, tapes, stream, stamp);
+                self.failure = self.failure.take().or(pumped.err());
             }
             StreamFrame::Cover { generation, offset } => {
                 self.outbound(context, stream).cover = Some((generation, offset))
@@ -344,7 +347,8 @@ impl Streams {
         let stamp = self.stamp_for(stream);
         let out = self.outbound.get_mut(&stream).expect("what waits is dropped with its rank");
         out.cleared = out.cleared.max(end);
-        out.pump(context, tapes, stream, stamp);
+        let pumped = out.pump(context, tapes, stream, stamp);
+        self.failure = self.failure.take().or(pumped.err());
     }
 
     /// Lets `sequel` pass the gate if what came before it has, since it depends on nothing else. Otherwise a rank that
@@ -374,7 +378,8 @@ impl Streams {
     pub fn lagging(&self, tapes: &mut dyn Tapes, rank: Rank) -> Option<Stream> {
         let mut checked = self.outbound.range(sent_by(rank)).filter(|(stream, _)| stream.lane != Lane::Stderr);
         let mut end = |stream: Stream, out: &Outbound| if out.open { tapes.log_end(stream) } else { 0 };
-        let found = checked.find(|(stream, out)| out.flow.as_ref().is_some_and(|flow| end(**stream, out) < flow.next));
+        let found =
+            checked.find(|(stream, out)| out.flow.as_ref().is_some_and(|flow| end(**stream, out) < flow.reach()));
         found.map(|(stream, _)| *stream)
     }
 

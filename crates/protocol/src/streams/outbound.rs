@@ -1,5 +1,7 @@
 //! The sending end of a stream: its log, and how much of that the receiver has and may yet need.
 
+use std::collections::VecDeque;
+
 use super::replay_check::ReplayCheck;
 use super::{End, outlasts_sender};
 use crate::context::Context;
@@ -17,6 +19,8 @@ pub(super) struct Flow {
     pub next: Offset,
     pub credit: Offset,
     pub check: ReplayCheck,
+    /// The stretches from `next` on that the receiver has from the message cache.
+    pub cached: VecDeque<Digest>,
 }
 
 #[derive(Default)]
@@ -39,10 +43,19 @@ pub(super) struct Outbound {
     pub flow: Option<Flow>,
     /// The receiver reads the log in place.
     pub shared: bool,
+    /// Where the next message begins that may go to the message cache.
+    pub cached: Option<Offset>,
 }
 
 impl Outbound {
-    pub fn resume(&mut self, stream: Stream, from: Offset, credit: Offset, digests: Vec<Digest>) -> Result<(), String> {
+    pub fn resume(
+        &mut self,
+        stream: Stream,
+        from: Offset,
+        credit: Offset,
+        digests: Vec<Digest>,
+        cached: VecDeque<Digest>,
+    ) -> Result<(), String> {
         if from < self.start {
             return Err(format!(
                 "rank {} was restored from a copy older than its last saved checkpoint, perhaps on an old disk, and \
@@ -51,7 +64,7 @@ impl Outbound {
             ));
         }
         let check = ReplayCheck::new(stream, digests, self.restored_at, self.start);
-        self.flow = Some(Flow { next: from, credit, check });
+        self.flow = Some(Flow { next: from, credit, check, cached });
         Ok(())
     }
 
@@ -62,14 +75,16 @@ impl Outbound {
         tapes: &mut dyn Tapes,
         stream: Stream,
         (stamp, depends): (Stamp, Stamp),
-    ) {
+    ) -> Result<(), String> {
         let is_local = self.end.is_local(context);
-        let Some(flow) = self.flow.as_mut().filter(|flow| flow.check.is_done() && !is_local) else { return };
+        let Some(flow) = self.flow.as_mut().filter(|flow| flow.check.is_done() && !is_local) else { return Ok(()) };
         let protected = context.job.spec.protect != Protect::None;
-        let end = self.cleared.min(flow.credit);
-        let end = if flow.next < end { end.min(tapes.load_log(stream, flow.next)) } else { end };
-        while flow.next < end {
-            let start = flow.next;
+        loop {
+            let (end, start) = (flow.skip_cached(tapes, stream, self.cleared)?.min(flow.credit), flow.next);
+            let end = if start < end { end.min(tapes.load_log(stream, start)) } else { end };
+            if start >= end {
+                break;
+            }
             flow.next = end.min(start + FRAME);
             let bytes = tapes.read_log(stream, start..flow.next);
             let checksum = if outlasts_sender(context, stream) { crc32fast::hash(&bytes) } else { 0 };
@@ -80,13 +95,16 @@ impl Outbound {
             self.saved = flow.next;
             self.trim(tapes, stream);
         }
+        Ok(())
     }
 
     pub fn trim(&mut self, tapes: &mut dyn Tapes, stream: Stream) {
         if !self.open || self.saved <= self.start {
             return;
         }
-        let checking = self.flow.as_ref().map_or(self.start, |flow| flow.check.needs_from());
+        let checking = self.flow.as_ref().map_or(self.start, |flow| {
+            flow.check.needs_from().min(if flow.cached.is_empty() { Offset::MAX } else { flow.next })
+        });
         let before = self.saved.min(checking).min(self.pinned.unwrap_or(Offset::MAX)).min(tapes.log_end(stream));
         if before > self.start {
             self.start = before;

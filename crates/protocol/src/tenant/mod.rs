@@ -267,6 +267,7 @@ impl Tenant {
             self.snapshot_after = Some(context.now + REPLAY_RETRY);
             return around.host.carry_on(self.rank);
         }
+        around.streams.cache_from(&snapshot.sent);
         let image = snapshot.image_bytes.map(|_| self.next_parcel());
         image.into_iter().for_each(|image| around.host.publish_image(image));
         (self.snapshot_after, self.image_bytes) = (Some(0), snapshot.image_bytes.unwrap_or(0));
@@ -309,7 +310,7 @@ impl Tenant {
         match reply {
             Reply::Sealed { number, done } => self.copies.handle_sealed(from, number, done, now),
             Reply::Received { number, done } => self.handle_received(around, number, done, now),
-            Reply::Estate(_) => {}
+            Reply::Cached(_) | Reply::Estate(_) => {}
         }
     }
 

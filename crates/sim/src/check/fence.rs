@@ -6,6 +6,7 @@ use bytes::Bytes;
 use holdfast_protocol::frame::{JobFrame, Reply};
 use holdfast_protocol::{Epoch, JobId, Rank, Stream, View};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 
 use super::{Sight, SiteId, Verdict};
 
@@ -14,6 +15,8 @@ pub(super) struct Fence {
     starts: FxHashMap<(JobId, Rank), Vec<(Epoch, View)>>,
     /// By address, which the bytes keep for as long as they are here.
     arrived: FxHashMap<(SiteId, *const u8), (JobId, Stream, Epoch, Bytes)>,
+    /// What replicas took into their caches while its machine was not fenced there. That may be delivered later, or again.
+    cached: BTreeMap<*const u8, Bytes>,
 }
 
 impl Fence {
@@ -29,6 +32,10 @@ impl Fence {
             Sight::Arrived { job, site, stream, epoch, bytes } => {
                 self.arrived.insert((site, bytes.as_ptr()), (job, stream, epoch, bytes.clone()));
             }
+            Sight::Cached { process, site, view, bytes } if self.accepts(site, view, process, "messages").is_ok() => {
+                self.cached.insert(bytes.as_ptr(), bytes.clone());
+            }
+            Sight::Delivered { bytes, .. } if self.is_cached(bytes) => {}
             Sight::Delivered { site, view, bytes } => {
                 let (job, stream, epoch, _) = self.arrived.remove(&(site, bytes)).ok_or("bytes came from nowhere")?;
                 return self.accepts(site, view, (job, stream.from, epoch), "messages or output");
@@ -41,6 +48,10 @@ impl Fence {
             _ => {}
         }
         Ok(())
+    }
+
+    fn is_cached(&self, address: *const u8) -> bool {
+        self.cached.range(..=address).next_back().is_some_and(|(_, bytes)| bytes.as_ptr_range().contains(&address))
     }
 
     fn accepts(&self, site: SiteId, view: View, (job, rank, epoch): (JobId, Rank, Epoch), what: &str) -> Verdict {

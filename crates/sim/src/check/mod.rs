@@ -113,6 +113,13 @@ pub(crate) enum Sight<'a> {
         epoch: Epoch,
         bytes: &'a Bytes,
     },
+    /// Messages to this process have reached a replica's cache, at this view.
+    Cached {
+        process: (JobId, Rank, Epoch),
+        site: SiteId,
+        view: View,
+        bytes: &'a Bytes,
+    },
     /// The bytes at this address were put in an inbox.
     Delivered {
         site: SiteId,

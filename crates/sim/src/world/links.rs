@@ -259,6 +259,12 @@ impl World<'_> {
         {
             self.see(Sight::Arrived { job: *job, site, stream: *stream, epoch: epochs.0, bytes });
         }
+        if let Frame::Job(job, JobFrame::FromHost { rank, epoch, frame: HostFrame::Cache(cached) }) = &packet.frame
+            && let Some(Role::Agent(machine)) = self.sites[site].node.as_ref().map(|node| &node.role)
+        {
+            let (process, view) = ((*job, *rank, *epoch), machine.pool().view);
+            cached.iter().for_each(|run| self.see(Sight::Cached { process, site, view, bytes: &run.bytes }));
+        }
         let (now, bug) = (self.clock(site), self.scenario.bug);
         let node = self.sites[site].node.as_mut().expect("alive");
         let to = node.id;

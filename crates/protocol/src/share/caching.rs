@@ -1,0 +1,61 @@
+//! When a machine feeds [the message cache](crate::streams).
+
+use std::collections::BTreeMap;
+
+use super::Share;
+use crate::context::Context;
+use crate::frame::{HostFrame, JobFrame};
+use crate::host::JobHost;
+use crate::ids::*;
+use crate::pool::Protect;
+
+const EVERY: Millis = 1_000;
+/// For each core. That is about 1% of it on a network that costs processor time.
+const BYTES_A_MILLISECOND: u64 = 1_500;
+
+#[derive(Default)]
+pub(super) struct Caching {
+    began_at: Millis,
+    /// Logs' ends, and the batch and the round that cover the determinants before them.
+    awaited: Option<(Vec<(Stream, Offset)>, Batch, Stamp)>,
+}
+
+impl Share {
+    pub(super) fn advance_caching(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        let cores = context.members.live[&context.me].spec.cores.max(1);
+        // Ranks that have a core each replay together, on one machine.
+        if context.job.spec.protect != Protect::Log || self.tenants.len() <= cores as usize {
+            return self.caching.awaited = None;
+        }
+        let (gate, durable, elapsed) = (&self.gate, self.roll_call.durable, context.now - self.caching.began_at);
+        let is_stable = |(_, batch, stamp): &mut (_, Batch, Stamp)| gate.has_passed(*batch) && *stamp < durable;
+        if let Some((ends, ..)) = self.caching.awaited.take_if(is_stable) {
+            // Messages come in bursts, so there is room for a few seconds' worth.
+            let mut budget = 3 * elapsed.clamp(EVERY, 3 * EVERY) * BYTES_A_MILLISECOND * u64::from(cores);
+            let mut by_receiver = BTreeMap::<Rank, Vec<_>>::new();
+            for (stream, end) in ends {
+                by_receiver.entry(stream.to).or_default().extend(self.streams.take_uncached(
+                    host,
+                    (stream, end),
+                    &mut budget,
+                ));
+            }
+            for (rank, cached) in by_receiver.into_iter().filter(|(_, cached)| !cached.is_empty()) {
+                // The replica that a restore asks first.
+                let post = context.post(rank);
+                if let Some(replica) = post.sources(context.members).nth(rank.0 as usize % 2) {
+                    context
+                        .send(replica, JobFrame::FromHost { rank, epoch: post.epoch, frame: HostFrame::Cache(cached) });
+                }
+            }
+        }
+        if self.caching.awaited.is_none() && elapsed >= EVERY {
+            self.caching.began_at = context.now;
+            let ends = self.streams.uncached_ends(host);
+            if !ends.is_empty() {
+                self.collect_outcomes(host);
+                self.caching.awaited = Some((ends, self.gate.barrier(), self.streams.stamp));
+            }
+        }
+    }
+}
