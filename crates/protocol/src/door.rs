@@ -166,7 +166,7 @@ impl Door {
     fn invite(&mut self, context: &mut Context) {
         let now = context.now;
         let has_turn = |arrival: &&Arrival| match arrival.step {
-            Step::Invited(at) => now < at + crate::schedule::variant("TURN", TURN),
+            Step::Invited(at) => now < at + TURN,
             _ => matches!(arrival.step, Step::FetchingRest(_)),
         };
         let cores = context.members.live[&context.me].spec.cores.max(1) as usize;

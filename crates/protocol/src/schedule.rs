@@ -26,7 +26,7 @@ const SPREAD_EFFICIENCY: f64 = 0.8;
 pub(crate) fn is_due(age: Millis, interval: Millis, tally: &Tally) -> bool {
     let wait = match (tally.replaying, tally.wants_haste) {
         (true, false) => interval / 2,
-        (true, true) => interval * variant("STALL", 150) / 100,
+        (true, true) => interval * 3 / 2,
         (false, _) => interval,
     };
     !tally.unsettled && (tally.wants_generation || age >= wait)
@@ -93,9 +93,4 @@ impl Rebalancing {
         }
         context.now >= self.next
     }
-}
-
-/// A setting for an experiment, from the environment of every node.
-pub(crate) fn variant(name: &str, usual: u64) -> u64 {
-    std::env::var(format!("HOLDFAST_{name}")).ok().and_then(|text| text.parse().ok()).unwrap_or(usual)
 }

@@ -391,11 +391,7 @@ impl Share {
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
             self.give_account(context, host);
         }
-        if self.is_replaying()
-            && (!self.restores.is_empty() || schedule::variant("PROCEED", 0) == 0)
-            && !self.keep.is_pressed()
-            && !self.tenants.values().any(Tenant::is_sealing_alone)
-        {
+        if self.is_replaying() && !self.keep.is_pressed() && !self.tenants.values().any(Tenant::is_sealing_alone) {
             host.give_way();
         }
         self.keep.advance(context, host);

@@ -73,10 +73,7 @@ impl Tenant {
             && context.now >= self.saved_at + 2 * interval + 2_000 + grace
             && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
         let Some(draft) = &mut self.draft else {
-            if ordered && (!around.replaying || self.caught_up && crate::schedule::variant("PROCEED", 0) > 0)
-                || overdue && may_go_alone
-                || exposed
-            {
+            if ordered && !around.replaying || overdue && may_go_alone || exposed {
                 self.request_snapshot(context, around);
             }
             return;
