@@ -16,8 +16,10 @@ use crate::manifest::Manifest;
 use crate::node::PROPOSE_AGAIN;
 use crate::pool::JobDecree;
 
-/// A rank that takes longer than this to halt loses its turn, though it may still come.
-const TURN: Millis = 300;
+/// A rank that takes longer than this to halt loses its turn, though it may still come. Several that halt at the same
+/// moment keep each other waiting, so only the ranks of a machine that is leaving are hurried.
+const TURN: Millis = 900;
+const TURN_WHEN_DRAINING: Millis = 300;
 /// A rank whose log is here waits this long at most for the others' logs.
 const LOGS_FIRST: Millis = 4_000;
 /// As many ranks come at once as have so many bytes of images.
@@ -166,6 +168,9 @@ impl Door {
     fn invite(&mut self, context: &mut Context) {
         let now = context.now;
         let has_turn = |arrival: &&Arrival| match arrival.step {
+            Step::Invited(at) if context.members.live.get(&arrival.from.1).is_some_and(|from| from.draining) => {
+                now < at + TURN_WHEN_DRAINING
+            }
             Step::Invited(at) => now < at + TURN,
             _ => matches!(arrival.step, Step::FetchingRest(_)),
         };

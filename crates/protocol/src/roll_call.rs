@@ -69,6 +69,7 @@ pub(crate) struct RollCall {
     /// When the launcher was last told of the job's progress, and what was going on.
     reported: (Millis, Activity),
     rebalancing: schedule::Rebalancing,
+    replays: schedule::Replays,
 }
 
 fn restraint(context: &Context) -> Millis {
@@ -115,7 +116,11 @@ impl RollCall {
         self.drop_order();
     }
 
-    pub fn committed(&mut self) {
+    /// The generation has held the job up for `cost`.
+    pub fn committed(&mut self, now: Millis, cost: Millis) {
+        if self.chair.is_some() {
+            self.replays.committed((now - self.ordered_at).saturating_sub(cost));
+        }
         self.uncommitted = false;
         self.rebalancing.logs_are_trimmed();
         self.chair.iter_mut().for_each(|chair| chair.has_committed = true);
@@ -194,12 +199,14 @@ impl RollCall {
 
     fn conclude(&mut self, context: &mut Context, mut tally: Tally) {
         self.report_progress(context, tally.progress);
+        self.replays.note_round(tally.progress.activity, context.now);
         let (Some(chair), job) = (&mut self.chair, context.job) else { return };
         let homeless = job.posts.unplaced().next().is_some();
         tally.replaying |= homeless || chair.may_have_missed;
         tally.unsettled |= homeless || chair.may_have_missed || self.call.layout != job.layout;
         tally.wants_generation &= !std::mem::take(&mut chair.has_committed);
-        let interval = schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally);
+        let interval =
+            schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally, &self.replays);
         let number = self.call.number;
         let until_due = (self.ordered_at + interval).saturating_sub(context.now);
         let wants_slacks = self.rebalancing.advance(context, &tally, (until_due, interval));

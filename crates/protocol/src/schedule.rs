@@ -34,15 +34,58 @@ pub(crate) fn is_due(age: Millis, interval: Millis, tally: &Tally) -> bool {
 
 /// Young's interval: a checkpoint costs `c` every `t`, and a loss every `m` costs `t / 2` of replay at `s` times the
 /// speed, which is least at `t = sqrt(2 c m s)`.
-pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally) -> Millis {
+pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally, replays: &Replays) -> Millis {
     if let Some(every) = job.spec.checkpoint_every {
         return every;
     }
     let gap = (running_for + PRIOR_GAP) as f64 / f64::from(job.losses + 1);
     let spread = if job.spec.protect == crate::pool::Protect::Global { 1 } else { job.roster.len().saturating_sub(2) };
-    let speed_up = (f64::from(tally.ranks_a_core.min(spread as u32)) * SPREAD_EFFICIENCY).max(1.0);
+    let speed_up = replays.speed((f64::from(tally.ranks_a_core.min(spread as u32)) * SPREAD_EFFICIENCY).max(1.0));
     let longest = if job.generation == 0 { LONGEST_AT_FIRST } else { LONGEST };
     ((2.0 * tally.cost as f64 * gap * speed_up).sqrt() as Millis).clamp(SHORTEST, longest)
+}
+
+/// How fast this job's ranks have been seen to replay, by the root of the tree.
+#[derive(Default)]
+pub(crate) struct Replays {
+    /// For how long the job has run since the last committed snapshots, once there have been any.
+    replayable: Option<Millis>,
+    last_round: Millis,
+    /// For how long the present replay has gone on.
+    lasted: Millis,
+    /// Of the replays so far, the later ones counting more: the run time that they repeated, and the time that they took.
+    repeated: f64,
+    took: f64,
+}
+
+impl Replays {
+    /// The first guess counts as one replay of this much run time.
+    const GUESS_WEIGHT: f64 = 30_000.0;
+    /// The rounds take about this long to notice that a replay is over.
+    const NOTICING: Millis = 200;
+
+    pub fn committed(&mut self, run_since_snapshots: Millis) {
+        self.replayable = Some(run_since_snapshots);
+    }
+
+    pub fn note_round(&mut self, activity: Activity, now: Millis) {
+        let elapsed = now - std::mem::replace(&mut self.last_round, now);
+        let Some(replayable) = &mut self.replayable else { return };
+        match activity {
+            Activity::Restore => {}
+            Activity::Replay => self.lasted += elapsed,
+            _ if self.lasted > 0 => {
+                self.repeated = 0.8 * self.repeated + *replayable as f64;
+                self.took = 0.8 * self.took + std::mem::take(&mut self.lasted).saturating_sub(Self::NOTICING) as f64;
+            }
+            _ => *replayable += elapsed,
+        }
+    }
+
+    /// Against the job's usual pace.
+    fn speed(&self, guess: f64) -> f64 {
+        ((self.repeated + Self::GUESS_WEIGHT) / (self.took + Self::GUESS_WEIGHT / guess)).clamp(1.0, 2.0 * guess)
+    }
 }
 
 /// Whether a machine's log has `grown` so far beyond its ranks' `state` that a checkpoint is cheap beside it. A saved
@@ -59,8 +102,8 @@ pub(crate) fn log_limit(budget: u64, floor: u64, sent_while_saving: Option<u64>)
     (budget - margin).max(floor + budget / 4)
 }
 
-/// Machines' speeds wander within a minute (journal/balancing.md).
-const REBALANCE_EVERY: Millis = 20_000;
+/// Each round of migrations holds the job up for about a second (journal/balancing.md).
+const REBALANCE_EVERY: Millis = 40_000;
 /// Ranks migrate for balance only while their logs are no more than this many times their images.
 const SHORT_LOG_TO_IMAGE: u64 = 4;
 

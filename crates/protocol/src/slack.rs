@@ -8,7 +8,7 @@ use crate::ids::*;
 const AT_EACH_END: usize = 64;
 /// A machine's speed wavers within seconds, but over a minute the slow stay slow (journal/balancing.md).
 const LEAST_SEEN: f64 = 10_000.0;
-const REMEMBERED: f64 = 30_000.0;
+const REMEMBERED: f64 = 90_000.0;
 const SAMPLE_EVERY: Millis = 1_000;
 
 /// The share of the time, in percent, for which some machines' cores are idle.
@@ -101,7 +101,7 @@ mod tests {
         assert_eq!(meter.with(4), None);
         meter.note(5_000, 0, 5);
         assert_eq!([4, 2, 6].map(|ranks| meter.with(ranks)), [Some(20), Some(60), Some(0)]);
-        meter.note(60_000, 30_000, 4);
+        meter.note(90_000, 45_000, 4);
         assert_eq!(meter.with(4), Some(50));
     }
 

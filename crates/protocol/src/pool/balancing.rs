@@ -14,7 +14,7 @@ use crate::marks::mark;
 /// become by taking a rank back. The gaps keep ranks from going to and fro.
 const SLOW: u32 = 115;
 const RELIEVED: u32 = 108;
-const RECOVERED: u32 = 95;
+const RECOVERED: u32 = 90;
 /// Migrations are worth their cost if they take so much off the busiest machine.
 const WORTHWHILE: Busy = 400;
 /// What a rank costs away from its neighbours, in percent, since more of its messages cross the network.
@@ -48,8 +48,8 @@ struct Plan {
 }
 
 impl Plan {
-    fn busiest(&self) -> Option<(MachineId, &Load)> {
-        self.loads.iter().map(|(id, load)| (*id, load)).max_by_key(|(_, load)| load.busy)
+    fn peak(&self) -> Busy {
+        self.loads.values().map(|load| load.busy).max().unwrap_or(0)
     }
 
     fn shift(&mut self, rank: Rank, (from, to): (MachineId, MachineId), goes_back: bool) {
@@ -114,11 +114,10 @@ impl Job {
     fn rebalance(&mut self, members: &Members) -> bool {
         let Some(mean) = self.slacks.mean().map(|slack| (100 - slack) * 100) else { return false };
         let fresh = || Plan { loads: self.loads(members, mean), homes: BTreeMap::new() };
-        let peak = |plan: &Plan| plan.busiest().map_or(0, |(_, load)| load.busy);
         let mut plan = fresh();
-        let before = peak(&plan);
-        self.relieve_busiest(&mut plan, mean * RELIEVED / 100);
-        if before < mean * SLOW / 100 || peak(&plan) + WORTHWHILE > before {
+        let before = plan.peak();
+        self.relieve_slow(&mut plan, mean);
+        if plan.peak() + WORTHWHILE > before {
             plan = fresh();
         }
         for (&rank, &origin) in &self.offloaded {
@@ -139,10 +138,15 @@ impl Job {
         !plan.homes.is_empty()
     }
 
-    /// Takes a rank at a time off whichever machine is the busiest, until that is down to `level` or nobody can help it.
-    fn relieve_busiest(&self, plan: &mut Plan, level: Busy) {
+    /// Takes a rank at a time off the busiest of the slow machines, until that is relieved or nobody can help it.
+    fn relieve_slow(&self, plan: &mut Plan, mean: Busy) {
+        let is_slow = |(_, load): &(&MachineId, &Load)| load.busy > mean * SLOW / 100;
+        let slow: Vec<_> = plan.loads.iter().filter(is_slow).map(|(id, _)| *id).collect();
         let mut last_takers = BTreeMap::new();
-        while let Some((giver, load)) = plan.busiest().filter(|(_, it)| it.busy > level && it.ranks.len() > it.cores) {
+        while let Some((giver, load)) = slow.iter().map(|id| (*id, &plan.loads[id])).max_by_key(|(_, load)| load.busy) {
+            if load.busy <= mean * RELIEVED / 100 || load.ranks.len() <= load.cores {
+                return;
+            }
             let (rank, limit) = (*load.ranks.last().expect("it has some"), load.busy - load.busy_a_rank / 2);
             let origin = self.offloaded.get(&rank).copied();
             let goes_back = origin.filter(|it| plan.loads.get(it).is_some_and(|it| it.busy + it.busy_a_rank < limit));
@@ -153,7 +157,7 @@ impl Job {
             // Neighbours that stay together exchange less over the network, and make fewer copysets.
             let preference = |(id, load): &(&MachineId, &Load)| {
                 let busy = load.busy_with_a_stranger();
-                (last_takers.get(&giver) != Some(*id) || busy > level * RECOVERED / RELIEVED, busy)
+                (last_takers.get(&giver) != Some(*id) || busy > mean * RECOVERED / 100, busy)
             };
             let other = || plan.loads.iter().filter(can_take).min_by_key(preference).map(|(id, _)| *id);
             let Some(taker) = goes_back.or_else(other) else { return };
@@ -162,7 +166,7 @@ impl Job {
         }
     }
 
-    /// The machines whose idle time is known, and half of the spares; the others are left for losses.
+    /// The machines whose idle time is known, and some of the spares. The others, and at least one, are left for losses.
     fn loads(&self, members: &Members, mean: Busy) -> BTreeMap<MachineId, Load> {
         let slacks = BTreeMap::from_iter(self.slacks.listed());
         let origins: BTreeSet<_> = self.offloaded.values().collect();
@@ -182,7 +186,8 @@ impl Job {
             }
         }
         let in_use = self.takers().into_iter().filter(|taker| self.own_residents(*taker) == 0).count();
-        spares.truncate(((spares.len() + in_use) / 2).saturating_sub(in_use));
+        let left = ((spares.len() + in_use) / 2).max(1);
+        spares.truncate(spares.len().saturating_sub(left));
         loads.extend(spares);
         loads
     }
@@ -247,7 +252,7 @@ mod tests {
         let layout = pool.jobs[&JOB].layout;
         report(&mut pool, &[40, 35, 35, 35, 35, 35, 35, 35, 55]);
         assert_eq!(pool.jobs[&JOB].layout, layout);
-        report(&mut pool, &[70, 30, 30, 60, 30, 30, 30, 30, 55]);
+        report(&mut pool, &[75, 30, 30, 70, 30, 30, 30, 30, 55, 55]);
         assert_eq!(residents(&pool), [16, 16, 16, 16, 16, 16, 16, 16, 0, 0, 0]);
     }
 

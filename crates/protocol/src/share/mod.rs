@@ -183,7 +183,7 @@ impl Share {
         self.stirred = true;
         let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
-            self.roll_call.committed();
+            self.roll_call.committed(context.now, self.meter.cost(|| 0));
             self.quota.committed();
             self.write_numbers.forget_departed(context);
             if !context.job.roster.contains(&context.me) {
