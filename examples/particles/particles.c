@@ -9,11 +9,11 @@
 
 #include "../ocean/noise.h"
 
-enum { PARTICLES = 1024, COLLISIONS = 512, HOPS = 4, BATCHES_A_RANK = 3, CELLS = 1 << 19, DEALER = 0 };
-enum tag { WANTS_WORK, NO_MORE_WORK, FRESH_BATCH, PASSED_BATCH, BATCH_DONE, STEP_DONE };
+enum { PARTICLES = 1024, COLLISIONS = 512, HOPS = 4, BATCHES_A_RANK = 3, CELLS = 1 << 19, RANKS_A_DEALER = 64 };
+enum tag { WANTS_WORK, NO_MORE_WORK, FRESH_BATCH, PASSED_BATCH, BATCH_DONE, DEALER_DONE, STEP_DONE };
 
 struct batch {
-    uint64_t hops, particles[PARTICLES];
+    uint64_t dealer, hops, particles[PARTICLES];
 };
 
 /* A send that has yet to complete. */
@@ -23,7 +23,7 @@ struct outgoing {
     struct batch batch;
 };
 
-static int rank, ranks, step, batches;
+static int rank, ranks, step, batches, dealers;
 static uint64_t seed;
 static struct outgoing *outgoing;
 /* Which rank tallies a collision depends on timing, but the sum over all ranks does not. */
@@ -101,49 +101,55 @@ static void transport(struct batch *batch)
     if (++batch->hops < HOPS)
         post(next_owner(batch->particles[0]), PASSED_BATCH, batch);
     else
-        post(DEALER, BATCH_DONE, NULL);
+        post((int)batch->dealer, BATCH_DONE, NULL);
 }
 
 static void deal(int to, int number)
 {
-    struct batch batch = {0};
+    struct batch batch = {.dealer = (uint64_t)rank};
     for (uint64_t i = 0; i < PARTICLES; i++)
         batch.particles[i] = mix(mix(mix(seed, (uint64_t)step), (uint64_t)number), i);
     post(to, FRESH_BATCH, &batch);
 }
 
+/* How many of the numbers below `count` this rank looks after, if it deals. Dealers take them in turn. */
+static int share_of(int count) { return (count - rank / RANKS_A_DEALER + dealers - 1) / dealers; }
+
 /* Ends once every batch is done and every rank has been refused more, so that no message is left over. */
 static void run_step(void)
 {
-    int dealt = 0, done = 0, refused = 0;
+    int dealer = rank % dealers * RANKS_A_DEALER, dealt = 0, dealers_done = 0;
+    int awaited = share_of(batches) + share_of(ranks);
     bool is_refused = false, is_over = false;
-    post(DEALER, WANTS_WORK, NULL);
+    post(dealer, WANTS_WORK, NULL);
     while (!is_refused || !is_over) {
         struct batch batch;
         MPI_Status status = await_message(&batch);
         switch ((enum tag)status.MPI_TAG) {
         case WANTS_WORK:
-            if (dealt < batches) {
-                deal(status.MPI_SOURCE, dealt++);
+            if (dealt < share_of(batches)) {
+                deal(status.MPI_SOURCE, dealt++ * dealers + rank / RANKS_A_DEALER);
                 break;
             }
             post(status.MPI_SOURCE, NO_MORE_WORK, NULL);
-            if (++refused == ranks && done == batches)
-                post(DEALER, STEP_DONE, NULL);
+            /* fall through */
+        case BATCH_DONE:
+            if (--awaited == 0)
+                post(0, DEALER_DONE, NULL);
             break;
         case NO_MORE_WORK:
             is_refused = true;
             break;
         case FRESH_BATCH:
             transport(&batch);
-            post(DEALER, WANTS_WORK, NULL);
+            post(dealer, WANTS_WORK, NULL);
             break;
         case PASSED_BATCH:
             transport(&batch);
             break;
-        case BATCH_DONE:
-            if (++done == batches && refused == ranks)
-                post(DEALER, STEP_DONE, NULL);
+        case DEALER_DONE:
+            if (++dealers_done == dealers)
+                post(0, STEP_DONE, NULL);
             break;
         case STEP_DONE:
             for (int child = 4 * rank + 1; child <= 4 * rank + 4 && child < ranks; child++)
@@ -183,6 +189,7 @@ int main(int argc, char **argv)
         fputs("usage: particles [--steps N] [--report-every N] [--seed N] [--grid-for RANKS]\n", stderr);
     seed = (uint64_t)given_seed;
     batches = BATCHES_A_RANK * size;
+    dealers = (ranks + RANKS_A_DEALER - 1) / RANKS_A_DEALER;
 
     uint64_t trajectory = 0;
     double start = MPI_Wtime();

@@ -104,8 +104,11 @@ pub(crate) fn log_limit(budget: u64, floor: u64, sent_while_saving: Option<u64>)
 
 /// Each round of migrations holds the job up for about a second (journal/balancing.md).
 const REBALANCE_EVERY: Millis = 40_000;
-/// Ranks migrate for balance only while their logs are no more than this many times their images.
-const SHORT_LOG_TO_IMAGE: u64 = 4;
+
+/// A rank takes its sender log along, which should cost no more than a few images do.
+pub(crate) fn longest_log_to_migrate(job: &Job) -> u64 {
+    (3 * job.image_bytes).max(64 << 20)
+}
 
 /// When the root of the tree reports the machines' idle time to the cluster log.
 #[derive(Default)]
@@ -130,7 +133,7 @@ impl Rebalancing {
             return false;
         }
         if tally.slacks.mean().is_some() {
-            let logs_are_short = logged <= SHORT_LOG_TO_IMAGE * job.image_bytes.max(1 << 20) * u64::from(job.spec.size);
+            let logs_are_short = 2 * logged <= longest_log_to_migrate(job) * u64::from(job.spec.size);
             context.propose(JobDecree::Rebalance { layout: job.layout, slacks: tally.slacks.clone(), logs_are_short });
             self.next = context.now + REBALANCE_EVERY;
         }

@@ -27,6 +27,11 @@ impl Streams {
         sent.iter().map(owed).collect()
     }
 
+    /// How much the logs with these `ends` hold.
+    pub fn log_bytes(&self, ends: &[(Stream, Offset)]) -> u64 {
+        ends.iter().map(|(stream, end)| end.saturating_sub(self.outbound[stream].start)).sum()
+    }
+
     pub fn unpin(&mut self, tapes: &mut dyn Tapes, rank: Rank) {
         for (stream, out) in self.outbound.range_mut(sent_by(rank)) {
             out.pinned = None;

@@ -393,6 +393,7 @@ impl Tenant {
             unpledged: pledge.is_none(),
             unsealed: pledge.is_none_or(|(_, kept)| !kept),
             wants_generation: self.needs_generation(context)
+                || self.needs_trim(context, around)
                 || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
             image_bytes: self.image_bytes,
             ..Tally::default()

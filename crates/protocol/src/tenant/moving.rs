@@ -1,8 +1,8 @@
 //! Taking a live rank to another machine. It stands still from its snapshot on, so no work is lost. Its holders keep
 //! the checkpoint that they have, with a journal that reaches the snapshot.
 //!
-//! Its log goes first, while it still runs. That is often more than the image, so if a generation is under way, the rank
-//! waits for that to trim it.
+//! Its log goes first, while it still runs. That is often more than the image, so if it is long or a generation is under
+//! way, the rank waits for a commit to trim it.
 
 use super::{Draft, Life, Surroundings, Tenant};
 use crate::context::Context;
@@ -10,6 +10,7 @@ use crate::frame::{Handover, HostFrame, JobFrame};
 use crate::ids::*;
 use crate::manifest::Manifest;
 use crate::marks::mark;
+use crate::schedule;
 
 const RETRY: Millis = 2_000;
 /// A smaller image moves in a few milliseconds.
@@ -57,6 +58,20 @@ impl Tenant {
         context.post(self.rank).home.filter(|home| *home != context.me)
     }
 
+    /// Whether it is to migrate, but has too much log to take along. That would pass through the other machine's memory.
+    pub(super) fn has_long_log(&self, context: &Context, around: &Surroundings, ends: &[(Stream, Offset)]) -> bool {
+        !self.saved_away && around.streams.log_bytes(ends) > schedule::longest_log_to_migrate(context.job)
+    }
+
+    /// A machine that is leaving cannot wait until the next generation is due.
+    pub(super) fn needs_trim(&self, context: &Context, around: &mut Surroundings) -> bool {
+        let is_waiting = self.moving.is_none() && self.destination(context).is_some();
+        is_waiting && context.members.live[&context.me].draining && {
+            let ends = around.streams.log_ends(around.host, self.rank);
+            self.has_long_log(context, around, &ends)
+        }
+    }
+
     fn begin_move(&mut self, context: &mut Context, around: &mut Surroundings) {
         let Some(to) = self.destination(context) else { return };
         // A checkpoint that holders may already have must be seen through, since the next machine would not know of it.
@@ -67,8 +82,11 @@ impl Tenant {
         if !can_stop || sealing || context.now < self.move_after || awaits_trim {
             return;
         }
-        self.drop_draft(around);
         let ends = around.streams.log_ends(around.host, self.rank);
+        if self.has_long_log(context, around, &ends) {
+            return;
+        }
+        self.drop_draft(around);
         // Receivers say that they are saved only a moment after the commit.
         let sent = around.streams.pin_owed(&ends, Some(context.job.generation));
         let log = Manifest { owed: self.publish_owed(around, &sent), sent, ..Manifest::default() };
