@@ -31,7 +31,7 @@ const WARM_AT_FIRST: u64 = 128 << 20;
 const WARMED_A_MILLISECOND: u64 = 16 << 10;
 
 /// What the job is doing, as far as this machine knows.
-pub(crate) struct Activity {
+pub(crate) struct Situation {
     pub call: Call,
     pub paused: bool,
     /// Some rank here has yet to catch up.
@@ -106,7 +106,7 @@ impl Quota {
         self.retry_at.is_none_or(|at| now >= at)
     }
 
-    pub fn advance(&mut self, context: &mut Context, host: &mut dyn JobHost, activity: Activity) {
+    pub fn advance(&mut self, context: &mut Context, host: &mut dyn JobHost, situation: Situation) {
         if context.now < self.next_at {
             return;
         }
@@ -127,12 +127,12 @@ impl Quota {
         self.is_computing = space.is_computing;
         // In need, the logs take the room of the next checkpoints, and their memory a second time.
         let most = for_logs(0) + 2 * space.log_budget;
-        self.watch_for_deadlock(context, &space, &activity, self.capacity << self.doublings >= most);
+        self.watch_for_deadlock(context, &space, &situation, self.capacity << self.doublings >= most);
         if self.doublings > 0 && host.gauges().log_bytes < self.capacity / 2 {
             self.doublings = 0;
         }
         // No generation is saved before a replay has ended, and the whole job waits for that.
-        let in_all = (self.capacity << self.doublings.max(activity.replaying.into())).min(most);
+        let in_all = (self.capacity << self.doublings.max(situation.replaying.into())).min(most);
         host.limit_logs(LogLimits { on_disk: for_logs(0).min(in_all - space.log_budget), in_all });
 
         self.tell_of_pause(context, in_all);
@@ -142,10 +142,10 @@ impl Quota {
         }
     }
 
-    fn watch_for_deadlock(&mut self, context: &Context, space: &Space, activity: &Activity, is_at_most: bool) {
+    fn watch_for_deadlock(&mut self, context: &Context, space: &Space, situation: &Situation, is_at_most: bool) {
         // Short of disks, roll calls and checkpoints may never end, so the last call is not believed.
-        let call = if space.is_full && context.members.is_short_of_disks() { Call::default() } else { activity.call };
-        let all_wait = space.is_full && !space.is_computing && !call.computing && !activity.paused;
+        let call = if space.is_full && context.members.is_short_of_disks() { Call::default() } else { situation.call };
+        let all_wait = space.is_full && !space.is_computing && !call.computing && !situation.paused;
         let (is_saving, now) = (self.tries < TRIES && call.order.is_some_and(|order| order.pack), context.now);
         self.tries = if all_wait { self.tries } else { 0 };
         self.is_exhausted &= space.is_full;

@@ -37,6 +37,8 @@ pub struct Job {
     pub generation: Generation,
     /// The size of the largest image in the last generation.
     pub image_bytes: u64,
+    /// The view in which it was committed.
+    committed_in: View,
     /// The last view in which ranks could be rebalanced, and how much time the machines have lately had to spare.
     pub(super) rebalanced_in: View,
     pub(super) slacks: Slacks,
@@ -99,6 +101,7 @@ impl Job {
             roster: Vec::new(),
             generation: 0,
             image_bytes: 0,
+            committed_in: 0,
             rebalanced_in: 0,
             slacks: Slacks::default(),
             offloaded: BTreeMap::new(),
@@ -357,6 +360,7 @@ impl Job {
                 (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
                 self.committed_below = settled;
                 self.piggybacked_below = self.piggybacked_below.map(|_| 0);
+                self.committed_in = view;
             }
             JobDecree::Rebalance { layout, ref slacks, logs_are_short } if layout == self.layout => {
                 (self.rebalanced_in, self.slacks) = (if logs_are_short { view } else { 0 }, slacks.clone());

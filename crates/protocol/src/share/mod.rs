@@ -22,7 +22,7 @@ use crate::ids::*;
 use crate::keep::Keep;
 use crate::piggyback_cost::PiggybackCost;
 use crate::pool::Protect;
-use crate::quota::{Activity, Quota};
+use crate::quota::{Quota, Situation};
 use crate::roll_call::RollCall;
 use crate::schedule;
 use crate::slack::SlackMeter;
@@ -370,8 +370,8 @@ impl Share {
             self.streams.inherit(self.roll_call.call.relied_on);
             self.grapevine.lack(self.roll_call.call.relied_on);
         }
-        let activity = Activity { call: self.roll_call.call, paused, replaying: self.is_replaying() };
-        self.quota.advance(context, host, activity);
+        let situation = Situation { call: self.roll_call.call, paused, replaying: self.is_replaying() };
+        self.quota.advance(context, host, situation);
         if std::mem::take(&mut self.roll_call.fresh_order) {
             host.hasten(self.roll_call.call.haste);
             self.meter.ordered(reading(&self.streams, context, host));
