@@ -16,6 +16,8 @@ const WINDOW: Duration = Duration::from_micros(200);
 /// How long it dozes, whatever falls due meanwhile: a timer before the kernel's next tick costs 7 us to set, and as much
 /// to cancel.
 const DOZE: Duration = Duration::from_millis(5);
+/// The same on shared cores, where a rank that seems to be at work may only be blocked in a call of its own.
+const SHORT_DOZE: Duration = Duration::from_millis(1);
 const MOST_SKIPPED: u32 = 64;
 
 /// The event loop's wait.
@@ -58,6 +60,11 @@ impl Vigil {
             Watch::Work => {}
             Watch::Yielded if may_doze() => {
                 rest(host, Attention::Dozing, &mut self.dozing, events, DOZE)?;
+                poll.poll(events, Some(Duration::ZERO))?;
+            }
+            // Ranks that share a core make an exchange's sends one after another. Each would be a packet of its own.
+            Watch::Nothing if self.has_work && host.jobs.values().any(Job::fills_shared_cores) => {
+                rest(host, Attention::Dozing, &mut self.dozing, events, SHORT_DOZE.min(left))?;
                 poll.poll(events, Some(Duration::ZERO))?;
             }
             Watch::Yielded | Watch::Nothing => rest(host, Attention::Asleep, poll, events, left)?,
@@ -109,7 +116,9 @@ fn rest(host: &RealHost, how: Attention, poll: &mut Poll, events: &mut Events, t
     let is_called = host.doorbells().filter(|bell| bell.rest(how, core)).count() > 0;
     // Other ranks' messages can leave in one packet with those that the rank on this core is about to write.
     let has_work = if how.dozes() { Job::has_reports } else { Job::has_news };
-    let timeout = if is_called || host.jobs.values().any(has_work) { Duration::ZERO } else { timeout };
+    // The last of the ranks that share the cores may have begun to wait just now, and found nobody to call.
+    let is_missed = how.dozes() && !host.ranks_have_cores() && !host.jobs.values().any(Job::fills_shared_cores);
+    let timeout = if is_called || is_missed || host.jobs.values().any(has_work) { Duration::ZERO } else { timeout };
     if how.dozes() {
         host.jobs.values().filter(|job| job.has_news()).filter_map(Job::doorbell).for_each(|bell| bell.leave_word());
     }

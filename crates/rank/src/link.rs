@@ -1,6 +1,6 @@
 //! The process's connection to its agent. It is all that a restore replaces.
 
-use holdfast_shm::{Arena, Attention, Berth, Note, Ticket, descriptors};
+use holdfast_shm::{Arena, Attention, Berth, Note, Spinning, Ticket, descriptors};
 use rustix::time::{ClockId, clock_gettime};
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
@@ -62,14 +62,15 @@ impl Link {
         self.arena.doorbell().ring();
     }
 
-    /// As [`Self::note`], but within [`crate::unhurried`] it lets the agent doze on.
+    /// As [`Self::note`], but on shared cores and within [`crate::unhurried`] it lets the agent doze on.
     pub fn note_in_passing(&mut self, note: &Note) {
-        if !UNHURRIED.load(Relaxed) {
+        let has_core = self.arena.spinning() != Spinning::Never;
+        if has_core && !UNHURRIED.load(Relaxed) {
             return self.note(note);
         }
         self.ticket.notes.post(&self.arena, note);
         self.arena.doorbell().leave_word();
-        LEFT_WORD.store(true, Relaxed);
+        LEFT_WORD.store(has_core, Relaxed);
     }
 
     /// Lets the agent see that the rank needs another to go on.

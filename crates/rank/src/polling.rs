@@ -73,7 +73,8 @@ impl Runtime {
             wait.empty_polls.is_multiple_of(POLLS_A_SLEEP) && wait.worked < WORK_BETWEEN_POLLS * POLLS_A_SLEEP as f64;
         // Yielding gives a rank that computes no more than its fair share. But a program may do a little work between
         // polls after all, so it sleeps only while that leaves no core idle.
-        if only_waits && self.link.arena.has_work_for_every_core_without(self.link.ticket.berth) {
+        let (arena, berth) = (&self.link.arena, self.link.ticket.berth);
+        if only_waits && arena.idle_cores_without(Some(berth)) <= usize::from(arena.is_transferring()) {
             let waited = self.busy_wait.waited(seconds(ClockId::Monotonic));
             let timeout = Duration::from_secs_f64((waited * PART_OF_WAIT).clamp(SLEEP.0, SLEEP.1));
             self.link.berth().sleep(None, timeout, || has_message(self) || self.link.has_mail());

@@ -144,10 +144,16 @@ impl Runtime {
 
     pub fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
         let tape: Option<TapeId> = source.and_then(|at| self.ports.sources.all[at].cursor).map(|cursor| cursor.tape);
-        self.link.call_agent();
         self.link.note_waiting();
         let began = seconds(ClockId::Monotonic);
-        self.link.berth().sleep(tape, timeout, || ready(self) || self.link.has_mail());
+        self.link.berth().sleep(tape, timeout, || {
+            // On shared cores the last rank to wait calls the agent, which then has all of their messages for one packet.
+            let arena = &self.link.arena;
+            if arena.spinning() != Spinning::Never || arena.idle_cores_without(None) > 0 {
+                self.link.call_agent();
+            }
+            ready(self) || self.link.has_mail()
+        });
         // The agent sees a longer sleep for itself.
         self.count_waiting((seconds(ClockId::Monotonic) - began).min(0.1));
         self.safe_point();

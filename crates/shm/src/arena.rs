@@ -67,9 +67,10 @@ struct Header {
     full: AtomicBool,
     /// How many segments of the spill file have a block in use.
     segments: AtomicU32,
-    /// How many berths have been in use, and how many cores the agent has no use for.
+    /// How many berths have been in use, and how many cores they share.
     berths: AtomicU32,
-    cores_for_ranks: AtomicU32,
+    cores: AtomicU32,
+    is_transferring: AtomicBool,
 }
 
 /// Which berth a rank's process has in the arena. Never zero.
@@ -431,18 +432,23 @@ impl Arena {
         }
     }
 
-    /// Tells [`Self::has_work_for_every_core_without`] what to count.
-    pub fn set_cores_for_ranks(&self, cores: u32, berths: u32) {
-        self.header().cores_for_ranks.store(cores, Relaxed);
+    /// Says what [`Self::idle_cores_without`] and [`Self::is_transferring`] go by.
+    pub fn set_load(&self, cores: u32, berths: u32, is_transferring: bool) {
+        self.header().cores.store(cores, Relaxed);
         self.header().berths.store(berths, Relaxed);
+        self.header().is_transferring.store(is_transferring, Relaxed);
     }
 
-    /// Whether no core would be idle if this rank slept. Only a hint.
-    pub fn has_work_for_every_core_without(&self, sleeper: BerthId) -> bool {
-        let (berths, cores) = (self.header().berths.load(Relaxed), self.header().cores_for_ranks.load(Relaxed));
-        let others = (1..=berths).filter(|id| *id != sleeper.0).map(|id| self.berth(BerthId(id)));
-        let awake = others.filter(|berth| berth.pid.load(Relaxed) != 0 && !berth.is_asleep());
-        awake.take(cores as usize).count() == cores as usize
+    /// Whether the agent has checkpoints or logs to carry, and so a use for an idle core.
+    pub fn is_transferring(&self) -> bool {
+        self.header().is_transferring.load(Relaxed)
+    }
+
+    /// How many cores no rank would have a use for, if this one slept. Only a hint.
+    pub fn idle_cores_without(&self, sleeper: Option<BerthId>) -> usize {
+        let (berths, cores) = (self.header().berths.load(Relaxed), self.header().cores.load(Relaxed).max(1) as usize);
+        let others = (1..=berths).map(BerthId).filter(|id| Some(*id) != sleeper).map(|id| self.berth(id));
+        cores - others.filter(|berth| berth.pid.load(Relaxed) != 0 && !berth.is_asleep()).take(cores).count()
     }
 
     /// The number that ranks stamp their outcomes with; see [`crate::collect_outcomes`].

@@ -154,6 +154,12 @@ impl Job {
         self.processes.values().any(|process| arena.berth(process.berth).is_asleep())
     }
 
+    /// Whether ranks share the cores, and each core has one that is awake.
+    pub fn fills_shared_cores(&self) -> bool {
+        let is_shared = self.processes.len() > self.services.cores as usize;
+        self.arena.as_ref().is_some_and(|arena| is_shared && arena.idle_cores_without(None) == 0)
+    }
+
     /// For how long others have had the cores of spinning ranks, since this was last asked.
     pub fn take_displacement(&self) -> Duration {
         let Some(arena) = &self.arena else { return Duration::ZERO };
@@ -194,7 +200,7 @@ impl Job {
         let Some(arena) = &self.arena else { return };
         self.waiting.sample(self.processes.values().map(|process| arena.berth(process.berth)));
         let is_transferring = !self.published.is_empty() || !self.storing.is_empty() || !self.fetches.is_empty();
-        arena.set_cores_for_ranks(self.services.cores.saturating_sub(is_transferring.into()), self.berths);
+        arena.set_load(self.services.cores, self.berths, is_transferring);
         self.stash.release(arena);
         self.inboxes.values_mut().for_each(|inbox| inbox.trim(arena));
         self.processes.values_mut().for_each(|process| process.trim(arena));
