@@ -122,7 +122,8 @@ impl RollCall {
             self.replays.committed((now - self.ordered_at).saturating_sub(cost));
         }
         self.uncommitted = false;
-        self.rebalancing.logs_are_trimmed();
+        // Logs have just been trimmed, so ranks are light.
+        self.rebalancing = schedule::Rebalancing::default();
         self.chair.iter_mut().for_each(|chair| chair.has_committed = true);
         self.drop_order();
     }

@@ -119,10 +119,6 @@ pub(crate) struct Rebalancing {
 }
 
 impl Rebalancing {
-    pub fn logs_are_trimmed(&mut self) {
-        *self = Rebalancing { next: self.next.saturating_sub(REBALANCE_EVERY / 2), sent_at_trim: None };
-    }
-
     /// True if the next round should gather idle times. The next checkpoint is `until_due`, of an `interval`.
     pub fn advance(&mut self, context: &mut Context, tally: &Tally, (until_due, interval): (Millis, Millis)) -> bool {
         let job = context.job;

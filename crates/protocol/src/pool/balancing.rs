@@ -233,7 +233,7 @@ mod tests {
     fn relieved() -> Pool {
         let mut pool = pool(1);
         report(&mut pool, &[5, 50, 50, 15, 50, 50, 50, 50]);
-        assert_eq!(residents(&pool), [10, 16, 16, 12, 16, 16, 16, 16, 10, 0, 0]);
+        assert_eq!(residents(&pool), [10, 16, 16, 12, 16, 16, 16, 16, 6, 4, 0]);
         pool
     }
 
