@@ -51,13 +51,15 @@ impl Machine {
             let waits = self.stalls.waits.entry(id).or_insert(before.remove(&id).unwrap_or_default());
             let write = self.shares.get(&id).and_then(|share| share.awaited_write());
             let reads = self.shares.get(&id).is_some_and(|share| share.reads_archive(job));
+            let has_part = !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty();
+            // The launcher pings a spare only once that has been given a part.
+            let unpinged = if has_part { elapsed } else { 0 };
             let waited = [
                 self.detector.longest_silence().map(|(waited, peer)| (waited, Stall::Link(peer))),
                 write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk))),
-                Some((prolong(&mut waits.launcher, job.launcher.1, elapsed), Stall::Launcher)),
+                Some((prolong(&mut waits.launcher, job.launcher.1, unpinged), Stall::Launcher)),
                 Some((prolong(&mut waits.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
             ];
-            let has_part = !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty();
             // A recovery from the disks also needs machines that have no part yet, and which the launcher does not ping.
             let counts = |stall| has_part || stall == Stall::Disk && job.inventory_of(me).is_some();
             let longest =

@@ -33,6 +33,8 @@ struct Load {
     cores: usize,
     /// How many more it may take from others. None if nothing is known of it.
     room: usize,
+    /// It has no ranks of its own.
+    is_spare: bool,
 }
 
 impl Load {
@@ -154,10 +156,12 @@ impl Job {
             let can_take = |(id, load): &(&MachineId, &Load)| {
                 load.room > 0 && load.busy_with_a_stranger() < limit && !self.posts[rank.0 as usize].names(**id)
             };
-            // Neighbours that stay together exchange less over the network, and make fewer copysets.
+            // Slots are exceeded only once the spares have enough to do. Neighbours that stay together exchange less over
+            // the network, and make fewer copysets.
             let preference = |(id, load): &(&MachineId, &Load)| {
                 let busy = load.busy_with_a_stranger();
-                (last_takers.get(&giver) != Some(*id) || busy > mean * RECOVERED / 100, busy)
+                let has_time = busy <= mean;
+                (!(has_time && load.is_spare), !(has_time && last_takers.get(&giver) == Some(*id)), busy)
             };
             let other = || plan.loads.iter().filter(can_take).min_by_key(preference).map(|(id, _)| *id);
             let Some(taker) = goes_back.or_else(other) else { return };
@@ -174,15 +178,18 @@ impl Job {
         for (&machine, member) in members.live.iter().filter(|(id, member)| self.can_host(**id, member)) {
             let mut ranks = self.posts.residents_of(machine).to_vec();
             ranks.sort_by_key(|rank| self.offloaded.contains_key(rank));
-            let cores = member.spec.cores.max(1) as usize;
+            let (cores, is_spare) = (member.spec.cores.max(1) as usize, self.own_residents(machine) == 0);
             // A machine takes its own ranks back before any other's.
             let room = if origins.contains(&machine) { 0 } else { self.room_for_strangers(machine, member) };
             if ranks.is_empty() && room > 0 {
                 let busy_a_rank = mean / member.spec.slots.max(1);
-                spares.push((machine, Load { busy: 0, busy_a_rank, ranks, cores, room }));
+                spares.push((machine, Load { busy: 0, busy_a_rank, ranks, cores, room, is_spare }));
             } else if let Some(slack) = slacks.get(&machine).filter(|_| !ranks.is_empty()) {
                 let busy = (100 - slack) * 100;
-                loads.insert(machine, Load { busy, busy_a_rank: busy / ranks.len() as u32, ranks, cores, room });
+                loads.insert(
+                    machine,
+                    Load { busy, busy_a_rank: busy / ranks.len() as u32, ranks, cores, room, is_spare },
+                );
             }
         }
         let in_use = self.takers().into_iter().filter(|taker| self.own_residents(*taker) == 0).count();
@@ -260,8 +267,8 @@ mod tests {
     fn offloaded_ranks_rejoin_their_neighbours_when_a_machine_goes_or_the_spares_run_out() {
         let mut pool = relieved();
         pool.apply(&Decree::Lost(MachineId(1)));
-        assert_eq!(residents(&pool), [0, 16, 16, 12, 16, 16, 16, 16, 4, 16, 0]);
-        assert_eq!(pool.jobs[&JOB].posts.residents_of(MachineId(10)), Vec::from_iter((0..16).map(Rank)));
+        assert_eq!(residents(&pool), [0, 16, 16, 12, 16, 16, 16, 16, 16, 4, 0]);
+        assert_eq!(pool.jobs[&JOB].posts.residents_of(MachineId(9)), Vec::from_iter((0..16).map(Rank)));
         pool.apply(&Decree::Lost(MachineId(2)));
         pool.apply(&Decree::Drain(MachineId(3)));
         assert_eq!(residents(&pool), [0, 0, 0, 16, 16, 16, 16, 16, 16, 16, 16]);
