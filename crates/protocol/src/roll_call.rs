@@ -210,7 +210,7 @@ impl RollCall {
             schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally, &self.replays);
         let number = self.call.number;
         let until_due = (self.ordered_at + interval).saturating_sub(context.now);
-        let wants_slacks = self.rebalancing.advance(context, &tally, (until_due, interval));
+        let wants_slacks = self.rebalancing.advance(context, &tally, until_due);
         let order = match chair.next.order {
             None => {
                 let due = schedule::is_due(context.now - self.ordered_at, interval, &tally);

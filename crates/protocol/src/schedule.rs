@@ -113,18 +113,19 @@ pub(crate) fn longest_log_to_migrate(job: &Job) -> u64 {
 /// When the root of the tree reports the machines' idle time to the cluster log.
 #[derive(Default)]
 pub(crate) struct Rebalancing {
+    /// Zero from a commit until the first report.
     next: Millis,
     /// What the ranks had sent at the first round after the last commit.
     sent_at_trim: Option<u64>,
 }
 
 impl Rebalancing {
-    /// True if the next round should gather idle times. The next checkpoint is `until_due`, of an `interval`.
-    pub fn advance(&mut self, context: &mut Context, tally: &Tally, (until_due, interval): (Millis, Millis)) -> bool {
+    /// True if the next round should gather idle times. The next checkpoint is due in `until_due`.
+    pub fn advance(&mut self, context: &mut Context, tally: &Tally, until_due: Millis) -> bool {
         let job = context.job;
         let logged = tally.progress.sent.saturating_sub(*self.sent_at_trim.get_or_insert(tally.progress.sent));
         // Migrations would break a generation off, and cost less after it.
-        let is_quiet = tally.progress.activity == Activity::Quiet && until_due > (interval / 2).min(REBALANCE_EVERY);
+        let is_quiet = tally.progress.activity == Activity::Quiet && (self.next == 0 || until_due > REBALANCE_EVERY);
         if !is_quiet || tally.ranks_a_core <= 1 || job.generation == 0 || context.now < self.next {
             return false;
         }

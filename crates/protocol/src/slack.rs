@@ -60,20 +60,20 @@ pub(crate) struct SlackMeter {
     seen: f64,
     /// The time for which the cores were busy, over the number of ranks then.
     busy_a_rank: f64,
-    /// The time, and the idle time so far, at the last sample.
-    sampled: Option<(Millis, Millis)>,
+    /// The time, the idle time so far and the number of ranks, at the last sample.
+    sampled: Option<(Millis, Millis, usize)>,
 }
 
 impl SlackMeter {
     /// `ranks` is zero while the runtime disturbs the job, since that time says nothing of the program.
     pub fn sample(&mut self, now: Millis, ranks: usize, idle_so_far: impl FnOnce() -> Millis) {
-        if ranks == 0 {
-            self.sampled = None;
-        } else if self.sampled.is_none_or(|(at, _)| now >= at + SAMPLE_EVERY) {
+        let is_due = |(at, _, then): (Millis, Millis, usize)| ranks != then || now >= at + SAMPLE_EVERY;
+        if self.sampled.map_or(ranks > 0, is_due) {
             let idle = idle_so_far();
-            if let Some((at, before)) = self.sampled.replace((now, idle)) {
+            if let Some((at, before, ranks)) = self.sampled.filter(|(at, ..)| *at < now) {
                 self.note(now - at, idle.saturating_sub(before), ranks);
             }
+            self.sampled = (ranks > 0).then_some((now, idle, ranks));
         }
     }
 
