@@ -218,7 +218,7 @@ impl RollCall {
             }
             Some(order) => {
                 if order.pack && !tally.unsealed {
-                    chair.commit.get_or_insert_with(|| JobDecree::Commit {
+                    chair.commit.get_or_insert(JobDecree::Commit {
                         generation: order.generation,
                         settled: self.call.settled,
                         layout: job.layout,

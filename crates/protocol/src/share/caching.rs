@@ -16,8 +16,14 @@ const BYTES_A_MILLISECOND: u64 = 1_500;
 #[derive(Default)]
 pub(super) struct Caching {
     began_at: Millis,
-    /// Logs' ends, and the batch and the round that cover the determinants before them.
-    awaited: Option<(Vec<(Stream, Offset)>, Batch, Stamp)>,
+    awaited: Option<Unstable>,
+}
+
+/// Logs' ends, and the batch and the round that cover the determinants before them.
+struct Unstable {
+    ends: Vec<(Stream, Offset)>,
+    batch: Batch,
+    stamp: Stamp,
 }
 
 impl Share {
@@ -28,8 +34,8 @@ impl Share {
             return self.caching.awaited = None;
         }
         let (gate, durable, elapsed) = (&self.gate, self.roll_call.durable, context.now - self.caching.began_at);
-        let is_stable = |(_, batch, stamp): &mut (_, Batch, Stamp)| gate.has_passed(*batch) && *stamp < durable;
-        if let Some((ends, ..)) = self.caching.awaited.take_if(is_stable) {
+        let is_stable = |it: &mut Unstable| gate.has_passed(it.batch) && it.stamp < durable;
+        if let Some(Unstable { ends, .. }) = self.caching.awaited.take_if(is_stable) {
             // Messages come in bursts, so there is room for a few seconds' worth.
             let mut budget = 3 * elapsed.clamp(EVERY, 3 * EVERY) * BYTES_A_MILLISECOND * u64::from(cores);
             let mut by_receiver = BTreeMap::<Rank, Vec<_>>::new();
@@ -54,7 +60,7 @@ impl Share {
             let ends = self.streams.uncached_ends(host);
             if !ends.is_empty() {
                 self.collect_outcomes(host);
-                self.caching.awaited = Some((ends, self.gate.barrier(), self.streams.stamp));
+                self.caching.awaited = Some(Unstable { ends, batch: self.gate.barrier(), stamp: self.streams.stamp });
             }
         }
     }
