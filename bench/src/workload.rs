@@ -11,8 +11,8 @@ use holdfast_testbed::{cores, programs};
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// The solver's profile
-    #[arg(long, default_value = "main", value_parser = ["main", "fine", "heavy", "small"])]
+    /// The solver's profile, or a program of another shape
+    #[arg(long, default_value = "main", value_parser = ["main", "fine", "heavy", "small", "deep", "particles"])]
     profile: String,
     /// Machines that the job fills [default: as many as have 24 cores in all]
     #[arg(long)]
@@ -133,7 +133,7 @@ impl Workload {
         let slots = ranks_per_core * cores_each;
         println!("{}", describe_host());
         println!(
-            "ocean {}: {machines} machines and {spares} spares, each of {cores_each} cores and {slots} ranks",
+            "{}: {machines} machines and {spares} spares, each of {cores_each} cores and {slots} ranks",
             options.profile
         );
         if options.idle_cores > 0 {
@@ -156,8 +156,11 @@ impl Workload {
     /// The solver's command line.
     pub fn ocean(&self, steps: u64) -> String {
         let Workload { profile, ranks, solver_options, .. } = self;
-        let ocean = programs::shipped("ocean");
-        format!("{ocean} --profile {profile} --grid-for {ranks} --steps {steps} {solver_options}").trim_end().to_owned()
+        let solver = match &**profile {
+            "deep" | "particles" => programs::repository().join("build").join(profile).display().to_string(),
+            _ => format!("{} --profile {profile}", programs::shipped("ocean")),
+        };
+        format!("{solver} --grid-for {ranks} --steps {steps} {solver_options}").trim_end().to_owned()
     }
 
     /// Launches the solver on the pool.
@@ -190,7 +193,7 @@ impl Workload {
         let cores: Vec<_> = used.flat_map(|machine| self.pool.hardware(&machine).cores.clone()).collect();
         let busy = cores.iter().map(|&core| after[core] - before[core]).sum::<f64>() / cores.len() as f64 / seconds;
         println!("--protect none, {steps} steps: {:.2} s, cores {busy:.0}% busy", outcome.elapsed.as_secs_f64());
-        outcome.stderr.lines().filter(|line| line.starts_with("ocean:")).for_each(|line| println!("    {line}"));
+        outcome.stderr.lines().filter(|line| !line.starts_with("holdfast:")).for_each(|line| println!("    {line}"));
         Timing::of(&outcome)
     }
 

@@ -58,6 +58,8 @@ pub enum Kind {
         reason: String,
     },
     Resumed,
+    /// Seconds, by cause.
+    TimeSpent(BTreeMap<String, f64>),
     Finished {
         exit_code: i32,
     },

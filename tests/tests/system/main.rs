@@ -17,5 +17,6 @@ mod placement;
 mod promptness;
 mod replay;
 mod security;
+mod shapes;
 mod space;
 mod trial;
