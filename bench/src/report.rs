@@ -104,9 +104,9 @@ impl Run {
 
     /// Sets the job's own account of its time beside the `lost` seconds that were measured.
     fn print_time_spent(&self, lost: f64) {
-        let told =
+        let mut told =
             self.history.kinds().filter_map(|kind| if let Kind::TimeSpent(parts) = kind { Some(parts) } else { None });
-        let Some(parts) = told.last() else { return };
+        let Some(parts) = told.next_back() else { return };
         let costs = || parts.iter().filter(|(cause, _)| *cause != "useful");
         let listed: Vec<_> = costs().map(|(cause, seconds)| format!("{cause} {seconds:.1}")).collect();
         let explained: f64 = costs().map(|(_, seconds)| seconds).sum();

@@ -13,6 +13,13 @@ pub(crate) fn idle_time() -> Millis {
     mean_idle(&table, |core| ours.is_set(core))
 }
 
+/// How long a process has run outside the kernel.
+pub(crate) fn user_time(pid: u32) -> Option<Millis> {
+    let line = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The fields that count from 3 follow the name, which may have anything in it.
+    Some(TICK * line.rsplit_once(") ")?.1.split(' ').nth(11)?.parse::<u64>().ok()?)
+}
+
 fn mean_idle(table: &str, is_ours: impl Fn(usize) -> bool) -> Millis {
     let idle_ticks = |line: &str| {
         let (core, ticks) = line.strip_prefix("cpu")?.split_once(' ')?;

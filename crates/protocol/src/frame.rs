@@ -256,6 +256,8 @@ pub struct Tally {
     /// The size of a rank's image.
     pub image_bytes: u64,
     pub ranks_a_core: u32,
+    /// The thousandths of a core that a rank takes.
+    pub busiest_rank: u32,
     /// The last generation held the job up although it gave way.
     pub wants_haste: bool,
     /// Only if the call wants them.
@@ -278,6 +280,7 @@ impl Tally {
         self.cost = self.cost.max(other.cost);
         self.image_bytes = self.image_bytes.max(other.image_bytes);
         self.ranks_a_core = self.ranks_a_core.max(other.ranks_a_core);
+        self.busiest_rank = self.busiest_rank.max(other.busiest_rank);
         self.wants_haste |= other.wants_haste;
         self.slacks.merge(&other.slacks);
         self.progress.sent = self.progress.sent.saturating_add(other.progress.sent);

@@ -104,6 +104,14 @@ pub trait Processes {
     fn state_bytes(&self) -> u64;
     /// How long each of the machine's cores has been idle so far, on average.
     fn idle_time(&self) -> Millis;
+    /// How long the rank's process has computed so far, outside the kernel. Only a hint.
+    fn rank_time(&self, _rank: Rank) -> Millis {
+        0
+    }
+    /// Whether ranks share the cores, and at this moment have better uses for them all than to wait. Only a hint.
+    fn is_saturated(&self) -> bool {
+        false
+    }
 }
 
 /// What a job uses of a machine.

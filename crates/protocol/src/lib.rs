@@ -28,6 +28,7 @@ mod detector;
 mod door;
 mod gate;
 mod grapevine;
+mod group_commit;
 mod herald;
 mod ids;
 mod keep;

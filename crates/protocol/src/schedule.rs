@@ -41,6 +41,8 @@ pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally, replays: &
     let gap = (running_for + PRIOR_GAP) as f64 / f64::from(job.losses + 1);
     let spread = if job.spec.protect == crate::pool::Protect::Global { 1 } else { job.roster.len().saturating_sub(2) };
     let speed_up = replays.speed((f64::from(tally.ranks_a_core.min(spread as u32)) * SPREAD_EFFICIENCY).max(1.0));
+    // The job waits for the slowest replay, and that of a rank which takes half of a core goes at twice the speed at best.
+    let speed_up = speed_up.min(1000.0 / f64::from(tally.busiest_rank.clamp(1, 1000)));
     let longest = if job.generation == 0 { LONGEST_AT_FIRST } else { LONGEST };
     ((2.0 * tally.cost as f64 * gap * speed_up).sqrt() as Millis).clamp(SHORTEST, longest)
 }

@@ -1,7 +1,9 @@
 //! How much time a job's machines have to spare. All ranks wait for the slowest, so the others idle.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
+use crate::host::Processes;
 use crate::ids::*;
 
 /// So many are listed at each end, so that a tally is no longer in a larger job.
@@ -60,21 +62,53 @@ pub(crate) struct SlackMeter {
     seen: f64,
     /// The time for which the cores were busy, over the number of ranks then.
     busy_a_rank: f64,
-    /// The time, the idle time so far and the number of ranks, at the last sample.
-    sampled: Option<(Millis, Millis, usize)>,
+    /// When the last sample was taken, and the idle time until then.
+    sampled: Option<(Millis, Millis)>,
+    ranks: BTreeMap<Rank, RankLoad>,
+}
+
+/// How much of a core one rank takes.
+#[derive(Default)]
+struct RankLoad {
+    /// Its processor time at the last sample.
+    computed_so_far: Millis,
+    computed: f64,
+    seen: f64,
 }
 
 impl SlackMeter {
-    /// `ranks` is zero while the runtime disturbs the job, since that time says nothing of the program.
-    pub fn sample(&mut self, now: Millis, ranks: usize, idle_so_far: impl FnOnce() -> Millis) {
-        let is_due = |(at, _, then): (Millis, Millis, usize)| ranks != then || now >= at + SAMPLE_EVERY;
-        if self.sampled.map_or(ranks > 0, is_due) {
-            let idle = idle_so_far();
-            if let Some((at, before, ranks)) = self.sampled.filter(|(at, ..)| *at < now) {
-                self.note(now - at, idle.saturating_sub(before), ranks);
-            }
-            self.sampled = (ranks > 0).then_some((now, idle, ranks));
+    /// `ranks` is empty while the runtime disturbs the job, since that time says nothing of the program.
+    pub fn sample(&mut self, now: Millis, ranks: impl ExactSizeIterator<Item = Rank>, host: &dyn Processes) {
+        let count = ranks.len();
+        if !self.sampled.map_or(count > 0, |(at, _)| count != self.ranks.len() || now >= at + SAMPLE_EVERY) {
+            return;
         }
+        let idle = host.idle_time();
+        if let Some((at, before)) = self.sampled.filter(|(at, _)| *at < now) {
+            self.note(now - at, idle.saturating_sub(before), self.ranks.len());
+        }
+        let elapsed = self.sampled.map(|(at, _)| (now - at) as f64);
+        self.sampled = (count > 0).then_some((now, idle));
+        if count == 0 {
+            return;
+        }
+        let mut before = std::mem::take(&mut self.ranks);
+        for rank in ranks {
+            let (known, so_far) = (before.remove(&rank), host.rank_time(rank));
+            let elapsed = elapsed.filter(|_| known.is_some());
+            let load = self.ranks.entry(rank).or_insert(known.unwrap_or_default());
+            let computed = so_far.saturating_sub(std::mem::replace(&mut load.computed_so_far, so_far));
+            if let Some(elapsed) = elapsed {
+                let kept = (1.0 - elapsed / REMEMBERED).max(0.0);
+                (load.computed, load.seen) = (load.computed * kept + computed as f64, load.seen * kept + elapsed);
+            }
+        }
+    }
+
+    /// The thousandths of a core that the busiest rank takes.
+    pub fn busiest_rank(&self) -> u32 {
+        let known = self.ranks.values().filter(|load| load.seen >= LEAST_SEEN);
+        known.map(|load| (1000.0 * load.computed / load.seen) as u32).max().unwrap_or(0)
     }
 
     fn note(&mut self, elapsed: Millis, idle: Millis, ranks: usize) {

@@ -5,6 +5,7 @@
 
 use holdfast_shm::Spinning;
 use rustix::time::ClockId;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::link::seconds;
@@ -35,17 +36,20 @@ pub(crate) struct BusyWait {
 }
 
 impl BusyWait {
-    #[inline]
-    pub fn end(&mut self) {
-        (self.empty_polls, self.began) = (0, None);
-    }
-
     fn waited(&mut self, now: f64) -> f64 {
         now - *self.began.get_or_insert(now)
     }
 }
 
 impl Runtime {
+    #[inline]
+    pub fn end_busy_wait(&mut self) {
+        if std::mem::take(&mut self.busy_wait.empty_polls) > 0 {
+            self.busy_wait.began = None;
+            self.link.berth().is_polling.store(false, Relaxed);
+        }
+    }
+
     /// Looking at hundreds of sources takes long, and must not pass for the program's work.
     #[inline]
     pub fn before_poll(&mut self) {
@@ -73,6 +77,9 @@ impl Runtime {
             wait.empty_polls.is_multiple_of(POLLS_A_SLEEP) && wait.worked < WORK_BETWEEN_POLLS * POLLS_A_SLEEP as f64;
         // Yielding gives a rank that computes no more than its fair share. But a program may do a little work between
         // polls after all, so it sleeps only while that leaves no core idle.
+        if wait.empty_polls.is_multiple_of(POLLS_A_SLEEP) {
+            self.link.berth().is_polling.store(only_waits, Relaxed);
+        }
         let (arena, berth) = (&self.link.arena, self.link.ticket.berth);
         if only_waits && arena.idle_cores_without(Some(berth)) <= usize::from(arena.is_transferring()) {
             let waited = self.busy_wait.waited(seconds(ClockId::Monotonic));

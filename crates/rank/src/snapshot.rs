@@ -103,7 +103,7 @@ impl Runtime {
         for end in self.ports.logs.all.iter_mut().chain(&mut self.ports.sources.all) {
             end.cursor = None;
         }
-        self.busy_wait.end();
+        self.end_busy_wait();
         self.read_mail();
         if self.finalized {
             self.link.note(&Note::Finalized);

@@ -88,7 +88,7 @@ impl Runtime {
             // The order of acknowledgements follows from which waits ended as usual.
             self.vouch_for_choices();
         }
-        self.busy_wait.end();
+        self.end_busy_wait();
         self.ports.synchronous |= envelope.token != 0 || port.lane == Lane::Ack;
         let index = self.ports.logs.index(port);
         let end = &mut self.ports.logs.all[index];
@@ -163,7 +163,7 @@ impl Runtime {
 
     #[inline]
     pub fn next(&mut self, port: Port) -> Envelope {
-        self.busy_wait.end();
+        self.end_busy_wait();
         let mut header = [0; Envelope::SIZE];
         self.read(port, &mut header);
         let (sequence, envelope) = Envelope::decode(&header);

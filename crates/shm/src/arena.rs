@@ -98,6 +98,8 @@ pub struct Berth {
     pub pid: AtomicU32,
     /// The rank has waited or polled in vain since the agent last took this.
     pub has_waited: AtomicBool,
+    /// It shares a core, and does nothing but poll.
+    pub is_polling: AtomicBool,
 }
 
 impl Berth {

@@ -35,8 +35,9 @@ fn a_polling_program_keeps_its_bytes_through_a_loss() {
 #[test]
 fn a_deep_multigrid_keeps_its_bytes_through_a_loss_and_all_of_its_time_is_accounted_for() {
     let history = lose_a_machine_under("deep", 120);
-    let spent = history.kinds().filter_map(|kind| if let Kind::TimeSpent(parts) = kind { Some(parts) } else { None });
-    let parts = spent.last().expect("the time is told before the end");
+    let mut spent =
+        history.kinds().filter_map(|kind| if let Kind::TimeSpent(parts) = kind { Some(parts) } else { None });
+    let parts = spent.next_back().expect("the time is told before the end");
     let elapsed = history.0.last().unwrap().time - history.0[0].time;
     assert!((parts.values().sum::<f64>() - elapsed).abs() < 1.0, "{parts:?} in {elapsed} s");
     assert!(["useful", "detection", "restore"].iter().all(|part| parts[*part] > 0.0), "{parts:?}");

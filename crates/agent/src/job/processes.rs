@@ -20,7 +20,7 @@ use super::Job;
 use super::process::{Channel, Process, ProcessToken, State};
 use super::tapes::made;
 use crate::child::{Child, Dying};
-use crate::idleness::idle_time;
+use crate::idleness::{idle_time, user_time};
 use crate::log::Log;
 use crate::runnable::Runnable;
 use crate::spawner::Spawn;
@@ -52,6 +52,7 @@ impl Job {
         let berth = self.free_berths.pop().ok_or_else(|| io::Error::other("too many ranks on one machine"))?;
         arena.berth(berth).pid.store(0, SeqCst);
         arena.berth(berth).polled.store(0, SeqCst);
+        arena.berth(berth).is_polling.store(false, SeqCst);
         Ok(berth)
     }
 
@@ -376,6 +377,17 @@ impl Processes for Job {
 
     fn state_bytes(&self) -> u64 {
         self.processes.values().filter_map(Process::private_bytes).sum()
+    }
+
+    fn rank_time(&self, rank: Rank) -> Millis {
+        self.processes.get(&rank).and_then(|process| user_time(process.pid?)).unwrap_or(0)
+    }
+
+    fn is_saturated(&self) -> bool {
+        let (Some(arena), cores) = (&self.arena, self.services.cores as usize) else { return false };
+        let berths = self.processes.values().map(|process| arena.berth(process.berth));
+        let working = berths.filter(|it| it.pid.load(SeqCst) != 0 && !it.is_asleep() && !it.is_polling.load(SeqCst));
+        self.processes.len() > cores && working.count() >= cores
     }
 
     fn idle_time(&self) -> Millis {

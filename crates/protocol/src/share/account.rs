@@ -92,6 +92,7 @@ impl Share {
             computing: self.quota.is_computing,
             hurry: self.gate.is_awaited(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
+            busiest_rank: self.slack.busiest_rank(),
             // The log grows by more than the images in a moment, and on fresh pages.
             wants_haste: self.meter.wants_haste || is_outgrown,
             slacks: slack.map(|slack| (context.me, slack)).into_iter().collect(),

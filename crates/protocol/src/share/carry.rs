@@ -42,7 +42,7 @@ impl Share {
                 self.gate.urge(stream, end);
             }
         }
-        if self.gate.can_send() {
+        if self.gate.can_send() && self.group_commit.admits(context.now, || host.is_saturated()) {
             let (batch, mut pieces) = (self.gate.latest(), BTreeMap::new());
             self.tenants.values_mut().for_each(|tenant| tenant.fill_batch(batch, &mut pieces));
             let logs = self.tenants.iter().map(|(rank, tenant)| (*rank, tenant.epoch, &tenant.journal));

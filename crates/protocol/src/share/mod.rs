@@ -16,6 +16,7 @@ use crate::door::Door;
 use crate::event::Activity;
 use crate::gate::Gate;
 use crate::grapevine::Grapevine;
+use crate::group_commit::GroupCommit;
 use crate::hearsay::Rumour;
 use crate::host::{Gauges, JobHost, Report};
 use crate::ids::*;
@@ -44,6 +45,7 @@ pub(crate) struct Share {
     door: Door,
     streams: Streams,
     gate: Gate,
+    group_commit: GroupCommit,
     grapevine: Grapevine,
     piggyback_cost: PiggybackCost,
     write_numbers: WriteNumbers,
@@ -98,7 +100,12 @@ impl Share {
     }
 
     pub fn due(&self) -> Option<Millis> {
-        self.roll_call.due().into_iter().chain(self.door.due()).min()
+        self.roll_call
+            .due()
+            .into_iter()
+            .chain(self.door.due())
+            .chain(self.group_commit.due.filter(|_| self.gate.can_send()))
+            .min()
     }
 
     /// Journals count as log, since they too grow until a checkpoint is saved.
@@ -381,7 +388,7 @@ impl Share {
             false => self.meter.disturbed(|| reading(&self.streams, context, host)),
         }
         let is_quiet = self.roll_call.call.all_caught_up && self.roll_call.call.activity == Activity::Quiet && !paused;
-        self.slack.sample(context.now, if is_quiet { self.tenants.len() } else { 0 }, || host.idle_time());
+        self.slack.sample(context.now, self.tenants.keys().copied().take(if is_quiet { usize::MAX } else { 0 }), host);
         self.restores.values_mut().for_each(|restore| restore.advance(context, host));
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
