@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi -p holdfast-abi
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball test site-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
+.PHONY: dist install tarball wheel image portability-check deploy-check test site-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
@@ -20,6 +20,31 @@ install: dist
 # Unpacks to a folder `holdfast` that works from any path.
 tarball: dist
 	tar --create --gzip --owner=0 --group=0 --transform 's,^dist,holdfast,S' --file build/holdfast.tar.gz dist
+
+wheel: dist
+	@mkdir -p build/wheels
+	scripts/make-wheel.sh dist build/wheels
+
+# Or `podman build`, or `buildah build`.
+BUILD_IMAGE = docker build
+image: dist
+	$(BUILD_IMAGE) --file deploy/container/Containerfile --tag holdfast:$$(dist/bin/holdfast --version | cut -d ' ' -f 2) dist
+
+# As root, with debootstrap. The oldest and the newest Debian that its mirrors have, with each one's version of Python.
+SYSTEMS = bullseye:3.9 trixie:3.13
+portability-check: wheel build/python/ready
+	for system in $(SYSTEMS); do \
+	  build/python/bin/pip download --quiet --only-binary :all: --python-version $${system#*:} \
+	    --platform manylinux_2_28_x86_64 --platform manylinux2014_x86_64 --dest build/wheels mpi4py==4.1.2 numpy && \
+	  scripts/in-system.sh $${system%:*} /src/scripts/check-system.sh || exit; done
+
+# The fleets' files, by their ecosystems' own tools.
+deploy-check:
+	/usr/bin/python3 -m venv build/linters
+	build/linters/bin/pip install --quiet cfn-lint kubernetes-validate
+	build/linters/bin/cfn-lint deploy/aws/fleet.yaml
+	build/linters/bin/python -c 'import yaml, kubernetes_validate as k; \
+	  [k.validate(item, "1.33", strict=True) for it in yaml.safe_load_all(open("deploy/kubernetes/pool.yaml")) for item in it.get("items", [it])]'
 
 test: lint dist build/witness build/python/ready build/other-mpis/ready
 	cargo build -p holdfast-bench

@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 built=${CARGO_TARGET_DIR:-target}/release
 # The compilers' libraries need this very glibc, and would be too old for programs that were built on a later system.
 runtime=lib/glibc-$(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2)
-mkdir -p dist/bin dist/include "dist/$runtime"
+mkdir -p dist/bin dist/include dist/share "dist/$runtime"
 
 # put FROM TO [COMMAND]: replaces by rename, because a running program must keep the file that it has mapped.
 put() {
@@ -25,6 +25,8 @@ portable "$built/holdfast" bin/holdfast
 put "$built/holdfast-restore" bin/holdfast-restore
 portable build/ocean bin/ocean
 portable "$(command -v etcd)" bin/etcd
+
+put deploy/systemd/holdfast-agent.service share/holdfast-agent.service
 
 # Debian names MPICH's libraries libmpich*, and everyone else libmpi*.
 portable "$built/libmpi.so" lib/libmpich.so.12
