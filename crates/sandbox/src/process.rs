@@ -107,6 +107,10 @@ impl Sandbox {
             | CapabilitySet::IPC_LOCK
             | CapabilitySet::SYS_NICE;
         let kept = capabilities(None)?.effective & harmless;
+        // Root's `exec` would otherwise ask for the others back. That is refused, but turns random addresses on again.
+        for dropped in (0..64).map(|bit| CapabilitySet::from_bits_retain(1 << bit)).filter(|it| !kept.contains(*it)) {
+            let _ = rustix::thread::remove_capability_from_bounding_set(dropped);
+        }
         set_capabilities(
             None,
             CapabilitySets { effective: kept, permitted: kept, inheritable: CapabilitySet::empty() },
