@@ -38,14 +38,16 @@ def restart(job, faults):
 
 
 def drop_disowned(stdout):
-    """Where a rank's lines go back to an earlier number, drops its old ones from that number on."""
-    kept, last = [], {}
+    """Where a rank says something again under the same number, drops all that it had printed from the first on."""
+
+    def speaker(line):
+        return line.split()[1] if line.startswith("say ") else "0"
+
+    kept = []
     for line in stdout.read_text().splitlines(keepends=True):
-        if line.startswith("say "):
-            _, rank, number = line.split()[:3]
-            if int(number) <= last.get(rank, -1):
-                kept = [old for old in kept if not old.startswith(f"say {rank} ") or int(old.split()[2]) < int(number)]
-            last[rank] = int(number)
+        again = [at for at, old in enumerate(kept) if line.startswith("say ") and old.split()[:3] == line.split()[:3]]
+        if again:
+            kept[again[0] :] = [old for old in kept[again[0] :] if speaker(old) != speaker(line)]
         kept.append(line)
     stdout.write_text("".join(kept))
 
