@@ -60,7 +60,7 @@ fn setting(document: &str) -> &'static str {
             touch stop; holdfast attach --pool $POOL 1 | grep 'rank 3 step 0'"
         }
         "docs/archive.md" => {
-            "cp logbook model; pool\n(\n> holdfast run\n) > first &\nawait test -d run7/generation-1
+            "cp logbook model; pool\n(\n> holdfast run\n) > first &\nawait test -f run7/generation-1/index
             holdfast cancel --pool $POOL 1; wait $! || touch stop"
         }
         "docs/coordinators.md" => {
