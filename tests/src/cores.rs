@@ -1,15 +1,18 @@
 //! Shares the processor out, so that tests side by side do not starve each other.
 
-use std::sync::{Condvar, LazyLock, Mutex};
+use std::fs::{self, File, TryLockError};
+use std::sync::{LazyLock, Mutex};
+use std::time::Duration;
+
+use crate::programs;
 
 /// A test gets this many cores, or all there are if that is fewer.
 const LANE_WIDTH: usize = 4;
 
-static FREE: LazyLock<Mutex<Vec<Vec<usize>>>> = LazyLock::new(|| {
+static LANES: LazyLock<Vec<Vec<usize>>> = LazyLock::new(|| {
     let cores = available();
-    Mutex::new(cores.chunks_exact(LANE_WIDTH.min(cores.len())).map(Vec::from).collect())
+    cores.chunks_exact(LANE_WIDTH.min(cores.len())).map(Vec::from).collect()
 });
-static FREED: Condvar = Condvar::new();
 
 /// The cores that this process may run on.
 pub fn available() -> Vec<usize> {
@@ -29,25 +32,39 @@ pub fn list(cores: &[usize]) -> String {
     cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",")
 }
 
-/// A few cores that no other test of this process uses until this is dropped.
-pub struct Lane(Vec<usize>);
+/// A few cores that no other test of this checkout, in any process, uses until this is dropped.
+pub struct Lane {
+    cores: &'static [usize],
+    _lock: File,
+}
 
 impl Lane {
     /// Waits for a free lane.
     pub fn take() -> Lane {
-        let mut free = FREED.wait_while(FREE.lock().unwrap(), |free| free.is_empty()).unwrap();
-        Lane(free.pop().expect("waited for one"))
+        // Only one thread of each process polls.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().unwrap();
+        loop {
+            if let Some(lane) = LANES.iter().find_map(|cores| Lane::try_take(cores)) {
+                return lane;
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn try_take(cores: &'static [usize]) -> Option<Lane> {
+        let folder = programs::repository().join("build/lanes");
+        let file = fs::create_dir_all(&folder).and_then(|()| File::create(folder.join(list(cores))));
+        let file = file.expect("the checkout is writable");
+        match file.try_lock() {
+            Ok(()) => Some(Lane { cores, _lock: file }),
+            Err(TryLockError::WouldBlock) => None,
+            Err(TryLockError::Error(error)) => panic!("cannot lock a file in {}: {error}", folder.display()),
+        }
     }
 
     /// The lane's cores.
     pub fn cores(&self) -> &[usize] {
-        &self.0
-    }
-}
-
-impl Drop for Lane {
-    fn drop(&mut self) {
-        FREE.lock().unwrap().push(std::mem::take(&mut self.0));
-        FREED.notify_one();
+        self.cores
     }
 }
