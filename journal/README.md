@@ -23,6 +23,9 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 **Inside a rank**
 
 - [The MPI library](mpi.md)
+- [One-sided communication](one-sided.md)
+- [MPI_THREAD_MULTIPLE](threads.md)
+- [MPI-IO](mpi-io.md)
 - [The checkpointer](checkpointer.md)
 - [Files, clocks and seeds](files.md)
 - [Mixed machines](mixed-machines.md)

@@ -1,0 +1,31 @@
+# MPI_THREAD_MULTIPLE
+
+**Problem.** Two threads' sends share a stream, so its bytes depend on which thread came first. Under `MPI_THREAD_SERIALIZED`,
+which was all that we gave, a program that wanted more took a lock of its own and had the same race, unrecorded.
+
+**Decision.** One lock guards the library, and the order in which threads communicate is a series of determinants
+(`crates/rank/src/turns.rs`). Only a change of thread leaves a record. A thread that waits for a message gives the lock up, and
+its return is recorded in the same way, so a replay has no wake-ups to repeat.
+
+| Question | Answer | Why not otherwise |
+| --- | --- | --- |
+| What names a thread? | Its parent's name and how many threads that had started | Ids change on a restore, and stacks are reused as timing has it |
+| Which calls are ordered? | Those that send, receive or wait, and recorded clocks | Programs call `MPI_Comm_rank` and build types in dynamic loops and under locks |
+| When does recording begin? | When a second thread starts, unless it is OpenBLAS's | mpi4py always asks for this level. Beginning at the second thread's first call is too late: if that record is lost, a replay could let it in before sends that survivors have seen |
+| Python's global lock? | A thread releases it before it waits for its turn | `time.time()` holds it. Without the release, `python_threads_replay_…` hangs in its replay |
+
+Without the recorded order, `threads_replay_in_the_order_in_which_they_first_called` stops at a replayed message that differs.
+
+## What cannot be made safe this way
+
+If threads hold a lock of their own across their calls, a replay may give that lock to the thread whose turn is later. Both then
+wait for ever. Recording the program's locks too would cure that, but only if every lock, condition variable and atomic were
+recorded: a part of them breaks programs whose races are harmless, such as a sum in a critical section of a dynamic loop.
+Work queues are the same case. So these stay races between threads, which the promises exclude. The deadlock is detected, when all
+other threads wait on futexes with no time limit (`deadlock.rs`), and the job stops and names the rank. If some thread spins or
+wakes on a timer, it is not detected, and the replay waits.
+
+The lower level would protect none of these programs, and would fail the others too.
+
+**Wrong guess:** that a thread's clocks could all be recorded. Helper threads read them as timing has it, so recording begins with
+the thread's first call that communicates, or `MPI_Wtime`.
