@@ -43,6 +43,8 @@ classes! {
     Access = 20 "Permission denied",
     Amode = 21 "Invalid access mode",
     BadFile = 22 "Invalid file name",
+    Conversion = 23 "Error in a data conversion function",
+    DupDatarep = 24 "Data representation is defined already",
     FileExists = 25 "File exists",
     File = 27 "Invalid file handle",
     Info = 28 "Invalid info object",

@@ -172,3 +172,11 @@ fn get_byte_offset(file: Opened, offset: i64, byte: Out<u64>) -> Result {
     let view = file.current_view();
     byte.set(view.locate((offset.length()? as u64).saturating_mul(view.unit())).0)
 }
+
+#[local(Register_datarep, Register_datarep_c)]
+fn register_datarep(name: Text, read: usize, write: usize, _extent: usize, _state: usize) -> Result {
+    unopened(|| {
+        ensure!(read == 0 && write == 0, Conversion, "Holdfast does not support conversion functions");
+        file::register_representation(name.bytes()?)
+    })
+}

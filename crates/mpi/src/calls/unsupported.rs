@@ -36,7 +36,6 @@ macro_rules! unsupported {
 }
 
 unsupported! {
-    refuse("data representations of the program's own") { MPI_Register_datarep MPI_Register_datarep_c }
     refuse("dynamic processes") {
         MPI_Close_port MPI_Comm_accept MPI_Comm_connect MPI_Comm_join MPI_Comm_spawn MPI_Comm_spawn_multiple
         MPI_Lookup_name MPI_Open_port MPI_Publish_name MPI_Unpublish_name

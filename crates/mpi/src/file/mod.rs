@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 pub use access::{Direction, Place};
-pub use view::{View, require_ascending};
+pub use view::{View, register_representation, require_ascending};
 
 use crate::abi::Status;
 use crate::collective::gather::{bundle_bytes, collect_everywhere, unbundle};

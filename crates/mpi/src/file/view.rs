@@ -1,9 +1,26 @@
 //! Which bytes of a file a rank sees.
 
+use std::cell::RefCell;
+
 use crate::datatype::{Type, external};
 use crate::error::{Result, ensure, error};
+use crate::handles::Global;
 
-const REPRESENTATIONS: [&str; 3] = ["native", "internal", "external32"];
+const PREDEFINED: [&str; 3] = ["native", "internal", "external32"];
+/// The program's own representations. They convert nothing, and so are other names for the native one.
+static REGISTERED: Global<RefCell<Vec<String>>> = Global::new(RefCell::new(Vec::new()));
+
+fn find_representation(name: &[u8]) -> Option<String> {
+    let registered = REGISTERED.borrow();
+    let mut known = PREDEFINED.into_iter().chain(registered.iter().map(String::as_str));
+    known.find(|it| it.as_bytes().eq_ignore_ascii_case(name)).map(String::from)
+}
+
+pub fn register_representation(name: &[u8]) -> Result {
+    ensure!(find_representation(name).is_none(), DupDatarep, "{} is taken", name.escape_ascii());
+    REGISTERED.borrow_mut().push(String::from_utf8_lossy(name).into());
+    Ok(())
+}
 
 /// A run of bytes in the file type.
 struct Run {
@@ -18,7 +35,7 @@ pub struct View {
     pub displacement: u64,
     pub elementary: Type,
     pub file_type: Type,
-    pub representation: &'static str,
+    pub representation: String,
     runs: Vec<Run>,
     /// Of the file type, as it is in the file.
     size: u64,
@@ -38,8 +55,9 @@ pub fn require_ascending(datatype: &Type, may_overlap: bool) -> Result {
 impl View {
     /// The file type must pass [`require_ascending`].
     pub fn new(displacement: u64, elementary: Type, file_type: Type, representation: &[u8]) -> Result<View> {
-        let known = REPRESENTATIONS.into_iter().find(|it| it.as_bytes().eq_ignore_ascii_case(representation));
-        let representation = known.ok_or_else(|| error!(Datarep, "it is none of {REPRESENTATIONS:?}"))?;
+        let known = find_representation(representation);
+        let representation =
+            known.ok_or_else(|| error!(Datarep, "{} is not registered", representation.escape_ascii()))?;
         let layout = file_type.layout.clone();
         ensure!(
             layout.size.is_multiple_of(elementary.layout.size),
