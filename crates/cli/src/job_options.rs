@@ -45,6 +45,9 @@ pub struct JobOptions {
     /// Disk for the older part of those logs [default: as much as --log-budget, or else six times each agent's own]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_disk: Option<u64>,
+    /// Pause when a machine has so much output that no launcher has taken [default: 64M, or a quarter of the log budget]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    output_budget: Option<u64>,
     /// Give up after this long without any copy of some rank [default: pause until one returns]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     wait_for_copies: Option<Duration>,
@@ -108,6 +111,7 @@ impl JobOptions {
             go_back: self.go_back,
             sync_determinants: self.sync_determinants,
             balances: !self.no_balancing,
+            output_budget: self.output_budget,
             seeded: false,
             program: holdfast_wire::encode(&program).into(),
         })

@@ -14,7 +14,7 @@ use crate::lineage::{Kinship, Lineage};
 use crate::marks::mark;
 use crate::news::News;
 use crate::node::Node;
-use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, Pool};
+use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, LauncherState, Pool};
 use crate::soundings::Soundings;
 use crate::streams::Streams;
 
@@ -310,6 +310,9 @@ impl Launcher {
         let request = ending.map(JobDecree::End).or(relied).or(halt.map(|halted_in| JobDecree::GoBack { halted_in }));
         let is_news = job.is_some_and(|job| job.ending.is_none() && job.no_room.get(&me) != self.no_room.as_ref());
         let request = request.or_else(|| is_news.then(|| JobDecree::NoRoom { node: me, reason: self.no_room.clone() }));
+        let missed = job.filter(|job| job.launcher.1 == me && job.launcher_state != LauncherState::Heard);
+        let present = |job: &Job| JobDecree::Launcher { changes: job.launcher_changes, state: LauncherState::Heard };
+        let request = request.or(missed.filter(|job| job.ending.is_none()).map(present));
         let wish = match (&self.errand, self.job) {
             (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {
                 Some(Decree::Submit(Arc::new(JobSpec { submitter: me, ..spec.clone() })))

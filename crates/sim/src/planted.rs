@@ -105,6 +105,9 @@ pub(crate) fn on_append(bug: Option<Bug>, decree: &mut Decree) {
     if let (Some(Bug::NoStallReports), Decree::Job(_, JobDecree::Stalled { stall, .. })) = (bug, &mut *decree) {
         *stall = None;
     }
+    if let (Some(Bug::NoStallReports), Decree::Job(_, JobDecree::Launcher { changes, .. })) = (bug, &mut *decree) {
+        *changes = u32::MAX;
+    }
     if let (Some(Bug::NoHeard), Decree::Job(_, JobDecree::Inventory { account, .. })) = (bug, &mut *decree) {
         account.heard.clear();
     }

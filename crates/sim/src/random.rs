@@ -79,7 +79,26 @@ impl Scenario {
         };
         scenario.sync_determinants = syncs(seed);
         scenario.add_rare_faults(rng, span, &kinds);
+        scenario.add_launcher_faults(span);
         scenario
+    }
+
+    /// A launcher is lost or stands still, perhaps as it writes, and its successor may be lost as it takes over.
+    fn add_launcher_faults(&mut self, span: Millis) {
+        let rng = &mut Rng::with_seed(self.seed ^ 0x57a2_db15);
+        if rng.u32(..10) > 0 || self.jobs.iter().any(|job| job.protect == Protect::None) {
+            return;
+        }
+        let after = |rng: &mut Rng, mark| When::After { mark, count: 1, delay: pick(rng, &[0, 0, 3, 30, 300]) };
+        let when = if rng.bool() { after(rng, "a rank's files are flushed") } else { When::At(rng.u64(..span * 2)) };
+        let pause = Fault::PauseLauncher(0, rng.u64(4_000..9_000));
+        self.faults.push((when, if rng.u32(..4) == 0 { pause } else { Fault::LoseLauncher(0) }));
+        if rng.bool() {
+            let kind = rng.u32(..KINDS);
+            let next = if rng.bool() { Fault::LoseLauncher(0) } else { fault(rng, kind) };
+            let cue = pick(rng, &["a launcher is silent", "decree Attach"]);
+            self.faults.push((after(rng, cue), next));
+        }
     }
 
     /// New kinds go last, so that a seed keeps the faults that it had.

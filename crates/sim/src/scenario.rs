@@ -181,6 +181,10 @@ pub enum Fault {
     Drain(Target),
     /// A job's launcher dies, and another attaches.
     ReplaceLauncher(usize, Millis),
+    /// A job's launcher is lost with its computer, and a standby takes over when the pool says that it is silent.
+    LoseLauncher(usize),
+    /// A job's launcher stands still, and goes on.
+    PauseLauncher(usize, Millis),
     /// The first job's next launcher is attached with or without `--go-back`. One that is running makes way for it.
     Attach {
         go_back: bool,
@@ -204,6 +208,11 @@ impl Scenario {
     /// Whether the user limits the wait for copies, as in one seed of three.
     pub fn limits_wait(&self) -> bool {
         self.seed % 3 == 1
+    }
+
+    /// In two seeds of three, a few lines use up the budget for unpublished output.
+    pub fn output_budget(&self) -> Option<u64> {
+        (!self.seed.is_multiple_of(3)).then_some(100)
     }
 
     /// One job of `ranks` ranks that lasts about ten seconds, and no faults.

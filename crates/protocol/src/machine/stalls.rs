@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use super::Machine;
 use crate::ids::*;
 use crate::marks::mark;
-use crate::pool::{Decree, JobDecree, Stall};
+use crate::pool::{Decree, JobDecree, LauncherState, Stall};
 
 /// A wait is reported once it has lasted this long. A failed machine is given up sooner, and a dead link is relayed.
 const STALLED_AFTER: Millis = 8_000;
+/// A launcher pings once a second. After this long without, a standby may take over.
+const SILENT_AFTER: Millis = 5_000;
 /// No more than this counts of the time between two ticks, since this machine may have stood still itself.
 const TICK_MAX: Millis = 200;
 
@@ -17,6 +19,8 @@ const TICK_MAX: Millis = 200;
 struct Waits {
     /// The job's launcher, and the time since its last ping.
     launcher: (MachineId, Millis),
+    /// The same, but no longer than since the last change of its [`LauncherState`].
+    silence: (u32, Millis),
     /// The write that the disk is at, and for how long it has been.
     write: (Option<u64>, Millis),
     /// Whether a rank waits for the archive, and for how long that has been so.
@@ -31,7 +35,8 @@ pub(super) struct Stalls {
 
 impl Stalls {
     pub fn pinged_by(&mut self, node: MachineId) {
-        self.waits.values_mut().filter(|waits| waits.launcher.0 == node).for_each(|waits| waits.launcher.1 = 0);
+        let its_jobs = self.waits.values_mut().filter(|waits| waits.launcher.0 == node);
+        its_jobs.for_each(|waits| (waits.launcher.1, waits.silence.1) = (0, 0));
     }
 }
 
@@ -60,6 +65,13 @@ impl Machine {
                 Some((prolong(&mut waits.launcher, job.launcher.1, unpinged), Stall::Launcher)),
                 Some((prolong(&mut waits.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
             ];
+            // The root of the tree speaks for all, or a thousand machines would propose the same.
+            let is_root = job.roster.first() == Some(&me);
+            let silence = prolong(&mut waits.silence, job.launcher_changes, if is_root { elapsed } else { 0 });
+            if is_root && silence >= SILENT_AFTER && job.launcher_state == LauncherState::Heard {
+                let silent = JobDecree::Launcher { changes: job.launcher_changes, state: LauncherState::Silent };
+                self.node.outbox.proposals.push(Decree::Job(id, silent));
+            }
             // A recovery from the disks also needs machines that have no part yet, and which the launcher does not ping.
             let counts = |stall| has_part || stall == Stall::Disk && job.inventory_of(me).is_some();
             let longest =

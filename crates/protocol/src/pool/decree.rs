@@ -64,10 +64,25 @@ pub struct JobSpec {
     pub balances: bool,
     /// Determinants are synced from the start, and never piggybacked.
     pub sync_determinants: bool,
+    /// How many bytes of unpublished output a machine keeps while there is no launcher. None leaves it to the machine.
+    pub output_budget: Option<u64>,
     /// Its ranks begin from an archive, not from the program's start.
     pub seeded: bool,
     /// What to run, which only agents look into.
     pub program: bytes::Bytes,
+}
+
+/// Whether a job's machines hear from its launcher, and if not, whether the job can do without.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum LauncherState {
+    #[default]
+    Heard,
+    /// The job runs on, and its output stays in the ranks' logs. A standby may take over.
+    Silent,
+    /// This rank has ended, or waits for a file.
+    AwaitedBy(Rank),
+    /// Some machine's unpublished output has used up its budget, so all ranks stand still.
+    OverBudget,
 }
 
 /// The last batch of outcomes that a holder had from a lost machine.
@@ -208,6 +223,8 @@ pub enum Decree {
 pub enum JobDecree {
     /// Another launcher takes over from the one of this epoch.
     Attach { launcher: MachineId, epoch: Epoch },
+    /// What is known of the launcher now, by somebody who has seen so many changes of that.
+    Launcher { changes: u32, state: LauncherState },
     /// A holder's word at the inquest on a lost machine.
     Testify {
         lost: MachineId,

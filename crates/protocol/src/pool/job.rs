@@ -9,7 +9,7 @@ use super::deposits::Deposits;
 use super::inquest::Inquest;
 use super::rescue::{Halt, Rescue};
 use super::revival::Revival;
-use super::{Crash, Ending, JobDecree, JobSpec, Members, Origin, Place, Post, Posts, Protect, Stall};
+use super::{Crash, Ending, JobDecree, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, Stall};
 use crate::hearsay::Hearsay;
 use crate::ids::*;
 use crate::slack::Slacks;
@@ -25,6 +25,9 @@ pub struct Job {
     pub spec: Arc<JobSpec>,
     /// The present one, whose epoch rises at each attach.
     pub launcher: (Epoch, MachineId),
+    pub launcher_state: LauncherState,
+    /// How often that has been set, so that a late proposal has no effect.
+    pub(crate) launcher_changes: u32,
     /// By rank; empty once the job has ended.
     pub posts: Posts,
     /// The view in which a place, a home or a holder last changed.
@@ -91,6 +94,8 @@ impl Job {
     pub(super) fn new(spec: Arc<JobSpec>) -> Job {
         Job {
             launcher: (Epoch(0), spec.submitter),
+            launcher_state: LauncherState::Heard,
+            launcher_changes: 0,
             posts: vec![Post::new(); spec.size as usize].into(),
             piggybacked_below: spec.sync_determinants.then_some(0),
             unsynced: BTreeSet::new(),
@@ -182,9 +187,18 @@ impl Job {
         self.spec.protect != Protect::None && members.lacks_room()
     }
 
-    /// Whether the launcher has no room for the job's output. Ranks then stand still, and do not fill their logs with it.
+    /// Whether the job's output has nowhere to go. Ranks then stand still, and do not fill their logs with it.
     pub(crate) fn awaits_launcher(&self) -> bool {
-        self.no_room.contains_key(&self.launcher.1)
+        self.no_room.contains_key(&self.launcher.1) || self.launcher_state == LauncherState::OverBudget
+    }
+
+    fn why_launcher_is_needed(&self) -> Option<String> {
+        let reason = match self.launcher_state {
+            LauncherState::Heard | LauncherState::Silent => return None,
+            LauncherState::AwaitedBy(rank) => format!("rank {rank} waits for it"),
+            LauncherState::OverBudget => "the budget for unpublished output is used up".into(),
+        };
+        Some(format!("the job's launcher is silent, and {reason}; go on with `holdfast attach`"))
     }
 
     /// Why the job must stand still, as far as the ledger knows.
@@ -203,6 +217,8 @@ impl Job {
             Some(format!("the disks of {full} are full, and the job needs room on two machines; free some or add one"))
         } else if let Some(reason) = self.no_room.values().next() {
             Some(reason.clone())
+        } else if let Some(reason) = self.why_launcher_is_needed() {
+            Some(reason)
         } else if self.short_in.is_some() {
             Some("enough machines have come, and the pool is making sure that all are alive".into())
         } else if self.posts.unplaced().any(|(_, post)| post.place == Place::Waiting) {
@@ -227,7 +243,10 @@ impl Job {
                 )
             }
         };
-        self.pause(members).or_else(|| self.stall.map(describe))
+        // A job runs on without a launcher, and pauses when it no longer can.
+        let stall =
+            self.stall.filter(|(_, stall)| *stall != Stall::Launcher || self.launcher_state == LauncherState::Heard);
+        self.pause(members).or_else(|| stall.map(describe))
     }
 
     pub(super) fn end(&mut self, ending: Ending) {
@@ -273,6 +292,7 @@ impl Job {
                 self.no_room.remove(&self.launcher.1);
                 self.launcher = (Epoch(epoch.0 + 1), launcher);
                 self.stall.take_if(|(_, stall)| *stall == Stall::Launcher);
+                (self.launcher_state, self.launcher_changes) = (LauncherState::Heard, self.launcher_changes + 1);
                 true
             }
             JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, view),
@@ -376,6 +396,9 @@ impl Job {
             }
             JobDecree::GoBack { halted_in } if self.halted_in() == Some(halted_in) => {
                 self.halt = Some(Halt::Consented);
+            }
+            JobDecree::Launcher { changes, state } if changes == self.launcher_changes => {
+                (self.launcher_state, self.launcher_changes) = (state, changes + 1);
             }
             JobDecree::Counted { short_in } => {
                 self.short_in = self.short_in.filter(|view| *view != short_in);

@@ -6,6 +6,7 @@ mod caching;
 mod carry;
 mod frames;
 mod securing;
+mod unattended;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,6 +56,8 @@ pub(crate) struct Share {
     muster: View,
     /// None until a layout has been followed.
     launcher: Option<(Epoch, MachineId)>,
+    /// How much had come from the file service when each rank here last said that it waits for more.
+    awaited_replies: BTreeMap<Rank, Offset>,
     generation: Generation,
     losses: u32,
     frozen: bool,
@@ -331,6 +334,7 @@ impl Share {
                 }
             }
             Report::AwaitsReply(rank, sequel) => {
+                self.awaited_replies.insert(rank, self.replies_delivered(rank));
                 if !self.streams.clear_sequel(context, host, Stream::file_requests(rank), sequel) {
                     self.urge_files(host, rank);
                 }
@@ -365,6 +369,7 @@ impl Share {
             host.freeze(paused);
         }
         self.streams.failure.iter().for_each(|reason| context.propose_failure(reason.clone()));
+        self.report_need_of_launcher(context, host);
         let protected = context.job.spec.protect != Protect::None;
         if protected {
             self.roll_call.advance(context);

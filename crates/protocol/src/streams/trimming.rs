@@ -61,6 +61,11 @@ impl Streams {
         }
     }
 
+    /// How much of what has been written to `stream` its receiver may yet ask for.
+    pub fn unacknowledged(&self, tapes: &mut dyn Tapes, stream: Stream) -> u64 {
+        self.outbound.get(&stream).map_or(0, |out| self.written(tapes, stream).saturating_sub(out.start.max(out.saved)))
+    }
+
     /// Lets the sender trim all that has been read. Only a global rollback can do without that.
     pub fn release_consumed(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
         if self.inbound.get(&stream).is_some_and(|inbound| inbound.open) && is_between_ranks(stream) {

@@ -166,6 +166,13 @@ impl Runtime for Live<'_> {
     }
 
     fn read(&mut self, stream: Stream, at: Offset) -> &[u8] {
+        // A process that is restored as it waits says so again.
+        if stream.lane == Lane::Files
+            && self.recorder.sequel_from.is_none()
+            && self.memory.unread(stream, at).is_empty()
+        {
+            self.memory.reports.push(Report::AwaitsReply(stream.to, 0..0));
+        }
         self.recorder.sequel_from.take_if(|_| stream.lane != Lane::Files);
         self.memory.unread(stream, at)
     }

@@ -121,6 +121,8 @@ impl World<'_> {
             Fault::Drain(_) => {}
             Fault::Attach { go_back } => self.attach(0, go_back),
             Fault::ReplaceLauncher(job, after) => self.replace_launcher(job % self.scenario.jobs.len(), after),
+            Fault::LoseLauncher(job) => self.lose_launcher(job % self.scenario.jobs.len()),
+            Fault::PauseLauncher(job, lasting) => self.pause_launcher(job % self.scenario.jobs.len(), lasting),
             Fault::Cancel(job) => self.cancel(job % self.scenario.jobs.len()),
             Fault::ArchiveOutage(lasting) => self.archives.entry(0).or_default().down_until = self.now + lasting,
             Fault::Suspend(lasting) => {
@@ -181,7 +183,7 @@ impl World<'_> {
         self.running_seats().into_iter().for_each(|seat| self.inflict(Fault::Destroy(Target::Marked), vec![seat]));
     }
 
-    fn pause(&mut self, site: SiteId, lasting: Millis) {
+    pub(super) fn pause(&mut self, site: SiteId, lasting: Millis) {
         if self.is_awake(site) {
             self.sites[site].paused_until = self.now + lasting;
             self.schedule(lasting, Event::Reconnect);
@@ -237,6 +239,7 @@ impl World<'_> {
             }
         }
         self.outcome.usage.push(usage);
+        self.wake_standbys();
         if self.scenario.machines < LONG_RUN_FROM {
             self.machines().for_each(|site| self.check_decrees(site));
         }

@@ -20,7 +20,7 @@ const MOST_RESTARTS: usize = 3;
 
 pub(super) struct Console {
     pub launcher: Launcher,
-    job: Option<JobId>,
+    pub job: Option<JobId>,
     memory: Memory,
     published: BTreeMap<Stream, Vec<u8>>,
     /// The ranks that have exited, and whose output is all in.
@@ -99,7 +99,7 @@ impl Console {
 }
 
 impl World<'_> {
-    fn console(&mut self, site: SiteId) -> &mut Console {
+    pub(super) fn console(&mut self, site: SiteId) -> &mut Console {
         let Role::Launcher(console) = &mut self.node(site).role else { unreachable!("the first sites are launchers") };
         console
     }
@@ -117,6 +117,7 @@ impl World<'_> {
             go_back: self.scenario.consents_in_advance(),
             sync_determinants: self.scenario.sync_determinants,
             balances: true,
+            output_budget: self.scenario.output_budget(),
             seeded: false,
             program: Bytes::from(vec![site as u8]),
         };
@@ -166,16 +167,21 @@ impl World<'_> {
     }
 
     pub(super) fn replace_launcher(&mut self, site: SiteId, after: Millis) {
-        if self.sites[site].node.is_none() {
-            return;
+        if self.remove_launcher(site).is_some() {
+            self.schedule(after, Event::Launch(site));
         }
+    }
+
+    /// Gives its job, if it is one that another can take over.
+    pub(super) fn remove_launcher(&mut self, site: SiteId) -> Option<JobId> {
+        self.sites[site].node.as_ref()?;
         let console = self.console(site);
-        let Some(job) = console.job else { return };
+        let job = console.job?;
         let legacy = console.bequeath(job, false);
         self.legacies.insert(site, legacy);
         self.see(Sight::Detached(job));
         self.halt(site);
-        self.schedule(after, Event::Launch(site));
+        Some(job)
     }
 
     pub(super) fn attach(&mut self, site: SiteId, go_back: bool) {

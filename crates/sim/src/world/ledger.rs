@@ -2,7 +2,7 @@
 //!
 //! A vote belongs to a disk, and an old or empty one has none. That etcd's seats behave so is tested where they are run.
 
-use holdfast_protocol::pool::{Change, Decree, Holder, Job, JobDecree, Place, Pool, Post};
+use holdfast_protocol::pool::{Change, Decree, Holder, Job, JobDecree, LauncherState, Place, Pool, Post};
 use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -352,6 +352,9 @@ fn name_decree(decree: &Decree) -> &'static str {
         Decree::Submit(_) => "decree Submit",
         Decree::Job(_, decree) => match decree {
             JobDecree::Attach { .. } => "decree Attach",
+            JobDecree::Launcher { state: LauncherState::Heard, .. } => "a silent launcher is heard again",
+            JobDecree::Launcher { state: LauncherState::AwaitedBy(_), .. } => "a rank waits for a launcher",
+            JobDecree::Launcher { .. } => "a launcher is silent",
             JobDecree::Testify { .. } => "decree Testify",
             JobDecree::Deposit { .. } => "decree Deposit",
             JobDecree::Canvassed { .. } => "decree Canvassed",

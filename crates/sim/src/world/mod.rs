@@ -13,6 +13,7 @@ mod meddlers;
 mod operator;
 mod ranks;
 mod seats;
+mod standby;
 mod storage;
 mod strangers;
 mod trace;
@@ -176,6 +177,8 @@ pub(crate) struct World<'a> {
     stranger: Option<strangers::Stranger>,
     /// What each launcher leaves for one that attaches.
     legacies: BTreeMap<SiteId, launcher::Legacy>,
+    /// The launchers that are lost, with the jobs that their standbys watch.
+    standbys: BTreeMap<SiteId, JobId>,
     /// By launcher.
     archives: BTreeMap<SiteId, archive::Archive>,
     checkers: Checkers,
@@ -205,6 +208,7 @@ impl<'a> World<'a> {
             meddler: None,
             stranger: None,
             legacies: BTreeMap::new(),
+            standbys: BTreeMap::new(),
             archives: BTreeMap::new(),
             checkers: Checkers::default(),
             epochs: FxHashMap::default(),

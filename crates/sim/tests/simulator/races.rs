@@ -281,3 +281,34 @@ fn a_holder_that_stands_still_as_it_serves_a_restore_is_waited_for_while_its_ker
     let given_up = campaign.marks["a machine rejoins"];
     assert!(given_up < TIMINGS * 3 / 4, "{given_up} were given up");
 }
+
+#[test]
+fn a_standby_takes_over_from_a_launcher_that_is_lost_as_it_serves_a_file_and_from_the_next() {
+    let scenario = |seed| {
+        let mut scenario = Scenario::plain(seed, 5, 10)
+            .with(after("a rank's files are flushed", 3), LoseLauncher(0))
+            .with(after("decree Attach", 1), LoseLauncher(0));
+        scenario.jobs[0].program.file_rate = 10;
+        scenario
+    };
+    assert_completes(scenario, &["a standby takes over", "a rank waits for a launcher"]);
+}
+
+#[test]
+fn a_launcher_that_has_stood_still_is_heard_again() {
+    assert_survives(&[(At(3_000), PauseLauncher(0, 8_000))], &["a silent launcher is heard again"]);
+}
+
+#[test]
+fn without_a_launcher_a_job_runs_until_its_output_budget_is_used_up() {
+    const ABSENCE: u64 = 60_000;
+    for seed in 0..6 {
+        let mut scenario = Scenario::plain(seed, 5, 10).with(At(2_000), ReplaceLauncher(0, ABSENCE));
+        scenario.jobs[0].program.rounds = 200;
+        let outcome = run(&scenario, false);
+        assert_eq!((&outcome.violation, outcome.endings[0].code), (&None, 0));
+        // One that has run on has only to be published.
+        let has_paused = outcome.duration > 2_000 + ABSENCE + 5_000;
+        assert_eq!(has_paused, scenario.output_budget().is_some(), "seed {seed} took {} ms", outcome.duration);
+    }
+}

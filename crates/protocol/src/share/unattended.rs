@@ -1,0 +1,49 @@
+//! Noticing when a job whose launcher is silent cannot go on without one.
+
+use super::Share;
+use crate::context::Context;
+use crate::host::JobHost;
+use crate::ids::*;
+use crate::marks::mark;
+use crate::pool::{JobDecree, LauncherState};
+
+/// A machine's unpublished output is part of each checkpoint, so by default it is this, or less on a small log budget.
+const OUTPUT_BUDGET: u64 = 64 << 20;
+
+impl Share {
+    pub(super) fn report_need_of_launcher(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        let job = context.job;
+        let state = match job.launcher_state {
+            LauncherState::Heard | LauncherState::OverBudget => None,
+            _ if self.is_over_budget(context, host) => {
+                mark("unpublished output uses up its budget");
+                Some(LauncherState::OverBudget)
+            }
+            LauncherState::Silent => self.waiting_rank(host).map(LauncherState::AwaitedBy),
+            LauncherState::AwaitedBy(_) => None,
+        };
+        if let Some(state) = state {
+            context.propose(JobDecree::Launcher { changes: job.launcher_changes, state });
+        }
+    }
+
+    fn is_over_budget(&self, context: &Context, host: &mut dyn JobHost) -> bool {
+        let budget = context.job.spec.output_budget.unwrap_or(OUTPUT_BUDGET.min(host.gauges().log_budget / 4));
+        let lanes = [Lane::Stdout, Lane::Stderr, Lane::Files];
+        let streams = self.tenants.keys().flat_map(|rank| lanes.map(|lane| Stream::to_launcher(*rank, lane)));
+        streams.map(|stream| self.streams.unacknowledged(host, stream)).sum::<u64>() > budget
+    }
+
+    pub(super) fn replies_delivered(&self, rank: Rank) -> Offset {
+        self.streams.delivered(Stream { from: Rank::LAUNCHER, to: rank, lane: Lane::Files })
+    }
+
+    /// A rank here that has ended, or that waits for the answer to a file request.
+    fn waiting_rank(&mut self, host: &mut dyn JobHost) -> Option<Rank> {
+        self.awaited_replies.retain(|rank, _| self.tenants.contains_key(rank));
+        self.tenants.keys().copied().find(|&rank| {
+            self.awaited_replies.get(&rank) == Some(&self.replies_delivered(rank))
+                || self.streams.written(host, Stream::to_launcher(rank, Lane::Exit)) > 0
+        })
+    }
+}
