@@ -2,12 +2,15 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use holdfast_testbed::cores::Lane;
-use holdfast_testbed::programs;
+use holdfast_testbed::pool::Pool;
 use holdfast_testbed::site::Site;
+use holdfast_testbed::{programs, wait};
 
-use crate::trial::{MACHINES, OFTEN, RANKS, Trial};
+use crate::trial::{MACHINES, OFTEN, RANKS, Trial, hardware, ocean, pool};
 
 #[test]
 fn without_a_secret_an_agent_listens_on_loopback_alone() {
@@ -60,4 +63,41 @@ fn a_stranger_can_neither_command_nor_join_a_pool_and_other_users_cannot_read_it
     let status = trial.pool.status().expect("the pool answers");
     assert!(status.machines.len() == MACHINES && status.jobs.len() == 1 && !site.path("work/intruded").exists());
     assert_eq!(trial.finish().incarnations().count(), RANKS);
+}
+
+#[test]
+fn no_secret_from_the_environment_is_on_any_disk_after_the_job() {
+    const SECRET: &str = "hunter2-for-the-bucket";
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 5, hardware(&lane, 1));
+    let holding = |pool: &Pool| -> Vec<_> {
+        let files = walkdir::WalkDir::new(pool.site.path("")).into_iter().flatten().map(|entry| entry.into_path());
+        let has_it = |bytes: Vec<u8>| bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
+        files.filter(|file| fs::read(file).is_ok_and(has_it)).collect()
+    };
+    // A script's environment passes through the launcher once more.
+    fs::write(pool.site.path("wrapper"), "export COPY=$PASSWORD; \"$@\"").unwrap();
+    let mut job = pool.site.start_with_events("run", |events| {
+        let mut run = pool.site.command(&pool.site.desk, &programs::shipped("holdfast"));
+        run.args(["run", "--pool", &pool.contacts(), "--events"]).arg(events).env("PASSWORD", SECRET);
+        run.args(format!("-n 2 --checkpoint-every 1s sh ../wrapper {}", ocean(1_000_000, 1)).split(' '));
+        run
+    });
+    job.until_all_saved(2);
+    let machine = job.history().machine_of(0);
+    let kinds = |files: &[PathBuf], kind: &str| files.iter().any(|file| file.iter().any(|part| part == kind));
+    assert!(kinds(&holding(&pool), "parcels"), "the search cannot even find it in an image");
+
+    // One machine sleeps through the end, and must tidy up when it is back.
+    pool.power_off(&[&machine]);
+    job.until_recovered_from(&[&machine]);
+    pool.holdfast("cancel", "1").finish().succeeded();
+    job.finish();
+    pool.power_on(&machine);
+    let deadline = Instant::now() + Duration::from_secs(20);
+    wait::until("the disks to be tidied", || {
+        let files = holding(&pool);
+        assert!(files.is_empty() || Instant::now() < deadline, "the secret is still in {files:#?}");
+        files.is_empty()
+    });
 }
