@@ -42,6 +42,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md)
 - [Confining a job](confinement.md)
+- [A job outlives its launcher's computer](takeover.md)
+- [I/O that grows with the job](direct-writes.md)
 
 **How it is checked**
 

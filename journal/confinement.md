@@ -30,8 +30,12 @@ must be named. They use `openat2` with `RESOLVE_NO_SYMLINKS` on the resolved pat
 Rules go by name, so `mv` of a folder above the token would uncover it for the next command. Each writable folder on the
 way to a rule is therefore a mount point, which cannot be renamed, and the file service refuses to move it.
 
+An empty job of 128 ranks on 3 shared cores took 0.49 s with the sandbox and 0.27 s before it: under 2 ms a rank.
+
 ## Wrong guesses
 
 - That a refused `open` for reading and writing should be named at once. gfortran opens every input so, and then again
   for reading alone. The notice now waits for the rank's next request.
+- That dropping root's capabilities changes nothing else. It had `exec` turn address randomisation back on, which the test of
+  uninitialised padding found.
 - That a job's grants could be resolved again by each launcher. The job may by then have put a link in a granted place.

@@ -2,6 +2,8 @@
 
 ## A job outlives its launcher
 
+[A later note](takeover.md) moves these records to the job's directory, syncs them, and resolves renames.
+
 Ranks trim their output once the launcher says that it is published, and the launcher alone has the job's files open and
 the replies that a replay will ask for again. So a second launcher needs the first one's state, and the first may die at
 any instruction.

@@ -35,13 +35,19 @@ impl Confinement {
     }
 }
 
-/// What `program` needs to start, and keeps it from other jobs' records.
+/// What `program` needs to start and the user's temporary folder, but not other jobs' records.
 pub fn implied_grants(program: &Program) -> Grants {
     let of = |app: &App| holdfast_sandbox::software(&app.path, &program.environment_of(app));
     let software = BTreeSet::from_iter(program.apps.iter().flat_map(of));
+    Grants(software.into_iter().map(|path| (path, Access::Read)).chain(grants_of_this_computer()).collect())
+}
+
+/// Those that depend on no program.
+pub fn grants_of_this_computer() -> impl Iterator<Item = (PathBuf, Access)> {
+    let software = holdfast_sandbox::software("/bin/sh".as_ref(), &std::env::vars_os().collect());
     let records = job_folder::root().map(|root| (resolved(&root), Access::Hidden));
     let temporary = (resolved(&std::env::temp_dir()), Access::Write);
-    Grants(software.into_iter().map(|path| (path, Access::Read)).chain(records).chain([temporary]).collect())
+    software.into_iter().map(|path| (path, Access::Read)).chain(records).chain([temporary])
 }
 
 /// The policy for a job's file requests, scripts and commands on this computer.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use holdfast_launcher::event::Record;
+use holdfast_launcher::fence::TAKEN_OVER;
 use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task};
 use holdfast_protocol::pool::{Ending, Pool, Protect};
 use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
@@ -69,12 +70,17 @@ impl Output {
         Output { stdout, stderr, folder: None, published: Vec::new(), incomplete: Arc::default() }
     }
 
+    /// For a job that has ended.
+    pub fn retire(self) {
+        self.folder.inspect(JobFolder::retire);
+    }
+
     /// Through the job's folder. If output is to be `shown`, that begins with what no launcher has shown yet.
     pub fn spooled(folder: JobFolder, shown: bool) -> Result<Output> {
         let (incomplete, mut published) = (Arc::<AtomicBool>::default(), Vec::new());
         let mut open = |lane, outlet| {
             let path = folder.spool(lane);
-            let opened = Spool::open(&path, shown.then_some(outlet), incomplete.clone());
+            let opened = Spool::open(&path, shown.then_some(outlet), folder.is_synced(), incomplete.clone());
             let (spool, lengths) = opened.with_context(|| format!("cannot use {}", path.display()))?;
             let stream = |rank| Stream::to_launcher(Rank(rank), lane);
             published.extend(lengths.into_iter().map(|(rank, length)| (stream(rank), length)));
@@ -116,9 +122,10 @@ impl Launch {
         let Contact { addresses, secret } = contact;
         let Output { stdout, stderr, folder, incomplete, .. } = output;
         if let Some(folder) = &folder {
-            progress.continue_from(&folder.events(), append_to(&folder.events())?);
+            let events = holdfast_launcher::records::open(&folder.events(), File::options().append(true).create(true))?;
+            progress.continue_from(&folder.events(), events);
         }
-        let (owns_pool, diary) = (folder.is_none(), folder.as_ref().map(JobFolder::diary));
+        let (owns_pool, diary) = (folder.is_none(), folder.as_ref().map(JobFolder::diary_place));
         let pool = addresses.join(",");
         let cancelling = cancelling_signals(&task, owns_pool, progress.foreground.is_some());
         let settings = Settings {
@@ -143,6 +150,11 @@ impl Launch {
         progress.join().expect("a panic aborts");
         stop_heeding.close();
         let stopped_by = heeding.join().expect("a panic aborts");
+        match folder {
+            Some(folder) if matches!(parting, Parting::Ended(_)) => folder.retire(),
+            Some(folder) => folder.release(),
+            None => {}
+        }
         match parting {
             Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok(1),
             Parting::Left(job) if stopped_by.is_some_and(|signal| cancelling.contains(&signal)) => {
@@ -209,8 +221,6 @@ fn stage_task(task: &mut Task, pool: &Pool, contact: Contact) -> Result<RankComm
     }))
 }
 
-/// `EX_TEMPFAIL`: a script must not take the job to be done.
-const TAKEN_OVER: i32 = 75;
 /// `EX_UNAVAILABLE`: the job has not ended, and a plain `attach` would not get it any further.
 const HALTED: i32 = 69;
 

@@ -11,8 +11,10 @@
 #![forbid(unsafe_code)]
 
 pub mod client;
+mod direct;
 mod service;
 pub mod wire;
 
+pub use direct::boot_id;
 pub use holdfast_sandbox::{Access, Policy};
-pub use service::{Action, Doubt, FileService, UNDO_PREFIX, UndoLog, roll_back};
+pub use service::{Action, Commit, Doubt, FileService, UNDO_PREFIX, UndoLog, roll_back};

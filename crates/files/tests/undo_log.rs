@@ -85,7 +85,7 @@ proptest! {
             prop_assume!(UndoLog::is_whole(&log));
             roll_back(&log, |_| ()).unwrap();
             prop_assert_eq!(tree(&work), expected);
-            prop_assert_eq!(FileService::new(Policy::uniform(Access::Write), || {}).restore(&checkpoint), Ok(()));
+            prop_assert_eq!(FileService::new(Policy::uniform(Access::Write), || {}).restore(&[checkpoint], &[]), Ok(()));
         }
     }
 }

@@ -37,6 +37,7 @@ enum Kind {
     Host,
     MachineFile,
     Hardware,
+    DirectWrite,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

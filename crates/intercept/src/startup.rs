@@ -29,8 +29,14 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         before_attach: stand_in::stand_in_late,
         after_attach,
         when_attached: other_interfaces::refuse_unserved,
-        before_snapshot: clocks::before_snapshot,
-        after_snapshot: clocks::after_snapshot,
+        before_snapshot: || {
+            files::direct::close();
+            clocks::before_snapshot();
+        },
+        after_snapshot: |restored| {
+            files::direct::after_snapshot(restored);
+            clocks::after_snapshot(restored);
+        },
         before_send: files::settle,
         before_blocking: python::release_lock,
         after_blocking: python::take_lock,

@@ -1,10 +1,11 @@
 //! Going on where another launcher stopped, from its diary after an attach, or from its checkpoint after a restart.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use holdfast_files::{Doubt, FileService};
+use holdfast_protocol::host::Tapes;
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{Errand, JobId, Lane, MachineId, Offset, Stamp, Stream};
 use holdfast_wire::random_id;
@@ -30,7 +31,7 @@ pub enum TakeoverError {
 #[derive(Default)]
 pub struct Legacy {
     pub(crate) tapes: MemoryTapes,
-    files: Option<bytes::Bytes>,
+    files: Vec<bytes::Bytes>,
     doubts: Vec<Doubt>,
     /// How much stdout and stderr an archived job had printed.
     pub printed: Vec<(Stream, Offset)>,
@@ -49,13 +50,16 @@ impl Legacy {
             match entry {
                 Entry::Doubt(doubt) => legacy.doubts.push(doubt),
                 Entry::ReliedOn(stamp) => legacy.relied_on = stamp,
-                Entry::Commit { replies, served, files, doubts } => {
+                Entry::Commit { trimmed, replies, served, files, doubts } => {
+                    trimmed.into_iter().for_each(|(stream, before)| legacy.tapes.trim_log(stream, before));
                     replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
                     served.into_iter().for_each(|(stream, offset)| legacy.set_published(stream, offset));
-                    (legacy.files, legacy.doubts) = (Some(files), doubts);
+                    legacy.files.push(files);
+                    legacy.doubts = doubts;
                 }
             }
         }
+        legacy.tapes.store.forget_unused();
         legacy.sound_length = (contents.len() - rest.len()) as u64;
         match legacy.doubts.iter().find(|doubt| matches!(doubt, Doubt::Unrepeatable(_))) {
             Some(Doubt::Unrepeatable(what)) if !force => Err(TakeoverError::InDoubt(what.clone())),
@@ -83,20 +87,13 @@ impl Legacy {
 
     /// Takes back the appends that will be repeated, and opens the job's files again.
     pub(crate) fn restore_files(&self, files: &mut FileService) -> Result<(), TakeoverError> {
-        for doubt in &self.doubts {
-            if let Doubt::Append { path, size } = doubt {
-                let cut = |file: File| file.set_len(file.metadata()?.len().min(*size));
-                let cut = File::options().write(true).open(path).and_then(cut);
-                cut.map_err(|error| TakeoverError::Files(format!("cannot write {}: {error}", path.display())))?;
-            }
-        }
-        self.files.iter().try_for_each(|snapshot| files.restore(snapshot)).map_err(TakeoverError::Files)
+        files.restore(&self.files, &self.doubts).map_err(TakeoverError::Files)
     }
 
     /// Reads the launcher's checkpoint of an archived set. Its stamps were the old job's, and mean nothing to a new one.
     pub fn of_set(folder: &UndoFolder, set: u64) -> io::Result<Legacy> {
         let Checkpoint { cut, replies, files } = Checkpoint::read(folder, set)?;
-        let mut legacy = Legacy { files: Some(files), ..Legacy::default() };
+        let mut legacy = Legacy { files: vec![files], ..Legacy::default() };
         replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
         let (requests, printed) = cut.received.into_iter().partition(|(stream, _)| stream.lane == Lane::Files);
         legacy.printed = printed;
@@ -106,57 +103,4 @@ impl Legacy {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::os::unix::ffi::OsStrExt;
-
-    use holdfast_files::wire::{Handle, Request, frame};
-
-    use holdfast_files::{Access, Policy};
-    use holdfast_protocol::Rank;
-
-    use super::*;
-    use crate::diary::Diary;
-
-    const REQUESTS: Stream = Stream::to_launcher(Rank(0), Lane::Files);
-    const CREATE_FOR_WRITING: u32 = 0o101;
-
-    fn append(bytes: &[u8]) -> Vec<u8> {
-        frame(&Request::Write { handle: Handle(1), offset: None, bytes })
-    }
-
-    /// A launcher that has opened `log` and committed, and then is killed after carrying out `last`.
-    fn killed_after(folder: &Path, last: &[u8]) {
-        let (mut files, log) = (FileService::new(Policy::uniform(Access::Write), || {}), folder.join("log"));
-        let mut diary = Diary::open(folder.join("diary"), 0, &mut files);
-        diary.commit(&files, &MemoryTapes::default()).unwrap();
-        let path = log.as_os_str().as_bytes();
-        let open = Request::Open { handle: Handle(1), path, flags: CREATE_FOR_WRITING, mode: 0o600, prefetch: 0 };
-        files.feed(0, &[frame(&open), append(b"one\n")].concat());
-        diary.note_served(REQUESTS, 77);
-        diary.commit(&files, &MemoryTapes::default()).unwrap();
-        files.feed(0, last);
-    }
-
-    #[test]
-    fn an_append_that_was_not_committed_happens_once() {
-        let folder = tempfile::tempdir().unwrap();
-        killed_after(folder.path(), &append(b"two\n"));
-        let (legacy, mut files) = (
-            Legacy::read(&folder.path().join("diary"), false).unwrap(),
-            FileService::new(Policy::uniform(Access::Write), || {}),
-        );
-        assert_eq!(legacy.tapes.published(REQUESTS), 77);
-        legacy.restore_files(&mut files).unwrap();
-        files.feed(0, &append(b"two\n"));
-        assert_eq!(fs::read_to_string(folder.path().join("log")).unwrap(), "one\ntwo\n");
-    }
-
-    #[test]
-    fn a_removal_that_was_not_committed_is_left_to_the_user() {
-        let folder = tempfile::tempdir().unwrap();
-        killed_after(folder.path(), &frame(&Request::Remove { path: b"/no/such/file", folder: false }));
-        let refusal = Legacy::read(&folder.path().join("diary"), false).err().unwrap();
-        assert!(refusal.to_string().contains("rank 0 was removing /no/such/file"), "{refusal}");
-        assert!(Legacy::read(&folder.path().join("diary"), true).is_ok());
-    }
-}
+mod tests;

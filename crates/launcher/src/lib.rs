@@ -2,7 +2,7 @@
 //!
 //! A [`Session`] drives the protocol's launcher on one thread. Whatever could be slow, such as a pipe to a pager, is
 //! written by a [`Sink`] on a thread of its own, and holds back only the ranks that print.
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod accounting;
 mod archivist;
@@ -11,16 +11,21 @@ mod diary;
 mod echoes;
 pub mod event;
 mod exits;
+pub mod fence;
 mod legacy;
 mod lines;
 mod mailbox;
 mod printer;
 mod publisher;
+pub mod records;
+mod reply_queue;
+mod reply_store;
 mod session;
 mod shortage;
 mod tapes;
 mod undo_folder;
 
+pub use diary::DiaryPlace;
 pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;
 pub use mailbox::Remote;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
@@ -18,13 +17,15 @@ use mio::{Events, Poll, Token, Waker};
 
 use crate::archivist::Archivist;
 use crate::chronicle::Chronicle;
-use crate::diary::Diary;
+use crate::diary::{Diary, DiaryPlace, take_served};
 use crate::event::{Event, Record};
 use crate::exits::Exits;
+use crate::fence::Guard;
 use crate::legacy::Legacy;
 use crate::lines::Chunk;
 use crate::mailbox::{Mail, Remote};
 use crate::printer::{Printer, Sink};
+use crate::reply_queue::ReplyQueue;
 use crate::shortage::Shortage;
 use crate::tapes::MemoryTapes;
 
@@ -65,7 +66,7 @@ pub struct Settings {
     /// What it may read and write here.
     pub policy: Policy,
     /// Where to keep what [`Legacy::read`] needs, if the job is to outlive this session.
-    pub diary: Option<PathBuf>,
+    pub diary: Option<DiaryPlace>,
     /// The pool ends with this session, so it need not be told that the job has.
     pub owns_pool: bool,
     /// How a rank starts.
@@ -132,6 +133,7 @@ pub struct Session {
     files: FileService,
     rank_command: RankCommand,
     diary: Option<Diary>,
+    replies: ReplyQueue,
     archivist: Option<Archivist>,
     exits: Exits,
     chronicle: Chronicle,
@@ -148,7 +150,7 @@ pub struct Session {
 impl Session {
     /// Nothing is sent before [`Session::run`].
     pub fn new(settings: Settings) -> io::Result<Session> {
-        let poll = Poll::new()?;
+        let (poll, _guard) = (Poll::new()?, Guard::enter());
         let consents = matches!(settings.task, Task::Attach { go_back: true, .. });
         let (sender, mail) = channel();
         let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
@@ -167,7 +169,11 @@ impl Session {
         let archivist = known.map(start).transpose()?.flatten();
         let (me, errand) = legacy.errand(spec, wanted);
         let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
-        let diary = settings.diary.map(|path| Diary::open(path, legacy.sound_length, &mut files));
+        let open = |place| Diary::open(place, legacy.sound_length, &mut files, &mut legacy.tapes);
+        let diary = settings.diary.map(open).transpose()?;
+        if diary.is_none() {
+            legacy.tapes.store.file = tempfile::tempfile().ok();
+        }
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
         let mut launcher = Launcher::new(me, errand, settings.annals, 0);
         if consents {
@@ -189,6 +195,7 @@ impl Session {
             files,
             rank_command: settings.rank_command,
             diary,
+            replies: ReplyQueue::default(),
             archivist,
             exits: Exits::default(),
             chronicle: Chronicle::new(settings.records),
@@ -226,8 +233,7 @@ impl Session {
         }
         self.read_mail();
         if let Parting::Ended(Ending { code, reason }) = &parting {
-            // It holds what the ranks have read, and a script's environment.
-            self.diary.iter().for_each(Diary::delete);
+            let _guard = Guard::enter();
             self.archivist.take().into_iter().for_each(|archivist| archivist.finish(*code));
             self.chronicle.note_time_spent();
             self.chronicle.note(Event::Finished { exit_code: *code, reason: reason.clone() });
@@ -282,15 +288,20 @@ impl Session {
 
     /// Does all that can be done now, and returns when to come again at the latest.
     fn turn(&mut self) -> Instant {
+        let guard = Guard::enter();
         self.read_mail();
         self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
         self.chronicle.follow(&mut self.launcher);
         self.diary.iter_mut().for_each(|diary| diary.note_relied_on(self.launcher.relied_on()));
         self.take_arrivals();
-        self.serve_files();
+        let scripts = self.serve_files();
         self.launcher.handle_no_room(self.shortage.reason(&self.files, [&self.stdout, &self.stderr]));
         self.look_for_the_end();
         self.follow_archive();
+        // Its signal would keep a wait for the network from ever timing out.
+        drop(guard);
+        scripts.into_iter().for_each(|rank| self.start_script(rank));
+        self.release_replies();
         let now = Instant::now();
         self.stdout.flush(now);
         self.stderr.flush(now);
@@ -387,8 +398,7 @@ impl Session {
                 Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
                 Lane::Files => {
                     self.files.feed(stream.from.0, &bytes);
-                    self.publish(stream, bytes.len() as u64);
-                    self.diary.iter_mut().for_each(|diary| diary.note_served(stream, self.tapes.published(stream)));
+                    self.tapes.publish(stream, bytes.len() as u64);
                 }
                 // An exit is never called published, so its rank keeps it for any later launcher.
                 Lane::Exit => self.exits.feed(stream.from, &bytes),
@@ -397,16 +407,14 @@ impl Session {
         }
     }
 
-    fn serve_files(&mut self) {
+    /// Returns the ranks whose scripts are to be started.
+    fn serve_files(&mut self) -> Vec<u32> {
+        let mut scripts = Vec::new();
         // What the last launcher left unanswered has nowhere to go before the job is ours.
         if self.launcher.job().is_none() {
-            return;
+            return scripts;
         }
-        if let Some(rank) = self.shortage.retry(&mut self.files) {
-            // The attempt has left a doubt in the diary, which a commit settles.
-            let stream = Stream::file_requests(Rank(rank));
-            self.diary.iter_mut().for_each(|diary| diary.note_served(stream, self.tapes.published(stream)));
-        }
+        self.shortage.retry(&mut self.files);
         while self.shortage.is_over(&self.files)
             && let Some(rank) = self.launcher.next_flushed()
         {
@@ -416,24 +424,46 @@ impl Session {
             match action {
                 Action::Reply { rank, bytes } => {
                     let stream = Stream { from: Rank::LAUNCHER, to: Rank(rank), lane: Lane::Files };
+                    self.replies.push(stream, bytes.len());
                     let stretch = self.tapes.append(stream, bytes.into());
                     if let Some(diary) = &mut self.diary {
                         diary.note_reply(stretch);
                     }
-                    self.launcher.handle_wrote(stream, self.millis());
                 }
                 Action::Flush { rank } => self.launcher.flush(Rank(rank)),
-                Action::StartScript { rank } => {
-                    let (id, job) = self.launcher.job().expect("seen above");
-                    self.files.start_script(rank, (self.rank_command)(id, &job.spec, Rank(rank)));
-                }
+                Action::StartScript { rank } => scripts.push(rank),
+                Action::Commit => self.commit(),
                 Action::Notice(text) => self.chronicle.warn(text),
                 Action::Failed(reason) => self.end(Ending::failure(reason)),
             }
         }
-        let committed = self.diary.as_mut().map_or(Ok(()), |diary| diary.commit(&self.files, &self.tapes));
+        self.commit();
+        scripts
+    }
+
+    fn commit(&mut self) {
+        let served = take_served(&mut self.files, &self.tapes);
+        if let Some(Err(error)) = self.diary.as_ref().map(|diary| diary.sync_files(&served)) {
+            self.end(Ending::failure(format!("cannot sync the job's files: {error}; put that right and run it again")));
+        }
+        let committed =
+            self.diary.as_mut().map_or(Ok(()), |diary| diary.commit(&served, &mut self.files, &mut self.tapes));
         if let Err(error) = self.shortage.note_diary(committed) {
             self.chronicle.warn(format!("no other launcher will be able to attach: cannot keep the diary: {error}"));
+        }
+        self.newly_published.extend(served);
+        self.tapes.store.free();
+    }
+
+    fn start_script(&mut self, rank: u32) {
+        let (id, job) = self.launcher.job().expect("only its job has requests");
+        self.files.start_script(rank, (self.rank_command)(id, &job.spec, Rank(rank)));
+    }
+
+    fn release_replies(&mut self) {
+        let (roster, links) = (self.launcher.job().map_or(&[][..], |(_, job)| &job.roster), &self.uplink.0.links);
+        for stream in self.replies.take(|| roster.iter().map(|machine| links.backlog(machine.0)).sum()) {
+            self.launcher.handle_wrote(stream, self.millis());
         }
     }
 

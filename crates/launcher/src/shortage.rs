@@ -22,12 +22,12 @@ impl Shortage {
         self.requests.is_empty() && files.no_room().is_none()
     }
 
-    /// Tries again the request that waits for room, if that is due. Returns its rank.
-    pub fn retry(&mut self, files: &mut FileService) -> Option<u32> {
-        let (rank, _) = files.no_room().filter(|_| self.retried_at.is_none_or(|at| at.elapsed() >= RETRY_EVERY))?;
-        self.retried_at = Some(Instant::now());
-        files.retry();
-        Some(rank)
+    /// Tries again the request that waits for room, if that is due.
+    pub fn retry(&mut self, files: &mut FileService) {
+        if files.no_room().is_some() && self.retried_at.is_none_or(|at| at.elapsed() >= RETRY_EVERY) {
+            self.retried_at = Some(Instant::now());
+            files.retry();
+        }
     }
 
     /// Passes on only an error that more room would not mend.
@@ -39,7 +39,7 @@ impl Shortage {
 
     pub fn reason(&self, files: &FileService, printers: [&Printer; 2]) -> Option<String> {
         let output = || printers.iter().find_map(|it| Some(format!("the job's output: {}", it.no_room.as_ref()?)));
-        let diary = || Some(format!("its records of the job in HOLDFAST_STATE_DIR: {}", self.diary.as_ref()?));
+        let diary = || Some(format!("its records of the job: {}", self.diary.as_ref()?));
         let what = files.no_room().map(|(_, what)| what.to_owned()).or_else(output).or_else(diary)?;
         Some(format!("the launcher cannot write {what}; free some space on that disk"))
     }

@@ -1,31 +1,52 @@
-//! The launcher's ends of streams, in ordinary memory.
+//! The launcher's ends of streams, in ordinary memory but for large replies.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use holdfast_protocol::host::Tapes;
 use holdfast_protocol::{Offset, Stream};
 use serde::{Deserialize, Serialize};
 
-/// Part of a log.
-#[derive(Serialize, Deserialize)]
+use crate::reply_store::{BLOCK, Extent, ReplyStore};
+
+/// One reply in a log.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stretch {
     stream: Stream,
     start: Offset,
-    bytes: Bytes,
+    contents: Contents,
 }
 
-/// What has been written to a rank, from where its saved checkpoint stands.
+#[derive(Clone, Serialize, Deserialize)]
+enum Contents {
+    Here(Bytes),
+    Stored(Extent),
+}
+
+impl Stretch {
+    fn end(&self) -> Offset {
+        self.start
+            + match &self.contents {
+                Contents::Here(bytes) => bytes.len() as u64,
+                Contents::Stored(extent) => extent.length,
+            }
+    }
+}
+
+/// What has been written to a rank, from the reply in which its saved checkpoint stands.
 #[derive(Default)]
 struct Log {
-    start: Offset,
-    bytes: BytesMut,
+    replies: VecDeque<Stretch>,
+    end: Offset,
 }
 
 #[derive(Default)]
 pub(crate) struct MemoryTapes {
     logs: HashMap<Stream, Log>,
+    pub store: ReplyStore,
+    /// How far logs have been trimmed since the diary last took this.
+    pub trimmed: BTreeMap<Stream, Offset>,
     /// Bytes that nobody has looked at yet, in the order of their arrival.
     pub arrivals: Vec<(Stream, Vec<u8>)>,
     /// How far each stream is published. A sender may run only so far ahead of this.
@@ -33,26 +54,59 @@ pub(crate) struct MemoryTapes {
 }
 
 impl MemoryTapes {
+    /// A reply that finds no room on the disk stays in memory.
     pub fn append(&mut self, stream: Stream, bytes: Bytes) -> Stretch {
-        let stretch = Stretch { stream, start: self.log_end(stream), bytes };
+        let stored = (bytes.len() as u64 >= BLOCK).then(|| self.store.put(&bytes).ok()).flatten();
+        let contents = stored.map_or(Contents::Here(bytes), Contents::Stored);
+        let stretch = Stretch { stream, start: self.log_end(stream), contents };
         self.restore(&stretch);
         stretch
     }
 
     /// Begins or continues a log.
-    pub fn restore(&mut self, Stretch { stream, start, bytes }: &Stretch) {
-        let log = self.logs.entry(*stream).or_insert_with(|| Log { start: *start, bytes: BytesMut::new() });
-        assert_eq!(*start, log.start + log.bytes.len() as u64, "{stream:?} has a gap or a duplicate");
-        log.bytes.extend_from_slice(bytes);
+    pub fn restore(&mut self, stretch: &Stretch) {
+        let log = self.logs.entry(stretch.stream).or_insert_with(|| Log { end: stretch.start, ..Log::default() });
+        assert_eq!(stretch.start, log.end, "{:?} has a gap or a duplicate", stretch.stream);
+        if let Contents::Stored(extent) = stretch.contents {
+            self.store.retain(extent);
+        }
+        log.end = stretch.end();
+        log.replies.push_back(stretch.clone());
     }
 
+    /// All logs as they are kept. Each ends with an empty stretch, which tells where one that is trimmed stands.
+    pub fn stretches(&self) -> impl Iterator<Item = Stretch> {
+        self.logs.iter().flat_map(|(stream, log)| {
+            let end = Stretch { stream: *stream, start: log.end, contents: Contents::Here(Bytes::new()) };
+            log.replies.iter().filter(|it| it.end() > it.start).cloned().chain([end])
+        })
+    }
+
+    /// Likewise, for somebody who will not have the store.
     pub fn logs(&self) -> impl Iterator<Item = Stretch> {
-        let whole = |stream, log: &Log| Stretch { stream, start: log.start, bytes: log.bytes.clone().freeze() };
-        self.logs.iter().map(move |(stream, log)| whole(*stream, log))
+        self.stretches().map(|it| Stretch { contents: Contents::Here(self.read(it.stream, it.start..it.end())), ..it })
     }
 
     pub fn log_ranges(&self) -> Vec<(Stream, Range<Offset>)> {
-        self.logs.iter().map(|(stream, log)| (*stream, log.start..log.start + log.bytes.len() as u64)).collect()
+        let range = |log: &Log| log.replies.front().map_or(log.end, |first| first.start)..log.end;
+        self.logs.iter().map(|(stream, log)| (*stream, range(log))).collect()
+    }
+
+    fn read(&self, stream: Stream, range: Range<Offset>) -> Bytes {
+        let Some(Log { replies, .. }) = self.logs.get(&stream) else { return Bytes::new() };
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        let first = replies.partition_point(|reply| reply.end() <= range.start);
+        for reply in replies.range(first..).take_while(|reply| reply.start < range.end) {
+            let part = range.start.saturating_sub(reply.start)..range.end.min(reply.end()) - reply.start;
+            match &reply.contents {
+                Contents::Here(here) => bytes.extend_from_slice(&here[part.start as usize..part.end as usize]),
+                // Other bytes must not be sent in their place, and the job outlives its launcher.
+                Contents::Stored(extent) => {
+                    self.store.read(*extent, part, &mut bytes).expect("the stored replies can be read")
+                }
+            }
+        }
+        bytes.into()
     }
 
     pub fn all_published(&self) -> impl Iterator<Item = (Stream, Offset)> {
@@ -73,21 +127,21 @@ impl MemoryTapes {
 
 impl Tapes for MemoryTapes {
     fn log_end(&mut self, stream: Stream) -> Offset {
-        self.logs.get(&stream).map_or(0, |log| log.start + log.bytes.len() as u64)
+        self.logs.get(&stream).map_or(0, |log| log.end)
     }
 
     fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {
-        let log = self.logs.entry(stream).or_default();
-        Bytes::copy_from_slice(&log.bytes[(range.start - log.start) as usize..(range.end - log.start) as usize])
+        self.read(stream, range)
     }
 
     fn trim_log(&mut self, stream: Stream, before: Offset) {
         let log = self.logs.entry(stream).or_default();
-        log.bytes.advance((before - log.start) as usize);
-        log.start = before;
-        if log.bytes.is_empty() {
-            log.bytes = BytesMut::new();
+        while let Some(reply) = log.replies.pop_front_if(|reply| reply.end() <= before) {
+            if let Contents::Stored(extent) = reply.contents {
+                self.store.release(extent);
+            }
         }
+        self.trimmed.insert(stream, before);
     }
 
     fn deliver(&mut self, stream: Stream, bytes: &[u8]) {

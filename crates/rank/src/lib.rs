@@ -170,6 +170,12 @@ pub fn wall_time() -> f64 {
     seconds
 }
 
+/// Rises with each message and each determinant, so while it stands still a replay does exactly the same. None on a
+/// thread whose determinants are not recorded.
+pub fn events() -> Option<u64> {
+    try_enter().map(|runtime| runtime.journal.index + heard())
+}
+
 /// Appends to the stream that the launcher's file service reads. It sees each byte once, when every outcome before
 /// it is durable. Any thread may call this and [`from_launcher`].
 pub fn to_launcher(bytes: &[u8]) {

@@ -9,6 +9,7 @@ mod many_jobs;
 mod monitoring;
 mod pipes;
 mod staging;
+mod takeover;
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::pool::{Hardware, Pool};

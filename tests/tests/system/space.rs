@@ -166,8 +166,13 @@ fn pause_for_the_launchers_disk(folder: &str) {
     let mut job = site.start_with_events("run", |events| {
         let run =
             format!("{} run --pool {} --events {}", programs::shipped("holdfast"), pool.contacts(), events.display());
+        // Any other job has its records in its own directory while it runs.
+        let protect = if folder == "state" { "none" } else { "log" };
         let mut shell = site.command(&site.desk, "sh");
-        shell.args(["-c", &format!("cd job && exec {run} -n 2 {program} write 40 > ../../out/stdout")]);
+        shell.args([
+            "-c",
+            &format!("cd job && exec {run} -n 2 --protect {protect} {program} write 40 > ../../out/stdout"),
+        ]);
         shell
     });
     job.until_events("it paused for room", |history| history.pause().is_some_and(|why| why.contains("No space")));

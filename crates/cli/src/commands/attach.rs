@@ -1,64 +1,128 @@
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use holdfast_launcher::{Legacy, Task};
 use holdfast_protocol::JobId;
-use holdfast_protocol::pool::Protect;
+use holdfast_protocol::pool::{JobSpec, LauncherState, Pool, Protect};
+use holdfast_sandbox::{Access, Grants, Policy};
+use holdfast_wire::Program;
 
+use crate::confinement::{self, Confinement};
 use crate::console::say;
-use crate::contact::PoolOptions;
+use crate::contact::{PoolOptions, Sight};
 use crate::job_folder::JobFolder;
 use crate::launch::{Launch, Output, Telling};
 
-/// The options of a launcher that goes on from another's diary.
-#[derive(clap::Args)]
-pub struct Takeover {
-    #[command(flatten)]
-    pub pool: PoolOptions,
-    #[command(flatten)]
-    pub telling: Telling,
-    /// Repeat a rename, removal or command that the last launcher may or may not have finished
-    #[arg(long)]
-    pub force: bool,
-}
+/// How long a standby gives a launcher to answer, once the pool says that it is silent.
+const LAST_CHANCE: Duration = Duration::from_secs(1);
 
 /// Become a job's launcher: print the output that no launcher has printed, follow it, and exit with its code
 ///
-/// This works after `run --detach`, after the terminal has closed, and after the launcher was killed. A launcher that
-/// still runs makes way. Ctrl-C leaves the job waiting for the next launcher; to watch only, use
-/// `holdfast logs --follow`.
+/// This works after `run --detach`, after the terminal has closed, after the launcher was killed, and on any computer
+/// that has the job's directory. A launcher that still runs makes way. Ctrl-C leaves the job waiting for the next
+/// launcher; to watch only, use `holdfast logs --follow`.
 #[derive(clap::Args)]
 pub struct Attach {
     #[command(flatten)]
-    takeover: Takeover,
+    pool: PoolOptions,
+    #[command(flatten)]
+    telling: Telling,
+    /// Fence a launcher that does not make way or is on another computer, and repeat a command that it was running
+    #[arg(long)]
+    force: bool,
+    /// Wait until the job's launcher falls silent, and then fence it and take over
+    #[arg(long)]
+    standby: bool,
     /// Let a job that has halted for lost ranks go on: every rank goes back to its saved checkpoint, this once
     #[arg(long)]
     go_back: bool,
+    #[command(flatten)]
+    confinement: Confinement,
     /// The job's number or name [default: the latest job]
     job: Option<String>,
 }
 
 impl Attach {
     pub fn run(self) -> Result<i32> {
-        let contact = self.takeover.pool.contact()?;
+        let contact = self.pool.contact()?;
         let mut sight = contact.look()?;
         let (id, job) = sight.job(self.job.as_deref())?;
-        let cannot = |id: JobId| format!("cannot attach to job {id}");
+        let cannot = || format!("cannot attach to job {id}");
         ensure!(
             job.ending.is_some() || job.spec.protect != Protect::None,
             "{}: under --protect none ranks keep no output for a second launcher; try `holdfast logs --follow {id}`",
-            cannot(id)
+            cannot()
         );
-        let (progress, mut folder) = (self.takeover.telling.progress()?, JobFolder::find(id, &job.spec)?);
-        folder.take_over().with_context(|| cannot(id))?;
-        let (diary, policy) = (folder.diary(), folder.policy(&self.takeover.pool.token)?);
+        let (progress, mut folder) = (self.telling.progress()?, JobFolder::find(id, &job.spec)?);
+        let mut policy = None;
+        if job.ending.is_none() {
+            policy = Some(self.policy(&mut folder, &job.spec).with_context(cannot)?);
+            if !self.force {
+                folder.check_durable().with_context(cannot)?;
+            }
+        }
+        if self.standby
+            && let Some(code) = stand_by(&mut sight, id)
+        {
+            return Ok(code);
+        }
+        folder.take_over(self.force || self.standby).with_context(cannot)?;
+        let diary = folder.diary();
         let output = Output::spooled(folder, true)?;
         sight.refresh()?;
-        if let Some(ending) = &sight.pool.jobs[&id].ending {
+        if let Some(ending) = &sight.job(Some(&id.to_string()))?.1.ending {
             ending.reason.iter().for_each(say);
+            output.retire();
             return Ok(ending.code);
         }
-        let mut legacy = Legacy::read(&diary, self.takeover.force).with_context(|| cannot(id))?;
+        let mut legacy = Legacy::read(&diary, self.force).with_context(cannot)?;
         output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
         let task = Task::Attach { job: id, legacy, go_back: self.go_back };
+        let policy = policy.context("the pool has gone back on the job's end; try again")?;
         Launch { contact, annals: sight.annals(), task, policy, output, progress }.run()
+    }
+
+    /// Without this user's own record of the launch, the job gets its directory, in which its records have been found.
+    /// The rest of what the pool says may be forged, so it counts only if the user repeats it.
+    fn policy(&self, folder: &mut JobFolder, spec: &JobSpec) -> Result<Policy> {
+        let given = self.confinement.grants()?.0;
+        if let Some(Grants(recorded)) = folder.grants() {
+            return folder.policy(&Grants([recorded, given].concat()), &self.pool.token);
+        }
+        let program: Program = holdfast_wire::decode(&spec.program).context("another version has launched it")?;
+        let claimed = program.all_grants().0;
+        let hidden = claimed.iter().filter(|(_, access)| *access == Access::Hidden).cloned();
+        let own = hidden.chain(confinement::grants_of_this_computer()).chain([(program.directory, Access::Write)]);
+        let policy = folder.policy(&Grants(own.chain(given).collect()), &self.pool.token)?;
+        let lacking = claimed.iter().filter(|(path, access)| policy.access(path) < *access && path.exists());
+        let option = |access| if access == Access::Write { "--allow-write" } else { "--allow-read" };
+        let options: Vec<_> = lacking.map(|(path, access)| format!("{} {}", option(*access), path.display())).collect();
+        if !options.is_empty() {
+            let lack = format!("the pool says that the job may use more; if so, pass `{}`", options.join(" "));
+            // What it may read is mostly software that was on the first launcher's path.
+            ensure!(
+                self.force || !options.iter().any(|it| it.starts_with(option(Access::Write))),
+                "{lack}, or else --force"
+            );
+            say(lack);
+        }
+        Ok(policy)
+    }
+}
+
+/// Returns when the job has no launcher, or else its code once it has ended under another.
+fn stand_by(sight: &mut Sight, id: JobId) -> Option<i32> {
+    let is_silent = |pool: &Pool| pool.jobs.get(&id).is_some_and(|job| job.launcher_state != LauncherState::Heard);
+    say(format!("standing by for the launcher of job {id}"));
+    loop {
+        let was_silent = sight.in_touch && is_silent(&sight.pool);
+        std::thread::sleep(if was_silent { LAST_CHANCE } else { LAST_CHANCE / 4 });
+        // A pool that cannot be reached may come back.
+        let is_current = sight.refresh().is_ok() && sight.in_touch;
+        match sight.pool.jobs.get(&id).map(|job| &job.ending) {
+            Some(None) if was_silent && is_current && is_silent(&sight.pool) => return None,
+            Some(None) => {}
+            ending => return Some(ending.and_then(Option::as_ref).map_or(1, |ending| ending.code)),
+        }
     }
 }

@@ -7,6 +7,7 @@ use signal_hook::consts::SIGTERM;
 
 use crate::console::{print, say};
 use crate::contact::{PoolOptions, Sight};
+use crate::job_folder::JobFolder;
 use crate::launch::cancellation;
 use crate::overview::{Overview, jobs_table};
 
@@ -65,6 +66,7 @@ impl Chosen {
             sight.enact(Decree::Job(id, JobDecree::End(cancellation(SIGTERM, "`holdfast cancel`"))), |pool| {
                 pool.has_ended(id)
             })?;
+            sight.pool.jobs.get(&id).inspect(|job| JobFolder::retire_if_abandoned(&job.spec));
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use crate::archiving;
 use crate::confinement;
 use crate::console::{Outlet, say};
 use crate::contact::{Contact, Sight, TIMEOUT, Token};
-use crate::job_folder::JobFolder;
+use crate::job_folder::{JobFolder, Syncing};
 use crate::job_options::MACHINES_TO_SAVE;
 use crate::launch::{Launch, Output, Telling};
 use crate::local::pool::{LocalPool, Shape};
@@ -36,6 +36,9 @@ pub struct Restart {
     /// Spread the ranks evenly over a local pool of K agents
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=1024), conflicts_with = "pool")]
     machines: Option<u32>,
+    /// Sync the job's files and output at each step, so that it outlives this computer
+    #[arg(long, value_enum, value_name = "WHEN", default_value_t, env = "HOLDFAST_SYNC_FILES")]
+    sync_files: Syncing,
     #[command(flatten)]
     telling: Telling,
     /// Go on although the old job's launcher still holds its lock; be sure that it will never run again
@@ -69,15 +72,17 @@ impl Restart {
         let grants = program.all_grants();
         let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..spec };
         // A job that was detached has output that nobody has seen.
-        earlier.and_then(JobFolder::of_stopped_job).map(|folder| Output::spooled(folder, true)).transpose()?;
+        earlier
+            .and_then(|earlier| JobFolder::of_stopped_job(earlier, &program.directory, self.force))
+            .map(|folder| Output::spooled(folder, true).map(Output::retire))
+            .transpose()?;
         program.archive.iter().try_for_each(|terms| folder.set_owner(submitter, terms, &legacy.printed))?;
         return_files(&folder, set)?;
         let (policy, output) = if local.is_some() {
             (confinement::policy(&grants, None)?, Output::direct(Outlet::Stdout, Outlet::Stderr))
         } else {
-            let records = JobFolder::create(submitter)?;
-            records.record_grants(&grants)?;
-            (records.policy(&self.token)?, Output::spooled(records, true)?)
+            let mut records = JobFolder::create(&spec, &grants, self.sync_files)?;
+            (records.policy(&grants, &self.token)?, Output::spooled(records, true)?)
         };
         let task = Task::Restart(spec, legacy);
         Ok((local, Launch { contact, annals: sight.annals(), task, policy, output, progress }))

@@ -11,7 +11,7 @@ use crate::archiving::ArchiveOptions;
 use crate::console::Outlet;
 use crate::contact::{Contact, Sight, Token};
 use crate::detach::{self, Side};
-use crate::job_folder::JobFolder;
+use crate::job_folder::{JobFolder, Syncing};
 use crate::job_options::{JobOptions, MACHINES_TO_SAVE};
 use crate::launch::{Launch, Output, Telling, exit_code};
 
@@ -50,6 +50,9 @@ pub struct Run {
     /// Print the job's number and return; `holdfast logs` and `holdfast attach` give its output
     #[arg(short, long, requires = "pool", conflicts_with = "machines")]
     detach: bool,
+    /// Sync the job's files and output at each step, so that it outlives this computer
+    #[arg(long, value_enum, value_name = "WHEN", default_value_t, env = "HOLDFAST_SYNC_FILES")]
+    sync_files: Syncing,
     /// Ship the program and its own libraries to machines that share no file system with this one
     #[arg(long, requires = "pool", conflicts_with = "machines")]
     stage: bool,
@@ -94,9 +97,8 @@ impl Run {
         program.stage_also = self.stage.then(|| self.stage_also.clone());
         let grants = program.all_grants();
         let spec = self.job.spec(submitter, program, &processors)?;
-        let folder = JobFolder::create(submitter)?;
-        folder.record_grants(&grants)?;
-        let policy = folder.policy(&self.token)?;
+        let mut folder = JobFolder::create(&spec, &grants, self.sync_files)?;
+        let policy = folder.policy(&grants, &self.token)?;
         let output = Output::spooled(folder, !self.detach)?;
         Launch { contact, annals: sight.annals(), task: Task::Submit(spec), policy, output, progress }
             .run()

@@ -14,7 +14,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use holdfast_launcher::{Chunk, Retry, Sink};
+use holdfast_launcher::fence::Guard;
+use holdfast_launcher::{Chunk, Retry, Sink, records};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
@@ -68,8 +69,8 @@ type Writing = Option<(PathBuf, u64)>;
 
 impl Cursor {
     /// Also returns how many bytes are in doubt, and the write that was under way.
-    fn open(path: &Path) -> io::Result<(Cursor, u64, Writing)> {
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    fn open(path: &Path, sync: bool) -> io::Result<(Cursor, u64, Writing)> {
+        let file = records::open_synced(path, File::options().write(true).create(true), sync)?;
         let bytes = fs::read(path)?;
         let word = |index: usize| bytes.as_chunks().0.get(index).copied().map_or(0, u64::from_le_bytes);
         let writing = bytes.get(16..).and_then(holdfast_wire::decode).flatten();
@@ -89,20 +90,24 @@ impl Cursor {
     /// are made where a kill does not part them, and the waiting is done outside. The outer error is the cursor's.
     fn pour(&mut self, outlet: BorrowedFd, mut bytes: &[u8]) -> io::Result<io::Result<()>> {
         while !bytes.is_empty() {
-            poll(&mut [PollFd::new(&outlet, PollFlags::OUT)], None).ok();
+            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&outlet, PollFlags::OUT)], None)).ok();
             let mut outcome = None;
             sheltered(&mut || outcome = Some(self.pour_while_there_is_room(outlet, &mut bytes)));
             match outcome {
                 Some(Ok(Ok(()))) => {}
                 Some(failure) => return failure,
-                None => return Err(io::Error::other("the process that prints the output was killed")),
+                None => {
+                    drop(Guard::enter());
+                    return Err(io::Error::other("the process that prints the output was killed"));
+                }
             }
         }
         Ok(Ok(()))
     }
 
     fn pour_while_there_is_room(&mut self, outlet: BorrowedFd, bytes: &mut &[u8]) -> io::Result<io::Result<()>> {
-        let has_room = || poll(&mut [PollFd::new(&outlet, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0);
+        let _guard = Guard::enter();
+        let has_room = || poll(&mut [PollFd::new(&outlet, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1);
         while !bytes.is_empty() && has_room() {
             let piece = &bytes[..bytes.len().min(PIPE_BUF)];
             let length = piece.iter().rposition(|&byte| byte == b'\n').map_or(piece.len(), |last| last + 1);
@@ -127,6 +132,8 @@ pub struct Spool {
     outlet: Option<Outlet>,
     /// The file behind the outlet, if it is one.
     target: Option<PathBuf>,
+    /// What is recorded as shown there must outlive this computer.
+    sync: bool,
     /// Set when the outlet has failed, so that some output is only here.
     broken: Arc<AtomicBool>,
 }
@@ -136,16 +143,18 @@ impl Spool {
     pub fn open(
         path: &Path,
         outlet: Option<Outlet>,
+        sync: bool,
         broken: Arc<AtomicBool>,
     ) -> io::Result<(Spool, BTreeMap<u32, u64>)> {
-        let file = File::options().append(true).create(true).open(path)?;
-        let (cursor, doubtful, writing) = Cursor::open(&path.with_extension("shown"))?;
+        let _guard = Guard::enter();
+        let file = records::open_synced(path, File::options().append(true).create(true), sync)?;
+        let (cursor, doubtful, writing) = Cursor::open(&path.with_extension("shown"), sync)?;
         if doubtful > 0 {
             say(doubt(path, cursor.shown, doubtful));
         }
         let behind = |outlet: Outlet| fs::read_link(format!("/proc/self/fd/{}", outlet.descriptor().as_raw_fd())).ok();
         let target = outlet.and_then(behind).filter(|path| path.is_file());
-        let mut spool = Spool { file, cursor, outlet, target, broken };
+        let mut spool = Spool { file, cursor, outlet, target, sync, broken };
 
         let mut interrupted = writing.and_then(|(path, at)| Some((File::open(path).ok()?, at)));
         let (mut reader, mut lengths, mut total) = (Reader::open(path)?, BTreeMap::new(), 0);
@@ -162,7 +171,10 @@ impl Spool {
             *lengths.entry(rank).or_default() += bytes.len() as u64;
         }
         spool.file.set_len(reader.position)?;
-        spool.cursor.record(None)?;
+        // A new cursor has nothing to say yet, and a full disk must pause the job rather than refuse it.
+        if total > 0 {
+            spool.cursor.record(None)?;
+        }
         Ok((spool, lengths))
     }
 
@@ -176,12 +188,17 @@ impl Spool {
             }
             let written = outlet.write(bytes, retry);
             if written.is_ok() {
+                if self.sync {
+                    rustix::fs::fdatasync(outlet.descriptor()).ok();
+                }
                 self.cursor.shown += bytes.len() as u64;
                 self.cursor.record(None)?;
             }
             written
         } else {
-            self.cursor.record(None)?;
+            while let Err(error) = self.cursor.record(None) {
+                retry(error)?;
+            }
             outlet.write_by(bytes, |descriptor| self.cursor.pour(descriptor, bytes))?
         };
         if let Err(error) = written {
@@ -212,14 +229,16 @@ fn already_in(file: &File, at: u64, bytes: &[u8]) -> usize {
 
 impl Sink for Spool {
     fn publish(&mut self, chunks: &[Chunk], retry: Retry) -> io::Result<()> {
+        let _guard = Guard::enter();
         let (mut framed, mut plain) = (Vec::new(), Vec::new());
         for Chunk { rank, bytes } in chunks {
             framed.extend([rank.to_le_bytes(), (bytes.len() as u32).to_le_bytes()].as_flattened());
             framed.extend_from_slice(bytes);
             plain.extend_from_slice(bytes);
         }
-        let mut in_spool =
-            |error: io::Error| retry(io::Error::new(error.kind(), format!("{error}, in HOLDFAST_STATE_DIR")));
+        let mut in_spool = |error: io::Error| {
+            retry(io::Error::new(error.kind(), format!("{error}, in the launcher's records of the job")))
+        };
         write_all(self.file.as_fd(), &framed, &mut in_spool)?;
         self.show(&plain, retry)
     }
@@ -235,27 +254,27 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (path, users_file) = (folder.path().join("stdout"), folder.path().join("out"));
         let chunk = |rank, text: &str| Chunk { rank, bytes: text.into() };
-        let (mut spool, _) = Spool::open(&path, None, Arc::default()).unwrap();
+        let (mut spool, _) = Spool::open(&path, None, false, Arc::default()).unwrap();
         spool.publish(&[chunk(0, "one\n"), chunk(5, "two\n"), chunk(0, "three\n")], &mut Err).unwrap();
         spool.cursor.record(Some((users_file.clone(), 3))).unwrap();
         fs::write(&users_file, "oldone\ntw").unwrap();
         spool.file.write_all(&[5, 0, 0, 0, 9, 0, 0, 0, b'x']).unwrap();
 
-        let (mut spool, lengths) = Spool::open(&path, None, Arc::default()).unwrap();
+        let (mut spool, lengths) = Spool::open(&path, None, false, Arc::default()).unwrap();
         assert_eq!((spool.cursor.shown, lengths), (6, BTreeMap::from([(0, 10), (5, 4)])));
         spool.publish(&[chunk(5, "four\n")], &mut Err).unwrap();
-        assert_eq!(Spool::open(&path, None, Arc::default()).unwrap().1[&5], 9);
+        assert_eq!(Spool::open(&path, None, false, Arc::default()).unwrap().1[&5], 9);
     }
 
     #[test]
     fn a_write_to_a_pipe_that_was_never_recorded_is_known_to_be_in_doubt() {
         let folder = tempfile::tempdir().unwrap();
         let (path, (_reader, writer)) = (folder.path().join("stdout.shown"), io::pipe().unwrap());
-        let (mut cursor, ..) = Cursor::open(&path).unwrap();
+        let (mut cursor, ..) = Cursor::open(&path, false).unwrap();
         cursor.pour(writer.as_fd(), b"one\n").unwrap().unwrap();
-        assert_eq!(Cursor::open(&path).unwrap().1, 0);
+        assert_eq!(Cursor::open(&path, false).unwrap().1, 0);
         cursor.record_doubt(6).unwrap();
-        let (cursor, doubtful, _) = Cursor::open(&path).unwrap();
+        let (cursor, doubtful, _) = Cursor::open(&path, false).unwrap();
         assert!(doubt(Path::new("stdout"), cursor.shown, doubtful).contains("bytes 5 to 10 of the job's stdout"));
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct Opened {
     id: FileId,
     readable: bool,
     writable: bool,
+    /// A fence would take the file from under a process outside the job that has it open.
+    is_inherited: bool,
 }
 
 #[derive(Default)]
@@ -56,7 +58,7 @@ impl<L: Link> Client<L> {
         let prefetch = if readable { FETCH_MIN } else { 0 };
         let view = as_view(self.exchange(&Request::Open { handle, path, flags, mode, prefetch: prefetch as u32 })?);
         let id = view.status.id;
-        self.handles.insert(handle, Opened { id, readable, writable });
+        self.handles.insert(handle, Opened { id, readable, writable, is_inherited: false });
         let cached = self.files.entry(id).or_default();
         cached.handles += 1;
         cached.last_fetch = (prefetch, FETCH_MIN);
@@ -64,6 +66,11 @@ impl<L: Link> Client<L> {
         cached.pages.clear();
         self.accept(handle, 0, view);
         Ok(handle)
+    }
+
+    /// Says that a script has the file open too, so that it is not written directly.
+    pub fn mark_inherited(&mut self, handle: Handle) {
+        self.handles.entry(handle).and_modify(|opened| opened.is_inherited = true);
     }
 
     /// `close`.
@@ -122,6 +129,18 @@ impl<L: Link> Client<L> {
         let mut offset = at.unwrap_or(self.cached(handle).status.size);
         if offset.saturating_add(bytes.len() as u64) > i64::MAX as u64 {
             return Err(Errno::FBIG);
+        }
+        if at.is_some()
+            && !bytes.is_empty()
+            && !self.handles[&handle].is_inherited
+            && self.write_directly(handle, offset, bytes)
+        {
+            self.lookups.clear();
+            let (cached, end) = (self.cached(handle), offset + bytes.len() as u64);
+            cached.pages.clear();
+            // Other ranks' caches learn of it only from the end of the grant.
+            (cached.status.size, cached.unsettled) = (cached.status.size.max(end), Some(handle));
+            return Ok(end);
         }
         for bytes in bytes.chunks(WRITE_MAX) {
             let cached = self.change(handle, &Request::Write { handle, offset: at.and(Some(offset)), bytes });

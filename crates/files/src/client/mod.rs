@@ -4,6 +4,7 @@
 //! rank has done something since. That is the whole rule for its caches.
 
 mod contents;
+mod direct;
 mod pages;
 
 use std::collections::BTreeMap;
@@ -11,8 +12,10 @@ use std::collections::BTreeMap;
 use rustix::io::{Errno, Result};
 
 use crate::wire::script::{Cue, Progress};
-use crate::wire::{self, Answer, FileId, Handle, Reply, Request, Status};
+use crate::wire::{self, Answer, FileId, Grant, Handle, Reply, Request, Status};
 use contents::{Cached, Opened};
+use direct::Bursts;
+pub use direct::Direct;
 
 /// The way to the launcher.
 pub trait Link {
@@ -22,6 +25,14 @@ pub trait Link {
     fn receive(&mut self, into: &mut [u8]);
     /// How many messages this rank has received from others.
     fn heard(&self) -> u64;
+    /// A count of its messages and determinants. None if the caller cannot write directly.
+    fn events(&self) -> Option<u64>;
+    /// Notes whether this process is the first of its rank to ask for the next grant.
+    fn claim_next_grant(&mut self);
+    /// The result is a determinant, and a replay of it writes nothing.
+    fn write_directly(&mut self, grant: &Grant, offset: u64, bytes: &[u8]) -> Direct;
+    /// Closes what [`Link::write_directly`] has opened.
+    fn end_grant(&mut self);
 }
 
 /// How often an answer about a path is reused. A program that polls for a file must see it in the end; Python asks
@@ -41,6 +52,7 @@ pub struct Client<L> {
     lookups_heard: u64,
     /// Bytes written since the last reply.
     unanswered: usize,
+    bursts: Bursts,
 }
 
 impl<L: Link> Client<L> {
@@ -54,6 +66,7 @@ impl<L: Link> Client<L> {
             lookups: BTreeMap::new(),
             lookups_heard: 0,
             unanswered: 0,
+            bursts: Bursts::new(),
         }
     }
 
@@ -95,6 +108,7 @@ impl<L: Link> Client<L> {
     }
 
     fn exchange(&mut self, request: &Request) -> Result<Answer> {
+        self.release(false);
         self.link.send(&wire::frame(request));
         if request.is_one_way() {
             return Ok(Answer::Done);

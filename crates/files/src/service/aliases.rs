@@ -17,6 +17,11 @@ impl Aliases {
         self.taken.insert(known_as);
     }
 
+    /// That inode's number may be used for another file.
+    pub fn remove(&mut self, real: FileId) {
+        self.known_as.remove(&real);
+    }
+
     /// What ranks are told of a file. No two files get the same.
     pub fn id(&self, real: FileId) -> FileId {
         let on_other_device = |id: &FileId| Some(FileId { device: id.device.wrapping_add(1 << 48), ..*id });

@@ -1,4 +1,4 @@
-//! Requests that may take any time, and so get a thread: reading standard input, and running a command or a script.
+//! Requests that may take any time, and so get a thread: reading standard input, `fsync`, and running a command or a script.
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
@@ -78,6 +78,11 @@ impl Errands {
             bytes.truncate(length);
             Ok(Answer::Bytes(bytes.into()))
         });
+    }
+
+    /// A large file may take minutes.
+    pub fn persist(&self, rank: u32, file: std::io::Result<File>) {
+        self.start(rank, || file?.sync_all().map(|()| Answer::Done));
     }
 
     pub fn run(&self, rank: u32, command: &[u8], folder: &[u8]) {

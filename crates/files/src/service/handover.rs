@@ -1,8 +1,10 @@
 //! Lets another launcher go on where this one stopped, even if it was killed.
 //!
-//! The launcher stores a snapshot before any reply leaves, and its successor is fed all requests after that again. Most
-//! of those can simply be repeated. The rest are announced as a [`Doubt`] before they are carried out.
+//! The launcher commits the service's state before any reply leaves, and its successor is fed all requests after that
+//! again. Most of those can simply be repeated. The rest are announced as a [`Doubt`] before they are carried out. One
+//! that changes a name or runs a command is carried out alone, between two commits, so the disk shows how far it got.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use holdfast_sandbox::{Access, resolved};
@@ -10,45 +12,72 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::open_files::Closed;
-use super::{FileService, UndoLog};
-use crate::wire::{self, Request};
+use super::reopening::Closed;
+use super::{Action, FileService, UndoLog};
+use crate::wire::script::Cue;
+use crate::wire::{self, Answer, Handle, Request};
 
 /// A request that would not have the same effect a second time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it all")]
 pub enum Doubt {
     /// Can be repeated once the file is cut back to `size`.
-    #[expect(missing_docs, reason = "the names say it all")]
-    Append { path: PathBuf, size: u64 },
-    /// Only the user can tell. The text reads "rank 0 was renaming a to b".
+    Append { rank: u32, handle: Handle, size: u64 },
+    /// Has been carried out if `path` has come or gone since.
+    Name { rank: u32, path: OsString, existed: bool, renamed_to: Option<OsString> },
+    /// This rank's next request has been found to be carried out already.
+    Done(u32),
+    /// Only the user can tell. The text reads "rank 0 was running make".
     Unrepeatable(String),
 }
 
 #[derive(Serialize, Deserialize)]
 struct Snapshot {
     files: Closed,
-    /// Requests that were fed but are not answered yet.
+    /// Requests that were fed but are not answered yet, if they will not be fed again.
     unanswered: Vec<(u32, ByteBuf)>,
 }
 
+/// What a commit must record of the service.
+pub struct Commit {
+    /// For [`FileService::restore`].
+    pub files: Vec<u8>,
+    /// The doubts that outlast it. It settles all others.
+    pub doubts: Vec<Doubt>,
+}
+
+/// Whether `request` is carried out alone.
+pub(super) fn is_unrepeatable(request: &Request) -> bool {
+    use Request::{Link, MakeFolder, Open, Remove, Rename, Run, Script, Symlink};
+    matches!(request, MakeFolder { .. } | Symlink { .. } | Link { .. } | Remove { .. } | Rename { .. })
+        || matches!(request, Run { .. } | Script(Cue::Start | Cue::Exit { .. }))
+        || matches!(*request, Open { flags, .. } if is_exclusive(flags))
+}
+
+fn is_exclusive(flags: u32) -> bool {
+    OFlags::from_bits_retain(flags).contains(OFlags::CREATE | OFlags::EXCL)
+}
+
 impl FileService {
-    /// Has `witness` told of each [`Doubt`] before the request is carried out.
-    pub fn set_witness(&mut self, witness: impl FnMut(Doubt) + 'static) {
+    /// Has `witness` told of each [`Doubt`] before the request is carried out, and asks for [`Action::Commit`].
+    /// Open files that the job removes are kept in `records`. With `syncs`, commits are durable, so direct writes are too.
+    pub fn set_witness(&mut self, records: PathBuf, syncs: bool, witness: impl FnMut(Doubt) + 'static) {
         self.witness = Some(Box::new(witness));
+        (self.files.records, self.files.syncs) = (Some(records), syncs);
     }
 
-    /// The state after all that [`Self::poll`] has returned, and the doubts that outlast it.
-    pub fn snapshot(&self) -> (Vec<u8>, Vec<Doubt>) {
-        let doubts = self.streams.iter().filter_map(|(rank, stream)| {
-            self.doubt(*rank, &postcard::from_bytes(wire::first_frame(&stream.errand)?).ok()?)
-        });
-        (self.encode(self.files.closed()), doubts.collect())
+    /// The ranks that have been fed or served since the last call, each with how many of its bytes wait to be served.
+    pub fn take_progress(&mut self) -> Vec<(u32, u64)> {
+        let waiting = |rank| (rank, (self.streams[&rank].errand.len() + self.streams[&rank].inbox.len()) as u64);
+        std::mem::take(&mut self.progressed).into_iter().map(waiting).collect()
     }
 
-    fn encode(&self, files: Closed) -> Vec<u8> {
-        let waiting = self.streams.iter().filter(|(_, stream)| !stream.errand.is_empty() || !stream.inbox.is_empty());
-        let unanswered = waiting.map(|(rank, stream)| (*rank, [&stream.errand[..], &stream.inbox].concat().into()));
-        postcard::to_allocvec(&Snapshot { files, unanswered: unanswered.collect() }).expect("plain data")
+    /// The state after all that [`Self::poll`] has returned: the `whole`, or what has changed since the last commit.
+    pub fn commit(&mut self, whole: bool) -> Commit {
+        let changes = self.files.take_changes();
+        let snapshot = Snapshot { files: if whole { self.files.closed() } else { changes }, unanswered: Vec::new() };
+        let doubts = self.lasting_doubts.values().cloned().collect();
+        Commit { files: postcard::to_allocvec(&snapshot).expect("plain data"), doubts }
     }
 
     /// Whether the job can neither read nor change `path`.
@@ -69,40 +98,91 @@ impl FileService {
 
     /// A snapshot to [`Self::restore`] once the log that has just been begun is rolled back, on any computer.
     pub fn checkpoint(&self) -> std::io::Result<Vec<u8>> {
-        self.files.closed_for_rollback().map(|files| self.encode(files))
+        let waiting = self.streams.iter().filter(|(_, stream)| !stream.errand.is_empty() || !stream.inbox.is_empty());
+        let unanswered = waiting.map(|(rank, stream)| (*rank, [&stream.errand[..], &stream.inbox].concat().into()));
+        let snapshot = Snapshot { files: self.files.closed_for_rollback()?, unanswered: unanswered.collect() };
+        Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
     }
 
-    /// Opens the files of a snapshot again, on a service that has not been fed. The error is for the user.
-    pub fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
-        let snapshot: Snapshot = postcard::from_bytes(snapshot).map_err(|_| "its record of open files is damaged")?;
-        self.files.reopen(snapshot.files)?;
-        snapshot.unanswered.iter().for_each(|(rank, bytes)| self.feed(*rank, bytes));
+    /// Goes on from a checkpoint, or from commits in their order and the `doubts` since, on a service that has not been
+    /// fed. The error is for the user.
+    pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
+        let (mut files, mut unanswered) = (Closed::default(), Vec::new());
+        for bytes in snapshots {
+            let snapshot: Snapshot =
+                postcard::from_bytes(bytes.as_ref()).or(Err("its record of open files is damaged"))?;
+            files.extend(snapshot.files);
+            unanswered = snapshot.unanswered;
+        }
+        for doubt in doubts {
+            match doubt {
+                Doubt::Name { rank, path, existed, renamed_to } if exists(path.as_ref()) != *existed => {
+                    renamed_to.iter().for_each(|to| files.rename(path.as_ref(), to.as_ref()));
+                    self.lasting_doubts.insert(*rank, Doubt::Done(*rank));
+                }
+                Doubt::Done(rank) => _ = self.lasting_doubts.insert(*rank, doubt.clone()),
+                _ => {}
+            }
+        }
+        for name in self.files.reopen(files)? {
+            let text = format!("{name} is another file than the last launcher had open; the job goes on with this one");
+            self.actions.push_back(Action::Notice(text));
+        }
+        for doubt in doubts {
+            if let Doubt::Append { rank, handle, size } = *doubt {
+                self.files.cut_back((rank, handle), size)?;
+            }
+        }
+        unanswered.iter().for_each(|(rank, bytes)| self.feed(*rank, bytes));
         Ok(())
     }
 
+    /// What is left to do of a request that the last launcher has carried out. None if it has not.
+    pub(super) fn finish_request(&mut self, rank: u32, request: &Request) -> Option<rustix::io::Result<Answer>> {
+        self.lasting_doubts.remove(&rank).filter(|doubt| *doubt == Doubt::Done(rank))?;
+        let Request::Open { handle, path, flags, mode, prefetch } = *request else { return Some(Ok(Answer::Done)) };
+        let flags = flags & !OFlags::EXCL.bits();
+        Some(self.files.carry_out(rank, &Request::Open { handle, path, flags, mode, prefetch }))
+    }
+
     pub(super) fn announce(&mut self, rank: u32, request: &Request) {
-        if let Some(doubt) = self.witness.is_some().then(|| self.doubt(rank, request)).flatten() {
-            self.witness.as_mut().expect("just seen")(doubt);
+        if self.witness.is_none() || self.lasting_doubts.contains_key(&rank) {
+            return;
         }
+        let Some(doubt) = self.doubt(rank, request) else { return };
+        if matches!(request, Request::Run { .. } | Request::Script(_)) {
+            self.lasting_doubts.insert(rank, doubt.clone());
+        }
+        self.witness.as_mut().expect("just seen")(doubt);
     }
 
     fn doubt(&self, rank: u32, request: &Request) -> Option<Doubt> {
-        let (verb, object) = match *request {
+        let unrepeatable = |what: &str| Some(Doubt::Unrepeatable(format!("rank {rank} was {what}")));
+        let (path, to) = match *request {
             Request::Write { handle, offset: None, .. } => {
-                return self.files.path_and_size(rank, handle).map(|(path, size)| Doubt::Append { path, size });
+                return self.files.size((rank, handle)).map(|size| Doubt::Append { rank, handle, size });
             }
-            Request::Open { path, flags, .. } if OFlags::from_bits_retain(flags).contains(OFlags::EXCL) => {
-                ("creating", path)
+            Request::Run { command, .. } => {
+                return unrepeatable(&format!("running {}", String::from_utf8_lossy(command)));
             }
-            Request::MakeFolder { path, .. } | Request::Symlink { path, .. } | Request::Link { to: path, .. } => {
-                ("creating", path)
+            Request::Script(_) => return unrepeatable("running its script"),
+            Request::Rename { from, flags, .. } if flags & rustix::fs::RenameFlags::EXCHANGE.bits() != 0 => {
+                return unrepeatable(&format!("exchanging {}", String::from_utf8_lossy(from)));
             }
-            Request::Remove { path, .. } => ("removing", path),
-            Request::Rename { from, .. } => ("renaming", from),
-            Request::Run { command, .. } => ("running", command),
-            Request::Script(_) => ("running", &b"its script"[..]),
+            Request::Rename { from, to, .. } => (from, Some(to)),
+            Request::Open { path, flags, .. } if is_exclusive(flags) => (path, None),
+            Request::MakeFolder { path, .. }
+            | Request::Symlink { path, .. }
+            | Request::Link { to: path, .. }
+            | Request::Remove { path, .. } => (path, None),
             _ => return None,
         };
-        Some(Doubt::Unrepeatable(format!("rank {rank} was {verb} {}", String::from_utf8_lossy(object))))
+        let place = |path| self.files.paths.writable(path, false).map(OsString::from);
+        let path = place(path)?;
+        Some(Doubt::Name { rank, existed: exists(path.as_ref()), path, renamed_to: to.and_then(place) })
     }
+}
+
+fn exists(path: &Path) -> bool {
+    path.symlink_metadata().is_ok()
 }

@@ -3,9 +3,11 @@
 mod aliases;
 mod disk;
 mod errands;
+mod grants;
 mod handover;
 mod open_files;
 mod paths;
+mod reopening;
 mod script;
 mod undo;
 
@@ -19,7 +21,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{self, Answer, Reply, Request};
 use errands::Errands;
-pub use handover::Doubt;
+pub use handover::{Commit, Doubt};
 use open_files::OpenFiles;
 pub use undo::{UNDO_PREFIX, UndoLog, roll_back};
 
@@ -38,6 +40,8 @@ pub enum Action {
     /// Call [`FileService::start_script`] with the job's command as it is for `rank`.
     #[expect(missing_docs, reason = "the names say it all")]
     StartScript { rank: u32 },
+    /// Commit the service's state before the next call. Comes only after [`FileService::set_witness`].
+    Commit,
     /// Tell the user.
     Notice(String),
     /// The job's output cannot be right: end the job with this message.
@@ -54,6 +58,14 @@ pub struct FileService {
     /// Counts calls of `feed`, to tell whether a flush was asked for after a request arrived.
     now: u64,
     witness: Option<Box<dyn FnMut(Doubt)>>,
+    /// By rank, the doubt about a request that is under way at a commit.
+    lasting_doubts: HashMap<u32, Doubt>,
+    /// The ranks whose next requests are to be carried out alone, and the one whose turn it is.
+    awaiting_turn: VecDeque<u32>,
+    turn: Option<u32>,
+    /// Nothing has happened since [`Action::Commit`].
+    is_committed: bool,
+    progressed: BTreeSet<u32>,
     has_run_commands: bool,
     /// The ranks whose requests wait for room on a disk, or behind one that does, in order; and what the first has met.
     blocked: Vec<u32>,
@@ -96,6 +108,11 @@ impl FileService {
             notices: HashSet::new(),
             now: 0,
             witness: None,
+            lasting_doubts: HashMap::new(),
+            awaiting_turn: VecDeque::new(),
+            turn: None,
+            is_committed: false,
+            progressed: BTreeSet::new(),
             has_run_commands: false,
             blocked: Vec::new(),
             no_room: String::new(),
@@ -105,6 +122,7 @@ impl FileService {
     /// Takes the next bytes of `rank`'s stream, cut anywhere.
     pub fn feed(&mut self, rank: u32, bytes: &[u8]) {
         self.now += 1;
+        self.progressed.insert(rank);
         let stream = self.streams.entry(rank).or_default();
         stream.inbox.extend_from_slice(bytes);
         stream.arrivals.push_back((stream.inbox.len(), self.now));
@@ -129,15 +147,31 @@ impl FileService {
 
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
-        while let Some((rank, reply)) = self.errands.poll_finished() {
-            self.stream(rank).errand.clear();
-            if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = &reply {
-                self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
+        while self.actions.is_empty() {
+            if self.awaiting_turn.is_empty() {
+                let (rank, reply) = self.errands.poll_finished()?;
+                self.finish_errand(rank, &reply);
+                continue;
             }
-            self.reply(rank, &reply);
-            self.advance(rank);
+            if self.is_committed {
+                self.turn = self.awaiting_turn.pop_front();
+                self.turn.inspect(|rank| self.advance(*rank));
+            }
+            (self.turn, self.is_committed) = (None, true);
+            self.actions.push_back(Action::Commit);
         }
         self.actions.pop_front()
+    }
+
+    fn finish_errand(&mut self, rank: u32, reply: &Reply) {
+        self.stream(rank).errand.clear();
+        self.lasting_doubts.remove(&rank);
+        if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = reply {
+            self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
+            self.files.doubt_paths();
+        }
+        self.reply(rank, reply);
+        self.advance(rank);
     }
 
     /// Whether every request fed so far has been carried out. The job's output is complete only then.
@@ -171,7 +205,8 @@ impl FileService {
     fn advance(&mut self, rank: u32) {
         let mut inbox = std::mem::take(&mut self.stream(rank).inbox);
         let mut done = 0;
-        self.stream(rank).held = false;
+        (self.stream(rank).held, self.is_committed) = (false, false);
+        self.progressed.insert(rank);
         while let Some(body) = wire::first_frame(&inbox[done..]) {
             let end = done + wire::HEADER + body.len();
             let Ok(request) = postcard::from_bytes::<Request>(body) else {
@@ -184,6 +219,11 @@ impl FileService {
             let (_, arrived_at) = arrivals[0];
             if self.hold_for_owners(rank, &request, arrived_at) {
                 self.stream(rank).held = true;
+                break;
+            }
+            if self.witness.is_some() && handover::is_unrepeatable(&request) && self.turn.take() != Some(rank) {
+                self.stream(rank).held = true;
+                self.awaiting_turn.push_back(rank);
                 break;
             }
             if !self.blocked.is_empty() || !self.carry_out(rank, &request) {
@@ -241,6 +281,10 @@ impl FileService {
                 self.hold_for_errand(rank, request);
                 self.errands.read_input(rank);
             }
+            Request::Persist { handle } => {
+                self.hold_for_errand(rank, request);
+                self.errands.persist(rank, self.files.duplicate((rank, handle)));
+            }
             Request::Run { command, folder } => {
                 self.hold_for_errand(rank, request);
                 self.errands.run(rank, command, folder);
@@ -253,7 +297,9 @@ impl FileService {
                 }
             }
             _ => {
-                let outcome = logged.and_then(|()| self.files.carry_out(rank, request));
+                let outcome = logged.and_then(|()| {
+                    self.finish_request(rank, request).unwrap_or_else(|| self.files.carry_out(rank, request))
+                });
                 match (self.files.take_notice(), request) {
                     (Some(text), &Request::Open { path, flags, .. }) if opens_for(flags, OFlags::RDWR) => {
                         self.stream(rank).refused = Some((path.into(), text));
@@ -262,8 +308,7 @@ impl FileService {
                     (None, _) => {}
                 }
                 match outcome {
-                    // After a failed sync the kernel has dropped the bytes, and another would only hide that.
-                    Err(error @ (Errno::NOSPC | Errno::DQUOT)) if !matches!(request, Request::Persist { .. }) => {
+                    Err(error @ (Errno::NOSPC | Errno::DQUOT)) => {
                         self.no_room = format!("{} for rank {rank}: {error}", self.files.name(rank, request));
                         return false;
                     }

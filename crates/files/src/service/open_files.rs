@@ -1,12 +1,10 @@
 //! The files that ranks have open: who uses each, who owns it, and whose cache is out of date.
 
-use std::collections::{BTreeSet, HashMap};
-use std::ffi::OsString;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use holdfast_sandbox::{Access, Policy};
 use rustix::fs::{self, FileType, Mode, OFlags};
@@ -16,34 +14,44 @@ use serde::{Deserialize, Serialize};
 use super::aliases::Aliases;
 use super::disk;
 use super::paths::{Paths, errno};
-use super::undo::{self, UndoLog};
+use super::reopening::Unrecorded;
+use super::undo::UndoLog;
 use crate::wire::script::Cue;
 use crate::wire::{Answer, FileId, Handle, Request, Status, Target, View};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
 
+/// A rank, and one of its handles.
+pub(super) type Key = (u32, Handle);
+
 pub(super) struct OpenFiles {
     pub paths: Paths,
-    handles: HashMap<(u32, Handle), Opened>,
-    files: HashMap<FileId, Usage>,
-    aliases: Aliases,
+    pub handles: HashMap<Key, Opened>,
+    pub files: HashMap<FileId, Usage>,
+    pub aliases: Aliases,
     pub undo_log: Option<UndoLog>,
+    /// The folder of the launcher's records, if it keeps any; whether it syncs them; and what they lack.
+    pub records: Option<PathBuf>,
+    pub syncs: bool,
+    pub unrecorded: Unrecorded,
+    /// The open files that have a name only there.
+    pub kept: HashSet<FileId>,
     notice: Option<String>,
 }
 
-struct Opened {
-    file: File,
+pub(super) struct Opened {
+    pub file: File,
     /// As ranks know it.
-    id: FileId,
-    real_id: FileId,
-    name: String,
-    writable: bool,
+    pub id: FileId,
+    pub real_id: FileId,
+    pub name: String,
+    pub writable: bool,
     /// The policy lets the job change its mode and times, for which the kernel needs no writable descriptor.
-    changeable: bool,
+    pub changeable: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Usage {
+pub(super) struct Usage {
     users: HashMap<u32, User>,
     /// The rank that may have writes on their way here although it has since sent messages.
     owner: Option<u32>,
@@ -60,35 +68,9 @@ struct User {
     changes_seen: u64,
 }
 
-/// [`OpenFiles`] without the descriptors, for another process.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Closed {
-    handles: Vec<ClosedHandle>,
-    files: Vec<(FileId, Usage)>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct ClosedHandle {
-    key: (u32, Handle),
-    id: FileId,
-    path: OsString,
-    flags: u32,
-    source: Source,
-}
-
-/// What must be at the path of a file that is opened again.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Source {
-    Same(FileId),
-    /// An undo log may have put a copy there.
-    Any,
-    /// A copy beside an undo log, of a file that had no name.
-    Unnamed,
-}
-
 impl Opened {
     /// Where it is now, after any renaming.
-    fn path(&self) -> PathBuf {
+    pub fn path(&self) -> PathBuf {
         std::fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd())).unwrap_or_else(|_| (&self.name).into())
     }
 }
@@ -101,56 +83,12 @@ impl OpenFiles {
             files: HashMap::new(),
             aliases: Aliases::default(),
             undo_log: None,
+            records: None,
+            syncs: false,
+            unrecorded: Unrecorded::default(),
+            kept: HashSet::new(),
             notice: None,
         }
-    }
-
-    pub fn reopen(&mut self, closed: Closed) -> Result<(), String> {
-        let mut unnamed = HashMap::new();
-        for ClosedHandle { key, id, path, flags, source } in closed.handles {
-            let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
-            let opened = match source {
-                Source::Unnamed => open_copy(path.as_ref(), unnamed.entry(id).or_default()).ok().map(|it| (it, true)),
-                _ => self.paths.open(path.as_bytes(), flags, Mode::empty()).ok().map(|it| (it.0.into(), it.1)),
-            };
-            let opened = opened.and_then(|it: (File, _)| Some((disk::status(fs::fstat(&it.0).ok()?).id, it)));
-            let opened = opened.filter(|(found, _)| !matches!(source, Source::Same(wanted) if wanted != *found));
-            let (real_id, (file, changeable)) =
-                opened.ok_or_else(|| format!("rank {} has {name} open, which is gone or replaced", key.0))?;
-            self.aliases.insert(real_id, id);
-            let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
-            self.handles.insert(key, Opened { file, id, real_id, name, writable, changeable });
-        }
-        self.files = closed.files.into_iter().collect();
-        Ok(())
-    }
-
-    pub fn closed(&self) -> Closed {
-        let close = |(key, opened): (&(u32, Handle), &Opened)| {
-            let flags = fs::fcntl_getfl(&opened.file).unwrap_or(OFlags::RDONLY) & (OFlags::ACCMODE | OFlags::PATH);
-            let source = Source::Same(opened.real_id);
-            ClosedHandle { key: *key, id: opened.id, path: opened.path().into(), flags: flags.bits(), source }
-        };
-        let files = self.files.iter().map(|(id, usage)| (*id, usage.clone())).collect();
-        Closed { handles: self.handles.iter().map(close).collect(), files }
-    }
-
-    /// Likewise, with copies of the files that have no name, such as Fortran's scratch files, beside the undo log.
-    pub fn closed_for_rollback(&self) -> io::Result<Closed> {
-        let folder = self.undo_log.as_ref().ok_or(io::Error::other("there is no undo log"))?.folder();
-        let mut closed = self.closed();
-        for handle in &mut closed.handles {
-            let file = &self.handles[&handle.key].file;
-            handle.source = Source::Any;
-            if undo::path_of(file).is_none() && file.metadata()?.is_file() {
-                let copy = folder.join(format!("unnamed-{:x}-{:x}", handle.id.device, handle.id.inode));
-                if !copy.exists() {
-                    undo::copy(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref(), &copy)?;
-                }
-                (handle.path, handle.source) = (copy.into(), Source::Unnamed);
-            }
-        }
-        Ok(closed)
     }
 
     /// Has the undo log note what `request` will change. Fails only for want of room: otherwise the log is given up.
@@ -172,10 +110,41 @@ impl OpenFiles {
         }
     }
 
+    pub fn handles_of(&self, id: FileId) -> impl Iterator<Item = &Opened> {
+        self.handles.values().filter(move |opened| opened.id == id)
+    }
+
     /// None unless it is a regular file.
-    pub fn path_and_size(&self, rank: u32, handle: Handle) -> Option<(PathBuf, u64)> {
-        let opened = self.handles.get(&(rank, handle))?;
-        Some((opened.path(), opened.file.metadata().ok().filter(|metadata| metadata.is_file())?.len()))
+    pub fn size(&self, key: Key) -> Option<u64> {
+        Some(self.handles.get(&key)?.file.metadata().ok().filter(|metadata| metadata.is_file())?.len())
+    }
+
+    /// Takes back an append. The error is for the user.
+    pub fn cut_back(&self, key: Key, size: u64) -> Result<(), String> {
+        let Some(opened) = self.handles.get(&key).filter(|_| self.size(key) > Some(size)) else { return Ok(()) };
+        opened.file.set_len(size).map_err(|error| format!("cannot write {}: {error}", opened.name))
+    }
+
+    /// Has all handles of the file `id` use `copy` from now on.
+    pub fn replace_file(&mut self, id: FileId, copy: &File) -> Result<()> {
+        let real_id = disk::status(fs::fstat(copy)?).id;
+        for opened in self.handles.values_mut().filter(|opened| opened.id == id) {
+            let access = fs::fcntl_getfl(&opened.file)? & (OFlags::ACCMODE | OFlags::PATH);
+            let reopened =
+                fs::open(format!("/proc/self/fd/{}", copy.as_raw_fd()), access | OFlags::CLOEXEC, Mode::empty());
+            self.aliases.remove(opened.real_id);
+            (opened.file, opened.real_id) =
+                (reopened.map(File::from).or_else(|_| copy.try_clone().map_err(errno))?, real_id);
+        }
+        self.aliases.insert(real_id, id);
+        self.kept_path(id).filter(|_| self.kept.remove(&id)).map(std::fs::remove_file);
+        self.doubt_paths();
+        Ok(())
+    }
+
+    /// For an `fsync` on another thread.
+    pub fn duplicate(&self, key: Key) -> io::Result<File> {
+        self.handles.get(&key).ok_or(Errno::BADF)?.file.try_clone()
     }
 
     /// The other ranks whose unsettled writes `request` could see or overwrite.
@@ -213,13 +182,46 @@ impl OpenFiles {
         self.handles.get(&(rank, handle_of(request)?))
     }
 
+    /// Notes what the launcher's records will lack after `request`.
+    fn expect_change(&mut self, rank: u32, request: &Request) {
+        self.unrecorded.files.extend(self.opened_by(rank, request).map(|opened| opened.id));
+        let found = |files: &OpenFiles, path| disk::status_at(path, false).ok().map(|it| files.aliases.status(it));
+        let lost = match *request {
+            Request::Open { handle, .. } | Request::Close { handle } => {
+                self.unrecorded.handles.insert((rank, handle));
+                return;
+            }
+            Request::Remove { path, .. } => path,
+            Request::Rename { from, to, .. } => {
+                if found(self, from).is_some_and(|it| it.is_folder() || self.files.contains_key(&it.id)) {
+                    self.doubt_paths();
+                }
+                to
+            }
+            _ => return,
+        };
+        found(self, lost).filter(|it| self.files.contains_key(&it.id)).inspect(|it| self.keep(it.id));
+    }
+
     pub fn carry_out(&mut self, rank: u32, request: &Request) -> Result<Answer> {
+        if self.records.is_some() {
+            self.expect_change(rank, request);
+        }
         match *request {
             Request::Open { handle, path, flags, mode, prefetch } => {
                 self.open(rank, handle, path, OFlags::from_bits_retain(flags), mode)?;
                 self.view(rank, handle, 0, prefetch, false).inspect_err(|_| self.close(rank, handle))
             }
             Request::Read { handle, offset, length, if_changed } => self.view(rank, handle, offset, length, if_changed),
+            Request::Grant { handle } => self.grant(self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?),
+            Request::Release { handle, fence } => {
+                let Opened { file, id, .. } = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
+                // This has a network file system drop what it has cached of the file.
+                crate::direct::examine(file)?;
+                let id = *id;
+                self.files.get_mut(&id).expect("an open file has a usage").changed_by(rank);
+                fence.map_or(Ok(()), |granted| self.fence(id, granted)).map(|()| Answer::Done)
+            }
             Request::Close { handle } => {
                 self.close(rank, handle);
                 Ok(Answer::Done)
@@ -249,7 +251,10 @@ impl OpenFiles {
                 let status = disk::status(fs::fstat(file)?);
                 if FileType::from_raw_mode(status.mode).is_file() && !(grow_only && status.size >= size) {
                     usage.changed_by(rank);
-                    fs::ftruncate(file, size)?;
+                    // Another rank may be writing directly beyond that size, which `ftruncate` would cut off.
+                    if !grow_only || fs::fallocate(file, fs::FallocateFlags::empty(), size - 1, 1).is_err() {
+                        fs::ftruncate(file, size)?;
+                    }
                 }
             }
             Request::Lock { exclusive, .. } => {
@@ -261,7 +266,6 @@ impl OpenFiles {
                 }
                 usage.locker = if exclusive { Some(rank) } else { usage.locker };
             }
-            Request::Persist { .. } => fs::fsync(file)?,
             Request::List { .. } => return disk::list(file),
             Request::SetMode { .. } | Request::SetTimes { .. } if !changeable => {
                 self.notice = Some(self.paths.policy.refusal(name.as_ref(), Access::Write));
@@ -288,6 +292,12 @@ impl OpenFiles {
         user.writable_handles += u32::from(writable);
         usage.changes += u64::from(flags.contains(OFlags::TRUNC));
         self.handles.insert((rank, handle), Opened { file: file.into(), id, real_id, name, writable, changeable });
+        if self.records.is_some() {
+            self.unrecorded.files.insert(id);
+            if flags.contains(OFlags::TMPFILE) {
+                self.keep(id);
+            }
+        }
         Ok(())
     }
 
@@ -327,27 +337,21 @@ impl OpenFiles {
         }
         if usage.users.is_empty() {
             self.files.remove(&opened.id);
+            self.kept_path(opened.id).filter(|_| self.kept.remove(&opened.id)).map(std::fs::remove_file);
         }
     }
 }
 
 impl Usage {
+    pub fn is_used_by(&self, rank: u32) -> bool {
+        self.users.contains_key(&rank)
+    }
+
     /// A rank's cache follows its own changes, so they leave it as good as it was.
     fn changed_by(&mut self, rank: u32) {
         self.changes += 1;
         self.users.get_mut(&rank).expect("a handle has a user").changes_seen += 1;
     }
-}
-
-/// Opens a file without a name that has what `kept` has. All handles share the `first` that is made.
-fn open_copy(kept: &Path, first: &mut Option<File>) -> io::Result<File> {
-    if first.is_none() {
-        let path = kept.with_extension("open");
-        std::fs::copy(kept, &path)?;
-        *first = Some(File::options().read(true).write(true).open(&path)?);
-        std::fs::remove_file(path)?;
-    }
-    first.as_ref().expect("made above").try_clone()
 }
 
 fn handle_of(request: &Request) -> Option<Handle> {
@@ -357,6 +361,8 @@ fn handle_of(request: &Request) -> Option<Handle> {
         | Request::Resize { handle, .. }
         | Request::Lock { handle, .. }
         | Request::Close { handle }
+        | Request::Grant { handle }
+        | Request::Release { handle, .. }
         | Request::Persist { handle }
         | Request::List { handle }
         | Request::SetMode { target: Target::Open(handle), .. }

@@ -38,7 +38,7 @@ impl Place {
         Err(Errno::LOOP)
     }
 
-    fn of(path: &Path) -> Result<Place> {
+    pub fn of(path: &Path) -> Result<Place> {
         let is_plain = path.is_absolute() && !path.components().any(|part| part == Component::ParentDir);
         let open = |path: PathBuf| Ok(Place { folder: open_folder(path.parent().unwrap_or(&path))?, path });
         match is_plain.then(|| open(path.components().collect())) {

@@ -85,6 +85,15 @@ pub enum Request<'a> {
     Close {
         handle: Handle,
     },
+    /// Answered by a [`Grant`], which lasts until the next request.
+    Grant {
+        handle: Handle,
+    },
+    /// One-way: ends a grant. With `fence`, an earlier process of the rank may still write to that inode.
+    Release {
+        handle: Handle,
+        fence: Option<Inode>,
+    },
     /// `fsync`.
     Persist {
         handle: Handle,
@@ -171,8 +180,8 @@ pub enum Target<'a> {
 impl Request<'_> {
     /// Whether the launcher sends no [`Reply`] to this.
     pub fn is_one_way(&self) -> bool {
-        use Request::{Close, Lock, Report, Resize, Write};
-        matches!(self, Write { .. } | Resize { .. } | Lock { .. } | Close { .. } | Report { .. })
+        use Request::{Close, Lock, Release, Report, Resize, Write};
+        matches!(self, Write { .. } | Resize { .. } | Lock { .. } | Close { .. } | Release { .. } | Report { .. })
     }
 }
 
@@ -189,6 +198,7 @@ pub enum Answer {
     Bytes(ByteBuf),
     Entries(Vec<Entry>),
     Space(Space),
+    Grant(Grant),
     Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf },
     Script(script::Progress),
 }
@@ -204,6 +214,28 @@ pub struct View {
     pub shared: bool,
     /// What was asked for, cut short only by the end of the file.
     pub bytes: ByteBuf,
+}
+
+/// A file on any computer that has it. Its number alone could be used again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inode {
+    /// `st_ino`.
+    pub number: u64,
+    /// Zero if the file system does not say.
+    pub born: Timestamp,
+}
+
+/// Leave for a rank to write a file itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    /// Without links.
+    pub path: ByteBuf,
+    /// What must be there.
+    pub inode: Inode,
+    /// Of the launcher's kernel.
+    pub boot_id: ByteBuf,
+    /// Each write must be durable.
+    pub sync: bool,
 }
 
 /// One name in a folder.

@@ -163,6 +163,13 @@ impl Files {
         self.bind(target, description).map(drop)
     }
 
+    pub(super) fn handle_of(&self, descriptor: c_int) -> Option<Handle> {
+        match self.descriptors.get(&descriptor)?.borrow().backing {
+            Backing::Job { handle, .. } => Some(handle),
+            _ => None,
+        }
+    }
+
     pub(super) fn path_of(&self, descriptor: c_int) -> Option<Vec<u8>> {
         match &self.descriptors.get(&descriptor)?.borrow().backing {
             Backing::Job { path, .. } => Some(path.clone()),

@@ -5,15 +5,16 @@
 
 mod decode;
 mod descriptors;
+pub(crate) mod direct;
 mod names;
 mod places;
 mod script;
 mod structures;
 mod walks;
 
-use holdfast_files::client::{Client, Link};
+use holdfast_files::client::{Client, Direct, Link};
 use holdfast_files::wire::script::Setting;
-use holdfast_files::wire::{Answer, Request};
+use holdfast_files::wire::{Answer, Grant, Request};
 use libc::c_long;
 use rustix::io::Result;
 use std::cell::UnsafeCell;
@@ -45,6 +46,22 @@ impl Link for Launcher {
 
     fn heard(&self) -> u64 {
         holdfast_rank::heard()
+    }
+
+    fn events(&self) -> Option<u64> {
+        holdfast_rank::events().filter(|_| direct::is_wanted())
+    }
+
+    fn claim_next_grant(&mut self) {
+        direct::claim();
+    }
+
+    fn write_directly(&mut self, grant: &Grant, offset: u64, bytes: &[u8]) -> Direct {
+        direct::write(grant, offset, bytes)
+    }
+
+    fn end_grant(&mut self) {
+        direct::close();
     }
 }
 

@@ -57,6 +57,7 @@ impl Files {
             Origin::Pipe { flags } => self.install(Backing::Pipe(number, Default::default()), flags as c_int)? as c_int,
             Origin::File { ref path, flags, position } => {
                 let opened = self.at_launcher(path, NameOperation::Open { flags: flags as c_int, mode: 0 })? as c_int;
+                self.handle_of(opened).inspect(|handle| self.client.mark_inherited(*handle));
                 self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
                 opened
             }

@@ -1,0 +1,182 @@
+//! The open files as a later launcher needs them: by name, since it may be on another computer.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{self, AtFlags, CWD, MemfdFlags, Mode, OFlags};
+use serde::{Deserialize, Serialize};
+
+use super::open_files::{Key, OpenFiles, Opened, Usage};
+use super::{disk, undo};
+use crate::wire::FileId;
+
+/// [`OpenFiles`] without the descriptors; or what has changed of that.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Closed {
+    /// None for a handle that has been closed.
+    handles: HashMap<Key, Option<ClosedHandle>>,
+    files: HashMap<FileId, Usage>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClosedHandle {
+    id: FileId,
+    path: OsString,
+    flags: u32,
+    source: Source,
+}
+
+/// What is expected at the path of a file that is opened again.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Source {
+    /// The file of this inode number. The number of its device differs from computer to computer.
+    Same(u64),
+    /// An undo log may have put a copy there.
+    Any,
+    /// A copy beside an undo log, of a file that had no name.
+    Unnamed,
+    /// Nothing: the job has removed it, and it has a name only among the launcher's records.
+    Kept,
+}
+
+/// What is not on record yet.
+#[derive(Default)]
+pub(super) struct Unrecorded {
+    pub handles: HashSet<Key>,
+    pub files: HashSet<FileId>,
+}
+
+impl Closed {
+    /// Adds later changes.
+    pub fn extend(&mut self, later: Closed) {
+        self.handles.extend(later.handles);
+        self.files.extend(later.files);
+    }
+
+    /// Follows a renaming that was carried out and not recorded.
+    pub fn rename(&mut self, from: &Path, to: &Path) {
+        for handle in self.handles.values_mut().flatten() {
+            if let Ok(within) = Path::new(&handle.path).strip_prefix(from) {
+                handle.path = to.iter().chain(within).collect::<PathBuf>().into();
+            }
+        }
+    }
+}
+
+impl OpenFiles {
+    /// Returns the names at which it has found other files than were open.
+    pub fn reopen(&mut self, closed: Closed) -> Result<HashSet<String>, String> {
+        let (mut unnamed, mut replaced) = (HashMap::new(), HashSet::new());
+        for (key, handle) in closed.handles {
+            let Some(ClosedHandle { id, path, flags, source }) = handle else { continue };
+            let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
+            let flags = flags & (OFlags::ACCMODE | OFlags::PATH);
+            let kept =
+                self.kept_path(id).map(|it| fs::open(it, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()));
+            let opened = match (kept, source) {
+                (Some(Ok(file)), _) => {
+                    self.kept.insert(id);
+                    Ok((file.into(), true))
+                }
+                // All of its handles have been closed since, so nobody will read it.
+                (_, Source::Kept) => {
+                    self.kept.insert(id);
+                    fs::memfd_create("removed", MemfdFlags::CLOEXEC).map(|it| (it.into(), true))
+                }
+                (_, Source::Unnamed) => open_copy(path.as_ref(), unnamed.entry(id).or_default())
+                    .map(|it| (it, true))
+                    .map_err(super::paths::errno),
+                _ => self.paths.open(path.as_bytes(), flags, Mode::empty()).map(|it| (it.0.into(), it.1)),
+            };
+            let opened = opened.and_then(|it: (File, _)| Ok((disk::status(fs::fstat(&it.0)?).id, it)));
+            let (real_id, (file, changeable)) = opened.map_err(|error| {
+                let why =
+                    self.paths.refusal.take().map_or(format!("cannot open {name}: {error}"), |it| format!("it {it}"));
+                format!("rank {} has a file open, but {why}; put that right and try again", key.0)
+            })?;
+            if matches!(source, Source::Same(inode) if inode != real_id.inode) {
+                replaced.insert(name.clone());
+            }
+            self.aliases.insert(real_id, id);
+            let usage = closed.files.get(&id).filter(|usage| usage.is_used_by(key.0));
+            self.files.insert(id, usage.ok_or("its record of open files is damaged")?.clone());
+            let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+            self.handles.insert(key, Opened { file, id, real_id, name, writable, changeable });
+        }
+        Ok(replaced)
+    }
+
+    fn closed_handle(&self, key: &Key) -> Option<ClosedHandle> {
+        let Opened { file, id, real_id, .. } = self.handles.get(key)?;
+        let flags = fs::fcntl_getfl(file).unwrap_or(OFlags::RDONLY).bits();
+        let source = if self.kept.contains(id) { Source::Kept } else { Source::Same(real_id.inode) };
+        Some(ClosedHandle { id: *id, path: self.handles[key].path().into(), flags, source })
+    }
+
+    pub fn closed(&self) -> Closed {
+        let handles = self.handles.keys().map(|key| (*key, self.closed_handle(key))).collect();
+        Closed { handles, files: self.files.clone() }
+    }
+
+    /// What has changed since the last call.
+    pub fn take_changes(&mut self) -> Closed {
+        let Unrecorded { handles, files } = std::mem::take(&mut self.unrecorded);
+        let files = files.into_iter().filter_map(|id| Some((id, self.files.get(&id)?.clone()))).collect();
+        Closed { handles: handles.into_iter().map(|key| (key, self.closed_handle(&key))).collect(), files }
+    }
+
+    /// Any open file may have another path now.
+    pub fn doubt_paths(&mut self) {
+        self.unrecorded.handles.extend(self.handles.keys());
+    }
+
+    /// Like [`Self::closed`], with copies of the files that have no name, such as Fortran's scratch files, beside the undo log.
+    pub fn closed_for_rollback(&self) -> io::Result<Closed> {
+        let folder = self.undo_log.as_ref().ok_or(io::Error::other("there is no undo log"))?.folder();
+        let mut closed = self.closed();
+        for (key, handle) in closed.handles.iter_mut().filter_map(|(key, handle)| Some((key, handle.as_mut()?))) {
+            let file = &self.handles[key].file;
+            let has_no_name = handle.source == Source::Kept || undo::path_of(file).is_none();
+            handle.source = Source::Any;
+            if has_no_name && file.metadata()?.is_file() {
+                let copy = folder.join(format!("unnamed-{:x}-{:x}", handle.id.device, handle.id.inode));
+                if !copy.exists() {
+                    undo::copy(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref(), &copy)?;
+                }
+                (handle.path, handle.source) = (copy.into(), Source::Unnamed);
+            }
+        }
+        Ok(closed)
+    }
+
+    pub fn kept_path(&self, id: FileId) -> Option<PathBuf> {
+        Some(self.records.as_ref()?.join(format!("removed-{:x}-{:x}", id.device, id.inode)))
+    }
+
+    /// Gives an open file that has no name, or is about to lose it, one among the launcher's records. That can be done
+    /// only on the same file system.
+    pub fn keep(&mut self, id: FileId) {
+        let Some((opened, path)) = self.handles_of(id).find(|it| it.changeable).zip(self.kept_path(id)) else { return };
+        let open = format!("/proc/self/fd/{}", opened.file.as_raw_fd());
+        if fs::linkat(CWD, open, CWD, &path, AtFlags::SYMLINK_FOLLOW).is_ok() {
+            self.kept.insert(id);
+            self.doubt_paths();
+        }
+    }
+}
+
+/// Opens a file without a name that has what `kept` has. All handles share the `first` that is made.
+fn open_copy(kept: &Path, first: &mut Option<File>) -> io::Result<File> {
+    if first.is_none() {
+        let path = kept.with_extension("open");
+        std::fs::copy(kept, &path)?;
+        *first = Some(File::options().read(true).write(true).open(&path)?);
+        std::fs::remove_file(path)?;
+    }
+    first.as_ref().expect("made above").try_clone()
+}

@@ -1,0 +1,144 @@
+//! A launcher is killed at each step of a run of requests, and its successor must finish exactly that run.
+
+use std::collections::BTreeMap;
+use std::os::unix::ffi::OsStrExt;
+
+use holdfast_files::wire::{self, Handle, Reply, Request, frame};
+use holdfast_files::{Access, Action, Policy};
+use holdfast_protocol::Rank;
+
+use super::*;
+use crate::diary::{Diary, DiaryPlace, take_served};
+
+const REQUESTS: Stream = Stream::file_requests(Rank(0));
+const REPLIES: Stream = Stream { from: Rank::LAUNCHER, to: Rank(0), lane: Lane::Files };
+const CREATE: u32 = 0o102;
+const EXCLUSIVE: u32 = 0o200;
+
+struct Launcher {
+    files: FileService,
+    tapes: MemoryTapes,
+    diary: Diary,
+    /// It is killed instead of making the commit after so many more.
+    commits_left: usize,
+}
+
+impl Launcher {
+    fn start(folder: &Path, commits_left: usize) -> Result<Launcher, TakeoverError> {
+        let (path, mut files) = (folder.join("diary"), FileService::new(Policy::uniform(Access::Write), || {}));
+        let mut legacy = if path.exists() { Legacy::read(&path, false)? } else { Legacy::default() };
+        let place = DiaryPlace { path, synced: Vec::new() };
+        let diary = Diary::open(place, legacy.sound_length, &mut files, &mut legacy.tapes).unwrap();
+        legacy.restore_files(&mut files)?;
+        Ok(Launcher { files, tapes: legacy.tapes, diary, commits_left })
+    }
+
+    fn commit(&mut self) -> Option<()> {
+        self.commits_left = self.commits_left.checked_sub(1)?;
+        let served = take_served(&mut self.files, &self.tapes);
+        self.diary.commit(&served, &mut self.files, &mut self.tapes).ok()
+    }
+
+    /// Takes what it lacks of the rank's `batches`, each in two parts. None if it is killed.
+    fn serve(&mut self, batches: &[Vec<u8>]) -> Option<()> {
+        let (all, mut end) = (batches.concat(), 0);
+        for part in batches.iter().flat_map(|batch| batch.chunks(batch.len() - 3)) {
+            end += part.len();
+            let Some(new) = all.get(self.tapes.published(REQUESTS) as usize..end) else { continue };
+            self.files.feed(0, new);
+            self.tapes.publish(REQUESTS, new.len() as u64);
+            while let Some(action) = self.files.poll() {
+                match action {
+                    Action::Reply { bytes, .. } => self.diary.note_reply(self.tapes.append(REPLIES, bytes.into())),
+                    Action::Commit => self.commit()?,
+                    Action::Notice(_) => {}
+                    other => panic!("{other:?}"),
+                }
+            }
+            self.commit()?;
+        }
+        Some(())
+    }
+}
+
+/// What a rank sends between two replies.
+fn batches(work: &Path) -> Vec<Vec<u8>> {
+    let [log, old, scratch, folder, moved] = ["log", "old", "scratch", "a", "b"].map(|name| work.join(name));
+    let [log, old, scratch, folder, moved] =
+        [&log, &old, &scratch, &folder, &moved].map(|it| it.as_os_str().as_bytes());
+    let open = |handle, path, flags| Request::Open { handle: Handle(handle), path, flags, mode: 0o600, prefetch: 0 };
+    let append = |handle, bytes| Request::Write { handle: Handle(handle), offset: None, bytes };
+    let read = Request::Read { handle: Handle(2), offset: 0, length: 1 << 20, if_changed: false };
+    let all = [
+        vec![open(1, log, CREATE)],
+        vec![append(1, b"one\n"), append(1, b"two\n"), open(2, scratch, CREATE | EXCLUSIVE)],
+        vec![append(2, &[7; 9000]), Request::Remove { path: scratch, folder: false }],
+        vec![append(1, b"three\n"), Request::Rename { from: log, to: old, flags: 0 }],
+        vec![append(1, b"four\n"), open(3, log, CREATE | EXCLUSIVE)],
+        vec![append(3, b"new\n"), Request::MakeFolder { path: folder, mode: 0o700 }],
+        vec![append(2, b"end"), read],
+        vec![
+            append(2, b"!"),
+            Request::Close { handle: Handle(2) },
+            Request::Rename { from: folder, to: moved, flags: 0 },
+        ],
+    ];
+    all.iter().map(|batch| batch.iter().flat_map(frame).collect()).collect()
+}
+
+#[test]
+fn appends_renames_and_removals_happen_once_wherever_two_launchers_in_a_row_are_killed() {
+    for (first, second) in (1..32).flat_map(|first| (0..4).map(move |second| (first, second))) {
+        let (records, work) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let batches = batches(work.path());
+        for commits in [first, second] {
+            Launcher::start(records.path(), commits).unwrap().serve(&batches);
+        }
+        let mut last = Launcher::start(records.path(), usize::MAX).unwrap();
+        last.serve(&batches).unwrap();
+
+        let entries = work.path().read_dir().unwrap().map(|entry| entry.unwrap());
+        let found: BTreeMap<_, _> = entries.map(|it| (it.file_name(), fs::read_to_string(it.path()).ok())).collect();
+        let expected = [("b", None), ("log", Some("new\n")), ("old", Some("one\ntwo\nthree\nfour\n"))];
+        let expected = expected.map(|(name, text)| (name.into(), text.map(String::from)));
+        assert_eq!(found, expected.into(), "killed after {first} and {second} commits");
+        let end = last.tapes.log_end(REPLIES);
+        let (log, mut replies) = (last.tapes.read_log(REPLIES, 0..end), Vec::<Reply>::new());
+        let mut rest = &log[..];
+        while let Some(body) = wire::first_frame(rest) {
+            replies.push(postcard::from_bytes(body).unwrap());
+            rest = &rest[wire::HEADER + body.len()..];
+        }
+        assert!(replies.len() == batches.len() && replies.iter().all(Result::is_ok), "{first}, {second}: {replies:?}");
+        assert!(matches!(&replies[6], Ok(wire::Answer::View(view)) if view.bytes.len() == 9003));
+    }
+}
+
+#[test]
+fn a_command_that_may_have_run_is_left_to_the_user() {
+    let records = tempfile::tempdir().unwrap();
+    Launcher::start(records.path(), 9).unwrap().serve(&[frame(&Request::Run { command: b"sleep 60", folder: b"/" })]);
+    let refusal = Launcher::start(records.path(), 9).err().unwrap();
+    assert!(refusal.to_string().contains("rank 0 was running sleep 60"), "{refusal}");
+    assert!(Legacy::read(&records.path().join("diary"), true).is_ok());
+}
+
+#[test]
+fn the_space_of_trimmed_replies_is_used_again_and_equal_ones_are_stored_once() {
+    let records = tempfile::tempdir().unwrap();
+    let size = || records.path().join("replies").metadata().unwrap().len();
+    let mut launcher = Launcher::start(records.path(), usize::MAX).unwrap();
+    for (byte, trims) in [(1, false), (1, false), (2, true), (3, false)] {
+        launcher.diary.note_reply(launcher.tapes.append(REPLIES, vec![byte; 8192].into()));
+        launcher.commit();
+        assert_eq!(size(), if trims { 2 * 8192 } else { 8192 });
+        if trims {
+            launcher.tapes.trim_log(REPLIES, 3 * 8192);
+            launcher.commit();
+            launcher.tapes.store.free();
+        }
+    }
+    let mut next = Launcher::start(records.path(), 0).unwrap();
+    assert_eq!(next.tapes.log_ranges(), [(REPLIES, 3 * 8192..4 * 8192)]);
+    assert_eq!(next.tapes.read_log(REPLIES, 3 * 8192..4 * 8192), vec![3; 8192]);
+}
