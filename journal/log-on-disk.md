@@ -52,12 +52,30 @@ at its ticks, and because the checkpoint then travelled on idle time, of which t
 | A log that is 48 times the state orders a checkpoint from 128 MiB, rising to 512 MiB by 16 MiB a second and core | Kept. |
 | That checkpoint travels in haste | Kept: on two cores it took 0.03 s where it had taken 0.2 (medians). |
 | Write four parts of a block side by side; keep the compiler from making one `memcpy` of the prefetching read | Kept: 94 us a MiB for 114, and 138 for 155, on a Xeon. No change on an EPYC. |
-| Spill long before the budget, so that less memory is ever touched | Taken out, and put back from 96 MiB a core on. See below. |
+| Spill long before the budget, so that less memory is ever touched | Built (d01fabd), taken out (4a532f4), and put back from 96 MiB a core on. See below. |
 | Huge pages by `MADV_COLLAPSE`; `pwrite` or `fallocate` for fresh pages | 3 ms, 0.6 ms and 1 ms a MiB until it is mapped. Not built. |
 
 Early spilling took the kernel's share of NAS FT from 12% to 10% and of CG from 8% to 5%, the writing included. But three of four runs were slower, on a busy host, so I took it out.
 Real one-core machines then decided it. A fresh MiB costs them 5 ms, and on 64 of them a quiet step of `deep` took 1.22 times as long as unprotected with 1 GB of log memory,
 and 1.09 times with 96 MiB and the rest on disk. No rank waits for the disk until the whole budget is used.
+
+## Measured
+
+On four cores of a Xeon whose other cores were overloaded, at 42d88e0, in turn with stock MPICH. Single runs vary by a tenth or more.
+
+| What | Target | Ratio of medians |
+| --- | --- | --- |
+| NAS CG, MG, FT (class B), LU (A); MITgcm; HPCG; four ranks inside one machine | none over 1.15 | 1.01, 1.05, 1.05, 1.10; 1.13; 0.85 |
+| Their geometric mean | 1.05 | 1.03 |
+| Ping-pong, 8 B | 1.0 | 1.02 |
+| Cold, 1 MiB | 1.3 | **1.66, missed**; 1.90 before the changes for a cheap log |
+
+HPCG runs for a set time, so its ratio says little. Of the ping-pong's 1 MiB messages the median takes MPICH's time. The rest is in a tail: a tenth or
+more meet fresh pages, since the log's peak is still 0.4 GB or more (what is sent during one checkpoint, at 7 GB/s, on top of what ordered it), and a checkpoint
+every 80 ms takes the ranks' cores. Only memory that is touched before the job starts would remove the first, and every idle agent would then hold it.
+
+At a quarter of the size of a 4 GB machine (256 MiB of budget, 100 MiB of state, one core), a ring that logs 68 MB/s went 1.66 GB between checkpoints, with 112 MiB of log
+in memory. A machine that was lost 8 s later had caught up after 4.8 s. By the same arithmetic an 8 GB disk gives about 6.4 GB, or 320 s at 20 MB/s; that was not run.
 
 ## What I had wrong
 
@@ -73,3 +91,9 @@ and 1.09 times with 96 MiB and the rest on disk. No rank waits for the disk unti
 ## Appendix: raw runs
 
 Seconds, four ranks on four cores of a shared Xeon, in turn, without and with early spilling: FT class B 12.10, 12.33 and 12.10, 13.13; CG class B 13.38, 10.19 and 15.58, 12.26.
+
+`bench/run program`, seconds, ours and then MPICH's: CG 16.62, 14.95, 13.66 and 14.76, 15.69, 14.17; MG 2.37, 2.43, 2.43 and 2.24, 2.31, 2.51; LU 10.92, 10.90, 9.67 and 9.26, 9.91, 10.12;
+FT 13.48, 12.53, 12.10 and 14.48, 11.62, 11.95; MITgcm 4.81, 4.53, 5.26 and 4.18, 4.25, 5.97; HPCG 10.07, 8.75, 10.74 and 9.17, 11.91, 13.23.
+
+`bench/run pingpong --only inside`, microseconds for 1 MiB: 208, 233, 254, 212, 244 and 132, 155, 154, 140, 117. For 64 KiB, which comes first and so meets most fresh pages, 27 and 13 (44 before).
+On a quiet EPYC, before checkpoints were hurried, 1 MiB took 250 where it had taken 240, and MPICH 115 or 250, probably by whether its two cores shared a cache.
