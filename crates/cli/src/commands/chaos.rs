@@ -27,8 +27,8 @@ pub struct Chaos {
     /// The mean time between faults
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "5s")]
     every: Duration,
-    /// Inject faults during recoveries too. Three in quick succession may take every copy of a rank, or the
-    /// coordinators' majority
+    /// Inject faults during recoveries too, and before lost copies are replaced. Three in quick succession may take
+    /// every copy of a rank, or the coordinators' majority
     #[arg(long)]
     overlap: bool,
     /// The same seed draws the same faults, victims and gaps [default: a new one]
@@ -62,7 +62,7 @@ impl Chaos {
         loop {
             let gap = self.every.mul_f64(0.5 + mischief.random.f64());
             mischief.linger(gap);
-            if mischief.is_over || !self.overlap && !mischief.wait_for_calm() {
+            if mischief.is_over || !self.overlap && !mischief.wait_for_repair() {
                 return Ok(());
             }
             if deck.is_empty() {

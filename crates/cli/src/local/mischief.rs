@@ -113,6 +113,16 @@ impl<'a> Mischief<'a> {
         self.wait(Duration::MAX, |tally| tally.all_started() && tally.recovering.is_empty() && tally.pause.is_none())
     }
 
+    /// Like [`Mischief::wait_for_calm`], and gives the pool time to replace the copies that it has lost.
+    pub fn wait_for_repair(&mut self) -> bool {
+        self.wait_for_calm();
+        let began = Instant::now();
+        while !self.is_over && self.pool.lacks_copies() && began.elapsed() < NOTICING_TIME {
+            self.linger(Duration::from_millis(20));
+        }
+        self.wait_for_calm()
+    }
+
     pub fn linger(&mut self, time: Duration) {
         self.wait(time, |_| false);
     }

@@ -61,6 +61,8 @@ pub struct LocalPool {
     janitor: Child,
     lifeline: Option<PipeWriter>,
     store: Option<EmbeddedStore>,
+    /// The store's log as far as [`LocalPool::lacks_copies`] has read it.
+    followed: Option<((Ledger, Receiver<Decree>), Annals)>,
     /// A pool that has this runs etcd in place of the store, which no cut would reach.
     pub wiring: Option<Wiring>,
     started: usize,
@@ -85,6 +87,7 @@ impl LocalPool {
             janitor,
             lifeline: Some(lifeline),
             store: None,
+            followed: None,
             wiring,
             started: 0,
         };
@@ -276,6 +279,18 @@ impl LocalPool {
         self.wiring.is_none() || self.seats().is_some()
     }
 
+    /// Whether some rank has fewer copies than it should, so that one more loss might take its last.
+    pub fn lacks_copies(&mut self) -> bool {
+        let lacks = |pool: &Pool| pool.running().any(|(_, job)| job.short_of_copies(&pool.members).next().is_some());
+        if let Some(contact) = self.wired_contact() {
+            return contact.look().map_or(true, |sight| lacks(&sight.pool));
+        }
+        let followed = self.followed.take().unwrap_or_else(|| (self.follow_ledger(), Annals::default()));
+        let ((_, decrees), annals) = self.followed.insert(followed);
+        decrees.try_iter().for_each(|decree| annals.push(decree));
+        lacks(&annals.pool)
+    }
+
     /// The agents choose their own ports, and only the ledger says which.
     fn follow_ledger(&self) -> (Ledger, Receiver<Decree>) {
         let (sender, decrees) = channel();
@@ -311,7 +326,7 @@ impl Drop for LocalPool {
         let mut ranks = groups_of_children(process::getpid());
         ranks.retain(|group| *group != Pid::from_child(&self.janitor));
         end_groups(&ranks);
-        (self.store, self.lifeline) = (None, None);
+        (self.followed, self.store, self.lifeline) = (None, None, None);
         self.janitor.wait().ok();
     }
 }
