@@ -46,9 +46,35 @@ deploy-check:
 	build/linters/bin/python -c 'import yaml, kubernetes_validate as k; \
 	  [k.validate(item, "1.33", strict=True) for it in yaml.safe_load_all(open("deploy/kubernetes/pool.yaml")) for item in it.get("items", [it])]'
 
-test: lint dist build/witness build/python/ready build/other-mpis/ready
+SUITES = $(addprefix suite-,$(filter-out site,$(basename $(notdir $(wildcard tests/tests/*)))))
+AT_ONCE = --no-print-directory --jobs --keep-going --output-sync
+.PHONY: quick-test test-binaries crate-tests suites $(SUITES)
+
+test:
+	$(MAKE) $(AT_ONCE) lint dist test-binaries build/witness build/other-mpis/ready
+	$(MAKE) --no-print-directory --jobs=1 --keep-going crate-tests suites
+
+# The unit tests of the protocol and the MPI library, and the tests on real processes that take a few seconds each.
+quick-test: dist
+	cargo test --lib -p holdfast-protocol -p holdfast-mpi
+	cargo test -p holdfast-testbed --test tidy
+	cargo test -p holdfast-testbed --test commands -- habits:: launchers:: pipes::
+
+test-binaries: | packages
+	cargo test --no-run --workspace --exclude holdfast-testbed
+	cargo test --no-run -p holdfast-testbed
 	cargo build -p holdfast-bench
-	cargo test --workspace --no-fail-fast
+
+crate-tests:
+	cargo test --no-fail-fast --workspace --exclude holdfast-testbed
+	cargo test -p holdfast-testbed --lib
+
+# The binaries in tests/ share the cores out among themselves, so none leaves cores idle while its last test ends.
+suites:
+	$(MAKE) $(AT_ONCE) $(SUITES)
+
+$(SUITES): suite-%:
+	MAKEFLAGS= cargo test -p holdfast-testbed --test $*
 
 # As root. It installs Slurm and Prometheus, whose daemons Debian starts, so use a machine that you can spare.
 site-check: tarball build/site/debian
