@@ -67,6 +67,9 @@ slowest hops. Those figures are arithmetic, not measurements. Large vectors are 
 variants bracket their operands alike, so the threshold between them cannot change a bit; `tests/programs/promised.c`
 checks that against the formula.
 
+**Wrong guess:** that one count of collectives could tag both the blocking and the non-blocking ones, as the standard allows.
+mpi4py's `testIAgree` calls one of each in a different order on two ranks, which MPICH accepts. Blocking ones now share a tag.
+
 ## Small messages
 
 Round trip of 8 bytes between two ranks of one machine, in µs. Each figure is the median of 15 interleaved runs, of each
@@ -85,7 +88,7 @@ writer did nothing. Putting small payloads in the line that holds the end is unt
 
 ## Conformance
 
-The results are in [docs/supported-mpi.md](../docs/supported-mpi.md). The outside suites found where programs can tell
+The latest results are in [docs/supported-mpi.md](../docs/supported-mpi.md). The outside suites found where programs can tell
 MPICH's reading of the standard from ours, and we follow MPICH in each: how `MPI_Dims_create` breaks ties, who gets a
 zero-dimensional `MPI_Cart_sub`, freeing a key twice, and what a C++ error handler returns.
 
