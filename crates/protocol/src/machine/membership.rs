@@ -108,8 +108,13 @@ impl Machine {
             if is_open_ended {
                 *since = now.saturating_sub(REVIVE_AFTER).max(*since);
             }
+            // A rescue that waits for a disk may be overdue, but never stuck.
+            let wait = limit.unwrap_or(BETTER_COPIES_WITHIN);
+            if job.rescue_waits_for_disk() {
+                *since = now.saturating_sub(wait).max(*since);
+            }
             let calm = now >= self.membership_changed.0.max(*since) + REVIVE_AFTER;
-            let deadline = if is_open_ended { now + 1 } else { *since + limit.unwrap_or(BETTER_COPIES_WITHIN) };
+            let deadline = if is_open_ended { now + 1 } else { *since + wait };
             if calm || now >= deadline {
                 let remedy = job.remedy(&pool.members, now >= deadline, now >= deadline + RESCUE_WITHIN);
                 outbox.proposals.extend(remedy.map(|decree| Decree::Job(id, decree)));

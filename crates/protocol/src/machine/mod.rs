@@ -258,7 +258,10 @@ impl Machine {
 
     /// A packet from another node. One from a machine that has departed is dropped.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
-        self.detector.heard(&mut self.node, from);
+        // A machine that keeps asking to join has not heard that it has, and may be deaf.
+        if !matches!(packet.frame, Frame::Propose(Decree::Join(_))) {
+            self.detector.heard(&mut self.node, from);
+        }
         match packet.frame {
             Frame::Ping { .. } => self.stalls.pinged_by(from),
             Frame::Pong { .. } => self.detector.answered(from),

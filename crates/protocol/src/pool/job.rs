@@ -246,7 +246,7 @@ impl Job {
         // A job runs on without a launcher, and pauses when it no longer can.
         let stall =
             self.stall.filter(|(_, stall)| *stall != Stall::Launcher || self.launcher_state == LauncherState::Heard);
-        self.pause(members).or_else(|| stall.map(describe))
+        self.pause(members).filter(|_| !self.rescue_waits_for_disk()).or_else(|| stall.map(describe))
     }
 
     pub(super) fn end(&mut self, ending: Ending) {

@@ -98,6 +98,12 @@ impl Job {
         }
     }
 
+    /// Whether a rescue is held up by a machine that cannot write. That may be mended, so it is no reason to give up.
+    pub(crate) fn rescue_waits_for_disk(&self) -> bool {
+        let is_open = self.halt.is_none() && self.rescue.as_ref().is_some_and(|rescue| !rescue.falls_short);
+        is_open && matches!(self.stall, Some((_, super::Stall::Disk)))
+    }
+
     /// The machines that ran or held the stranded ranks, and have not returned with their disks.
     pub(crate) fn absent(&self, members: &Members) -> BTreeSet<MachineId> {
         let posts = self.stranded.iter().map(|rank| &self.posts[rank.0 as usize]);

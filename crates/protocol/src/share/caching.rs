@@ -47,9 +47,10 @@ impl Share {
                 ));
             }
             for (rank, cached) in by_receiver.into_iter().filter(|(_, cached)| !cached.is_empty()) {
-                // The replica that a restore asks first.
+                // The replica that a restore asks first. A copy on this machine would be lost with the ranks.
                 let post = context.post(rank);
-                if let Some(replica) = post.sources(context.members).nth(rank.0 as usize % 2) {
+                let replica = post.sources(context.members).nth(rank.0 as usize % 2);
+                if let Some(replica) = replica.filter(|replica| *replica != context.me) {
                     context
                         .send(replica, JobFrame::FromHost { rank, epoch: post.epoch, frame: HostFrame::Cache(cached) });
                 }

@@ -94,7 +94,11 @@ impl World<'_> {
             let place = &self.sites[site];
             is_settled(place.boots_at) && place.office.as_ref().is_some_and(|office| office.booted_with > length)
         };
-        let is_in_time = |site: &&SiteId| seats.contains(site) || is_calm && has_waited && has_known(**site);
+        // Dead links that leave no way round are a partition.
+        let is_reachable = |site: SiteId| seats.iter().any(|seat| self.is_connected(site, *seat));
+        let is_in_time = |site: &&SiteId| {
+            seats.contains(site) || is_calm && has_waited && has_known(**site) && is_reachable(**site)
+        };
         if let Some(site) = witnesses.iter().find(is_in_time) {
             let what = format!("the coordinators go on from {length} decrees, although site {site} has more");
             return self.violate(Promise::Returned, what);

@@ -73,7 +73,7 @@ impl World<'_> {
     }
 
     /// Whether two sites can converse through relays, if not directly.
-    fn is_connected(&self, a: SiteId, b: SiteId) -> bool {
+    pub(super) fn is_connected(&self, a: SiteId, b: SiteId) -> bool {
         let (mut reached, mut others) = (vec![a], self.running_machines());
         for _ in 0..RELAYS_MAX {
             if reached.iter().any(|site| self.can_converse(*site, b)) {

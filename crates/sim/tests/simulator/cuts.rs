@@ -33,6 +33,13 @@ fn a_machine_that_hears_nobody_is_given_up_and_no_other() {
 }
 
 #[test]
+fn a_machine_that_never_hears_that_it_has_joined_is_given_up() {
+    let outcome = run(&Scenario::random(55_729), false);
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.marks.contains_key("decree Lost"));
+}
+
+#[test]
 fn a_job_outlasts_minutes_without_a_whole_copyset() {
     let targets = vec![HostOf(11), HolderOf(11, 0), HolderOf(11, 1)];
     for outcome in outcomes(12, &[Isolate { targets, outwards: true, inwards: true, lasting: 150_000 }]).take(5) {

@@ -40,6 +40,12 @@ fn they_wake_one_by_one() {
 }
 
 #[test]
+fn a_stalled_disk_delays_the_rescue_and_no_more() {
+    let scenario = |seed| burst(seed, |_, target| reboot(target)).with(At(7_000), StallDisk(HostOf(5), 70_000));
+    assert_nobody_else_goes_back(scenario, "a machine reports a stall, or its end");
+}
+
+#[test]
 fn two_wake_and_one_is_destroyed() {
     let scenario = |seed| burst(seed, |turn, target| if turn == 0 { Destroy(target) } else { Pause(target, 4_000) });
     assert_nobody_else_goes_back(scenario, "one holder's memory is proved to be enough");
