@@ -11,7 +11,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [How soon a silent machine is given up](detection.md)
 - [Dead links, long cuts, and jobs that stand still](dead-links.md)
 - [Moving ranks home after a replay](moves.md)
-- [Slow machines lend ranks to spares](relief.md)
+- [Slow machines lend ranks to spares](relief.md), and then [balancing over all machines](balancing.md)
+- [Caching a machine's internal messages](message-cache.md)
 - [When a machine and both of its holders come back](rescue.md)
 - [Syncing determinants: the same promise at every size](syncing.md)
 - [Outliving a zone](zones.md)
@@ -26,6 +27,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [One-sided communication](one-sided.md)
 - [MPI_THREAD_MULTIPLE](threads.md)
 - [MPI-IO](mpi-io.md)
+- [Programs that poll, read clocks and use wildcards](polling.md)
 - [The checkpointer](checkpointer.md)
 - [Files, clocks and seeds](files.md)
 - [Mixed machines](mixed-machines.md)
@@ -41,6 +43,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The path of a message when nothing fails](message-path.md)
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md)
+- [Accounting for a job's wall time](accounting.md)
 - [Confining a job](confinement.md)
 - [A job outlives its launcher's computer](takeover.md)
 - [I/O that grows with the job](direct-writes.md)

@@ -1,5 +1,7 @@
 # Slow machines lend ranks to spares
 
+[Balancing](balancing.md) has since replaced this.
+
 **The problem.** On 64 real machines a loss and its share of the checkpoints cost about 17 s, most of it in a slow network, and no design
 that we knew would halve that. But samples of `/proc/stat` from a 14-minute unprotected run showed a larger waste. The machines were busy for
 31% to 75% of the time, and for half of it on average. The land mask explains 7% of that spread; the rest is their hosts. All ranks wait for the slowest, while
