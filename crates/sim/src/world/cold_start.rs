@@ -96,9 +96,8 @@ impl World<'_> {
         };
         // Dead links that leave no way round are a partition.
         let is_reachable = |site: SiteId| seats.iter().any(|seat| self.is_connected(site, *seat));
-        let is_in_time = |site: &&SiteId| {
-            seats.contains(site) || is_calm && has_waited && has_known(**site) && is_reachable(**site)
-        };
+        let is_in_time =
+            |site: &&SiteId| seats.contains(site) || is_calm && has_waited && has_known(**site) && is_reachable(**site);
         if let Some(site) = witnesses.iter().find(is_in_time) {
             let what = format!("the coordinators go on from {length} decrees, although site {site} has more");
             return self.violate(Promise::Returned, what);
