@@ -19,6 +19,7 @@ all that ranks read stayed in the launcher's memory until their next checkpoint.
 
 `files/src/client/direct.rs` has the argument. Other ranks may be writing the same file when it is fenced, and cannot be waited for, since they may be waiting
 for the replaced rank. So the fence first sets the old inode's sticky bit, and a writer that finds it set after a write sends that write to the launcher.
+Without the copy, the test that wakes a replaced rank after the job finds old bytes in the file.
 
 ## Measured
 

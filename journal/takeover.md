@@ -33,6 +33,7 @@ alone between two commits, so whether that name exists tells whether it happened
 Only a command is left in doubt. A unit test kills two launchers in a row at each pair of commits.
 
 A commit used to list every open file and copy every unfinished request. It now has only what changed, and ranks keep what is not served.
+Twelve ranks that each write, read, append to and rename small files at each of 60 steps took 2.45 s on a named pool, and 2.44 s before (medians of three, shared host).
 
 ## The fence
 
