@@ -4,7 +4,7 @@
 //! ranks the launcher is one more process: it owes them the replies that their checkpoints lack, and depends on some of
 //! their determinants. But its replies cannot be replayed, so nothing in the set may have happened after its checkpoint.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ const GONE_AFTER: Millis = 10_000;
 pub struct Cut {
     /// The set has the determinants stamped below this. Those are all that it depends on, and all were made before.
     pub stamp: Stamp,
+    /// How often the job had been rolled back. A later rollback may discard some of those determinants.
+    revivals: usize,
     /// The replies that the launcher still had.
     pub sent: Vec<(Stream, Range<Offset>)>,
     /// How much output it had published.
@@ -30,32 +32,31 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// `relied_on` is the launcher's.
+    /// `relied_on` is the launcher's. None if its output depends on determinants that a rollback has discarded.
     pub fn new(
         job: &Job,
         relied_on: Stamp,
         sent: Vec<(Stream, Range<Offset>)>,
         received: Vec<(Stream, Offset)>,
-    ) -> Cut {
-        Cut { stamp: job.committed_below.max(relied_on), sent, received }
+    ) -> Option<Cut> {
+        let stamp = job.committed_below.max(relied_on);
+        (!job.has_voided(relied_on)).then_some(Cut { stamp, revivals: job.revivals(), sent, received })
     }
 
     /// Whether a job can go on from here with these ranks. Replicas are asked at different moments, so one may have a
     /// later checkpoint than the launcher's, or a determinant log that is not complete.
     pub fn fits<'a>(&self, ranks: impl Iterator<Item = &'a Holding>) -> bool {
         let (mut sent, mut received) = (self.sent.clone(), BTreeMap::from_iter(self.received.iter().copied()));
-        let mut rollbacks = BTreeSet::new();
         for Holding { manifest, settled, revivals, .. } in ranks {
             let is_earlier = manifest.stamp < self.stamp && manifest.relied_on <= self.stamp;
-            if manifest.id == CheckpointId(0) || !is_earlier || *settled < self.stamp {
+            if manifest.id == CheckpointId(0) || !is_earlier || *settled < self.stamp || *revivals != self.revivals {
                 return false;
             }
-            rollbacks.insert(revivals);
             sent.extend(manifest.sent.iter().cloned());
             received.extend(manifest.received.iter().copied());
         }
         let has_no_gap = |(stream, owed): &(Stream, Range<Offset>)| owed.start <= *received.get(stream).unwrap_or(&0);
-        rollbacks.len() == 1 && sent.iter().all(has_no_gap)
+        sent.iter().all(has_no_gap)
     }
 }
 
@@ -161,7 +162,7 @@ mod tests {
 
     #[test]
     fn a_set_never_counts_with_a_gap_in_a_stream_or_in_the_determinants_or_with_a_later_checkpoint() {
-        let cut = Cut { stamp: 8, sent: vec![(REPLIES, 20..30)], received: vec![(PRINTED, 10)] };
+        let cut = Cut { stamp: 8, revivals: 0, sent: vec![(REPLIES, 20..30)], received: vec![(PRINTED, 10)] };
         let sender = holding(0, vec![(MESSAGES, 50..60)], vec![]);
         let sound = holding(1, vec![(PRINTED, 10..15)], vec![(MESSAGES, 50), (REPLIES, 20)]);
         assert!(cut.fits([&sender, &sound].into_iter()));

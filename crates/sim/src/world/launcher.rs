@@ -38,7 +38,7 @@ pub(super) struct Console {
     /// Since when the user has seen the job wait for copies, with no fault under way.
     waited_since: Option<Millis>,
     /// The launcher has said `paused`, and not `resumed`.
-    says_paused: bool,
+    pub says_paused: bool,
 }
 
 /// What a launcher keeps for the next: on its disk, or in an archive.
@@ -80,7 +80,7 @@ impl Console {
         let (id, job) = self.launcher.job()?;
         self.generation.replace(job.generation).filter(|seen| *seen != job.generation && self.draft.is_none())?;
         let checkpoint = self.bequeath(id, true);
-        let cut = Cut::new(job, checkpoint.relied_on, checkpoint.sent(), checkpoint.received());
+        let cut = Cut::new(job, checkpoint.relied_on, checkpoint.sent(), checkpoint.received())?;
         Some(Draft::new(id, job.generation, cut, checkpoint, Uploads::new(job, &self.launcher.pool().members)))
     }
 

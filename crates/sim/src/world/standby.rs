@@ -14,8 +14,10 @@ impl World<'_> {
 
     pub(super) fn pause_launcher(&mut self, site: SiteId, lasting: Millis) {
         if let Some(job) = self.is_awake(site).then(|| self.console(site).job).flatten() {
-            // It can tell the user nothing meanwhile.
-            self.see(Sight::Detached(job));
+            // It can tell the user nothing meanwhile, though a pause that it has told of stands.
+            if !self.console(site).says_paused {
+                self.see(Sight::Detached(job));
+            }
             self.pause(site, lasting);
         }
     }

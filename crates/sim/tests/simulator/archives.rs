@@ -71,3 +71,10 @@ fn a_set_is_completed_although_the_store_fails_and_a_replica_is_lost_during_its_
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert_eq!(campaign.marks.get("a set is archived without one of its replicas"), Some(&TIMINGS));
 }
+
+#[test]
+fn nothing_is_archived_after_old_disks_have_lost_what_the_output_depends_on() {
+    let outcome = holdfast_sim::run(&Scenario::random(45_833), false);
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.marks.contains_key("output has relied on outcomes that no disk has"));
+}
