@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_coordinators::{Backend, EmbeddedStore, Event, Ledger, Seat};
 use holdfast_protocol::Annals;
-use holdfast_protocol::pool::{Decree, Pool, SEATS};
+use holdfast_protocol::pool::{Decree, Job, Members, Pool, SEATS};
 use holdfast_wire::{Request, request};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 
@@ -61,7 +61,7 @@ pub struct LocalPool {
     janitor: Child,
     lifeline: Option<PipeWriter>,
     store: Option<EmbeddedStore>,
-    /// The store's log as far as [`LocalPool::lacks_copies`] has read it.
+    /// The store's log as far as [`LocalPool::may_have_job`] has read it.
     followed: Option<((Ledger, Receiver<Decree>), Annals)>,
     /// A pool that has this runs etcd in place of the store, which no cut would reach.
     pub wiring: Option<Wiring>,
@@ -279,16 +279,16 @@ impl LocalPool {
         self.wiring.is_none() || self.seats().is_some()
     }
 
-    /// Whether some rank has fewer copies than it should, so that one more loss might take its last.
-    pub fn lacks_copies(&mut self) -> bool {
-        let lacks = |pool: &Pool| pool.running().any(|(_, job)| job.short_of_copies(&pool.members).next().is_some());
+    /// Whether `test` holds for the job that runs, or the pool cannot be asked.
+    pub fn may_have_job(&mut self, test: impl Fn(&Job, &Members) -> bool) -> bool {
+        let holds = |pool: &Pool| pool.running().any(|(_, job)| test(job, &pool.members));
         if let Some(contact) = self.wired_contact() {
-            return contact.look().map_or(true, |sight| lacks(&sight.pool));
+            return contact.look().map_or(true, |sight| holds(&sight.pool));
         }
         let followed = self.followed.take().unwrap_or_else(|| (self.follow_ledger(), Annals::default()));
         let ((_, decrees), annals) = self.followed.insert(followed);
         decrees.try_iter().for_each(|decree| annals.push(decree));
-        lacks(&annals.pool)
+        holds(&annals.pool)
     }
 
     /// The agents choose their own ports, and only the ledger says which.

@@ -15,7 +15,7 @@ use crate::host::Network;
 use crate::ids::*;
 use crate::marks::mark;
 use crate::node::Node;
-use crate::pool::{Decree, Members, Origin, Place, Pool, Post};
+use crate::pool::{Decree, Members, Pool, Post};
 use accusers::Accusers;
 use blackouts::Blackouts;
 use sluggishness::Sluggishness;
@@ -44,14 +44,12 @@ const SLUGGISH_FACTOR: Millis = 4;
 
 /// Whether a machine has a copy that a lost rank is to be restored from, or a rank's only one; or is that rank's new host.
 fn is_repairing(pool: &Pool, machine: MachineId) -> bool {
-    let is_displaced =
-        |post: &Post| post.origin == Origin::Failure && post.place != post.home.map_or(Place::Waiting, Place::On);
     let is_needed =
-        |post: &Post| is_displaced(post) || post.holders.len() > 1 && post.sources(&pool.members).eq([machine]);
+        |post: &Post| post.is_displaced() || post.holders.len() > 1 && post.sources(&pool.members).eq([machine]);
     pool.running().any(|(_, job)| {
         let posts =
             |ranks: &[Rank], test: &dyn Fn(&Post) -> bool| ranks.iter().filter_map(|it| job.post(*it)).any(test);
-        posts(job.posts.held_by(machine), &is_needed) || posts(job.posts.hosted_by(machine), &is_displaced)
+        posts(job.posts.held_by(machine), &is_needed) || posts(job.posts.hosted_by(machine), &Post::is_displaced)
     })
 }
 

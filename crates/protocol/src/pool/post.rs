@@ -130,6 +130,11 @@ impl Post {
         self.live_holders(members).filter(|holder| holder.ready).map(|holder| holder.machine)
     }
 
+    /// Whether it has failed, and is not yet where it should be.
+    pub fn is_displaced(&self) -> bool {
+        self.origin == Origin::Failure && self.place != self.home.map_or(Place::Waiting, Place::On)
+    }
+
     /// The live machines that have its holders' disks.
     pub fn heirs(&self, members: &Members) -> BTreeSet<MachineId> {
         self.holders.iter().filter_map(|holder| members.heir_to_disk(holder.machine)).collect()
