@@ -8,7 +8,7 @@ use holdfast_protocol::MachineId;
 use holdfast_wire::Program;
 use std::ffi::OsStr;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -44,12 +44,17 @@ struct Checked {
     cannot_start: Option<String>,
     /// Of the user's own files, from before they were read.
     versions: Vec<Option<[i64; 4]>>,
+    /// Likewise of this machine's copies, from when they were found whole.
+    copies: Vec<Option<[i64; 4]>>,
+}
+
+fn version(path: &Path) -> Option<[i64; 4]> {
+    path.metadata().ok().map(|file| [file.ino() as i64, file.size() as i64, file.ctime(), file.ctime_nsec()])
 }
 
 fn versions(program: &Program) -> Vec<Option<[i64; 4]>> {
     let paths = program.apps.iter().map(|app| &app.path).chain(program.staged.iter().map(|file| &file.origin));
-    let version = |file: std::fs::Metadata| [file.ino() as i64, file.size() as i64, file.ctime(), file.ctime_nsec()];
-    paths.map(|path| path.metadata().ok().map(version)).collect()
+    paths.map(|path| version(path)).collect()
 }
 
 impl Runnable {
@@ -86,7 +91,10 @@ impl Runnable {
     /// be passed over. It may read files, so it is not for the event loop.
     pub fn prepare(self: &Arc<Self>, restored: bool) -> Result<Arc<Program>, String> {
         let mut verdict = self.verdict.lock().expect("a panic aborts");
-        let is_stale = |checked: &Arc<Checked>| !restored && checked.versions != versions(&checked.program);
+        let is_stale = |checked: &Arc<Checked>| {
+            checked.copies != self.copies(&checked.program)
+                || !restored && checked.versions != versions(&checked.program)
+        };
         verdict.take_if(|verdict| verdict.as_ref().is_ok_and(is_stale));
         let prepared = verdict.get_or_insert_with(|| self.check()).clone().and_then(|checked| {
             checked.cannot_start.clone().filter(|_| !restored).map_or(Ok(checked.program.clone()), Err)
@@ -126,9 +134,10 @@ impl Runnable {
         let mut needs = own.apps.iter().filter_map(|app| app.needs.as_ref());
         needs.try_for_each(|needs| needs.check_processor(Processor::here())).map_err(|unfit| unfit.to_string())?;
         let (before, fetched) = (versions(&own), self.stock.fetch(&own.staged, &self.has_ended));
+        let copies = self.copies(&own);
         // With a full disk there are no copies, and the user's files may do.
         if own.stage_also.is_none() && self.check_files(&own, &[]).is_ok() {
-            return Ok(Checked { program: own.into(), cannot_start: None, versions: before }.into());
+            return Ok(Checked { program: own.into(), cannot_start: None, versions: before, copies }.into());
         }
         fetched?;
         let staged = self.staged(own);
@@ -136,7 +145,11 @@ impl Runnable {
         if cannot_start.is_some() {
             self.check_files(&staged, &Vec::from_iter(staged.staged.iter().map(|file| &*file.name)))?;
         }
-        Ok(Checked { versions: versions(&staged), program: staged.into(), cannot_start }.into())
+        Ok(Checked { versions: versions(&staged), program: staged.into(), cannot_start, copies }.into())
+    }
+
+    fn copies(&self, program: &Program) -> Vec<Option<[i64; 4]>> {
+        program.staged.iter().map(|file| version(&self.folder.join(&file.name))).collect()
     }
 
     fn check_files(&self, program: &Program, excused: &[&str]) -> Result<(), String> {

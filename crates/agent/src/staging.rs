@@ -162,19 +162,23 @@ impl Stock {
         decode(&description).ok_or("the job is from another version of Holdfast".into())
     }
 
-    /// Gets the files that this machine lacks, from where the launcher found them if they are the same here. The error is
-    /// for the user.
+    /// Gets the files that this machine lacks or has damaged, from where the launcher found them if they are the same
+    /// here. The error is for the user.
     pub fn fetch(&self, files: &[StagedFile], has_ended: &AtomicBool) -> Result<(), String> {
         files.iter().try_for_each(|file| {
             let fetch = || {
                 let (path, writer) = (self.path(file)?, random_id().to_string());
+                // The loader asks for a library by the name of a link, and a mapping has the name of the file.
+                let link = path.with_file_name(file.origin.file_name().unwrap_or_default());
+                if remove_if_damaged(&path, file) {
+                    let _ = fs::remove_file(&link);
+                }
                 let own = || fs::read(&file.origin).ok().filter(|own| holdfast_platform::hash(own) == file.hash);
                 match (!path.exists()).then(own).flatten() {
                     Some(contents) => put(&path, &writer, 0, &contents, true),
                     None => self.search(has_ended, |peer| self.fetch_from(peer, file, &writer)),
                 }?;
-                // The loader asks for a library by the name of a link, and a mapping has the name of the file.
-                let _ = fs::hard_link(&path, path.with_file_name(file.origin.file_name().unwrap_or_default()));
+                let _ = fs::hard_link(&path, link);
                 io::Result::Ok(())
             };
             fetch().map_err(|error| format!("it cannot get the staged file {}: {error}", file.name))
@@ -218,6 +222,9 @@ impl Stock {
             put(&path, writer, offset, &piece, piece.len() < PIECE)?;
             offset += piece.len() as u64;
         }
+        if offset > 0 && remove_if_damaged(&path, file) {
+            return Err(io::Error::new(ErrorKind::NotFound, "a peer's copy is damaged"));
+        }
         Ok(())
     }
 
@@ -235,6 +242,16 @@ impl Stock {
             }
         }
     }
+}
+
+/// The restorer knows a program only by its build id, so it would run damaged code.
+fn remove_if_damaged(path: &Path, file: &StagedFile) -> bool {
+    let is_damaged = fs::read(path).is_ok_and(|contents| holdfast_platform::hash(&contents) != file.hash);
+    if is_damaged {
+        tracing::warn!("{} is damaged, and will be fetched again", path.display());
+        let _ = fs::remove_file(path);
+    }
+    is_damaged
 }
 
 /// Adds a piece to that writer's draft. The file gets its name only once it is whole and on the disk.

@@ -20,8 +20,11 @@ fn survive_damage(holder: usize, damage: impl Fn(&File, u64) -> std::io::Result<
     let mut damaged = 0;
     for (path, size) in trial.pool.files(&holder) {
         let etcd_keeps_it = path.iter().any(|part| part == "member") || path.ends_with("etcd.log");
+        // To write there is to change the code of the holder's running ranks. commands/staging.rs damages idle copies.
+        let ranks_map_it = path.iter().any(|part| part == "staged");
         if size > 100_000
             && !etcd_keeps_it
+            && !ranks_map_it
             && let Ok(file) = File::options().write(true).open(path)
         {
             damage(&file, file.metadata().unwrap().len()).unwrap();
