@@ -1,6 +1,7 @@
 //! The pool keeps its own copy of a job's program, and `--stage` runs one that only the launcher's computer has.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::job::Outcome;
@@ -88,6 +89,7 @@ fn ranks_are_restored_on_a_newcomer_after_their_program_and_library_are_rebuilt_
         let link = format!("-L. -Wl,--no-as-needed {linked} -Wl,-rpath,$PWD");
         in_work(&pool, &format!("mpicc.mpich -o plugged '{}' {link}; echo ./plugged > job.sh", source.display()));
         let mut job = pool.holdfast("run", &format!("-n 4 --checkpoint-every {command}"));
+        job.until_events("every rank started", |history| history.placement().len() == 4);
         job.until_printed(2);
         if command.starts_with("500ms") {
             job.until_all_saved(4);
@@ -106,4 +108,26 @@ fn ranks_are_restored_on_a_newcomer_after_their_program_and_library_are_rebuilt_
         assert!(stdout == (0..stdout.lines().count()).map(|step| format!("{}\n", 2 * step)).collect::<String>());
         assert_eq!(history.restorations().count(), 1, "{command}");
     }
+}
+
+#[test]
+fn a_damaged_copy_of_the_program_is_never_run() {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 5, "--slots 2");
+    programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
+    let mut job = pool.holdfast("run", "-n 1 --checkpoint-every 500ms ./logbook");
+    job.until_all_saved(1);
+    let host = job.history().machine_of(0);
+    for spare in pool.machines().iter().filter(|machine| **machine != host) {
+        let copy = || pool.files(spare).into_iter().find(|(path, _)| path.ends_with("logbook"));
+        let (path, _) = wait::within(wait::PATIENCE, "a copy of the program", copy);
+        // The first page has the build id, and the second the code.
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&[0xcc; 4096], 4096).unwrap();
+    }
+    pool.destroy(&[&host]);
+    job.until_recovered_from(&[&host]);
+    job.until_printed(2);
+    fs::write(pool.site.path("work/stop"), "").unwrap();
+    let outcome = job.finish().succeeded();
+    assert_eq!(outcome.history.restorations().count(), 1, "{}", outcome.stderr);
 }
