@@ -30,6 +30,9 @@ pub struct Sample {
 pub struct Churn {
     random: fastrand::Rng,
     mean_gap: f64,
+    notice: Duration,
+    /// The machines that have been given notice, and when it runs out.
+    doomed: VecDeque<(Instant, String)>,
     replace_after: Duration,
     replacements: VecDeque<(Instant, Hardware)>,
     pub losses: Vec<Loss>,
@@ -50,11 +53,13 @@ fn stamp_lines(mut file: File, over: &AtomicBool) -> Vec<f64> {
 }
 
 impl Churn {
-    pub fn new(seed: u64, mean_gap: f64, replace_after: Duration) -> Churn {
+    pub fn new(seed: u64, mean_gap: f64, notice: Duration, replace_after: Duration) -> Churn {
         let random = fastrand::Rng::with_seed(seed);
         Churn {
             random,
             mean_gap,
+            notice,
+            doomed: VecDeque::new(),
             replace_after,
             replacements: VecDeque::new(),
             losses: Vec::new(),
@@ -67,8 +72,18 @@ impl Churn {
         -self.mean_gap * (1.0 - self.random.f64()).ln()
     }
 
-    fn destroy_one(&mut self, pool: &mut Pool) {
-        let Some(machine) = self.random.choice(pool.machines()) else { return };
+    fn doom_one(&mut self, pool: &mut Pool) {
+        let mut machines = pool.machines();
+        machines.retain(|machine| self.doomed.iter().all(|(_, doomed)| doomed != machine));
+        let Some(machine) = self.random.choice(machines) else { return };
+        if !self.notice.is_zero() {
+            pool.terminate(&machine);
+            eprintln!("gave {machine} notice");
+        }
+        self.doomed.push_back((Instant::now() + self.notice, machine));
+    }
+
+    fn destroy(&mut self, pool: &mut Pool, machine: String) {
         self.replacements.push_back((Instant::now() + self.replace_after, pool.hardware(&machine).clone()));
         let time = wait::unix_time();
         pool.destroy(&[&machine]);
@@ -105,8 +120,10 @@ impl Churn {
         while !job.ended() {
             let now = Instant::now();
             if start.elapsed().as_secs_f64() >= next_loss {
-                self.destroy_one(pool);
+                self.doom_one(pool);
                 next_loss += self.gap();
+            } else if let Some((_, machine)) = self.doomed.pop_front_if(|(due, _)| *due <= now) {
+                self.destroy(pool, machine);
             } else if let Some((_, hardware)) = self.replacements.pop_front_if(|(due, _)| *due <= now) {
                 pool.add(&hardware);
             } else if let Some(machine) = unsampled.pop() {
@@ -132,6 +149,9 @@ impl Churn {
 
     /// Starts the replacements that are still to come, and waits for them.
     pub fn refill(&mut self, pool: &mut Pool) {
+        while let Some((_, machine)) = self.doomed.pop_front() {
+            self.destroy(pool, machine);
+        }
         for (_, hardware) in self.replacements.drain(..) {
             pool.add(&hardware);
         }

@@ -26,6 +26,9 @@ pub struct Options {
     /// Mean seconds between losses; `inf` for none
     #[arg(long, default_value_t = 70.0)]
     loss_gap: f64,
+    /// Seconds for which a machine has been sent SIGTERM before it is destroyed; 0 for silent losses
+    #[arg(long, default_value_t = 0)]
+    notice: u64,
     #[arg(long, default_value = "log", value_parser = ["log", "global"])]
     protect: String,
     /// Repeats an earlier run's losses [default: a new one]
@@ -49,9 +52,10 @@ pub fn measure(options: &Options) -> Result<(), String> {
     let logs = workload.pool.site.keep_logs();
     let steps = options.steps.unwrap_or_else(|| workload.steps_for(options.minutes * 60.0));
     println!(
-        "{steps} steps, --protect {}, a loss every {} s, replaced after {} s, seed {seed}; logs in {}",
+        "{steps} steps, --protect {}, a loss every {} s with {} s of notice, replaced after {} s, seed {seed}; logs in {}",
         options.protect,
         options.loss_gap,
+        options.notice,
         options.supply.replace_after,
         logs.display()
     );
@@ -60,7 +64,9 @@ pub fn measure(options: &Options) -> Result<(), String> {
     let time_both = |workload: &Workload| [workload.time_stock(timing_steps), workload.time_unprotected(timing_steps)];
     let mut timings = Vec::from(time_both(&workload));
 
-    let mut churn = Churn::new(seed, options.loss_gap, Duration::from_secs_f64(options.supply.replace_after));
+    let (notice, replace_after) =
+        (Duration::from_secs(options.notice), Duration::from_secs_f64(options.supply.replace_after));
+    let mut churn = Churn::new(seed, options.loss_gap, notice, replace_after);
     let mut job = workload.launch(&options.protect, steps);
     let ended = churn.run(&mut workload.pool, &mut job);
     write_records(&churn, &logs);
