@@ -1,10 +1,11 @@
 //! The figures of journal/bulk-transfer.md. Both ends run in this process, so processor time is the sum of the two.
 //!
-//!     taskset -c 0 cargo run --release --example measure -- links|parcels|busy [plain|TLS]
+//!     taskset -c 0 cargo run --release --example measure -- links|parcels|busy [plain|TLS] [PERCENT_CHANGED]
 
 use std::fs::File;
 use std::io::Write;
 use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -53,7 +54,7 @@ impl Node {
 struct Pair {
     client: Node,
     server: Arc<Depot>,
-    images: Vec<Mapping>,
+    images: Vec<(File, Mapping)>,
     origin: Origin,
     depot: Depot,
     pulled: mpsc::Receiver<Pulled>,
@@ -84,9 +85,13 @@ impl Pair {
         Self { client, server, images: (0..IMAGES).map(|_| image()).collect(), origin, depot, pulled, _folder: folder }
     }
 
-    /// The buffers are reused, as a rank's is.
+    /// The buffers are reused, as a rank's is. By default every page of them changes.
     fn publish(&self, generation: usize) {
-        for (image, mapping) in self.images.iter().enumerate() {
+        let percent = std::env::args().nth(3).map_or(100, |percent| percent.parse().unwrap());
+        for (image, (file, mapping)) in self.images.iter().enumerate() {
+            for page in (0..IMAGE_MIB as u64 * 256).filter(|page| page % 100 < percent) {
+                file.write_all_at(&fastrand::u64(..).to_le_bytes(), page * 4096).unwrap();
+            }
             self.server.publish(&format!("{generation}.{image}"), Source::Mapped(mapping.clone()));
         }
     }
@@ -107,12 +112,13 @@ impl Pair {
     }
 }
 
-fn image() -> Mapping {
+fn image() -> (File, Mapping) {
     let mut bytes = vec![0; IMAGE_MIB << 20];
     fastrand::fill(&mut bytes);
     let mut file = File::from(rustix::fs::memfd_create("image", MemfdFlags::ALLOW_SEALING).unwrap());
     file.write_all(&bytes).unwrap();
-    Mapping::new(file, bytes.len() as u64, None).unwrap()
+    let mapping = Mapping::new(&file, bytes.len() as u64, None).unwrap();
+    (file, mapping)
 }
 
 fn processor_time() -> Duration {

@@ -3,15 +3,15 @@
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-/// `struct tcp_info` as words, as far as `tcpi_min_rtt`, which libc's definition lacks.
-pub(crate) struct TcpInfo([u32; 38]);
+/// `struct tcp_info` as words, as far as `tcpi_rwnd_limited`, which libc's definition lacks.
+pub(crate) struct TcpInfo([u32; 46]);
 
 const SYN_SENT: u8 = 2;
 
 impl TcpInfo {
     /// All zero if the kernel does not say.
     pub fn of(socket: impl AsFd) -> Self {
-        let mut words = [0u32; 38];
+        let mut words = [0u32; 46];
         let (descriptor, mut size) = (socket.as_fd().as_raw_fd(), size_of_val(&words) as libc::socklen_t);
         // SAFETY: the kernel writes at most `size` bytes to `words`, and any bits are valid there.
         unsafe {
@@ -22,8 +22,14 @@ impl TcpInfo {
 
     /// The shortest round trip that has been seen, or zero.
     pub fn round_trip(&self) -> Duration {
-        let [.., microseconds] = self.0;
+        let microseconds = self.0[37];
         Duration::from_micros(if microseconds == u32::MAX { 0 } else { microseconds.into() })
+    }
+
+    /// For how long bytes have been on their way, while the receiver had room for more.
+    pub fn time_on_the_wire(&self) -> Duration {
+        let microseconds = |at: usize| u64::from(self.0[at]) | u64::from(self.0[at + 1]) << 32;
+        Duration::from_micros(microseconds(42).saturating_sub(microseconds(44)))
     }
 
     /// Whether the other kernel has yet to answer the first segment.

@@ -115,6 +115,7 @@ impl Job {
 
     pub fn handle_pulled(&mut self, parcel: Parcel, Pulled { name, into, result }: Pulled) {
         let result = result.map_err(|error| transfer_error(&name, error));
+        result.iter().for_each(|it| tracing::debug!("parcel {name}: received {} bytes for {}", it.received, it.length));
         if into == Place::Disk {
             if self.storing.remove(&parcel) {
                 self.reports.push_back(Report::Stored(parcel, result.map(drop)));

@@ -1,5 +1,8 @@
 //! Parcels: large immutable blobs with a name, which the machine that wants one pulls from a machine that has it.
 
+mod bases;
+mod compression;
+mod delta;
 mod direct;
 mod loan;
 mod mapping;
@@ -22,6 +25,8 @@ use std::time::Instant;
 
 use rustix::fs::MemfdFlags;
 
+use self::bases::Bases;
+use self::compression::NetworkCost;
 pub use self::loan::{Lender, Loan};
 pub use self::mapping::Mapping;
 pub use self::outcome::{Delivery, Origin, Place, PullError, Pulled};
@@ -47,7 +52,8 @@ const PULLING_PER_ORIGIN_MAX: usize = 2;
 /// while there is any.
 ///
 /// A name is any string of 1 to 80 bytes, and must always stand for the same bytes. The process must ignore `SIGPIPE`,
-/// as Rust programs do.
+/// as Rust programs do. Successive versions of one thing should have names that begin alike: a pull to disk takes the
+/// pages that it can from the stored parcel whose name is most like its own.
 pub struct Depot(Arc<Shared>);
 
 /// A depot's disk, in bytes.
@@ -71,6 +77,7 @@ struct Shared {
     buffers: Buffers,
     turnstiles: Turnstiles,
     right_of_way: RightOfWay,
+    network: NetworkCost,
     /// Never held across I/O, since the event loop takes it.
     state: Mutex<State>,
     /// Held while a parcel's file gains or loses its name. Taken before `state`.
@@ -83,12 +90,16 @@ struct State {
     published: HashMap<String, Arc<Parcel>>,
     /// The parcels that are durable, with their sizes.
     stored: HashMap<String, u64>,
+    bases: Bases,
     waiting: Vec<Arc<Pull>>,
     running: Vec<Arc<Pull>>,
     /// Names whose files are to go, and whether a thread is seeing to them.
     doomed: Vec<String>,
     sweeping: bool,
 }
+
+/// With the hashes of its pages, if it may serve as a base.
+type Copied = (Delivery, Vec<u64>);
 
 struct Pull {
     name: String,
@@ -122,6 +133,7 @@ impl Depot {
             buffers: Buffers::default(),
             turnstiles: Turnstiles::default(),
             right_of_way: RightOfWay::new(),
+            network: NetworkCost::default(),
             state: Mutex::new(State { stored, ..State::default() }),
             naming: Mutex::default(),
             report: Box::new(report),
@@ -160,7 +172,8 @@ impl Depot {
         withdrawn.inspect(|parcel| parcel.withdraw());
     }
 
-    /// Fetches and verifies a parcel, and reports a [`Pulled`] later. Nothing is retried.
+    /// Fetches and verifies a parcel, and reports a [`Pulled`] later. Nothing is retried, unless a stored parcel that
+    /// gave some of its pages may be what is damaged.
     ///
     /// An urgent pull starts at once and runs at normal priority at both ends. The others run a few at a time and give
     /// way to ranks; when one finds its origin unreachable, those queued for the same origin fail with it.
@@ -197,6 +210,7 @@ impl Depot {
     pub fn remove(&self, name: &str) {
         let mut state = lock(&self.0.state);
         state.cancel(|pull| pull.name == name && pull.into == Place::Disk);
+        state.bases.remove(name);
         if state.stored.remove(name).is_some() {
             self.0.doom(&mut state, name);
         }
@@ -226,7 +240,8 @@ impl Depot {
         let shared = self.0.clone();
         // Any failure closes the connection, which tells the puller.
         worker::spawn(c"depot-serve", move || {
-            let _ = server::serve(&mut stream.0, &shared.turnstiles, &shared.right_of_way, |name| shared.find(name));
+            let Shared { turnstiles, right_of_way, network, .. } = &*shared;
+            let _ = server::serve(&mut stream.0, turnstiles, right_of_way, network, |name| shared.find(name));
         });
     }
 }
@@ -285,53 +300,70 @@ impl Shared {
         while let Some(pull) = next() {
             let shared = self.clone();
             worker::spawn(c"depot-pull", move || {
-                shared.finish(&pull, shared.fetch(&pull));
+                // A job is waiting for a pull into memory, and the network may be far faster than the disk.
+                shared.finish(&pull, shared.fetch(&pull, pull.into == Place::Disk));
                 shared.start_pulls();
             });
         }
     }
 
-    fn fetch(&self, pull: &Pull) -> Result<Delivery, PullError> {
+    fn fetch(&self, pull: &Pull, may_use_base: bool) -> Result<Copied, PullError> {
         match &pull.from {
             Origin::Address(address) => {
                 let hasty = self.hasty.load(Ordering::Relaxed);
                 let order = Order { name: pull.name.clone(), urgent: pull.urgent, hasty, age: pull.asked.elapsed() };
                 let kind = if self.encrypted.load(Ordering::Relaxed) { Kind::Bulk } else { Kind::PlainBulk };
-                let remote = Remote::order(address, (&self.key, kind, &self.routes), &order, &pull.cancelled)?;
-                self.copy(pull, Supply::Remote(remote))
+                let mut remote = Remote::order(address, (&self.key, kind, &self.routes), &order, &pull.cancelled)?;
+                let base = remote.offer_base(|length| self.find_base(pull, length).filter(|_| may_use_base))?;
+                match (self.copy(pull, Supply::Remote(Box::new(remote))), base) {
+                    (Err(PullError::Corrupt), Some(base)) => {
+                        lock(&self.state).bases.remove(&base);
+                        self.fetch(pull, false)
+                    }
+                    (result, _) => result,
+                }
             }
             Origin::Local => self.copy(pull, Supply::Local(&*self.find(&pull.name)?)),
         }
     }
 
-    fn copy(&self, pull: &Pull, mut supply: Supply) -> Result<Delivery, PullError> {
+    fn find_base(&self, pull: &Pull, length: u64) -> Option<delta::Base> {
+        let (name, hashes) = lock(&self.state).bases.most_like(&pull.name, length)?;
+        Some(delta::Base { parcel: self.find_stored(&name).ok()?, name, hashes })
+    }
+
+    fn copy(&self, pull: &Pull, mut supply: Supply) -> Result<Copied, PullError> {
         let length = supply.length();
         if pull.into == Place::Disk {
             let draft = self.shelf.draft(length).map_err(PullError::writing)?;
-            let checksum = self.drain(pull, &mut supply, &draft.file)?;
+            let (checksum, hashes) = self.drain(pull, &mut supply, &draft.file)?;
+            let received = supply.received();
             drop(supply);
             draft.seal(length, checksum).map_err(PullError::writing)?;
             self.shelve(pull, draft)?;
-            return Ok(Delivery { length, file: None });
+            return Ok((Delivery { length, received, file: None }, hashes));
         }
         let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING);
         let memory = File::from(memory.map_err(|error| PullError::Failed(error.to_string()))?);
         self.drain(pull, &mut supply, &memory)?;
-        Ok(Delivery { length, file: Some(memory.into()) })
+        Ok((Delivery { length, received: supply.received(), file: Some(memory.into()) }, Vec::new()))
     }
 
-    fn drain(&self, pull: &Pull, supply: &mut Supply, file: &File) -> Result<u64, PullError> {
+    /// Returns the checksum, and the hashes of the pages.
+    fn drain(&self, pull: &Pull, supply: &mut Supply, file: &File) -> Result<(u64, Vec<u64>), PullError> {
         let quick = pull.urgent || self.hasty.load(Ordering::Relaxed);
         let polite_until = pace::polite_until(quick, pull.is_pressed(), pull.asked.elapsed(), supply.length());
         let length = supply.length();
-        supply.drain(&pull.name, &mut Sink::new(file, pull.into, length, &self.buffers), polite_until, || {
+        let mut sink = Sink::new(file, pull.into, length, &self.buffers);
+        let checksum = supply.drain(&pull.name, &mut sink, polite_until, || {
             // The server gives up on a puller that takes nothing for long.
             let until = Instant::now() + server::PATIENCE / 4;
             let can_wait = || pace::can_wait(pull.urgent, pull.asked.elapsed(), length);
             let gives_way = || can_wait() && !pull.is_pressed() && Instant::now() < until;
             while gives_way() && self.right_of_way.wait() {}
             puller::check(&pull.cancelled)
-        })
+        })?;
+        Ok((checksum, std::mem::take(&mut sink.hashes)))
     }
 
     fn shelve(&self, pull: &Pull, draft: Draft) -> Result<(), PullError> {
@@ -343,14 +375,15 @@ impl Shared {
         self.shelf.sync().map_err(PullError::writing)
     }
 
-    fn finish(self: &Arc<Self>, pull: &Arc<Pull>, result: Result<Delivery, PullError>) {
+    fn finish(self: &Arc<Self>, pull: &Arc<Pull>, mut result: Result<Copied, PullError>) {
         let mut state = lock(&self.state);
         state.running.retain(|other| !Arc::ptr_eq(other, pull));
         let wanted = !pull.cancelled.load(Ordering::Relaxed);
         let mut reports = Vec::new();
-        match &result {
-            Ok(delivery) if wanted && pull.into == Place::Disk => {
+        match &mut result {
+            Ok((delivery, hashes)) if wanted && pull.into == Place::Disk => {
                 state.stored.insert(pull.name.clone(), delivery.length);
+                state.bases.insert(&pull.name, std::mem::take(hashes));
             }
             _ if pull.named.load(Ordering::Relaxed) => self.doom(&mut state, &pull.name),
             Err(error @ PullError::Unreachable(_)) if wanted => {
@@ -361,7 +394,7 @@ impl Shared {
         }
         drop(state);
         if wanted {
-            (self.report)(pull.outcome(result));
+            (self.report)(pull.outcome(result.map(|(delivery, _)| delivery)));
         }
         reports.into_iter().for_each(&self.report);
     }

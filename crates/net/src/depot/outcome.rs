@@ -37,6 +37,8 @@ pub struct Pulled {
 pub struct Delivery {
     /// Its length in bytes.
     pub length: u64,
+    /// How many bytes crossed the network for it: fewer if pages were here already, or were compressed.
+    pub received: u64,
     /// Holds it from offset 0, allows seals, and is closed on exec. `None` for [`Place::Disk`].
     pub file: Option<OwnedFd>,
 }

@@ -1,14 +1,18 @@
 //! What is said on a bulk connection, after the handshake.
 //!
-//! The puller sends an [`Order`]. The server answers `Queued` any number of times, then `Length`, then the bytes in
-//! steps with `Step` before each, and perhaps `Queued` between them. Once the puller has them all it sends one byte, and only then does the server send
-//! `Checksum`: until that moment the kernel may still read the publisher's pages, so only then can the server know that
-//! they were not withdrawn too early. `Missing` or `Corrupt` may stand in for any answer, and ends the transfer.
+//! The puller sends an [`Order`]. The server answers `Queued` any number of times, then `Length`. Unless that is small,
+//! the puller sends the hashes of its base, if it has one (`delta.rs`). The bytes follow in steps, with either `Step`
+//! before each or `Delta` before each, and perhaps `Queued` between them.
+//!
+//! Once the puller has them all it sends one byte, and only then does the server send `Checksum`: until that moment the
+//! kernel may still read the publisher's pages, so only then can the server know that they were not withdrawn too
+//! early. `Missing` or `Corrupt` may stand in for any answer, and ends the transfer.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
 use super::PullError;
+use super::delta::{Delta, PAGE};
 
 /// How often a server that is queueing says so.
 pub(super) const QUEUED_EVERY: Duration = Duration::from_millis(500);
@@ -46,10 +50,38 @@ impl Order {
     }
 }
 
+/// A base is at most this many times as long as the parcel, and the parcel as the base.
+pub(super) const BASE_RATIO_MAX: u64 = 2;
+
+pub(super) fn write_hashes(stream: &mut impl Write, hashes: &[u64]) -> io::Result<()> {
+    let words = [hashes.len() as u64].into_iter().chain(hashes.iter().copied());
+    stream.write_all(&Vec::from_iter(words.flat_map(u64::to_le_bytes)))?;
+    stream.flush()
+}
+
+/// Those of a base for a parcel of this `length`.
+pub(super) fn read_hashes(mut stream: impl Read, length: u64) -> io::Result<Vec<u64>> {
+    let mut count = [0; 8];
+    stream.read_exact(&mut count)?;
+    let count = Some(u64::from_le_bytes(count)).filter(|count| *count <= BASE_RATIO_MAX * length / PAGE as u64);
+    let mut bytes = vec![0; 8 * count.ok_or(ErrorKind::InvalidData)? as usize];
+    stream.read_exact(&mut bytes)?;
+    Ok(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+}
+
+pub(super) fn write_delta(stream: &mut impl Write, delta: &Delta) -> io::Result<()> {
+    Answer::Delta(delta.literals.len() as u64).write(stream)?;
+    stream.write_all(&[&delta.window.to_le_bytes(), &delta.table[..]].concat())?;
+    stream.write_all(&delta.literals)?;
+    stream.flush()
+}
+
 pub(super) enum Answer {
     Queued,
     Length(u64),
     Step,
+    /// With the length of its literals. Its window, its table and those follow.
+    Delta(u64),
     Checksum(u64),
     Missing,
     Corrupt,
@@ -66,10 +98,11 @@ impl Answer {
             Self::Missing => (3, 0),
             Self::Step => (4, 0),
             Self::Corrupt => (5, 0),
+            Self::Delta(literals) => (6, literals),
         };
         stream.write_all(&[&[code][..], &value.to_le_bytes()].concat())?;
         // A step's announcement leaves with its bytes.
-        if matches!(self, Self::Step) { Ok(()) } else { stream.flush() }
+        if matches!(self, Self::Step | Self::Delta(_)) { Ok(()) } else { stream.flush() }
     }
 
     /// What this answer means to a puller that expected another.
@@ -84,6 +117,7 @@ impl Answer {
             (2, checksum) => Self::Checksum(checksum),
             (3, _) => Self::Missing,
             (4, _) => Self::Step,
+            (6, literals) => Self::Delta(literals),
             _ => Self::Corrupt,
         }
     }

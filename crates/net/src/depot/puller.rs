@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use super::PullError;
+use super::delta::{self, Base, Decoder, PAGE};
 use super::parcel::{Checksum, Parcel, STEP};
-use super::protocol::{Answer, Order};
+use super::protocol::{self, Answer, Order};
 use super::sink::Sink;
 use crate::channel::{Channel, READ_AHEAD};
 use crate::handshake::{Key, Kind};
@@ -24,7 +25,7 @@ const LOOKS: u32 = 12;
 /// Where a pull's bytes come from.
 pub(super) enum Supply<'a> {
     Local(&'a Parcel),
-    Remote(Remote<'a>),
+    Remote(Box<Remote<'a>>),
 }
 
 impl Supply<'_> {
@@ -32,6 +33,14 @@ impl Supply<'_> {
         match self {
             Self::Local(parcel) => parcel.length,
             Self::Remote(remote) => remote.length,
+        }
+    }
+
+    /// How many of the parcel's bytes have crossed the network.
+    pub fn received(&self) -> u64 {
+        match self {
+            Self::Local(_) => 0,
+            Self::Remote(remote) => remote.received,
         }
     }
 
@@ -73,6 +82,8 @@ pub(super) struct Remote<'a> {
     length: u64,
     /// Whether the kernel wakes us only for a whole step.
     dozing: bool,
+    decoder: Decoder,
+    received: u64,
     cancelled: &'a AtomicBool,
 }
 
@@ -93,7 +104,8 @@ impl<'a> Remote<'a> {
         channel.stream.set_read_timeout(Some(PATIENCE / LOOKS)).map_err(broken)?;
         channel.stream.set_write_timeout(Some(PATIENCE)).map_err(broken)?;
         order.write(&mut channel).map_err(broken)?;
-        let mut remote = Self { channel, length: 0, dozing: false, cancelled };
+        let mut remote =
+            Self { channel, length: 0, dozing: false, decoder: Decoder::default(), received: 0, cancelled };
         loop {
             match remote.answer()? {
                 Answer::Queued => check(cancelled)?,
@@ -103,20 +115,50 @@ impl<'a> Remote<'a> {
         }
     }
 
+    /// Tells the server which pages it need not send. This comes before the first step.
+    pub fn offer_base(&mut self, find: impl FnOnce(u64) -> Option<Base>) -> Result<Option<String>, PullError> {
+        if self.length >= delta::LENGTH_MIN {
+            self.decoder.base = find(self.length);
+            let hashes = self.decoder.base.as_ref().map_or(&[][..], |base| &base.hashes);
+            protocol::write_hashes(&mut self.channel, hashes).map_err(broken)?;
+        }
+        Ok(self.decoder.base.as_ref().map(|base| base.name.clone()))
+    }
+
     /// Receives the first `bytes` of the `left` that the parcel still has.
     fn step(&mut self, bytes: &mut [u8], left: u64, checksum: &mut Checksum) -> Result<(), PullError> {
         if bytes.is_empty() {
             return Ok(());
         }
-        // A wake-up costs as much as 100 kB do. A read that has taken some bytes waits for a whole step beyond them.
-        self.doze(left >= (2 * STEP + READ_AHEAD) as u64);
         loop {
             match self.answer()? {
                 Answer::Queued => check(self.cancelled)?,
-                Answer::Step => return self.read(bytes, |piece| checksum.add(piece)),
+                Answer::Step => {
+                    // A wake-up costs as much as 100 kB do. A read that has taken some bytes waits for a whole step
+                    // beyond them, which only a parcel that is sent as it is can promise.
+                    self.doze(left >= (2 * STEP + READ_AHEAD) as u64);
+                    self.received += bytes.len() as u64;
+                    return self.read(bytes, |piece| checksum.add(piece));
+                }
+                Answer::Delta(literals) if literals <= bytes.len() as u64 => {
+                    self.read_delta(bytes.len().div_ceil(PAGE), literals as usize)?;
+                    return self.decoder.decode(bytes).map(|()| checksum.add(bytes));
+                }
                 other => return Err(other.into_error()),
             }
         }
+    }
+
+    fn read_delta(&mut self, pages: usize, literals: usize) -> Result<(), PullError> {
+        let (mut delta, mut window) = (std::mem::take(&mut self.decoder.delta), [0; 8]);
+        delta.table.resize(pages, 0);
+        delta.literals.resize(literals, 0);
+        [&mut window[..], &mut delta.table, &mut delta.literals]
+            .into_iter()
+            .try_for_each(|part| self.read(part, |_| ()))?;
+        delta.window = u64::from_le_bytes(window);
+        (self.decoder.delta, self.received) = (delta, self.received + literals as u64);
+        Ok(())
     }
 
     fn doze(&mut self, dozing: bool) {

@@ -8,10 +8,12 @@ use std::net::TcpStream;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
+use super::compression::{self, Meter, NetworkCost};
+use super::delta::{self, Encoder};
 use super::direct::Aligned;
 use super::pace::RightOfWay;
 use super::parcel::{Checksum, Parcel, STEP};
-use super::protocol::{Answer, Order, QUEUED_EVERY};
+use super::protocol::{self, Answer, Order, QUEUED_EVERY};
 use super::{PullError, pace};
 use crate::channel::Channel;
 use crate::records::PLAINTEXT_MAX;
@@ -72,6 +74,7 @@ pub(super) fn serve(
     stream: &mut Channel<TcpStream>,
     turnstiles: &Turnstiles,
     right_of_way: &RightOfWay,
+    network: &NetworkCost,
     find: impl FnOnce(&str) -> Result<Arc<Parcel>, PullError>,
 ) -> io::Result<()> {
     stream.stream.set_nonblocking(false)?;
@@ -94,48 +97,78 @@ pub(super) fn serve(
     }
     Answer::Length(parcel.length).write(stream)?;
 
-    let mut checksum = Checksum::new(&order.name);
-    let (mut offset, mut buffer) = (0, None);
+    let encoder = match parcel.length >= delta::LENGTH_MIN {
+        true => Encoder::for_parcel(&parcel, protocol::read_hashes(&mut *stream, parcel.length)?, network),
+        false => None,
+    };
+    let (checksum, meter) = (Checksum::new(&order.name), Meter::new(network));
+    let mut transfer = Transfer { parcel: &parcel, offset: 0, buffer: None, checksum, encoder, meter };
     worker::repeat(pace::polite_until(quick, parcel.is_stored(), age(), parcel.length), || {
-        if offset == parcel.length || parcel.is_withdrawn() {
+        if transfer.offset == parcel.length || parcel.is_withdrawn() {
             return Ok(false);
         }
         if pace::can_wait(order.urgent, age(), parcel.length) && !parcel.is_stored() && right_of_way.wait() {
             return Answer::Queued.write(stream).map(|()| true);
         }
+        transfer.send_step(stream).map(|()| transfer.offset < parcel.length)
+    })?;
+    if transfer.offset == parcel.length {
+        stream.read_exact(&mut [0])?;
+    }
+    parcel.vouch(&transfer.checksum).map_or(Answer::Missing, Answer::Checksum).write(stream)
+}
+
+struct Transfer<'a> {
+    parcel: &'a Parcel,
+    offset: u64,
+    /// For bytes that do not lie in our memory in one piece.
+    buffer: Option<Aligned>,
+    checksum: Checksum,
+    encoder: Option<Encoder<'a>>,
+    meter: Meter<'a>,
+}
+
+impl Transfer<'_> {
+    fn send_step(&mut self, stream: &mut Channel<TcpStream>) -> io::Result<()> {
+        let (parcel, offset) = (self.parcel, self.offset);
         let length = (parcel.length - offset).min(STEP as u64) as usize;
-        let direct = parcel.file().filter(|_| !stream.is_encrypted());
+        let direct = parcel.file().filter(|_| !stream.is_encrypted() && self.encoder.is_none());
         // Once another transfer has finished the sum, ours is not needed and will not be used.
         let hashing = !parcel.has_checksum();
+        let mut hash = |bytes| self.checksum.add(if hashing { bytes } else { &[] });
         let bytes = match parcel.in_place(offset, length) {
             Some(bytes) => bytes,
             None if hashing || direct.is_none() => {
-                let buffer = buffer.get_or_insert_with(|| Aligned::new(length));
+                let buffer = self.buffer.get_or_insert_with(|| Aligned::new(length));
                 parcel.read(offset, &mut buffer[..length]).inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
                 &buffer[..length]
             }
             None => &[],
         };
-        Answer::Step.write(stream)?;
-        if let Some(file) = direct {
+        let delta = self.encoder.as_mut().map(|encoder| encoder.encode(bytes));
+        let began = compression::processor_time();
+        if let Some(delta) = delta {
+            protocol::write_delta(stream, delta)?;
+        } else if let Some(file) = direct {
+            Answer::Step.write(stream)?;
             send_file(&stream.stream, file, offset, length)?;
-            checksum.add(if hashing { bytes } else { &[] });
         } else {
+            Answer::Step.write(stream)?;
             // A record at a time, so that the hash finds it in the nearest cache.
             for piece in bytes.chunks(if stream.is_encrypted() { PLAINTEXT_MAX } else { STEP }) {
                 prefetch_after(piece);
                 stream.write_all(piece)?;
-                checksum.add(if hashing { piece } else { &[] });
+                hash(piece);
             }
             stream.flush()?;
         }
-        offset += length as u64;
-        io::Result::Ok(offset < parcel.length)
-    })?;
-    if offset == parcel.length {
-        stream.read_exact(&mut [0])?;
+        self.meter.sent(&stream.stream, delta.map_or(length, |delta| delta.literals.len()), began);
+        if delta.is_some() || direct.is_some() {
+            hash(bytes);
+        }
+        self.offset += length as u64;
+        Ok(())
     }
-    parcel.vouch(&checksum).map_or(Answer::Missing, Answer::Checksum).write(stream)
 }
 
 /// Starts on each page of the next record, since the processor's own prefetching stops at the end of a page.

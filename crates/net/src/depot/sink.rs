@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 
 use super::Place;
+use super::delta;
 use super::direct::{self, Aligned, HUGE_PAGE};
 use super::parcel::STEP;
 use crate::worker::lock;
@@ -30,6 +31,8 @@ pub(super) struct Sink<'a> {
     written: u64,
     waiting: usize,
     length: u64,
+    /// Of the pages so far, if they go to disk and may serve as a base.
+    pub hashes: Vec<u64>,
 }
 
 impl<'a> Sink<'a> {
@@ -40,7 +43,7 @@ impl<'a> Sink<'a> {
         } else {
             Aligned::new(length.min(STEP as u64) as usize)
         };
-        Self { file, place, buffer, home, written: 0, waiting: 0, length }
+        Self { file, place, buffer, home, written: 0, waiting: 0, length, hashes: Vec::new() }
     }
 
     /// How many bytes are still to come.
@@ -55,7 +58,11 @@ impl<'a> Sink<'a> {
     }
 
     pub fn advance(&mut self) -> io::Result<()> {
-        self.waiting += self.room().len();
+        let length = self.room().len();
+        if self.place == Place::Disk && self.length >= delta::LENGTH_MIN {
+            self.hashes.extend(delta::hashes(&self.buffer[self.waiting..][..length]));
+        }
+        self.waiting += length;
         if self.waiting < self.buffer.len() && self.left() > 0 {
             return Ok(());
         }

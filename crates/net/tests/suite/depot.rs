@@ -76,6 +76,15 @@ impl Machine {
         Ok(bytes)
     }
 
+    /// Stores `bytes`, which `owner` publishes, checks them, and says how many crossed the network.
+    fn replicate(&self, name: &str, bytes: &[u8], owner: &Machine, from: Origin) -> usize {
+        owner.publish(name, bytes);
+        self.depot.pull(name, from, Place::Disk, false);
+        let received = self.next().result.unwrap().received;
+        assert!(self.pull(name, Origin::Local, Place::Memory).unwrap() == bytes);
+        received as usize
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
@@ -359,4 +368,31 @@ fn a_parcel_larger_than_the_disk_is_turned_down_before_it_is_sent() {
     owner.depot.publish("image", Source::File { file: sparse.into(), length: 1 << 47 });
     assert_eq!(holder.pull("image", owner.origin(), Place::Disk), Err(PullError::DiskFull));
     assert_eq!(holder.files(), 0);
+}
+
+#[test]
+fn only_the_pages_that_the_last_version_lacks_are_sent_even_if_the_others_have_shifted() {
+    let (owner, holder, first) = (Machine::new(), Machine::new(), noise(1, 6 * MB + 17));
+    let (proxy, origin) = owner.behind_proxy();
+    holder.store("other.1", &noise(2, first.len()));
+    assert_eq!(holder.replicate("rank.1", &first, &owner, origin.clone()), first.len());
+
+    let mut second = [&first[..MB], &noise(3, 3 * 4096), &first[MB..4 * MB], &first[5 * MB..]].concat();
+    (0..20).for_each(|page| second[2 * MB + page * 8192] ^= 1);
+    proxy.faults().forwarded = 0;
+    // The step that spans the gap has room for only one side of it.
+    assert_eq!(holder.replicate("rank.2", &second, &owner, origin), (3 + 20 + 3) * 4096 + 17);
+    assert!(proxy.faults().forwarded < MB / 4);
+
+    holder.depot.remove("rank.1");
+    assert!(owner.pull("rank.2", holder.origin(), Place::Memory).unwrap() == second);
+}
+
+#[test]
+fn damage_to_the_last_version_does_not_pass_to_the_next() {
+    let (owner, holder, bytes) = (Machine::new(), Machine::new(), noise(1, 3 * MB));
+    holder.store("rank.1", &bytes);
+    File::options().write(true).open(holder.path("rank.1")).unwrap().write_all_at(b"rot", MB as u64).unwrap();
+    assert_eq!(holder.replicate("rank.2", &bytes, &owner, owner.origin()), bytes.len());
+    assert_eq!(holder.replicate("rank.3", &bytes, &owner, owner.origin()), 0);
 }
