@@ -251,7 +251,7 @@ impl RollCall {
             all_caught_up,
             order,
             interval,
-            haste: tally.wants_haste,
+            haste: schedule::is_hasty(&tally),
             computing: tally.computing || tally.unsettled || tally.insecure && !tally.replaying,
             activity: tally.progress.activity,
             wants_slacks,

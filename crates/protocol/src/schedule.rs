@@ -23,13 +23,21 @@ const SPREAD_EFFICIENCY: f64 = 0.8;
 ///
 /// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs less then. Not
 /// so where transfers cannot hide: they would slow the replay, and its hosts would still hold the job up afterwards.
+/// Ranks with a core each replay for long, and on few machines, so there the others' checkpoints are nearly free.
 pub(crate) fn is_due(age: Millis, interval: Millis, tally: &Tally) -> bool {
     let wait = match (tally.replaying, tally.wants_haste) {
+        (true, _) if tally.ranks_a_core <= 1 => interval / 4,
         (true, false) => interval / 2,
         (true, true) => interval * 3 / 2,
         (false, _) => interval,
     };
     !tally.unsettled && (tally.wants_generation || age >= wait)
+}
+
+/// Whether transfers compete with the ranks at once. A rank with a core of its own loses as much to transfers on idle
+/// time, and a loss before they are over adds a whole interval to its slow replay (journal/large-ranks.md).
+pub(crate) fn is_hasty(tally: &Tally) -> bool {
+    tally.wants_haste || tally.ranks_a_core <= 1
 }
 
 /// Young's interval: a checkpoint costs `c` every `t`, and a loss every `m` costs `t / 2` of replay at `s` times the
