@@ -43,8 +43,10 @@ const WAKE: Token = Token(0);
 const LINKS: std::ops::Range<usize> = 1..1 << 24;
 
 const TIDY_EVERY: Millis = 100;
-/// How long a signalled agent tries to drain: within a cloud's shortest notice, and briefly if no job needs it.
-const DRAIN_LIMIT: Millis = 27_000;
+/// How long a signalled agent tries to drain: for a cloud's longest notice, within its shortest if every other machine
+/// is leaving too, and briefly if no job needs it.
+const DRAIN_LIMIT: Millis = 120_000;
+const HOPELESS_DRAIN_LIMIT: Millis = 27_000;
 const IDLE_DRAIN_LIMIT: Millis = 2_000;
 
 pub(crate) struct Agent {
@@ -355,7 +357,7 @@ impl Agent {
         let has_successor = || pool.members.live.iter().any(|(id, member)| *id != me && !member.draining);
         let needed = pool.running().any(|(_, job)| job.roster.contains(&me))
             || self.host.coordination.is_voting() && has_successor();
-        if needed && now < since + DRAIN_LIMIT {
+        if needed && now < since + if has_successor() { DRAIN_LIMIT } else { HOPELESS_DRAIN_LIMIT } {
             self.needed_at = now;
             return false;
         }

@@ -30,7 +30,7 @@ mod worker;
 pub use bytes::Bytes;
 pub use channel::BulkStream;
 pub use client::{AskError, ask};
-pub use depot::{Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage};
+pub use depot::{Base, Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage};
 pub use links::{LinkEvent, Links, RequestId};
 pub use relay::Routes;
 pub use scribe::{Scribe, Synced};

@@ -5,6 +5,9 @@
 //! here, there is little of that.
 //!
 //! Small ranks arrive in a moment, so they come together, and share a decree.
+//!
+//! A large rank of a machine that is leaving may have its saved checkpoint fetched along with its log, so that it stands
+//! still only for the pages that have changed since (journal/large-ranks.md).
 
 use std::collections::BTreeMap;
 
@@ -12,9 +15,9 @@ use crate::context::Context;
 use crate::frame::{Handover, JobFrame, Reply};
 use crate::host::{Storage, TransferError};
 use crate::ids::*;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Parcel};
 use crate::node::PROPOSE_AGAIN;
-use crate::pool::JobDecree;
+use crate::pool::{COPIES, JobDecree};
 
 /// A rank that takes longer than this to halt loses its turn, though it may still come. Several that halt at the same
 /// moment keep each other waiting, so only the ranks of a machine that is leaving are hurried.
@@ -58,6 +61,17 @@ impl Arrival {
 /// None until a generation has shown how large the ranks are.
 fn small_ones_at_once(context: &Context) -> usize {
     BYTES_AT_ONCE.checked_div(context.job.image_bytes).unwrap_or(0) as usize
+}
+
+/// Gets a saved image of a rank that has just knocked: from this machine's own disk, or else from a holder that stays.
+pub(crate) fn fetch_base(context: &Context, storage: &mut dyn Storage, rank: Rank, image: Parcel) {
+    let preference = |(turn, holder): &(u32, MachineId)| {
+        (*holder != context.me, context.members.live[holder].draining, (turn + rank.0) % 2)
+    };
+    let source = (0..).zip(context.post(rank).sources(context.members)).min_by_key(preference);
+    if let Some((_, holder)) = source.filter(|_| image.rank == rank) {
+        storage.fetch_base(image, &context.members.live[&holder].spec);
+    }
 }
 
 #[derive(Default)]
@@ -143,9 +157,25 @@ impl Door {
         self.arrivals.values().filter_map(due).min()
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
+        if self.needs_the_network(context) {
+            storage.make_way_for_migration();
+        }
         self.invite(context);
         self.propose_moves(context);
+    }
+
+    /// Whether ranks that have a core each are coming from a machine that is leaving. The job stands still for them, and
+    /// the notice is running out, so the copies that this machine inherits can wait: unless one is lacking meanwhile.
+    fn needs_the_network(&self, context: &Context) -> bool {
+        let is_coming = |arrival: &Arrival| {
+            let is_leaving = context.members.live.get(&arrival.from.1).is_some_and(|from| from.draining);
+            is_leaving && !matches!(arrival.step, Step::Fetched { .. })
+        };
+        let has_its_copies = |rank: &Rank| context.post(*rank).sources(context.members).count() >= COPIES;
+        self.arrivals.values().any(is_coming)
+            && context.job.posts.residents_of(context.me).len() <= context.members.live[&context.me].spec.cores as usize
+            && context.job.posts.held_by(context.me).iter().all(has_its_copies)
     }
 
     fn propose_moves(&mut self, context: &mut Context) {

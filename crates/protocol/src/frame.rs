@@ -165,7 +165,8 @@ pub enum HostFrame {
     /// What do you have of this rank?
     Query,
     /// The rank wants to move here. This is its log so far; say when you have that, and have time for the rest.
-    Knock { number: u32, log: Box<Manifest> },
+    /// Most of its image will be like `base`, which its holders have.
+    Knock { number: u32, log: Box<Manifest>, base: Option<Parcel> },
     /// The rank has halted, and this is the rest of it.
     Handover(Box<Handover>),
 }

@@ -198,6 +198,15 @@ pub trait Storage {
     /// Gets a manifest's parcels into memory for `start`. If an earlier fetch for this rank has succeeded and not been
     /// discarded, the logs go on from its. Unless `urgent`, it gives way to ranks. Answered by [`Report::Fetched`].
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool);
+    /// Whether the ranks here change so little, and the network is so slow, that `fetch_base` pays when they migrate.
+    fn favours_bases(&self) -> bool {
+        false
+    }
+    /// A hint that the `fetch` which has just begun should also get this older image, if it can. The rank's next fetch
+    /// then needs only the pages that have changed.
+    fn fetch_base(&mut self, _image: Parcel, _from: &MachineSpec) {}
+    /// A hint to hold back all that this machine is storing, for a moment, repairs included.
+    fn make_way_for_migration(&mut self) {}
     /// A hint to hold back transfers that can wait, for a moment: ranks are being restored, or replay here.
     fn give_way(&mut self) {}
     /// A hint whether the transfers that start from now on should take what they need, and not wait for idle time.

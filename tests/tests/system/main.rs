@@ -9,6 +9,7 @@ mod copies;
 mod coupled;
 mod elasticity;
 mod errors;
+mod large_ranks;
 mod losses;
 mod networks;
 mod object_store;

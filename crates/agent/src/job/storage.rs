@@ -1,7 +1,7 @@
 //! A job's parcels in the depot, and its records on disk.
 
 use holdfast_archive::{Archive, Unpacked, settings_in, through_outages};
-use holdfast_net::{Mapping, Origin, Place, PullError, Pulled, Source};
+use holdfast_net::{Base, Mapping, Origin, Place, PullError, Pulled, Source};
 use holdfast_protocol::host::{Record, Report, Storage, TransferError};
 use holdfast_protocol::manifest::{Manifest, Parcel, Seed};
 use holdfast_protocol::pool::MachineSpec;
@@ -28,6 +28,7 @@ use crate::runnable::Runnable;
 const SHORT_LOG: u64 = 8 << 20;
 
 /// A checkpoint on its way into memory.
+#[derive(Default)]
 pub(super) struct Fetch {
     serial: u64,
     manifest: Manifest,
@@ -36,9 +37,16 @@ pub(super) struct Fetch {
     logs: Option<Vec<(Stream, Log)>>,
     /// What an earlier fetch got of the same logs, until it is handed to the thread that unpacks.
     earlier: Vec<(Stream, Log)>,
+    /// An older image, while it is on its way and once it is here, for the next fetch.
+    awaited_base: Option<Parcel>,
+    base: Option<Base>,
 }
 
 impl Fetch {
+    fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
+        self.manifest.parcels().chain(self.awaited_base)
+    }
+
     pub fn into_parts(self) -> (Option<OwnedFd>, Vec<(Stream, Log)>) {
         (self.image, self.logs.unwrap_or(self.earlier))
     }
@@ -123,6 +131,13 @@ impl Job {
             return;
         }
         let rank = parcel.rank;
+        if into == Place::Base {
+            if let Some(fetch) = self.fetches.get_mut(&rank).filter(|fetch| fetch.awaited_base == Some(parcel)) {
+                (fetch.awaited_base, fetch.base) = (None, result.ok().and_then(|delivery| delivery.base));
+                self.report_if_fetched(rank);
+            }
+            return;
+        }
         let Some(fetch) = self.fetches.get_mut(&rank).filter(|fetch| fetch.manifest.parcels().any(|of| of == parcel))
         else {
             return;
@@ -191,7 +206,8 @@ impl Job {
 
     fn report_if_fetched(&mut self, rank: Rank) {
         let fetch = &self.fetches[&rank];
-        if fetch.logs.is_some() && fetch.image.is_some() == fetch.manifest.image.is_some() {
+        let has_images = fetch.image.is_some() == fetch.manifest.image.is_some() && fetch.awaited_base.is_none();
+        if fetch.logs.is_some() && has_images {
             self.reports.push_back(Report::Fetched(rank, Ok(())));
         }
     }
@@ -202,7 +218,7 @@ impl Job {
     }
 
     pub(super) fn drop_transfers(&mut self) {
-        let fetching = self.fetches.values().flat_map(|fetch| fetch.manifest.parcels());
+        let fetching = self.fetches.values().flat_map(Fetch::parcels);
         fetching.for_each(|parcel| self.services.depot.cancel(&name(self.id, parcel)));
         self.storing.iter().for_each(|parcel| self.services.depot.remove(&name(self.id, *parcel)));
         self.published.iter().for_each(|parcel| self.services.depot.withdraw(&name(self.id, *parcel)));
@@ -251,17 +267,34 @@ impl Storage for Job {
     }
 
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool) {
+        let base = self.fetches.get_mut(&rank).and_then(|fetch| fetch.base.take());
         let (_, earlier) = self.fetches.remove(&rank).map(Fetch::into_parts).unwrap_or_default();
         let serial = self.services.serial();
         let image = manifest.image.and_then(|image| self.left_images.remove(&image));
-        let missing = manifest.image.filter(|_| image.is_none()).into_iter().chain(manifest.owed);
-        self.fetches.insert(rank, Fetch { serial, manifest: manifest.clone(), seed: None, image, logs: None, earlier });
-        missing.for_each(|parcel| {
+        let mut missing_image = manifest.image.filter(|_| image.is_none());
+        self.fetches.insert(rank, Fetch { serial, manifest: manifest.clone(), image, earlier, ..Fetch::default() });
+        if let Some((base, image)) = base.and_then(|base| Some((base, missing_image.take()?))) {
+            self.services.depot.pull_over(&name(self.id, image), self.origin(from), base);
+        }
+        missing_image.into_iter().chain(manifest.owed).for_each(|parcel| {
             self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Memory, urgent)
         });
         if manifest.owed.is_none() {
             self.begin_unpacking(rank, None);
         }
+    }
+
+    fn favours_bases(&self) -> bool {
+        self.services.depot.favours_bases()
+    }
+
+    fn fetch_base(&mut self, image: Parcel, from: &MachineSpec) {
+        self.fetches.get_mut(&image.rank).expect("a fetch has just begun").awaited_base = Some(image);
+        self.services.depot.pull(&name(self.id, image), self.origin(from), Place::Base, true);
+    }
+
+    fn make_way_for_migration(&mut self) {
+        self.services.depot.make_way_for_migration();
     }
 
     fn give_way(&mut self) {
@@ -275,8 +308,7 @@ impl Storage for Job {
     fn fetch_seed(&mut self, rank: Rank) {
         self.discard(rank);
         let (job, mailbox, serial) = (self.id, self.services.mailbox.clone(), self.services.serial());
-        let (manifest, earlier) = Default::default();
-        self.fetches.insert(rank, Fetch { serial, manifest, seed: None, image: None, logs: None, earlier });
+        self.fetches.insert(rank, Fetch { serial, ..Fetch::default() });
         let runnable = self.runnable.clone();
         holdfast_net::spawn(c"unarchive", move || {
             let warn = |error| tracing::warn!("rank {rank} waits for its archive: {error}");
@@ -292,7 +324,7 @@ impl Storage for Job {
     fn discard(&mut self, rank: Rank) {
         let Some(fetch) = self.fetches.remove(&rank) else { return };
         // Cancelling would also end a pull of the same parcel to disk.
-        let unwanted = fetch.manifest.parcels().filter(|parcel| !self.storing.contains(parcel));
+        let unwanted = fetch.parcels().filter(|parcel| !self.storing.contains(parcel));
         unwanted.for_each(|parcel| self.services.depot.cancel(&name(self.id, parcel)));
         self.graveyard.extend(fetch.into_parts().1.into_iter().map(|(_, log)| log.head));
         self.reports.retain(|report| !matches!(report, Report::Fetched(of, _) if *of == rank));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::delta::PAGE;
-use super::protocol::BASE_RATIO_MAX;
+use super::protocol::can_be_base;
 
 /// The hashes of the pages of each parcel that this process has stored. They take a 512th of its size.
 #[derive(Default)]
@@ -26,12 +26,11 @@ impl Bases {
     /// that is another rank's, which may have the same constants.
     pub fn most_like(&self, name: &str, length: u64) -> Option<(String, Arc<Vec<u64>>)> {
         let pages = length / PAGE as u64;
-        let fitting = pages.div_ceil(BASE_RATIO_MAX)..=pages * BASE_RATIO_MAX;
         let likeness = |(other, hashes): &(&String, &Arc<Vec<u64>>)| {
             let alike = name.bytes().zip(other.bytes()).take_while(|(ours, its)| ours == its).count();
             (alike, Reverse(pages.abs_diff(hashes.len() as u64)))
         };
-        let candidates = self.0.iter().filter(|(_, hashes)| fitting.contains(&(hashes.len() as u64)));
+        let candidates = self.0.iter().filter(|(_, hashes)| can_be_base(hashes.len() as u64, length));
         candidates.max_by_key(likeness).map(|(name, hashes)| (name.clone(), hashes.clone()))
     }
 }

@@ -1,7 +1,7 @@
 //! LZ4, used only while a byte costs more to send than to compress away (journal/delta-transfer.md).
 
 use std::net::TcpStream;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use lz4_flex::block;
@@ -24,6 +24,8 @@ const SAMPLE: usize = 2048;
 pub(super) struct NetworkCost {
     nanoseconds: AtomicU64,
     bytes: AtomicU64,
+    /// Whether the puller of the last image had most of its pages.
+    mostly_unchanged: AtomicBool,
 }
 
 impl NetworkCost {
@@ -35,6 +37,15 @@ impl NetworkCost {
     /// Whether compressing anything could pay.
     pub fn is_dear(&self) -> bool {
         self.of_a_byte() > COST
+    }
+
+    pub fn note_unchanged(&self, mostly: bool) {
+        self.mostly_unchanged.store(mostly, Relaxed);
+    }
+
+    /// Whether a base would save the next image most of its time.
+    pub fn favours_bases(&self) -> bool {
+        self.is_dear() && self.mostly_unchanged.load(Relaxed)
     }
 
     fn add(&self, cost: Duration, bytes: usize) {

@@ -5,6 +5,7 @@
 //! written. Nothing here is trusted: the puller checks what it has put together against the whole parcel's checksum.
 
 use std::collections::HashMap;
+use std::fmt;
 use std::sync::Arc;
 
 use twox_hash::XxHash3_64;
@@ -62,6 +63,9 @@ impl<'a> Encoder<'a> {
             parcel.read(pages * (2 * index + 1) / (2 * SAMPLES) * PAGE as u64, page).ok()?;
         }
         let matches = hashes(&sample).filter(|hash| base.contains(hash)).count();
+        if parcel.is_mapped() && !base.is_empty() {
+            network.note_unchanged(2 * matches as u64 >= SAMPLES);
+        }
         let is_alike = matches >= if network.is_dear() { MATCHES_IF_DEAR } else { MATCHES_IF_CHEAP };
         (is_alike || compression::pays(&sample, network)).then(|| {
             let pages_by_hash = base.iter().copied().zip(0..).collect();
@@ -97,11 +101,17 @@ impl<'a> Encoder<'a> {
     }
 }
 
-/// A stored parcel, with the hashes of its pages.
-pub(super) struct Base {
-    pub name: String,
-    pub parcel: Parcel,
-    pub hashes: Arc<Vec<u64>>,
+/// A parcel on this machine, whose pages need not be sent again for another.
+pub struct Base {
+    pub(super) name: String,
+    pub(super) parcel: Parcel,
+    pub(super) hashes: Arc<Vec<u64>>,
+}
+
+impl fmt::Debug for Base {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.name)
+    }
 }
 
 #[derive(Default)]

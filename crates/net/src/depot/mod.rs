@@ -27,6 +27,7 @@ use rustix::fs::MemfdFlags;
 
 use self::bases::Bases;
 use self::compression::NetworkCost;
+pub use self::delta::Base;
 pub use self::loan::{Lender, Loan};
 pub use self::mapping::Mapping;
 pub use self::outcome::{Delivery, Origin, Place, PullError, Pulled};
@@ -77,6 +78,8 @@ struct Shared {
     buffers: Buffers,
     turnstiles: Turnstiles,
     right_of_way: RightOfWay,
+    /// The same against pressed pulls too.
+    migration: RightOfWay,
     network: NetworkCost,
     /// Never held across I/O, since the event loop takes it.
     state: Mutex<State>,
@@ -107,6 +110,8 @@ struct Pull {
     into: Place,
     urgent: bool,
     asked: Instant,
+    /// The caller's, until the pull starts.
+    base: Mutex<Option<Base>>,
     pressed: AtomicBool,
     /// Set under the state's lock.
     cancelled: AtomicBool,
@@ -133,6 +138,7 @@ impl Depot {
             buffers: Buffers::default(),
             turnstiles: Turnstiles::default(),
             right_of_way: RightOfWay::new(),
+            migration: RightOfWay::new(),
             network: NetworkCost::default(),
             state: Mutex::new(State { stored, ..State::default() }),
             naming: Mutex::default(),
@@ -178,9 +184,24 @@ impl Depot {
     /// An urgent pull starts at once and runs at normal priority at both ends. The others run a few at a time and give
     /// way to ranks; when one finds its origin unreachable, those queued for the same origin fail with it.
     pub fn pull(&self, name: &str, from: Origin, into: Place, urgent: bool) {
+        self.enqueue(name, from, into, urgent, None);
+    }
+
+    /// An urgent pull into memory, which takes the pages that it can from `base`.
+    pub fn pull_over(&self, name: &str, from: Origin, base: Base) {
+        self.enqueue(name, from, Place::Memory, true, Some(base));
+    }
+
+    /// Whether an image that is published here would be pulled much sooner over an earlier one, to judge by the last.
+    pub fn favours_bases(&self) -> bool {
+        self.0.network.favours_bases()
+    }
+
+    fn enqueue(&self, name: &str, from: Origin, into: Place, urgent: bool, base: Option<Base>) {
         assert_valid(name);
+        let (name, asked, base) = (name.to_owned(), Instant::now(), Mutex::new(base));
         let (pressed, cancelled, named) = Default::default();
-        let pull = Pull { name: name.to_owned(), from, into, urgent, asked: Instant::now(), pressed, cancelled, named };
+        let pull = Pull { name, from, into, urgent, asked, base, pressed, cancelled, named };
         lock(&self.0.state).waiting.push(Arc::new(pull));
         self.0.start_pulls();
     }
@@ -189,6 +210,11 @@ impl Depot {
     /// One that was asked for 20 s ago no longer does.
     pub fn give_way(&self) {
         self.0.right_of_way.grant();
+    }
+
+    /// Like [`Self::give_way`] for this machine's own pulls, but pressed ones stand still too.
+    pub fn make_way_for_migration(&self) {
+        self.0.migration.grant();
     }
 
     /// Puts the pulls of `name` first, and exempts them from [`Self::give_way`], since a copy is lacking until they end.
@@ -300,8 +326,7 @@ impl Shared {
         while let Some(pull) = next() {
             let shared = self.clone();
             worker::spawn(c"depot-pull", move || {
-                // A job is waiting for a pull into memory, and the network may be far faster than the disk.
-                shared.finish(&pull, shared.fetch(&pull, pull.into == Place::Disk));
+                shared.finish(&pull, shared.fetch(&pull, true));
                 shared.start_pulls();
             });
         }
@@ -327,9 +352,13 @@ impl Shared {
         }
     }
 
-    fn find_base(&self, pull: &Pull, length: u64) -> Option<delta::Base> {
+    fn find_base(&self, pull: &Pull, length: u64) -> Option<Base> {
+        // A job is waiting for a pull into memory, and the network may be far faster than the disk.
+        if pull.into != Place::Disk {
+            return lock(&pull.base).take();
+        }
         let (name, hashes) = lock(&self.state).bases.most_like(&pull.name, length)?;
-        Some(delta::Base { parcel: self.find_stored(&name).ok()?, name, hashes })
+        Some(Base { parcel: self.find_stored(&name).ok()?, name, hashes })
     }
 
     fn copy(&self, pull: &Pull, mut supply: Supply) -> Result<Copied, PullError> {
@@ -341,12 +370,18 @@ impl Shared {
             drop(supply);
             draft.seal(length, checksum).map_err(PullError::writing)?;
             self.shelve(pull, draft)?;
-            return Ok((Delivery { length, received, file: None }, hashes));
+            return Ok((Delivery { length, received, file: None, base: None }, hashes));
         }
         let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING);
         let memory = File::from(memory.map_err(|error| PullError::Failed(error.to_string()))?);
-        self.drain(pull, &mut supply, &memory)?;
-        Ok((Delivery { length, received: supply.received(), file: Some(memory.into()) }, Vec::new()))
+        let (_, hashes) = self.drain(pull, &mut supply, &memory)?;
+        let (file, base) = if pull.into == Place::Base {
+            let parcel = Parcel::published(Source::File { file: memory.into(), length });
+            (None, Some(Base { name: pull.name.clone(), parcel, hashes: Arc::new(hashes) }))
+        } else {
+            (Some(memory.into()), None)
+        };
+        Ok((Delivery { length, received: supply.received(), file, base }, Vec::new()))
     }
 
     /// Returns the checksum, and the hashes of the pages.
@@ -359,8 +394,8 @@ impl Shared {
             // The server gives up on a puller that takes nothing for long.
             let until = Instant::now() + server::PATIENCE / 4;
             let can_wait = || pace::can_wait(pull.urgent, pull.asked.elapsed(), length);
-            let gives_way = || can_wait() && !pull.is_pressed() && Instant::now() < until;
-            while gives_way() && self.right_of_way.wait() {}
+            let has_given_way = || self.migration.wait() || !pull.is_pressed() && self.right_of_way.wait();
+            while can_wait() && Instant::now() < until && has_given_way() {}
             puller::check(&pull.cancelled)
         })?;
         Ok((checksum, std::mem::take(&mut sink.hashes)))

@@ -3,6 +3,8 @@
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 
+use super::Base;
+
 /// Where to pull a parcel from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Origin {
@@ -19,6 +21,8 @@ pub enum Place {
     Disk,
     /// Into a new memfd for the caller.
     Memory,
+    /// Into memory, as a [`Base`] for [`Depot::pull_over`](super::Depot::pull_over).
+    Base,
 }
 
 /// The end of a pull.
@@ -39,8 +43,10 @@ pub struct Delivery {
     pub length: u64,
     /// How many bytes crossed the network for it: fewer if pages were here already, or were compressed.
     pub received: u64,
-    /// Holds it from offset 0, allows seals, and is closed on exec. `None` for [`Place::Disk`].
+    /// Holds it from offset 0, allows seals, and is closed on exec. Only for [`Place::Memory`].
     pub file: Option<OwnedFd>,
+    /// Only for [`Place::Base`].
+    pub base: Option<Base>,
 }
 
 /// Why a pull failed. The messages read well after the parcel's name and a colon.

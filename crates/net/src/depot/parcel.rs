@@ -99,6 +99,10 @@ impl Parcel {
         }
     }
 
+    pub fn is_mapped(&self) -> bool {
+        matches!(self.contents, Contents::Mapped(_))
+    }
+
     pub fn is_stored(&self) -> bool {
         matches!(self.contents, Contents::Stored(_))
     }

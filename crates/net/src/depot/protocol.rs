@@ -50,8 +50,10 @@ impl Order {
     }
 }
 
-/// A base is at most this many times as long as the parcel, and the parcel as the base.
-pub(super) const BASE_RATIO_MAX: u64 = 2;
+/// Whether so many pages are within a factor of two of a parcel's `length`.
+pub(super) fn can_be_base(pages: u64, length: u64) -> bool {
+    (length / PAGE as u64 / 2..=length / PAGE as u64 * 2).contains(&pages)
+}
 
 pub(super) fn write_hashes(stream: &mut impl Write, hashes: &[u64]) -> io::Result<()> {
     let words = [hashes.len() as u64].into_iter().chain(hashes.iter().copied());
@@ -63,7 +65,7 @@ pub(super) fn write_hashes(stream: &mut impl Write, hashes: &[u64]) -> io::Resul
 pub(super) fn read_hashes(mut stream: impl Read, length: u64) -> io::Result<Vec<u64>> {
     let mut count = [0; 8];
     stream.read_exact(&mut count)?;
-    let count = Some(u64::from_le_bytes(count)).filter(|count| *count <= BASE_RATIO_MAX * length / PAGE as u64);
+    let count = Some(u64::from_le_bytes(count)).filter(|count| *count == 0 || can_be_base(*count, length));
     let mut bytes = vec![0; 8 * count.ok_or(ErrorKind::InvalidData)? as usize];
     stream.read_exact(&mut bytes)?;
     Ok(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())

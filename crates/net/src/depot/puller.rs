@@ -118,7 +118,8 @@ impl<'a> Remote<'a> {
     /// Tells the server which pages it need not send. This comes before the first step.
     pub fn offer_base(&mut self, find: impl FnOnce(u64) -> Option<Base>) -> Result<Option<String>, PullError> {
         if self.length >= delta::LENGTH_MIN {
-            self.decoder.base = find(self.length);
+            self.decoder.base =
+                find(self.length).filter(|base| protocol::can_be_base(base.hashes.len() as u64, self.length));
             let hashes = self.decoder.base.as_ref().map_or(&[][..], |base| &base.hashes);
             protocol::write_hashes(&mut self.channel, hashes).map_err(broken)?;
         }

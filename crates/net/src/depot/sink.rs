@@ -31,7 +31,7 @@ pub(super) struct Sink<'a> {
     written: u64,
     waiting: usize,
     length: u64,
-    /// Of the pages so far, if they go to disk and may serve as a base.
+    /// Of the pages so far, if they may serve as a base.
     pub hashes: Vec<u64>,
 }
 
@@ -59,7 +59,7 @@ impl<'a> Sink<'a> {
 
     pub fn advance(&mut self) -> io::Result<()> {
         let length = self.room().len();
-        if self.place == Place::Disk && self.length >= delta::LENGTH_MIN {
+        if self.place != Place::Memory && self.length >= delta::LENGTH_MIN {
             self.hashes.extend(delta::hashes(&self.buffer[self.waiting..][..length]));
         }
         self.waiting += length;
@@ -71,7 +71,7 @@ impl<'a> Sink<'a> {
         self.written += bytes.len() as u64;
         match self.place {
             Place::Disk => direct::write(self.file, bytes, offset),
-            Place::Memory => self.file.write_all_at(bytes, offset),
+            Place::Memory | Place::Base => self.file.write_all_at(bytes, offset),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use super::Share;
 use crate::context::Context;
+use crate::door;
 use crate::frame::{HostFrame, JobFrame, Reply};
 use crate::host::JobHost;
 use crate::ids::*;
@@ -92,8 +93,9 @@ impl Share {
                 }
                 context.send(from, JobFrame::ToHost { rank, epoch, frame: self.keep.answer_query(rank) })
             }
-            HostFrame::Knock { number, log } => {
-                self.door.handle_knock(context, host, rank, (epoch, from), number, *log)
+            HostFrame::Knock { number, log, base } => {
+                self.door.handle_knock(context, host, rank, (epoch, from), number, *log);
+                base.into_iter().for_each(|base| door::fetch_base(context, host, rank, base));
             }
             HostFrame::Handover(handover) => self.door.handle_handover(context, host, rank, handover),
         }

@@ -91,7 +91,8 @@ impl Tenant {
         let sent = around.streams.pin_owed(&ends, Some(context.job.generation));
         let log = Manifest { owed: self.publish_owed(around, &sent), sent, ..Manifest::default() };
         let number = self.next_parcel().serial;
-        let frame = HostFrame::Knock { number, log: Box::new(log.clone()) };
+        let base = self.base.image.filter(|_| leaving && around.host.favours_bases());
+        let frame = HostFrame::Knock { number, log: Box::new(log.clone()), base };
         context.send(to, JobFrame::FromHost { rank: self.rank, epoch: self.epoch, frame });
         self.moving = Some(Move { to, step: Step::SendingLog(number), manifests: vec![log], draft: None });
     }

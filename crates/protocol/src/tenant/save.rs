@@ -50,7 +50,12 @@ impl Tenant {
         let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context);
         let exposed = unrepaired && !self.can_repair(context);
         if unrepaired && !exposed {
-            let sources: Vec<_> = post.sources(context.members).collect();
+            let mut sources: Vec<_> = post.sources(context.members).collect();
+            // A machine that is leaving needs its network for its own ranks.
+            let stays = |holder: &MachineId| !context.members.live[holder].draining;
+            if self.copies.most_failures() == 0 && sources.iter().any(stays) {
+                sources.retain(stays);
+            }
             // A full disk may have been excused from roll calls, so it must write again before it replaces another.
             let lacks = |holder: &&Holder| !holder.ready || context.members.has_full_disk(holder.machine);
             let lacking = post.holders.iter().filter(|holder| holder.wanted).filter(lacks);
