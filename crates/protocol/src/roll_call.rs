@@ -213,7 +213,7 @@ impl RollCall {
         let wants_slacks = self.rebalancing.advance(context, &tally, until_due);
         let order = match chair.next.order {
             None => {
-                let due = schedule::is_due(context.now - self.ordered_at, interval, &tally);
+                let due = schedule::is_due(job, context.now - self.ordered_at, interval, &tally);
                 due.then_some(Order { generation: number + 1, pack: false })
             }
             Some(order) => {

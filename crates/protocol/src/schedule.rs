@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::event::Activity;
 use crate::frame::Tally;
 use crate::ids::*;
-use crate::pool::{Job, JobDecree};
+use crate::pool::{Job, JobDecree, Protect};
 
 /// Until a job has seen losses, it behaves as if it had seen one in this long.
 const PRIOR_GAP: Millis = 70_000;
@@ -23,10 +23,11 @@ const SPREAD_EFFICIENCY: f64 = 0.8;
 ///
 /// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs less then. Not
 /// so where transfers cannot hide: they would slow the replay, and its hosts would still hold the job up afterwards.
-/// Ranks with a core each replay for long, and on few machines, so there the others' checkpoints are nearly free.
-pub(crate) fn is_due(age: Millis, interval: Millis, tally: &Tally) -> bool {
+/// Ranks with a core each replay for long, and on few machines, so there the others' checkpoints are nearly free,
+/// unless those have been rolled back too.
+pub(crate) fn is_due(job: &Job, age: Millis, interval: Millis, tally: &Tally) -> bool {
     let wait = match (tally.replaying, tally.wants_haste) {
-        (true, _) if tally.ranks_a_core <= 1 => interval / 4,
+        (true, _) if tally.ranks_a_core <= 1 && job.spec.protect != Protect::Global => interval / 4,
         (true, false) => interval / 2,
         (true, true) => interval * 3 / 2,
         (false, _) => interval,
@@ -47,7 +48,7 @@ pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally, replays: &
         return every;
     }
     let gap = (running_for + PRIOR_GAP) as f64 / f64::from(job.losses + 1);
-    let spread = if job.spec.protect == crate::pool::Protect::Global { 1 } else { job.roster.len().saturating_sub(2) };
+    let spread = if job.spec.protect == Protect::Global { 1 } else { job.roster.len().saturating_sub(2) };
     let speed_up = replays.speed((f64::from(tally.ranks_a_core.min(spread as u32)) * SPREAD_EFFICIENCY).max(1.0));
     // The job waits for the slowest replay, and that of a rank which takes half of a core goes at twice the speed at best.
     let speed_up = speed_up.min(1000.0 / f64::from(tally.busiest_rank.clamp(1, 1000)));

@@ -398,8 +398,8 @@ impl Share {
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });
-        self.advance_caching(context, host);
         self.door.advance(context, host);
+        self.advance_caching(context, host);
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
             self.give_account(context, host);
         }
