@@ -40,6 +40,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 
 - [Links between agents](links.md)
 - [Moving and storing parcels](bulk-transfer.md)
+- [Sending only what changed](delta-transfer.md)
+- [Large ranks with a core each, and the cloud's notice](large-ranks.md)
 - [The path of a message when nothing fails](message-path.md)
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md)
