@@ -167,6 +167,7 @@ impl Agent {
             worked: Duration::ZERO,
             services: Rc::new(Services {
                 address: spec.address.clone(),
+                secret: config.secret.clone(),
                 scratch: data.path.join("scratch"),
                 log_budget: config.log_budget.unwrap_or(spec.memory / 4),
                 cores: spec.cores,
@@ -265,6 +266,9 @@ impl Agent {
             Incoming::Relayed(peer) => {
                 tracing::warn!(peer = self.machine.pool().members.name(peer), "a dead link is relayed");
                 self.machine.handle_relayed(peer);
+            }
+            Incoming::Direct(id, socket) => {
+                self.host.jobs.values_mut().try_fold(socket, |socket, job| job.hand_over_socket(id, socket));
             }
             Incoming::Bulk(stream) => self.host.services.depot.serve(stream),
             Incoming::Request(id, Request::Staging(staging)) => self.stockkeeper.answer(id, staging),

@@ -16,6 +16,8 @@ pub(crate) enum JobNews {
     Spawned(u64, Result<Child, String>),
     Unarchived(u64, io::Result<holdfast_archive::Unpacked>),
     Unpacked(u64, Vec<(Stream, Log)>, Result<(), TransferError>),
+    /// With the id of the invitation.
+    Dialled(u64, std::net::TcpStream),
     Spilled(u64, io::Result<()>),
     Loaded(u64, Stream),
 }

@@ -14,6 +14,7 @@ use crate::spawner::Spawner;
 
 pub(crate) struct Services {
     pub address: String,
+    pub secret: Vec<u8>,
     pub scratch: PathBuf,
     pub log_budget: u64,
     pub cores: u32,

@@ -30,7 +30,7 @@ pub(crate) struct Spawn {
     pub runnable: Arc<Runnable>,
     pub scratch: PathBuf,
     /// What it inherits as [`descriptors::ALL`].
-    pub inherited: [OwnedFd; 5],
+    pub inherited: [OwnedFd; descriptors::ALL.len()],
     pub output: [OwnedFd; 2],
     /// Whether the snapshot buffer holds an image to go on from.
     pub restored: bool,
@@ -146,7 +146,7 @@ fn prepare_child(placed: &mut [(i32, i32)], agent: i32, niceness: i32) -> io::Re
         libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32);
         // In two steps, since a busy agent's own descriptors may have the very numbers.
         for (from, _) in placed.iter_mut() {
-            *from = check(libc::fcntl(*from, libc::F_DUPFD_CLOEXEC, descriptors::SNAPSHOT + 1))?;
+            *from = check(libc::fcntl(*from, libc::F_DUPFD_CLOEXEC, descriptors::FIRST_FREE))?;
         }
         placed.iter().try_for_each(|(from, to)| check(libc::dup2(*from, *to)).map(drop))
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use holdfast_protocol::host::Tapes;
+use holdfast_protocol::host::{Connections, Tapes};
 use holdfast_protocol::{Offset, Stream};
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +124,8 @@ impl MemoryTapes {
         *published
     }
 }
+
+impl Connections for MemoryTapes {}
 
 impl Tapes for MemoryTapes {
     fn log_end(&mut self, stream: Stream) -> Offset {

@@ -110,7 +110,7 @@ pub(crate) fn direct(target: SocketAddr, deadline: Instant) -> io::Result<TcpStr
     TcpStream::connect_timeout(&target, time_left(deadline)?)
 }
 
-fn dial(
+pub(crate) fn dial(
     address: &str,
     deadline: Instant,
     reach: impl Fn(SocketAddr, Instant) -> io::Result<TcpStream>,

@@ -73,6 +73,8 @@ pub(crate) enum Kind {
     Relay,
     /// A link whose connection goes through a relay.
     RelayedLink,
+    /// For two ranks. The hello's `to` names their invitation.
+    Direct,
 }
 
 /// Where one end of a link stands, so that a new connection resumes where the last one broke.
@@ -183,7 +185,8 @@ impl Key {
         let (mut body, signature) = sealed.split_at(BODY_LEN);
         self.signature(greetings, author, body).verify_slice(signature).ok()?;
         let code = body.get_u8();
-        let hellos = [Kind::Link, Kind::RelayedLink, Kind::Request, Kind::Bulk, Kind::PlainBulk, Kind::Relay];
+        let hellos =
+            [Kind::Link, Kind::RelayedLink, Kind::Request, Kind::Bulk, Kind::PlainBulk, Kind::Relay, Kind::Direct];
         let welcomes = [Kind::Accepted, Kind::Elsewhere, Kind::Superseded];
         let kind = hellos.into_iter().chain(welcomes).find(|kind| *kind as u8 == code)?;
         let [from, to, serial, session, peer_session, received, retained] = std::array::from_fn(|_| body.get_u64_le());

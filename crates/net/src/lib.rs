@@ -14,6 +14,7 @@
 mod channel;
 mod client;
 mod depot;
+mod direct;
 #[cfg(any(test, feature = "fuzz"))]
 pub mod fuzz;
 mod handshake;
@@ -31,6 +32,7 @@ pub use bytes::Bytes;
 pub use channel::BulkStream;
 pub use client::{AskError, ask};
 pub use depot::{Base, Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage};
+pub use direct::dial_direct;
 pub use links::{LinkEvent, Links, RequestId};
 pub use relay::Routes;
 pub use scribe::{Scribe, Synced};

@@ -144,12 +144,29 @@ pub enum StreamFrame {
         depends: Stamp,
         replayable: Offset,
     },
-    /// From the receiver: the sender may go on up to this offset.
+    /// From the receiver: the sender may go on up to this offset, which is a fixed window beyond what has been read.
     Credit(Offset),
     /// If this generation is committed, the receiver will never need what comes before `offset`.
     Cover { generation: Generation, offset: Offset },
     /// The receiver will never need what comes before this.
     Saved(Offset),
+    /// From the sender: its machine waits for a direct connection between the two ranks, for both directions.
+    Connect(Invitation),
+}
+
+impl StreamFrame {
+    pub(crate) fn is_from_sender(&self) -> bool {
+        matches!(self, Self::Ask | Self::Resumed | Self::Data { .. } | Self::Connect(_))
+    }
+}
+
+/// What the two ends of a direct connection share. Both parts are random, and used once.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Invitation {
+    /// Names the connection when it is dialled.
+    pub id: u64,
+    /// For what the lower rank sends, and for what the higher does.
+    pub keys: [[u8; 16]; 2],
 }
 
 /// From a rank's machine to its holders, or to the machine that it moves to.

@@ -20,6 +20,8 @@ use crate::marks::mark;
 pub(crate) struct Grapevine {
     /// This machine's own outcomes are among it, once they may travel.
     pub hearsay: Hearsay,
+    /// How often it has grown by what peers have told.
+    pub news: u64,
     /// By peer and origin, where the rumour ends that the peer is known to have.
     told: BTreeMap<MachineId, BTreeMap<MachineId, Offset>>,
     /// Whatever this machine depends on, and is not in its hearsay, is stamped below this.
@@ -68,6 +70,7 @@ impl Grapevine {
             }
             let end = told.entry(rumour.origin).or_default();
             *end = rumour.end().max(*end);
+            self.news += u64::from(self.hearsay.end_of(rumour.origin) < rumour.end());
             self.hearsay.hear(rumour);
         }
     }

@@ -121,6 +121,10 @@ impl Hearsay {
         }
     }
 
+    pub fn end_of(&self, origin: MachineId) -> Offset {
+        self.0.get(&origin).map_or(0, Rumour::end)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::frame::Packet;
+use crate::frame::{Digest, Invitation, Packet};
 use crate::ids::*;
 use crate::journal::Piece;
 use crate::manifest::{Manifest, Parcel, Seed, Snapshot};
@@ -28,8 +28,36 @@ pub trait Network {
     }
 }
 
+/// The direct connections of one job's ranks on one node. Each is named by the stream of messages from the rank here to the
+/// other. The defaults are for a node that has none.
+pub trait Connections {
+    /// Waits for a connection with this invitation, and then gives it to the rank.
+    fn listen(&mut self, _stream: Stream) -> Option<Invitation> {
+        None
+    }
+    /// Makes a connection to the machine that has sent the invitation, and gives it to the rank.
+    fn dial(&mut self, _stream: Stream, _to: &MachineSpec, _invitation: Invitation) {}
+    /// Whether the connection has been made, and has not failed since.
+    fn is_connected(&mut self, _stream: Stream) -> bool {
+        false
+    }
+    /// From now on the rank reads nothing from the connection, and reports all that it writes to the stream.
+    fn disconnect(&mut self, _stream: Stream) {}
+    /// What the rank has sent directly since the last call, in order. No [`Report::Wrote`] is made for that.
+    fn take_sent(&mut self, _stream: Stream) -> Vec<Range<Offset>> {
+        Vec::new()
+    }
+    /// Where the last direct read from `incoming` ended, and digests of what was so read since the last call. Asks for
+    /// [`Report::Consumed`] once such a read comes to `report_at`.
+    fn take_read(&mut self, _incoming: Stream, _report_at: Option<Offset>) -> (Offset, Vec<Digest>) {
+        (0, Vec::new())
+    }
+    /// Ranks may come to depend on something new. The next bytes of each stream must go through the agent.
+    fn count_dependency(&mut self) {}
+}
+
 /// The memory that holds one job's streams on one node: logs at their sending ends, inboxes at their receiving ends.
-pub trait Tapes {
+pub trait Tapes: Connections {
     /// How much has been written to the stream, from its start.
     fn log_end(&mut self, stream: Stream) -> Offset;
     /// Asks for [`Report::Wrote`] at the next write.
@@ -48,7 +76,7 @@ pub trait Tapes {
     fn trim_log(&mut self, stream: Stream, before: Offset);
     /// The writer is gone. If the log is shared, it becomes the receiver's inbox.
     fn close_log(&mut self, stream: Stream);
-    /// Makes an empty inbox, whose first byte will have this offset.
+    /// Makes an empty inbox, whose first byte will have this offset. The receiver has read all of any earlier one.
     fn open_inbox(&mut self, stream: Stream, at: Offset);
     /// Appends to the inbox, and wakes its reader.
     fn deliver(&mut self, stream: Stream, bytes: &[u8]);

@@ -78,6 +78,11 @@ impl Stream {
         Stream { from, to: Rank::LAUNCHER, lane }
     }
 
+    /// The stream in the other direction.
+    pub const fn reversed(self) -> Stream {
+        Stream { from: self.to, to: self.from, lane: self.lane }
+    }
+
     /// A rank's requests to the file service.
     pub const fn file_requests(from: Rank) -> Stream {
         Stream::to_launcher(from, Lane::Files)

@@ -22,6 +22,8 @@ pub(crate) struct WriteNumbers {
     mates: BTreeSet<MachineId>,
     /// The peers that have been told all that is known of those.
     told: BTreeSet<MachineId>,
+    /// How often more has become known of those.
+    pub news: u64,
 }
 
 impl WriteNumbers {
@@ -31,6 +33,7 @@ impl WriteNumbers {
                 self.known.insert(machine, number);
                 if self.mates.contains(&machine) {
                     self.told.clear();
+                    self.news += 1;
                 }
             }
         }

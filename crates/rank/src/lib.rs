@@ -4,6 +4,7 @@
 //! One thread calls them at a time, which a [`Call`] can see to. A snapshot may be taken in any that sends, waits or chooses.
 
 mod deadlock;
+mod direct;
 mod exec;
 mod heap;
 mod hooks;
@@ -14,6 +15,7 @@ mod polling;
 mod readings;
 mod rerun;
 mod runtime;
+mod sealing;
 mod snapshot;
 mod streams;
 mod turns;

@@ -62,6 +62,11 @@ impl Link {
         self.arena.doorbell().ring();
     }
 
+    /// A note that can wait until the agent looks anyway.
+    pub fn note_unheeded(&mut self, note: &Note) {
+        self.ticket.notes.post(&self.arena, note);
+    }
+
     /// As [`Self::note`], but on shared cores and within [`crate::unhurried`] it lets the agent doze on.
     pub fn note_in_passing(&mut self, note: &Note) {
         let has_core = self.arena.spinning() != Spinning::Never;

@@ -62,7 +62,8 @@ impl Runtime {
     pub fn after_empty_poll(&mut self, has_message: impl Fn(&Self) -> bool) {
         self.busy_wait.empty_polls += 1;
         self.link.call_agent();
-        if self.link.arena.spinning() != Spinning::Never {
+        // A socket would not end a sleep.
+        if self.link.arena.spinning() != Spinning::Never || self.direct.descriptors().next().is_some() {
             // Even a core of its own may be shared with ranks that the agent does not know of.
             if self.busy_wait.empty_polls.is_multiple_of(POLLS_A_YIELD) {
                 rustix::thread::sched_yield();

@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::time::Duration;
 
+use crate::direct::Direct;
 use crate::journal::Journal;
 use crate::link::Link;
 use crate::lull::Lull;
@@ -29,6 +30,7 @@ pub struct World {
 pub(crate) struct Runtime {
     pub link: Link,
     pub ports: Ports,
+    pub direct: Direct,
     pub journal: Journal,
     pub readings: Readings,
     pub rerun: Option<Rerun>,
@@ -138,6 +140,7 @@ fn join() -> World {
     let mut runtime = Runtime {
         link,
         ports: Ports::default(),
+        direct: Direct::default(),
         journal: Journal::default(),
         readings: Readings::default(),
         rerun: Rerun::from_environment(world.rank),

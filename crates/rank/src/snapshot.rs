@@ -42,15 +42,18 @@ impl Runtime {
                     let index = self.ports.sources.index(port);
                     let end = &mut self.ports.sources.all[index];
                     let (cursor, is_awaited) = cursor.tape.scanning(&self.link.arena, || {
-                        let cursor = cursor.at(&self.link.arena, end.offset);
+                        let cursor = cursor.at(&self.link.arena, end.offset.min(cursor.tape.end(&self.link.arena)));
                         (cursor, cursor.report_consumed(&self.link.arena))
                     });
                     if let Some(left) = end.cursor.replace(cursor) {
-                        self.link.note(&Note::Left(left.tape));
+                        self.link.note_unheeded(&Note::Left(left.tape));
                     }
                     if is_awaited {
                         self.link.note(&Note::Consumed(port));
                     }
+                }
+                Mail::Connection { peer, shared, sealing, opening } => {
+                    self.add_connection(peer, shared, &sealing, &opening)
                 }
                 Mail::Snapshot => self.snapshot_wanted = true,
                 Mail::SeekLull => self.lull = Some(Lull::seek()),
@@ -62,7 +65,8 @@ impl Runtime {
 
     fn snapshot(&mut self) {
         hooks::run(|hooks| (hooks.before_snapshot)());
-        let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors::ALL };
+        let descriptors: Vec<_> = descriptors::ALL.into_iter().chain(self.direct.descriptors()).collect();
+        let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors };
         let began = seconds(ClockId::ThreadCPUTime);
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged)
@@ -78,6 +82,7 @@ impl Runtime {
     fn stand_still(&mut self, length: u64, took: f64) {
         let received = self.ports.sources.offsets();
         self.halted = true;
+        self.direct.after_snapshot();
         self.link.note(&Note::Snapshotted {
             length,
             received,
@@ -101,9 +106,10 @@ impl Runtime {
         (self.journal.offset, self.journal.paced) = (self.link.ticket.replay_at, Default::default());
         (self.ports.known_at_request, self.ports.sequel) = (None, 0..0);
         for end in self.ports.logs.all.iter_mut().chain(&mut self.ports.sources.all) {
-            end.cursor = None;
+            (end.cursor, end.connection) = (None, None);
         }
         self.end_busy_wait();
+        self.direct.after_restore();
         self.read_mail();
         if self.finalized {
             self.link.note(&Note::Finalized);

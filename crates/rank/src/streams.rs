@@ -7,6 +7,7 @@ use rustix::time::ClockId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::direct::Route;
 use crate::journal::Past;
 use crate::link::seconds;
 use crate::runtime::Runtime;
@@ -24,8 +25,25 @@ pub(crate) struct End {
     pub port: Port,
     pub offset: Offset,
     messages: u64,
-    /// None until the agent has said where the stream lies on this machine.
+    /// None until the agent has said where the stream lies on this machine. It lags behind direct reads.
     pub cursor: Option<Cursor>,
+    /// For a source, the index of the direct connection with its peer.
+    pub connection: Option<usize>,
+}
+
+impl End {
+    /// The cursor, moved past what has been read directly as far as the tape reaches.
+    #[inline]
+    fn place(&self, arena: &Arena) -> Option<Cursor> {
+        let catch_up = |cursor: Cursor| cursor.at(arena, self.offset.min(cursor.tape.end(arena)));
+        self.cursor.map(|cursor| if cursor.offset < self.offset { catch_up(cursor) } else { cursor })
+    }
+
+    /// How many of the next bytes are on the tape.
+    #[inline]
+    fn on_tape(&self, arena: &Arena) -> u64 {
+        self.cursor.map_or(0, |cursor| cursor.tape.end(arena).saturating_sub(self.offset))
+    }
 }
 
 /// The ends of one direction, which keep their indices.
@@ -41,11 +59,15 @@ impl Ends {
     pub fn index(&mut self, port: Port) -> usize {
         if self.all.get(self.latest).is_none_or(|end| end.port != port) {
             self.latest = *self.indices.entry(port).or_insert_with(|| {
-                self.all.push(End { port, offset: 0, messages: 0, cursor: None });
+                self.all.push(End { port, offset: 0, messages: 0, cursor: None, connection: None });
                 self.all.len() - 1
             });
         }
         self.latest
+    }
+
+    pub fn find(&self, port: Port) -> Option<&End> {
+        self.indices.get(&port).map(|index| &self.all[*index])
     }
 
     pub fn places(&self) -> Vec<(Port, Cursor)> {
@@ -56,7 +78,7 @@ impl Ends {
     pub fn resume(&mut self, places: &[(Port, Cursor)]) {
         for &(port, cursor) in places {
             let index = self.index(port);
-            self.all[index] = End { port, offset: cursor.offset, messages: 0, cursor: Some(cursor) };
+            self.all[index] = End { port, offset: cursor.offset, messages: 0, cursor: Some(cursor), connection: None };
         }
     }
 
@@ -79,6 +101,14 @@ pub(crate) struct Ports {
     pub known_at_request: Option<(u64, u64)>,
     /// The file requests that were made since the first one that knew as much.
     pub sequel: std::ops::Range<Offset>,
+}
+
+impl Ports {
+    /// Where synchronous sends are in use, one that waits at another port may be what holds the awaited port up.
+    #[inline]
+    pub fn is_watchful(&self) -> bool {
+        self.synchronous || self.expects_requests
+    }
 }
 
 impl Runtime {
@@ -108,31 +138,54 @@ impl Runtime {
 
     pub fn send_more(&mut self, port: Port, payload: &[u8]) {
         self.unsent -= payload.len() as u64;
-        self.write(port, &[], payload);
+        if !payload.is_empty() {
+            self.write(port, &[], payload);
+        }
     }
 
     #[inline]
-    pub fn write(&mut self, port: Port, header: &[u8], mut payload: &[u8]) {
+    pub fn write(&mut self, port: Port, mut header: &[u8], mut payload: &[u8]) {
         let index = self.ports.logs.index(port);
         if self.ports.logs.all[index].cursor.is_none() {
             self.open_log(index);
         }
-        let end = &mut self.ports.logs.all[index];
-        let cursor = end.cursor.as_mut().expect("opened above");
-        cursor.write(&self.link.arena, header, Pressure::SlowDown);
+        let connection = match self.route(port, if header.is_empty() { 0 } else { payload.len() }) {
+            Route::Agent => None,
+            Route::PayloadOnly(connection) => {
+                self.write_piece(index, None, [std::mem::take(&mut header), &[]]);
+                Some(connection)
+            }
+            Route::Whole(connection) => Some(connection),
+        };
         let size = (payload.len() / PIECES).clamp(PIECE_SIZES.0, PIECE_SIZES.1);
         loop {
             let (piece, rest) = payload.split_at(payload.len().min(size));
-            cursor.write(&self.link.arena, piece, Pressure::SlowDown);
-            if cursor.publish(&self.link.arena) {
-                self.link.note_in_passing(&Note::Wrote(port));
-            }
+            self.write_piece(index, connection, [std::mem::take(&mut header), piece]);
             payload = rest;
             if payload.is_empty() {
                 break;
             }
         }
+    }
+
+    /// Appends to a log, and sends a duplicate on `connection` or else tells the log's reader.
+    #[inline]
+    fn write_piece(&mut self, log: usize, connection: Option<usize>, parts: [&[u8]; 2]) {
+        let (arena, end) = (&self.link.arena, &mut self.ports.logs.all[log]);
+        // The receiver works on the bytes while they are logged.
+        let sent_on = connection.filter(|connection| self.direct.send(arena, *connection, end.offset, parts));
+        let cursor = end.cursor.as_mut().expect("the log is open");
+        parts.into_iter().for_each(|part| cursor.write(arena, part, Pressure::SlowDown));
         end.offset = cursor.offset;
+        if let Some(connection) = sent_on {
+            cursor.publish_unannounced(arena);
+            if self.direct.is_followed(arena, connection) {
+                return;
+            }
+        }
+        if cursor.publish(arena) {
+            self.link.note_in_passing(&Note::Wrote(end.port));
+        }
     }
 
     pub fn request(&mut self, port: Port, bytes: &[u8]) {
@@ -155,10 +208,11 @@ impl Runtime {
 
     #[inline]
     pub fn available(&self, source: usize) -> u64 {
-        let Some(cursor) = &self.ports.sources.all[source].cursor else { return 0 };
+        let end = &self.ports.sources.all[source];
+        let Some(cursor) = &end.cursor else { return 0 };
         cursor.prefetch(&self.link.arena, 0);
         cursor.prefetch(&self.link.arena, Envelope::SIZE + 7);
-        cursor.available(&self.link.arena)
+        end.on_tape(&self.link.arena).max(self.direct.bytes_at(end.connection, end.offset).len() as u64)
     }
 
     #[inline]
@@ -182,8 +236,12 @@ impl Runtime {
     pub fn read(&mut self, port: Port, mut into: &mut [u8]) {
         let source = self.ports.sources.index(port);
         while !into.is_empty() {
-            let available = self.available(source);
+            let available = self.ports.sources.all[source].on_tape(&self.link.arena);
             if available == 0 {
+                if let count @ 1.. = self.read_directly(source, into) {
+                    into = &mut into[count..];
+                    continue;
+                }
                 if port.lane == Lane::Files {
                     // Again after each wait, since a restored process has another agent.
                     self.link.note(&Note::AwaitsReply(self.ports.sequel.clone()));
@@ -193,7 +251,8 @@ impl Runtime {
             }
             let (piece, rest) = into.split_at_mut(into.len().min(available as usize).min(READ_STEP));
             let end = &mut self.ports.sources.all[source];
-            let cursor = end.cursor.as_mut().expect("it has bytes");
+            let cursor = end.place(&self.link.arena).expect("it has bytes");
+            let cursor = end.cursor.insert(cursor);
             cursor.read(&self.link.arena, piece);
             end.offset = cursor.offset;
             if cursor.report_consumed(&self.link.arena) {
@@ -216,8 +275,7 @@ impl Runtime {
                 Past::Unknown if self.available(source) > 0 => break,
                 Past::Unknown => {}
             }
-            // Where synchronous sends are in use, one that waits at another port may be what holds this port up.
-            let watchful = self.ports.synchronous || self.ports.expects_requests;
+            let watchful = self.ports.is_watchful();
             let urgent =
                 |runtime: &Self, other| other != source && (port.lane == Lane::Ack || runtime.is_awaited(other));
             let stirred = |runtime: &Self| {
@@ -256,6 +314,7 @@ impl Runtime {
                 Past::Unknown => {}
             }
             self.before_poll();
+            self.receive_all(wanted);
             if let Some(port) = self.ready_source(wanted, |_, _| true) {
                 self.record_choice(port);
                 return Some(port);
@@ -279,6 +338,7 @@ impl Runtime {
         let Some(usual) = usual else { return self.choose(wanted, false) };
         self.safe_point();
         let source = self.ports.sources.index(usual);
+        self.receive_all(&|port| port == usual || wanted(port));
         let port = match self.past_choice() {
             Past::Chose(port) => port,
             Past::Unknown if self.available(source) == 0 => {
@@ -318,9 +378,10 @@ impl Runtime {
         if self.ports.expects_requests && self.ports.sources.all[source].port.lane == Lane::Ack {
             return true;
         }
-        let Some(mut cursor) = self.ports.sources.all[source].cursor else { return false };
-        let mut header = [0; Envelope::SIZE];
-        if cursor.available(&self.link.arena) >= header.len() as u64 {
+        let end = &self.ports.sources.all[source];
+        let Some(mut cursor) = end.place(&self.link.arena) else { return false };
+        let mut header = self.direct.bytes_at(end.connection, end.offset).first_chunk().copied().unwrap_or_default();
+        if cursor.offset == end.offset && cursor.available(&self.link.arena) >= header.len() as u64 {
             cursor.read(&self.link.arena, &mut header);
         }
         Envelope::decode(&header).1.token != 0
@@ -330,7 +391,8 @@ impl Runtime {
     /// so a mere stall should not cause one.
     fn may_hide_synchronous(&self, source: usize) -> bool {
         let (arena, end) = (&self.link.arena, &self.ports.sources.all[source]);
-        end.cursor.is_some_and(|cursor| {
+        // What was sent directly and has not been read comes onto the tape when it is resent.
+        end.place(arena).filter(|cursor| cursor.offset == end.offset).is_some_and(|cursor| {
             cursor.available(arena) >= BACKLOG
                 || end.port.lane != Lane::Data
                 || cursor.tape.scanning(arena, || has_synchronous(arena, cursor))

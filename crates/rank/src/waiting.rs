@@ -1,6 +1,6 @@
 //! What a rank does with its core while it waits.
 
-use holdfast_shm::{Attention, Spinning, TapeId};
+use holdfast_shm::{Attention, Cursor, Note, Spinning, TapeId};
 use rustix::time::ClockId;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -55,37 +55,45 @@ impl Runtime {
 
     /// Spins while the rank has a core to itself. True if `ready` holds or there is mail.
     #[inline]
-    pub fn spin(&self, source: Option<usize>, ready: impl Fn(&Self) -> bool) -> bool {
-        let (arena, berth, bell) = (&self.link.arena, self.link.berth(), self.link.arena.doorbell());
-        if arena.spinning() == Spinning::Never {
+    pub fn spin(&mut self, source: Option<usize>, ready: impl Fn(&Self) -> bool) -> bool {
+        if self.link.arena.spinning() == Spinning::Never {
             return false;
         }
-        let (cursor, mut spin) = (source.and_then(|at| self.ports.sources.all[at].cursor), Spin::default());
-        let needs_agent = || match bell.attention() {
-            Attention::Dozing => cursor.is_none_or(|cursor| cursor.tape.is_inbox(arena)),
-            attention => attention == Attention::Wanted,
-        };
-        berth.set_spinning(cursor);
+        let end = source.map(|at| &self.ports.sources.all[at]);
+        let (cursor, mut spin) = (end.and_then(|end| end.cursor), Spin::default());
+        // The agent must not take the core of a rank that polls a socket with reason.
+        let polls_socket = self.direct.is_flowing && end.is_some_and(|end| self.direct.is_open(end.connection));
+        self.link.berth().set_spinning(cursor.filter(|_| !polls_socket));
         self.link.note_waiting();
         let found = 'spinning: loop {
             for glance in 0..GLANCES {
-                for _ in 0..GLANCE {
+                self.receive(source);
+                for _ in 0..if polls_socket { 1 } else { GLANCE } {
                     if ready(self) || self.link.has_mail() {
                         break 'spinning true;
                     }
                     std::hint::spin_loop();
                 }
                 // Handing this core over is far cheaper than the interrupt that would take it later.
-                if self.hosts_agent() && bell.attention().dozes() && (needs_agent() || glance >= GLANCES / 2) {
+                let dozes = self.hosts_agent() && self.link.arena.doorbell().attention().dozes();
+                if dozes && (self.needs_agent(cursor) || glance >= GLANCES / 2) {
                     self.link.call_agent();
                 }
             }
-            if !self.pass_time(&mut spin, needs_agent()) {
+            if !self.pass_time(&mut spin, self.needs_agent(cursor)) {
                 break false;
             }
         };
-        berth.set_spinning(None);
+        self.link.berth().set_spinning(None);
         found
+    }
+
+    /// Whether an agent that dozes holds up a rank that waits at `cursor`.
+    fn needs_agent(&self, cursor: Option<Cursor>) -> bool {
+        match self.link.arena.doorbell().attention() {
+            Attention::Dozing => cursor.is_none_or(|cursor| cursor.tape.is_inbox(&self.link.arena)),
+            attention => attention == Attention::Wanted,
+        }
     }
 
     /// Has the agent read this rank's notes soon. The rank on its core is likely to hand that over at any moment, which
@@ -144,6 +152,10 @@ impl Runtime {
 
     pub fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
         let tape: Option<TapeId> = source.and_then(|at| self.ports.sources.all[at].cursor).map(|cursor| cursor.tape);
+        let port = source.map(|at| self.ports.sources.all[at].port);
+        let is_awaited = |other| port.is_none_or(|port| port == other);
+        self.receive_all(&is_awaited);
+        let (peers, mut notes) = (self.silent_peers(&is_awaited), self.link.ticket.notes);
         self.link.note_waiting();
         let began = seconds(ClockId::Monotonic);
         self.link.berth().sleep(tape, timeout, || {
@@ -152,10 +164,18 @@ impl Runtime {
             if arena.spinning() != Spinning::Never || arena.idle_cores_without(None) > 0 {
                 self.link.call_agent();
             }
-            ready(self) || self.link.has_mail()
+            let is_ready = ready(self) || self.link.has_mail();
+            // Only now can the agent's wake-up not be missed.
+            if !is_ready && !peers.is_empty() {
+                notes.post(arena, &Note::Sleeps(peers));
+                arena.doorbell().ring();
+            }
+            is_ready
         });
+        self.link.ticket.notes = notes;
         // The agent sees a longer sleep for itself.
         self.count_waiting((seconds(ClockId::Monotonic) - began).min(0.1));
         self.safe_point();
+        self.receive_all(&is_awaited);
     }
 }

@@ -48,6 +48,9 @@ pub(crate) fn prefetch(address: *const u8) {
 #[repr(C, align(64))]
 struct Line(AtomicU32);
 
+#[repr(C, align(64))]
+struct WideLine(AtomicU64);
+
 #[repr(C)]
 struct Header {
     /// The blocks within the budget; and those beyond it, which have pages until they are released.
@@ -57,6 +60,7 @@ struct Header {
     tapes: Supply,
     doorbell: DoorbellState,
     round: Line,
+    dependencies: WideLine,
     /// Blocks of memory below this have been touched, or soon will be.
     warmed: Line,
     memory_blocks: AtomicU32,
@@ -457,6 +461,18 @@ impl Arena {
     #[inline]
     pub fn round(&self) -> &AtomicU32 {
         &self.header().round.0
+    }
+
+    /// Rises before any rank here can come to depend on a determinant that is new to the machine.
+    #[inline]
+    pub fn dependencies(&self) -> u64 {
+        self.header().dependencies.0.load(SeqCst)
+    }
+
+    /// Raises [`Self::dependencies`].
+    #[inline]
+    pub fn count_dependency(&self) {
+        self.header().dependencies.0.fetch_add(1, SeqCst);
     }
 
     /// How ranks call the agent.

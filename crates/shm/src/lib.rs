@@ -3,6 +3,7 @@
 //! A rank may be killed at any instruction, so nothing here takes a lock: the worst that a death leaves is a few lost blocks.
 
 mod arena;
+mod connection;
 mod copying;
 mod doorbell;
 mod mail;
@@ -13,6 +14,7 @@ mod supply;
 mod tape;
 
 pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure, SEGMENT_BLOCKS, Spinning};
+pub use connection::SharedConnection;
 pub use doorbell::{Attention, Doorbell};
 pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};
 pub use outcomes::{OutcomeHeader, collect_outcomes};

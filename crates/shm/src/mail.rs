@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
 use crate::arena::{Arena, BerthId, Pressure};
+use crate::connection::SharedConnection;
 use crate::tape::{Cursor, TapeId};
 
 /// The descriptors that a rank's process inherits, high enough to stay out of the program's way.
@@ -17,10 +18,14 @@ pub mod descriptors {
     pub const ARENA: [RawFd; 3] = [1001, 1002, 1003];
     /// The buffer that snapshots go into.
     pub const SNAPSHOT: RawFd = 1004;
+    /// A Unix socket on which the sockets of direct connections arrive.
+    pub const SOCKETS: RawFd = 1005;
     /// All of the above, in order.
-    pub const ALL: [RawFd; 5] = [TICKET, ARENA[0], ARENA[1], ARENA[2], SNAPSHOT];
+    pub const ALL: [RawFd; 6] = [TICKET, ARENA[0], ARENA[1], ARENA[2], SNAPSHOT, SOCKETS];
     /// A file that holds a [`super::Bequest`], from an `exec` until the new program attaches.
-    pub const BEQUEST: RawFd = 1005;
+    pub const BEQUEST: RawFd = 1006;
+    /// Direct connections go from here up.
+    pub const FIRST_FREE: RawFd = 1007;
 }
 
 /// A stream as one of its ends sees it.
@@ -107,6 +112,17 @@ pub enum Mail {
     Log(Port, Cursor),
     /// Read this port from another tape. The cursor is at or before the rank's own place.
     Source(Port, Cursor),
+    /// A direct connection, whose socket waits at [`descriptors::SOCKETS`]. It replaces any other to that peer.
+    Connection {
+        /// The rank at the other end.
+        peer: u32,
+        /// What the rank shares with the agent.
+        shared: SharedConnection,
+        /// The key for what the rank sends.
+        sealing: [u8; 16],
+        /// The key for what it receives.
+        opening: [u8; 16],
+    },
     /// Take a snapshot at the next safe point.
     Snapshot,
     /// Put the next snapshot off until the rank would be waiting anyway.
@@ -129,7 +145,9 @@ pub enum Note {
     Consumed(Port),
     /// The rank waits for the file service to reply. These requests depend on nothing but those before them.
     AwaitsReply(std::ops::Range<Offset>),
-    /// The rank will not touch this source again.
+    /// The rank sleeps, and must be woken when its direct connection to one of these peers has bytes.
+    Sleeps(Vec<u32>),
+    /// The rank will not touch this tape again.
     Left(TapeId),
     /// The rank stands still until [`Mail::CarryOn`], so that the agent can see where its stdout ends.
     Snapshotted {

@@ -31,8 +31,8 @@ struct WriterSide {
 }
 
 #[repr(C, align(128))]
-struct ReaderSide {
-    consumed: AtomicU64,
+pub(crate) struct ReaderSide {
+    pub consumed: AtomicU64,
     /// The agent wants a note once `consumed` gets here.
     report_at: AtomicU64,
     /// The reader may be looking at any byte from `consumed` on.
@@ -42,7 +42,7 @@ struct ReaderSide {
 #[repr(C)]
 pub(crate) struct TapeHeader {
     writer: WriterSide,
-    reader: ReaderSide,
+    pub reader: ReaderSide,
 }
 
 /// A place on a tape. The block of every offset up to and including the end exists.
@@ -141,8 +141,8 @@ impl Cursor {
     /// Shows what was written to the reader. True if that is the agent and it must be sent a note.
     #[inline]
     pub fn publish(&self, arena: &Arena) -> bool {
+        self.publish_unannounced(arena);
         let side = &arena.tape(self.tape).writer;
-        side.end.store(self.offset, SeqCst);
         match side.reader.load(SeqCst) {
             0 => side.announced.swap(1, SeqCst) == 0,
             berth => {
@@ -150,6 +150,12 @@ impl Cursor {
                 false
             }
         }
+    }
+
+    /// As [`Self::publish`], for bytes that the reader need not be told of.
+    #[inline]
+    pub fn publish_unannounced(&self, arena: &Arena) {
+        arena.tape(self.tape).writer.end.store(self.offset, SeqCst);
     }
 
     /// Passes the next `length` bytes, which must be available, to `visit` piece by piece.
@@ -226,9 +232,8 @@ impl Cursor {
     /// Tells the agent how far the reader has come. True if the agent asked for a note at this point.
     #[inline]
     pub fn report_consumed(&self, arena: &Arena) -> bool {
-        let side = &arena.tape(self.tape).reader;
-        side.consumed.store(self.offset, SeqCst);
-        self.offset >= side.report_at.load(SeqCst) && side.report_at.swap(Offset::MAX, SeqCst) != Offset::MAX
+        arena.tape(self.tape).reader.consumed.store(self.offset, SeqCst);
+        self.tape.take_report(arena, self.offset)
     }
 
     /// Moves this cursor, the tape's head, to `offset`, and frees the blocks that it leaves.
@@ -312,6 +317,13 @@ impl TapeId {
         let side = &arena.tape(self).writer;
         side.reader.store(0, SeqCst);
         side.announced.store(0, SeqCst);
+    }
+
+    /// Whether a note is due from a reader that has come to `offset`. It is due only once.
+    #[inline]
+    pub(crate) fn take_report(self, arena: &Arena, offset: Offset) -> bool {
+        let report_at = &arena.tape(self).reader.report_at;
+        offset >= report_at.load(SeqCst) && report_at.swap(Offset::MAX, SeqCst) != Offset::MAX
     }
 
     /// Asks the reader for a note once it has come to `offset`. The agent must look at `consumed` afterwards.

@@ -26,6 +26,8 @@ pub enum Incoming {
     Relayed(MachineId),
     /// A connection that wants a parcel from the depot.
     Bulk(BulkStream),
+    /// A connection for two ranks, with the id of their invitation.
+    Direct(u64, std::net::TcpStream),
     /// A one-shot request, to be answered under this id.
     Request(RequestId, Request),
 }
@@ -84,6 +86,7 @@ impl Transport {
                 LinkEvent::Heard(peer) => Some(Incoming::Heard(MachineId(peer))),
                 LinkEvent::Refused(peer) => Some(Incoming::Refused(MachineId(peer))),
                 LinkEvent::Relayed(peer) => Some(Incoming::Relayed(MachineId(peer))),
+                LinkEvent::Direct(id, stream) => Some(Incoming::Direct(id, stream)),
                 LinkEvent::Bulk(stream) => Some(Incoming::Bulk(stream)),
                 LinkEvent::Request(id, bytes) => decode(&bytes).map(|request| Incoming::Request(id, request)),
             });

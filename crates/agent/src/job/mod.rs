@@ -1,5 +1,6 @@
 //! One job on this machine: its shared memory, its processes and its parcels.
 
+mod connections;
 mod process;
 mod processes;
 mod spilling;
@@ -52,7 +53,7 @@ pub(crate) struct Job {
     inboxes: FxHashMap<Stream, Inbox>,
     stash: Stash,
     spilling: Spilling,
-    /// Inboxes that a rank has been told to leave.
+    /// Tapes that a rank has been told to leave.
     abandoned: HashMap<TapeId, (Rank, Cursor)>,
     /// The heads of tapes, and the berths, that a killed process may touch until it is gone.
     graveyard: Vec<Cursor>,
@@ -140,6 +141,7 @@ impl Job {
             JobNews::Unarchived(serial, result) => self.handle_unarchived(serial, result),
             JobNews::Unpacked(serial, logs, result) => self.handle_unpacked(serial, logs, result),
             JobNews::Loaded(serial, stream) => self.handle_loaded(serial, stream),
+            JobNews::Dialled(id, socket) => drop(self.hand_over_socket(id, socket)),
             JobNews::Spilled(serial, result) => self.handle_spilled(serial, result),
         }
     }

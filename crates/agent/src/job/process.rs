@@ -8,6 +8,7 @@ use holdfast_protocol::{JobId, Lane, Offset, Rank};
 use holdfast_shm::{Arena, BerthId, Cursor, Mail};
 use mio::Token;
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
@@ -16,6 +17,7 @@ use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Instant;
 
+use super::connections::Connection;
 use crate::child::{Child, Dying, signal_group};
 use crate::promptness::PRECEDENCE;
 use crate::services::Services;
@@ -77,6 +79,10 @@ pub(super) struct Process {
     /// Where the outcomes that have been collected end.
     pub journal_end: Offset,
     pub replay: Cursor,
+    /// By peer. Their sockets reach the process through the channel.
+    pub connections: BTreeMap<Rank, Connection>,
+    pub sockets_channel: OwnedFd,
+    pub sockets_are_watched: bool,
     pub pipes: Vec<(Lane, OwnedFd)>,
     /// A pipe was left unfinished, so that one rank's output does not hold up the loop.
     pub has_output: bool,
@@ -166,13 +172,15 @@ impl Process {
     }
 
     /// Returns the heads of its own tapes.
-    pub fn kill(self, services: &Services) -> [Cursor; 4] {
+    pub fn kill(mut self, services: &Services) -> Vec<Cursor> {
+        self.connections.values_mut().for_each(|connection| connection.shut_down(&services.registry));
         if let State::Alive { child, .. } = self.state {
             services.dying.borrow_mut().push(Dying::kill(child));
         }
         let (scratch, snapshot) = (self.scratch, (self.snapshot, self.mapping));
         services.janitor.see_to(|| drop((std::fs::remove_dir_all(scratch), snapshot)));
-        [self.mail.head, self.notes.head, self.journal, self.replay]
+        let shared = self.connections.values().filter_map(|connection| connection.shared);
+        shared.flat_map(|it| it.heads()).chain([self.mail.head, self.notes.head, self.journal, self.replay]).collect()
     }
 
     /// What the restorer found wrong with this machine, if that is why the child ended: say, another build of a

@@ -66,6 +66,7 @@ impl Job {
         writer.write(&arena, start.replay, Pressure::Spill);
         writer.publish(&arena);
         let sealable = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let (sockets_channel, sockets) = std::os::unix::net::UnixDatagram::pair()?;
         let mut process = Process {
             state: if start.manifest.exited { State::Exited } else { State::Spawning(serial) },
             berth: self.take_berth(&arena)?,
@@ -74,6 +75,9 @@ impl Job {
             journal: Cursor::new_tape(&arena, 0),
             journal_end: start.manifest.journal + start.replay.len() as u64,
             replay,
+            connections: Default::default(),
+            sockets_channel: sockets_channel.into(),
+            sockets_are_watched: false,
             pipes: Vec::new(),
             has_output: false,
             waited_at: Instant::now(),
@@ -109,7 +113,8 @@ impl Job {
             let ticket_file = memfd_create("holdfast-ticket", MemfdFlags::CLOEXEC)?;
             rustix::io::write(&ticket_file, &ticket.encode())?;
             let [memory, spill, doorbell] = arena.descriptors().map(|descriptor| descriptor.try_clone_to_owned());
-            let inherited = [ticket_file, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?.into()];
+            let inherited =
+                [ticket_file, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?.into(), sockets.into()];
             let output =
                 [self.open_pipe(rank, &mut process, Lane::Stdout)?, self.open_pipe(rank, &mut process, Lane::Stderr)?];
             self.services.spawner.spawn(Spawn {
@@ -167,9 +172,12 @@ impl Job {
         }
     }
 
-    /// A process has printed or ended.
+    /// A process has printed or ended, or one of its sockets has bytes.
     pub fn handle_ready(&mut self, ProcessToken { rank, .. }: ProcessToken) {
         let Some(process) = self.processes.get_mut(&rank) else { return };
+        if process.stop_watching_sockets(&self.services.registry) {
+            process.berth.wake(made(&self.arena));
+        }
         process.has_output = true;
         let Some(ended) = process.reap() else { return };
         made(&self.arena).berth(process.berth).pid.store(0, SeqCst);
@@ -263,6 +271,10 @@ impl Job {
                     self.logs.insert(sent(rank, port), Log::new(head));
                     self.reports.push_back(Report::Wrote(sent(rank, port)));
                 }
+                Note::Sleeps(peers) => {
+                    let token = ProcessToken { job: self.id, rank }.token();
+                    process.watch_sockets(&self.services.registry, token, &peers);
+                }
                 Note::Left(tape) => self.abandoned.remove(&tape).into_iter().for_each(|(_, head)| head.free(arena)),
                 Note::Running { pid } => {
                     process.pid = Some(pid);
@@ -320,8 +332,8 @@ impl Processes for Job {
         process.post(arena, &Mail::Snapshot);
         if matches!(process.state, State::Exited) {
             let journal = process.journal_end;
-            let inboxes = self.inboxes.iter().filter(|(stream, _)| stream.to == rank);
-            let received = inboxes.map(|(stream, inbox)| (*stream, inbox.consumed(arena))).collect();
+            let incoming = self.inboxes.keys().filter(|stream| stream.to == rank);
+            let received = incoming.map(|stream| (*stream, self.read_by_receiver(*stream))).collect();
             let snapshot =
                 Snapshot { image_bytes: None, sent: self.log_ends(rank).collect(), received, journal, polled: 0 };
             self.reports.push_back(Report::Snapshotted(rank, snapshot));

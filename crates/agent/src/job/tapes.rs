@@ -39,8 +39,12 @@ pub(super) fn made(arena: &Option<Arc<Arena>>) -> &Arc<Arena> {
 }
 
 impl Job {
-    /// Has the receiver of `stream`, which has read up to `cursor`, read on from there.
-    fn point_reader(&mut self, stream: Stream, cursor: Cursor) {
+    /// Has the receiver of `stream`, which has read up to the start of `inbox`, read on from there.
+    fn replace_inbox(&mut self, stream: Stream, inbox: Inbox) {
+        let cursor = inbox.cursor();
+        if let Some(Inbox::Own { head, .. }) = self.inboxes.insert(stream, inbox) {
+            self.abandoned.insert(head.tape, (stream.to, head));
+        }
         let (arena, reader) = (made(&self.arena), self.processes.get_mut(&stream.to).expect("an inbox has a reader"));
         cursor.tape.set_reader(arena, reader.berth, cursor.offset);
         reader.post(arena, &Mail::Source(Port { peer: stream.from.0, lane: stream.lane }, cursor));
@@ -85,8 +89,7 @@ impl Tapes for Job {
     fn open_inbox(&mut self, stream: Stream, at: Offset) {
         let head = Cursor::new_tape(made(&self.arena), at);
         head.tape.mark_inbox(made(&self.arena));
-        self.inboxes.insert(stream, Inbox::Own { head, tail: head });
-        self.point_reader(stream, head);
+        self.replace_inbox(stream, Inbox::Own { head, tail: head });
     }
 
     fn deliver(&mut self, stream: Stream, bytes: &[u8]) {
@@ -96,19 +99,16 @@ impl Tapes for Job {
     }
 
     fn share(&mut self, stream: Stream) {
-        let arena = made(&self.arena);
-        let cursor = self.logs.get_mut(&stream).expect("open").seek(arena, self.inboxes[&stream].consumed(arena));
-        if let Some(Inbox::Own { head, .. }) = self.inboxes.insert(stream, Inbox::Shared(cursor)) {
-            self.abandoned.insert(head.tape, (stream.to, head));
-        }
-        self.point_reader(stream, cursor);
+        let read = self.read_by_receiver(stream);
+        let cursor = self.logs.get_mut(&stream).expect("open").seek(made(&self.arena), read);
+        self.replace_inbox(stream, Inbox::Shared(cursor));
     }
 
     fn consumed(&mut self, stream: Stream, report_after: u64) -> Offset {
-        let (arena, inbox) = (made(&self.arena), self.inboxes.get_mut(&stream).expect("open"));
-        inbox.trim(arena);
+        let arena = made(&self.arena);
+        self.inboxes.get_mut(&stream).expect("open").trim(arena);
         loop {
-            let consumed = inbox.consumed(arena);
+            let (consumed, inbox) = (self.read_by_receiver(stream), &self.inboxes[&stream]);
             inbox.cursor().tape.report_at(arena, consumed + report_after);
             if inbox.consumed(arena) < consumed + report_after {
                 return consumed;

@@ -29,6 +29,7 @@ pub(super) enum Visit {
     Pending,
     Link(Note),
     Relay(Note),
+    Direct(u64),
     Bulk,
     Request(Bytes),
     Over,
@@ -127,14 +128,21 @@ impl Guest {
         Ok(None)
     }
 
+    fn welcome(&mut self, key: &Key) -> io::Result<()> {
+        self.socket.write_whole(&key.seal(&self.greetings, Author::Acceptor, Note::bare(Kind::Accepted)))
+    }
+
     fn answer(&mut self, key: &Key, hello: Option<Note>) -> io::Result<Option<Visit>> {
         let kind = match hello {
             Some(hello @ Note { kind: Kind::Link | Kind::RelayedLink, .. }) => return Ok(Some(Visit::Link(hello))),
             Some(hello @ Note { kind: Kind::Relay, .. }) => return Ok(Some(Visit::Relay(hello))),
+            Some(Note { kind: Kind::Direct, to: id, .. }) => {
+                return self.welcome(key).map(|()| Some(Visit::Direct(id)));
+            }
             Some(Note { kind: kind @ (Kind::Request | Kind::Bulk | Kind::PlainBulk), .. }) => kind,
             _ => return self.socket.write_whole(&REBUFF).map(|()| Some(Visit::Over)),
         };
-        self.socket.write_whole(&key.seal(&self.greetings, Author::Acceptor, Note::bare(Kind::Accepted)))?;
+        self.welcome(key)?;
         if kind != Kind::PlainBulk {
             self.socket.channel.secure(key, &self.greetings, Author::Acceptor);
         }

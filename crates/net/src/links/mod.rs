@@ -8,7 +8,7 @@ mod guest;
 mod inbox;
 mod link;
 mod outbox;
-mod pacing;
+pub(crate) mod pacing;
 mod sockets;
 pub(crate) mod wire;
 
@@ -55,6 +55,8 @@ pub enum LinkEvent {
     Refused(u64),
     /// This node has dialled the peer through a relay, since it could not directly.
     Relayed(u64),
+    /// A connection for two ranks, from [`dial_direct`](crate::dial_direct) with this id.
+    Direct(u64, std::net::TcpStream),
     /// A connection that wants a parcel. Pass it to [`Depot::serve`](crate::Depot::serve).
     Bulk(BulkStream),
     /// What a client sent with [`ask`](crate::ask).
@@ -354,6 +356,10 @@ impl Links {
             Visit::Bulk => {
                 pacing::restore(&guest.socket.channel.stream);
                 emit(LinkEvent::Bulk(BulkStream::new(self.dismiss(id))));
+            }
+            Visit::Direct(invitation) => {
+                let prepared = crate::direct::prepare(self.dismiss(id).stream.into());
+                prepared.into_iter().for_each(|stream| emit(LinkEvent::Direct(invitation, stream)));
             }
             Visit::Relay(hello) => {
                 let (greetings, stream) = (guest.greetings, self.dismiss(id).stream);

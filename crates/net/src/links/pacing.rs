@@ -37,7 +37,7 @@ pub(super) fn avoid(socket: impl AsFd) {
 }
 
 /// Starts an unpaced connection, without blocking.
-pub(super) fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+pub(crate) fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = socket(if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 })?;
     avoid(&socket);
     match rustix::net::connect(&socket, &address) {
@@ -54,7 +54,7 @@ pub(super) fn restore(socket: impl AsFd) {
 }
 
 /// The same, if its shortest round trip is long.
-pub(super) fn restore_if_far(socket: impl AsFd, round_trip: Duration) {
+pub(crate) fn restore_if_far(socket: impl AsFd, round_trip: Duration) {
     if round_trip >= NEAR {
         restore(socket);
     }

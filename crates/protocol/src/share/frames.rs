@@ -3,7 +3,7 @@
 use super::Share;
 use crate::context::Context;
 use crate::door;
-use crate::frame::{HostFrame, JobFrame, Reply};
+use crate::frame::{HostFrame, JobFrame, Reply, StreamFrame};
 use crate::host::JobHost;
 use crate::ids::*;
 use crate::pool::Testimony;
@@ -22,6 +22,9 @@ impl Share {
         self.stirred |= !is_traffic || self.roll_call.open.is_some() || self.canvass.is_some();
         match frame {
             JobFrame::Stream { stream, epochs, frame } => {
+                if let StreamFrame::Data { depends, .. } = frame {
+                    self.count_dependencies(host, depends);
+                }
                 self.streams.handle(context, host, from, (stream, epochs), frame)
             }
             JobFrame::FromHost { rank, epoch, frame } if context.is_current(rank, epoch, from) => {
@@ -71,6 +74,16 @@ impl Share {
                 }
             }
             JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::Event(_) | JobFrame::Sounded { .. } => {}
+        }
+    }
+
+    /// Before bytes are delivered: tells the ranks if anything has changed that goes ahead of their own bytes, or in the
+    /// frames with them. None of that travels on the direct path.
+    fn count_dependencies(&mut self, host: &mut dyn JobHost, depends: Stamp) {
+        let (grapevine, depends) = (&self.grapevine, self.streams.depends.max(depends));
+        let now = [self.layout, depends, grapevine.untold, grapevine.news, self.write_numbers.news];
+        if std::mem::replace(&mut self.dependencies, now) != now {
+            host.count_dependency();
         }
     }
 

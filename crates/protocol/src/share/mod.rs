@@ -50,6 +50,8 @@ pub(crate) struct Share {
     grapevine: Grapevine,
     piggyback_cost: PiggybackCost,
     write_numbers: WriteNumbers,
+    /// What [`Share::count_dependencies`] last found.
+    dependencies: [u64; 5],
     canvass: Option<Canvass>,
     roll_call: RollCall,
     layout: View,
@@ -108,6 +110,7 @@ impl Share {
             .into_iter()
             .chain(self.door.due())
             .chain(self.group_commit.due.filter(|_| self.gate.can_send()))
+            .chain(self.streams.direct_due())
             .min()
     }
 
@@ -400,6 +403,7 @@ impl Share {
         });
         self.door.advance(context, host);
         self.advance_caching(context, host);
+        self.streams.advance_direct(context, host);
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
             self.give_account(context, host);
         }

@@ -4,6 +4,7 @@
 //! its log if it is ahead, or after it has caught up if it is behind. That is all there is to replay and to the
 //! suppression of duplicates.
 
+mod direct;
 mod inbound;
 mod message_cache;
 mod outbound;
@@ -14,12 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use crate::context::Context;
-use crate::frame::{Digest, JobFrame, StreamFrame};
+use crate::frame::{JobFrame, StreamFrame};
 use crate::host::Tapes;
 use crate::ids::*;
 use crate::marks::mark;
 use crate::pool::Protect;
-use inbound::{Inbound, REPORT_EVERY};
+use direct::Direct;
+use inbound::{Inbound, Payload, REPORT_EVERY};
 use outbound::Outbound;
 use replay_check::{Digests, name_contents, not_deterministic};
 
@@ -74,6 +76,7 @@ fn sent_by(from: Rank) -> RangeInclusive<Stream> {
 pub(crate) struct Streams {
     outbound: BTreeMap<Stream, Outbound>,
     inbound: BTreeMap<Stream, Inbound>,
+    direct: Direct,
     /// The ranks that have been started here.
     started: BTreeSet<Rank>,
     /// Logs that may have grown.
@@ -101,7 +104,7 @@ impl Streams {
     }
 
     fn inbound(&mut self, context: &Context, stream: Stream) -> &mut Inbound {
-        let new = || Inbound { end: End::new(context, stream.to, stream.from), ..Inbound::default() };
+        let new = || Inbound::new(End::new(context, stream.to, stream.from));
         self.inbound.entry(stream).or_insert_with(new)
     }
 
@@ -161,6 +164,7 @@ impl Streams {
     /// A rank's process here is gone. Local receivers keep what it wrote; if it is to `replay`, they check it.
     pub fn close_rank(&mut self, tapes: &mut dyn Tapes, rank: Rank, replay: bool) {
         self.started.remove(&rank);
+        self.drop_connections(tapes, rank);
         for (stream, inbound) in self.inbound.extract_if(.., |stream, _| stream.to == rank) {
             if inbound.open {
                 tapes.close_inbox(stream);
@@ -185,6 +189,7 @@ impl Streams {
 
     /// Starts afresh with every peer that has a new epoch.
     pub fn follow_layout(&mut self, context: &mut Context, tapes: &mut dyn Tapes) {
+        self.fence_connections(context, tapes);
         let all = *sent_by(Rank(0)).start()..=*sent_by(Rank::LAUNCHER).end();
         self.follow_peers(context, tapes, all.clone(), all);
     }
@@ -216,6 +221,7 @@ impl Streams {
             let peer = context.job.locate(stream.from);
             if peer != inbound.end.peer {
                 (inbound.end.peer, inbound.resumed) = (peer, false);
+                inbound.early.clear();
                 inbound.resume(context, tapes, *stream);
             }
         }
@@ -233,7 +239,10 @@ impl Streams {
     pub fn consumed(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
         let Some(inbound) = self.inbound.get_mut(&stream).filter(|inbound| inbound.open) else { return };
         if !inbound.shared {
-            inbound.extend_credit(context, tapes, stream);
+            if self.direct.carries(stream.reversed()) {
+                inbound.catch_up(context, tapes, stream);
+            }
+            inbound.extend_credit(context, tapes, stream, REPORT_EVERY / 2);
         } else if context.job.spec.protect == Protect::None {
             let out = self.outbound.get_mut(&stream).expect("a shared stream has both ends here");
             out.saved = tapes.consumed(stream, REPORT_EVERY);
@@ -250,7 +259,7 @@ impl Streams {
         (stream, epochs): (Stream, (Epoch, Epoch)),
         frame: StreamFrame,
     ) {
-        let forward = matches!(frame, StreamFrame::Ask | StreamFrame::Resumed | StreamFrame::Data { .. });
+        let forward = frame.is_from_sender();
         let (sender, receiver) = if forward { (from, context.me) } else { (context.me, from) };
         if !context.is_current(stream.from, epochs.0, sender) || !context.is_current(stream.to, epochs.1, receiver) {
             mark("a stream frame is fenced");
@@ -267,24 +276,19 @@ impl Streams {
                 inbound.resume(context, tapes, stream);
             }
             StreamFrame::Data { start, bytes, checksum, stamp, depends, replayable } => {
-                (self.stamp, self.depends) = (self.stamp.max(stamp), self.depends.max(depends));
-                self.depends_through.insert(from, depends);
-                if stream.to == Rank::LAUNCHER {
-                    self.relied_on = self.relied_on.max(stamp);
-                } else if stream.from != Rank::LAUNCHER {
-                    self.exposed = self.stamp;
-                }
+                self.take_stamps(from, stream, (stamp, depends));
+                self.direct.count_frame(stream.reversed());
+                let is_connected = self.direct.carries(stream.reversed());
                 let inbound = self.inbound(context, stream);
-                assert!(
-                    inbound.resumed && start == inbound.delivered,
-                    "{stream:?} has a gap or a duplicate at {start}"
-                );
-                inbound.delivered += bytes.len() as u64;
-                if outlasts_sender(context, stream) {
-                    inbound.digests.push(Digest { start, length: bytes.len() as u32, checksum }, replayable);
+                assert!(inbound.resumed, "{stream:?} has data at {start} before it has resumed");
+                inbound.replayable = replayable;
+                inbound.handle_data(context, tapes, stream, Payload { start, bytes, checksum });
+                if is_connected && !inbound.early.is_empty() {
+                    inbound.catch_up(context, tapes, stream);
                 }
-                tapes.deliver(stream, &bytes);
-                inbound.deliver_cached(tapes, stream);
+            }
+            StreamFrame::Connect(invitation) => {
+                self.handle_connect(context, tapes, (stream.reversed(), from), invitation)
             }
             StreamFrame::Resume { from, saved, credit, digests, cached } => {
                 let out = self.outbound(context, stream);
@@ -301,7 +305,7 @@ impl Streams {
                 mark("credit is extended");
                 let stamp = self.stamp_for(stream);
                 let out = self.outbound(context, stream);
-                out.flow.iter_mut().for_each(|flow| flow.credit = credit);
+                out.flow.iter_mut().for_each(|flow| flow.extend_credit(credit));
                 let pumped = out.pump(context, tapes, stream, stamp);
                 self.failure = self.failure.take().or(pumped.err());
             }
@@ -313,6 +317,17 @@ impl Streams {
                 out.saved = out.saved.max(offset);
                 out.trim(tapes, stream);
             }
+        }
+    }
+
+    /// Notes what the bytes of a frame from that machine depend on.
+    fn take_stamps(&mut self, from: MachineId, stream: Stream, (stamp, depends): (Stamp, Stamp)) {
+        (self.stamp, self.depends) = (self.stamp.max(stamp), self.depends.max(depends));
+        self.depends_through.insert(from, depends);
+        if stream.to == Rank::LAUNCHER {
+            self.relied_on = self.relied_on.max(stamp);
+        } else if stream.from != Rank::LAUNCHER {
+            self.exposed = self.stamp;
         }
     }
 
@@ -337,6 +352,10 @@ impl Streams {
                 tapes.share(stream);
                 self.consumed(context, tapes, stream);
             } else {
+                if self.direct.carries(stream) {
+                    self.take_sent_directly(tapes, stream);
+                }
+                self.direct.count_frame(stream);
                 leaving.push((stream, end));
             }
         }

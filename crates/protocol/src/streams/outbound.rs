@@ -1,7 +1,9 @@
 //! The sending end of a stream: its log, and how much of that the receiver has and may yet need.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
+use super::inbound::WINDOW;
 use super::replay_check::ReplayCheck;
 use super::{End, outlasts_sender};
 use crate::context::Context;
@@ -21,6 +23,70 @@ pub(super) struct Flow {
     pub check: ReplayCheck,
     /// The stretches from `next` on that the receiver has from the message cache.
     pub cached: VecDeque<Digest>,
+    /// The receiver has read all before this.
+    acknowledged: Offset,
+    /// What the rank has sent directly from there on, in order. The agent skips it.
+    sent_directly: VecDeque<Range<Offset>>,
+    /// Where that ended two ticks ago, and one.
+    ends_at_ticks: [Offset; 2],
+}
+
+impl Flow {
+    /// Skipped bytes add to the credit, so the receiver's may be less.
+    pub fn extend_credit(&mut self, credit: Offset) {
+        (self.credit, self.acknowledged) = (self.credit.max(credit), credit.saturating_sub(WINDOW));
+        self.forget_before(self.acknowledged);
+    }
+
+    pub fn add_sent_directly(&mut self, ranges: Vec<Range<Offset>>) {
+        for range in ranges {
+            match self.sent_directly.back_mut() {
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => self.sent_directly.push_back(range),
+            }
+        }
+        self.forget_before(self.acknowledged);
+    }
+
+    pub fn awaits_acknowledgement(&self) -> bool {
+        !self.sent_directly.is_empty()
+    }
+
+    /// Called at each tick. True if it has gone back to bytes that were sent directly before the last but one.
+    pub fn resend_overdue(&mut self, log_end: impl FnOnce() -> Offset) -> bool {
+        let Some((first, last)) = self.sent_directly.front().zip(self.sent_directly.back()) else { return false };
+        let (first, [overdue, younger]) = (first.start, self.ends_at_ticks);
+        // A rank shows its bytes in the log only after it has sent them, and may be stopped in between.
+        self.ends_at_ticks = [younger, last.end.min(log_end())];
+        if first < overdue {
+            self.next = self.next.min(first);
+            self.forget_before(overdue);
+        }
+        first < overdue
+    }
+
+    fn forget_before(&mut self, offset: Offset) {
+        while self.sent_directly.pop_front_if(|range| range.end <= offset).is_some() {}
+        self.sent_directly.front_mut().into_iter().for_each(|first| first.start = first.start.max(offset));
+    }
+
+    /// Passes over what the rank has sent directly, before `end`. Returns how far may be sent next.
+    fn skip_direct(&mut self, end: Offset) -> Offset {
+        self.next = self.next.max(self.acknowledged.min(end));
+        for range in self.sent_directly.range(self.sent_directly.partition_point(|range| range.end <= self.next)..) {
+            if range.start > self.next || self.next >= end {
+                return range.start.min(end);
+            }
+            let skipped = range.end.min(end) - self.next;
+            (self.next, self.credit) = (self.next + skipped, self.credit + skipped);
+        }
+        end
+    }
+
+    /// The agent will not go back before this.
+    fn done_below(&self) -> Offset {
+        self.sent_directly.front().map_or(self.next, |first| first.start.min(self.next)).max(self.acknowledged)
+    }
 }
 
 #[derive(Default)]
@@ -64,7 +130,9 @@ impl Outbound {
             ));
         }
         let check = ReplayCheck::new(stream, digests, self.restored_at, self.start);
-        self.flow = Some(Flow { next: from, credit, check, cached });
+        let sent_directly = VecDeque::new();
+        self.flow =
+            Some(Flow { next: from, credit, check, cached, acknowledged: 0, sent_directly, ends_at_ticks: [0; 2] });
         Ok(())
     }
 
@@ -79,8 +147,11 @@ impl Outbound {
         let is_local = self.end.is_local(context);
         let Some(flow) = self.flow.as_mut().filter(|flow| flow.check.is_done() && !is_local) else { return Ok(()) };
         let protected = context.job.spec.protect != Protect::None;
+        // The receiver may have been saved with bytes that it has not acknowledged yet.
+        flow.next = flow.next.max(self.start);
         loop {
-            let (end, start) = (flow.skip_cached(tapes, stream, self.cleared)?.min(flow.credit), flow.next);
+            let end = flow.skip_cached(tapes, stream, self.cleared)?;
+            let (end, start) = (flow.skip_direct(end).min(flow.credit), flow.next);
             let end = if start < end { end.min(tapes.load_log(stream, start)) } else { end };
             if start >= end {
                 break;
@@ -92,7 +163,7 @@ impl Outbound {
             self.end.send_forward(context, stream, frame);
         }
         if !protected {
-            self.saved = flow.next;
+            self.saved = flow.done_below();
             self.trim(tapes, stream);
         }
         Ok(())

@@ -17,6 +17,7 @@ const MOST_DIGESTS: usize = 1 << 18;
 pub(super) struct Digests(pub VecDeque<Digest>);
 
 impl Digests {
+    /// The check needs the starts in order, and those of bytes that were read directly come late.
     pub fn push(&mut self, digest: Digest, replayable: Offset) {
         while self.0.front().is_some_and(|oldest| oldest.start < replayable) {
             self.0.pop_front();
@@ -24,7 +25,8 @@ impl Digests {
         if self.0.len() == MOST_DIGESTS {
             self.0 = self.0.iter().step_by(2).copied().collect();
         }
-        self.0.push_back(digest);
+        let later = self.0.iter().rev().take_while(|other| other.start > digest.start).count();
+        self.0.insert(self.0.len() - later, digest);
     }
 
     /// Digests a log that the receiver read in place, now that its writer has crashed. Of what is on disk, that is

@@ -1,0 +1,269 @@
+//! A rank's direct connections. `protocol/src/streams/direct.rs` says why losing any of this costs only time.
+
+use holdfast_protocol::frame::Digest;
+use holdfast_protocol::{Lane, Offset};
+use holdfast_shm::{Arena, Note, Port, SharedConnection, descriptors};
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
+use std::io::{self, ErrorKind, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::link::inherited;
+use crate::runtime::Runtime;
+use crate::sealing::{Opener, Sealer, cipher_features};
+
+/// With new determinants, a payload of this size follows its envelope directly. A smaller one goes with it.
+const WORTH_SPLITTING: usize = 16 << 10;
+
+struct Socket {
+    descriptor: OwnedFd,
+    sealer: Sealer,
+    opener: Opener,
+    /// The start of the last record that the agent was given a digest of.
+    digested: Option<Offset>,
+}
+
+/// The connection to one peer.
+pub(crate) struct Connection {
+    /// The index of the peer's stream among the sources.
+    source: usize,
+    shared: SharedConnection,
+    /// None once either side has closed it.
+    socket: Option<Box<Socket>>,
+    /// The machine's count of dependencies before the last bytes that were left to the agent.
+    covered: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Direct {
+    /// By the `connection` of a stream's end.
+    connections: Vec<Connection>,
+    /// Which is looked at next, while any stream may be awaited.
+    turn: usize,
+    /// Whether the last message to a connected peer went directly. Its answer is then likely to.
+    pub is_flowing: bool,
+    /// How far this rank's determinants had come when it last counted them as a dependency.
+    counted: Option<(Offset, u64)>,
+    /// What the cipher has relied on so far.
+    features: [u32; 3],
+}
+
+/// Which parts of a write may go directly.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Route {
+    Agent,
+    PayloadOnly(usize),
+    Whole(usize),
+}
+
+fn take_descriptor() -> Option<OwnedFd> {
+    let (mut space, mut byte) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [0]);
+    let (mut control, flags) = (RecvAncillaryBuffer::new(&mut space), RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC);
+    rustix::net::recvmsg(inherited(descriptors::SOCKETS), &mut [IoSliceMut::new(&mut byte)], &mut control, flags)
+        .ok()?;
+    let RecvAncillaryMessage::ScmRights(mut received) = control.drain().next()? else { return None };
+    // The program must get the same numbers on a replay, which has no connections.
+    rustix::io::fcntl_dupfd_cloexec(received.next()?, descriptors::FIRST_FREE).ok()
+}
+
+impl Socket {
+    /// True if the socket has taken the whole record.
+    fn send(&mut self, offset: Offset, parts: [&[u8]; 2]) -> io::Result<bool> {
+        let send = |bytes: &[u8]| match rustix::net::send(&self.descriptor, bytes, SendFlags::NOSIGNAL) {
+            Err(Errno::AGAIN | Errno::INTR) => Ok(0),
+            sent => Ok(sent?),
+        };
+        if !self.sealer.flush(send)? {
+            return Ok(false);
+        }
+        self.sealer.seal(offset, parts)?;
+        self.sealer.flush(send)
+    }
+
+    fn receive(&mut self, offset: Offset) -> io::Result<()> {
+        let receive = |buffer: &mut Vec<u8>| match rustix::net::recv(
+            &self.descriptor,
+            spare_capacity(buffer),
+            RecvFlags::empty(),
+        ) {
+            Ok((0, _)) => Err(ErrorKind::UnexpectedEof.into()),
+            Err(Errno::AGAIN | Errno::INTR) => Ok(false),
+            received => Ok(received.map(|_| true)?),
+        };
+        self.opener.advance(offset, receive)
+    }
+}
+
+impl Connection {
+    fn close(&mut self, arena: &Arena) {
+        self.shared.close(arena);
+        self.socket = None;
+    }
+
+    /// What has been received from `offset` on, without a gap.
+    #[inline]
+    fn bytes_at(&self, offset: Offset) -> &[u8] {
+        let (start, bytes) = self.socket.as_ref().map_or((0, &[][..]), |socket| socket.opener.record());
+        offset.checked_sub(start).and_then(|read| bytes.get(read as usize..)).unwrap_or_default()
+    }
+}
+
+impl Direct {
+    pub fn descriptors(&self) -> impl Iterator<Item = RawFd> + '_ {
+        self.connections.iter().filter_map(|connection| Some(connection.socket.as_ref()?.descriptor.as_raw_fd()))
+    }
+
+    /// The next bytes to each peer go through the agent, and so tell it where this rank's saved checkpoint stands.
+    pub fn after_snapshot(&mut self) {
+        self.counted = None;
+    }
+
+    /// The sockets were the captured process's, and their numbers may be others' now.
+    pub fn after_restore(&mut self) {
+        self.connections.drain(..).filter_map(|it| it.socket).for_each(|socket| std::mem::forget(socket.descriptor));
+        *self = Direct { features: self.features, ..Direct::default() };
+    }
+
+    #[inline]
+    pub fn bytes_at(&self, connection: Option<usize>, offset: Offset) -> &[u8] {
+        connection.map_or(&[], |index| self.connections[index].bytes_at(offset))
+    }
+
+    pub fn is_open(&self, connection: Option<usize>) -> bool {
+        connection.is_some_and(|index| self.connections[index].socket.is_some())
+    }
+
+    /// Sends bytes that are in the sender log from `offset`, and not shown yet. False if the agent must carry them.
+    pub fn send(&mut self, arena: &Arena, index: usize, offset: Offset, parts: [&[u8]; 2]) -> bool {
+        let connection = &mut self.connections[index];
+        let Some(socket) = &mut connection.socket else { return false };
+        match socket.send(offset, parts) {
+            Ok(true) => {
+                connection.shared.note_sent(arena, &(offset..offset + (parts[0].len() + parts[1].len()) as u64))
+            }
+            Ok(false) => return false,
+            Err(_) => connection.close(arena),
+        }
+        connection.socket.is_some()
+    }
+
+    /// Whether the agent still looks at what is sent on the connection.
+    pub fn is_followed(&self, arena: &Arena, index: usize) -> bool {
+        self.connections[index].shared.is_open(arena)
+    }
+}
+
+impl Runtime {
+    /// Takes the socket that the agent has passed with this mail.
+    pub fn add_connection(&mut self, peer: u32, shared: SharedConnection, sealing: &[u8; 16], opening: &[u8; 16]) {
+        let port = Port { peer, lane: Lane::Data };
+        let (source, features) = (self.ports.sources.index(port), cipher_features());
+        let is_able = features.iter().zip(self.direct.features).all(|(has, needs)| has & needs == needs);
+        let socket = take_descriptor().filter(|_| is_able).map(|descriptor| {
+            self.direct.features = features;
+            Box::new(Socket { descriptor, sealer: Sealer::new(sealing), opener: Opener::new(opening), digested: None })
+        });
+        if socket.is_none() {
+            shared.close(&self.link.arena);
+        }
+        let connection = Connection { source, shared, socket, covered: None };
+        if let Some(index) = self.ports.sources.all[source].connection {
+            let earlier = std::mem::replace(&mut self.direct.connections[index], connection);
+            earlier.shared.heads().into_iter().for_each(|head| self.link.note_unheeded(&Note::Left(head.tape)));
+        } else {
+            self.ports.sources.all[source].connection = Some(self.direct.connections.len());
+            self.direct.connections.push(connection);
+        }
+    }
+
+    /// Decides how the next write to `port` goes. Every write must ask, since it may pass determinants on.
+    #[inline]
+    pub fn route(&mut self, port: Port, payload: usize) -> Route {
+        let (arena, direct) = (&self.link.arena, &mut self.direct);
+        let determinants = (self.journal.offset, self.link.berth().polled.load(Relaxed));
+        if direct.counted.replace(determinants) != Some(determinants) && self.link.ticket.journal.is_some() {
+            arena.count_dependency();
+        }
+        if direct.connections.is_empty() {
+            return Route::Agent;
+        }
+        let connection = self.ports.sources.find(port).and_then(|source| source.connection);
+        let Some(index) = connection.filter(|_| direct.is_open(connection)) else { return Route::Agent };
+        let count = arena.dependencies();
+        direct.is_flowing = direct.connections[index].covered.replace(count) == Some(count);
+        match payload {
+            _ if direct.is_flowing => Route::Whole(index),
+            WORTH_SPLITTING.. => Route::PayloadOnly(index),
+            _ => Route::Agent,
+        }
+    }
+
+    /// Looks at the socket of `source`; and unless that is all that is awaited, at one other.
+    #[inline]
+    pub fn receive(&mut self, source: Option<usize>) {
+        if self.direct.connections.is_empty() {
+            return;
+        }
+        source
+            .and_then(|at| self.ports.sources.all[at].connection)
+            .into_iter()
+            .for_each(|index| self.receive_on(index));
+        if source.is_none() || self.ports.is_watchful() {
+            let (count, turn) = (self.direct.connections.len(), self.direct.turn);
+            let open = (1..=count).map(|step| (turn + step) % count).find(|at| self.direct.is_open(Some(*at)));
+            self.direct.turn = open.inspect(|index| self.receive_on(*index)).unwrap_or(turn);
+        }
+    }
+
+    /// Looks at the sockets of all `wanted` sources.
+    pub fn receive_all(&mut self, wanted: &dyn Fn(Port) -> bool) {
+        for index in 0..self.direct.connections.len() {
+            if wanted(self.ports.sources.all[self.direct.connections[index].source].port) {
+                self.receive_on(index);
+            }
+        }
+    }
+
+    /// The `wanted` peers whose sockets had no unread record when they were last looked at.
+    pub fn silent_peers(&self, wanted: &dyn Fn(Port) -> bool) -> Vec<u32> {
+        let is_silent = |it: &&Connection| it.socket.as_ref().is_some_and(|socket| socket.opener.record().1.is_empty());
+        let ports = self.direct.connections.iter().filter(is_silent).map(|it| self.ports.sources.all[it.source].port);
+        ports.filter(|port| wanted(*port)).map(|port| port.peer).collect()
+    }
+
+    fn receive_on(&mut self, index: usize) {
+        let (arena, connection) = (&self.link.arena, &mut self.direct.connections[index]);
+        let offset = self.ports.sources.all[connection.source].offset;
+        let is_open = connection.shared.is_open(arena);
+        if connection.socket.as_mut().is_some_and(|socket| !is_open || socket.receive(offset).is_err()) {
+            connection.close(arena);
+        }
+    }
+
+    /// Fills the start of `into` with what has been received directly from `source`, and says how much that is.
+    pub fn read_directly(&mut self, source: usize, into: &mut [u8]) -> usize {
+        let (arena, end) = (&self.link.arena, &mut self.ports.sources.all[source]);
+        let Some(connection) = end.connection.map(|index| &mut self.direct.connections[index]) else { return 0 };
+        let bytes = connection.bytes_at(end.offset);
+        let count = bytes.len().min(into.len());
+        if count == 0 || !connection.shared.claim(arena, end.offset + count as u64) {
+            connection.socket.take_if(|_| count > 0);
+            return 0;
+        }
+        into[..count].copy_from_slice(&bytes[..count]);
+        end.offset += count as u64;
+        let socket = connection.socket.as_mut().expect("it had bytes");
+        let (start, record) = socket.opener.record();
+        if socket.digested.replace(start) != Some(start) && self.link.ticket.journal.is_some() {
+            let digest = Digest { start, length: record.len() as u32, checksum: crc32fast::hash(record) };
+            connection.shared.note_digest(arena, &digest);
+        }
+        if connection.shared.must_report(arena, end.offset) {
+            self.link.note(&Note::Consumed(end.port));
+        }
+        count
+    }
+}
