@@ -25,6 +25,9 @@ struct Arguments {
     /// Draws only longer runs in which slow machines lend ranks to spares.
     #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores"])]
     uneven: bool,
+    /// Gives the jobs of the usual, chatty and blackout runs a core for each rank, and frequent messages.
+    #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven"])]
+    direct: bool,
 }
 
 #[derive(Subcommand)]
@@ -65,12 +68,13 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, bug, chatty, blackout, stores, uneven } = Arguments::parse();
+    let Arguments { command, bug, chatty, blackout, stores, uneven, direct } = Arguments::parse();
     let draw = match () {
         _ if chatty => Scenario::chatty,
         _ if blackout => Scenario::blackout,
         _ if stores => Scenario::stores,
         _ if uneven => Scenario::uneven,
+        _ if direct => Scenario::direct,
         _ => Scenario::random,
     };
     let began = Instant::now();

@@ -1,4 +1,4 @@
-//! Bugs to test the checkers with. Each is planted by tampering with frames, so the protocol's code has no trace of it.
+//! Bugs to test the checkers with. Each is planted by tampering with frames or with the ranks, so the protocol's code has no trace of it.
 
 use holdfast_protocol::frame::{Frame, HostFrame, JobFrame, Packet, Reply, StreamFrame};
 use holdfast_protocol::pool::{Decree, JobDecree, Pool};
@@ -57,6 +57,12 @@ pub enum Bug {
     NoRelays,
     /// No machine says what it is kept waiting for.
     NoStallReports,
+    /// A rank goes on reading from a direct connection that its agent has closed.
+    NoDirectFence,
+    /// Ranks send directly what depends on new outcomes.
+    NoDependencyCount,
+    /// They do so only if those are another machine's.
+    NoSecondHandCount,
 }
 
 /// What is sent in place of `packet`, and what its sender hears back at once.

@@ -200,6 +200,22 @@ pub enum Fault {
 }
 
 impl Scenario {
+    /// Another scenario's faults, with ranks that have cores and record seldom, so that they send directly.
+    pub fn direct(seed: u64) -> Scenario {
+        let rng = &mut fastrand::Rng::with_seed(seed ^ 0xd12e_c700);
+        let mut scenario =
+            [Scenario::random, Scenario::random, Scenario::chatty, Scenario::blackout][rng.usize(..4)](seed);
+        scenario.cores = [scenario.slots, 16][rng.usize(..2)];
+        for JobPlan { program, .. } in scenario.jobs.iter_mut().filter(|job| job.program.padding < 1 << 20) {
+            let pace = program.pace.min(rng.u64(10..60));
+            (program.rounds, program.pace) =
+                ((u64::from(program.rounds) * program.pace / pace).clamp(60, 150) as u32, pace);
+            (program.clock_rate, program.wildcard_rate) = [(0, 0), (1, 0), (4, 0), (3, 1), (15, 3)][rng.usize(..5)];
+            (program.print_rate, program.file_rate) = (program.print_rate / 5, program.file_rate / 5);
+        }
+        scenario
+    }
+
     /// Whether the user lets survivors go back in advance, as in two seeds of five. Otherwise a job must halt first.
     pub fn consents_in_advance(&self) -> bool {
         self.seed % 5 < 2

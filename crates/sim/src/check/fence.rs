@@ -37,8 +37,16 @@ impl Fence {
             }
             Sight::Delivered { bytes, .. } if self.is_cached(bytes) => {}
             Sight::Delivered { site, view, bytes } => {
-                let (job, stream, epoch, _) = self.arrived.remove(&(site, bytes)).ok_or("bytes came from nowhere")?;
+                // The start of a frame is left out if the receiver has read that directly.
+                let holds =
+                    |(at, _): &_, frame: &mut (_, _, _, Bytes)| *at == site && frame.3.as_ptr_range().contains(&bytes);
+                let frame =
+                    self.arrived.remove(&(site, bytes)).or_else(|| Some(self.arrived.extract_if(holds).next()?.1));
+                let (job, stream, epoch, _) = frame.ok_or("bytes came from nowhere")?;
                 return self.accepts(site, view, (job, stream.from, epoch), "messages or output");
+            }
+            Sight::ReadDirectly { job, site, view, stream, epoch } => {
+                return self.accepts(site, view, (job, stream.from, epoch), "direct messages");
             }
             Sight::Said { job, site, view, frame: &JobFrame::ToHost { rank, epoch, ref frame } } => {
                 if matches!(frame, Reply::Sealed { done: true, .. }) {

@@ -120,6 +120,14 @@ pub(crate) enum Sight<'a> {
         view: View,
         bytes: &'a Bytes,
     },
+    /// A rank has read what a process of this epoch sent it directly.
+    ReadDirectly {
+        job: JobId,
+        site: SiteId,
+        view: View,
+        stream: Stream,
+        epoch: Epoch,
+    },
     /// The bytes at this address were put in an inbox.
     Delivered {
         site: SiteId,

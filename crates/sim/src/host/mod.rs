@@ -1,6 +1,7 @@
 //! The traits that the protocol is driven through. A request takes effect in memory at once, and leaves the world a
 //! [`Chore`] for all that takes time. A request that breaks the traits' terms stops the run.
 
+pub(crate) mod connections;
 pub(crate) mod process;
 pub(crate) mod tapes;
 mod wing;
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use crate::planted::Bug;
 use crate::program::Program;
 
 /// What a node has asked of the world outside its jobs.
@@ -39,6 +41,7 @@ pub(crate) struct Body {
     pub log_budget: u64,
     pub log_disk: Option<u64>,
     pub unfit: bool,
+    pub bug: Option<Bug>,
     pub folds: Folds,
     /// In hundredths of a millisecond.
     pub idle: u64,
@@ -86,7 +89,9 @@ impl Host for Body {
                 self.unfit,
             )
         };
-        self.wings.entry(id).or_insert_with(new)
+        let wing = self.wings.entry(id).or_insert_with(new);
+        wing.memory.direct.bug = self.bug;
+        wing
     }
 
     fn end_job(&mut self, id: JobId) {

@@ -4,6 +4,7 @@ use holdfast_protocol::host::Report;
 use holdfast_protocol::{Epoch, Lane, Offset, Rank, Stream};
 use std::collections::VecDeque;
 
+use super::connections::Record;
 use super::tapes::Memory;
 use crate::program::{EMPTY, Runtime, Toy, Yield};
 
@@ -43,6 +44,8 @@ pub(crate) struct Recorder {
     pub polled: u64,
     /// Where the first file request ends of those that no outcome or message has come between.
     sequel_from: Option<Offset>,
+    /// How far the outcomes had come when they were last counted as a dependency.
+    counted: Option<(Offset, u64)>,
 }
 
 impl Recorder {
@@ -51,7 +54,7 @@ impl Recorder {
         assert!(rest.is_empty(), "a journal is cut inside a record");
         let word = |bytes: &[u8]| u64::from_le_bytes(bytes.try_into().expect("eight bytes"));
         let replay = records.iter().map(|record| (word(&record[..8]), record[8], word(&record[9..]))).collect();
-        Recorder { replay, usual_below: polled, uncollected: protected.then(Vec::new), polled: 0, sequel_from: None }
+        Recorder { replay, usual_below: polled, uncollected: protected.then(Vec::new), ..Recorder::default() }
     }
 }
 
@@ -69,7 +72,8 @@ impl Process {
     /// Lets the program run. `entropy` decides the outcomes that are not replayed.
     pub fn run(&mut self, memory: &mut Memory, entropy: &mut fastrand::Rng) -> Yield {
         let Image { toy, index, journal } = &mut self.image;
-        let pause = toy.run(&mut Live { memory, entropy, recorder: &mut self.recorder, index, journal });
+        let pause =
+            toy.run(&mut Live { epoch: self.epoch, memory, entropy, recorder: &mut self.recorder, index, journal });
         toy.received.iter().for_each(|(stream, traffic)| memory.has_read(*stream, traffic.offset));
         pause
     }
@@ -82,6 +86,7 @@ enum Past {
 }
 
 struct Live<'a> {
+    epoch: Epoch,
     memory: &'a mut Memory,
     entropy: &'a mut fastrand::Rng,
     recorder: &'a mut Recorder,
@@ -178,7 +183,13 @@ impl Runtime for Live<'_> {
     }
 
     fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]) {
-        self.memory.write(stream, at, bytes);
+        let (outcomes, direct) = ((*self.journal, self.recorder.polled), &mut self.memory.direct);
+        if stream.lane != Lane::Stdout && self.recorder.counted.replace(outcomes) != Some(outcomes) {
+            direct.dependencies += u64::from(self.recorder.uncollected.is_some());
+        }
+        let record = || Record { stream, epoch: self.epoch, start: at, bytes: bytes.to_vec() };
+        let is_sent = direct.send(record, stream, || self.entropy.u32(..16) > 0);
+        self.memory.append(stream, at, bytes, !is_sent);
         if stream.lane == Lane::Files {
             let end = at + bytes.len() as u64;
             let sequel = *self.recorder.sequel_from.get_or_insert(end)..end;

@@ -6,6 +6,8 @@ use holdfast_protocol::{Offset, Rank, Stream};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::connections::Direct;
+
 #[derive(Clone, Default)]
 pub(crate) struct Tape {
     pub start: Offset,
@@ -50,6 +52,7 @@ pub(crate) struct Inbox {
 pub(crate) struct Memory {
     pub logs: BTreeMap<Stream, Log>,
     pub inboxes: BTreeMap<Stream, Inbox>,
+    pub direct: Direct,
     /// Not yet handed to the protocol.
     pub reports: Vec<Report>,
     /// Ranks that have something new to read.
@@ -67,10 +70,14 @@ impl Memory {
     }
 
     pub fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]) {
+        self.append(stream, at, bytes, true);
+    }
+
+    pub fn append(&mut self, stream: Stream, at: Offset, bytes: &[u8], announced: bool) {
         let log = self.logs.entry(stream).or_insert(Log { tape: Tape::default(), watched: true, reported: false });
         assert_eq!(log.tape.end(), at, "the log of {stream:?} does not end where its writer is");
         log.tape.bytes.extend_from_slice(bytes);
-        if std::mem::take(&mut log.watched) {
+        if announced && std::mem::take(&mut log.watched) {
             self.reports.push(Report::Wrote(stream));
         }
         if self.inboxes.get(&stream).is_some_and(|inbox| inbox.shared) {
@@ -82,17 +89,25 @@ impl Memory {
     pub fn unread(&self, stream: Stream, at: Offset) -> &[u8] {
         let Some(inbox) = self.inboxes.get(&stream) else { return &[] };
         let tape = if inbox.shared { &self.logs[&stream].tape } else { &inbox.tape };
-        tape.slice(stream, at..tape.end().max(at))
+        if at < tape.end() || inbox.shared {
+            tape.slice(stream, at..tape.end().max(at))
+        } else {
+            self.direct.unread(stream, at)
+        }
     }
 
     pub fn has_read(&mut self, stream: Stream, to: Offset) {
         let Some(inbox) = self.inboxes.get_mut(&stream).filter(|inbox| inbox.read < to) else { return };
-        inbox.read = to;
+        let (from, on_tape) =
+            (std::mem::replace(&mut inbox.read, to), if inbox.shared { to } else { to.min(inbox.tape.end()) });
         if !inbox.shared {
-            inbox.tape.trim(to);
+            inbox.tape.trim(on_tape);
         }
-        if inbox.report_at.take_if(|at| *at <= to).is_some() {
+        if inbox.report_at.take_if(|at| *at <= on_tape).is_some() {
             self.reports.push(Report::Consumed(stream));
+        }
+        if on_tape < to {
+            self.has_read_directly(stream, from.max(on_tape)..to);
         }
     }
 
@@ -135,7 +150,8 @@ impl Tapes for Memory {
 
     fn open_inbox(&mut self, stream: Stream, at: Offset) {
         let inbox = Inbox { tape: Tape { start: at, bytes: Vec::new() }, read: at, ..Inbox::default() };
-        assert!(self.inboxes.insert(stream, inbox).is_none(), "{stream:?} had an inbox");
+        let is_passed = |earlier: Inbox| !earlier.shared && earlier.tape.end() < at && earlier.read == at;
+        assert!(self.inboxes.insert(stream, inbox).is_none_or(is_passed), "{stream:?} had an inbox");
     }
 
     fn deliver(&mut self, stream: Stream, bytes: &[u8]) {

@@ -39,6 +39,7 @@ pub(crate) enum Chore {
     Fetch { rank: Rank, parcels: Vec<Parcel>, from: MachineId, token: u64 },
     FetchSeed { rank: Rank, token: u64 },
     Sync,
+    Dial { stream: Stream, to: MachineId, invitation: u64 },
 }
 
 pub(crate) struct Wing {
@@ -185,6 +186,7 @@ impl Processes for Wing {
     fn stop(&mut self, rank: Rank) {
         assert!(self.processes.remove(&rank).is_some(), "rank {rank} has no process here");
         self.snapshots.remove(&rank);
+        self.memory.direct.connections.retain(|stream, _| stream.from != rank);
         self.memory.logs.retain(|stream, log| stream.from != rank || log.reported);
         self.withhold_reports(|report| match *report {
             Report::Wrote(Stream { from: of, .. }) | Report::Consumed(Stream { to: of, .. }) => of == rank,

@@ -50,6 +50,7 @@ impl World<'_> {
             log_budget: scenario.log_budget,
             log_disk: scenario.log_disk,
             unfit: scenario.unfit == Some(site - self.machines().start),
+            bug: scenario.bug,
             folds: self.ledger.folds.clone(),
             ..Body::default()
         };

@@ -3,6 +3,7 @@
 mod agent;
 mod archive;
 mod cold_start;
+mod direct;
 mod faults;
 mod fork;
 mod halts;
@@ -23,13 +24,14 @@ use holdfast_protocol::frame::JobFrame;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{Decree, Ending};
 use holdfast_protocol::survey::Survey;
-use holdfast_protocol::{Annals, DiskId, Epoch, JobId, Machine, MachineId, Millis, Rank};
+use holdfast_protocol::{Annals, DiskId, Epoch, JobId, Machine, MachineId, Millis, Rank, Stream};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use crate::check::{Checkers, Promise, Sight, SiteId, Violation};
 use crate::disk::Disk;
+use crate::host::connections::Record;
 use crate::host::{Blob, Body};
 use crate::scenario::{Fault, Scenario, When};
 use launcher::Console;
@@ -112,6 +114,18 @@ enum Local {
         rank: Rank,
         epoch: Epoch,
         timer: bool,
+    },
+    /// Some bytes arrive on the direct connection of this number.
+    Record {
+        job: JobId,
+        socket: u64,
+        record: Record,
+    },
+    Dial {
+        job: JobId,
+        stream: Stream,
+        to: MachineId,
+        invitation: u64,
     },
     Transferred(storage::Transfer),
     Written {
@@ -285,6 +299,8 @@ impl<'a> World<'a> {
             Local::Poll => {}
             Local::Reports => self.hand_in_reports(site),
             Local::Step { job, rank, epoch, timer } => self.step(site, job, rank, epoch, timer),
+            Local::Record { job, socket, record } => self.receive_record(site, job, socket, record),
+            Local::Dial { job, stream, to, invitation } => self.dial(site, job, stream, (to, invitation)),
             Local::Transferred(transfer) => self.transferred(site, transfer),
             Local::Written { job, parcel, blob, token } => self.written(site, job, parcel, blob, token),
             Local::Synced(job) => self.synced(site, job),

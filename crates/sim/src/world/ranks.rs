@@ -56,6 +56,10 @@ impl World<'_> {
                         self.schedule_at(site, delay, Local::Step { job, rank, epoch, timer: true });
                     }
                     Chore::Published { parcel, progress } => self.see(Sight::Captured { job, parcel, progress }),
+                    Chore::Dial { stream, to, invitation } => {
+                        let delay = self.up_to(3 * self.scenario.delays.link);
+                        self.schedule_at(site, delay, Local::Dial { job, stream, to, invitation });
+                    }
                     chore => self.begin_storage(site, job, chore),
                 }
             }
@@ -97,6 +101,7 @@ impl World<'_> {
             self.mark(site, "a rank waits for room in the logs");
         } else {
             self.run_rank(site, job, rank, flaky, &mut entropy);
+            self.tend_connections(site, job);
         }
         let view = self.node(site).role.view();
         self.tend_wings(site, view);

@@ -38,7 +38,9 @@ impl World<'_> {
                 let delay = self.up_to(self.scenario.delays.disk);
                 return self.schedule_at(site, delay, Local::Synced(job));
             }
-            Chore::Started { .. } | Chore::Published { .. } => unreachable!("these are not about storage"),
+            Chore::Started { .. } | Chore::Published { .. } | Chore::Dial { .. } => {
+                unreachable!("these are not about storage")
+            }
         };
         let delay = self.up_to(self.scenario.delays.transfer) + self.link_delay(self.directory[&from], site);
         self.schedule_at(site, delay, Local::Transferred(Transfer { job, parcels, from, rank, token, waited: false }));
