@@ -7,6 +7,7 @@ mod confinement;
 mod coordinators;
 mod copies;
 mod coupled;
+mod direct;
 mod elasticity;
 mod errors;
 mod large_ranks;

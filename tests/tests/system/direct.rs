@@ -1,0 +1,132 @@
+//! With a core for each rank, neighbours send to each other directly, and every promise holds as it does through agents.
+
+use holdfast_testbed::cores::Lane;
+use holdfast_testbed::event::History;
+use holdfast_testbed::job::Job;
+use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::site::Site;
+use holdfast_testbed::{programs, promises};
+
+const RANKS: usize = 3;
+
+/// `halos.c` on machines of one core, with two spares.
+struct Ring {
+    job: Job,
+    pool: Pool,
+    _lane: Lane,
+}
+
+/// A TCP connection that a rank has open.
+struct Socket {
+    ports: [String; 2],
+    bytes_received: u64,
+}
+
+impl Ring {
+    fn connected(options: &str, argument: &str) -> Ring {
+        let lane = Lane::take();
+        let machine = |core: &usize| Hardware { cores: vec![*core], ..Hardware::default() };
+        let founders: Vec<_> = lane.cores().iter().cycle().take(RANKS + 2).map(machine).collect();
+        let pool = Pool::found(Site::open(lane.cores()), &founders);
+        let program = programs::compile("tests/programs/halos.c", &pool.site.path("work"));
+        let job = pool.holdfast("run", &format!("-n {RANKS} {options} {program} {argument}"));
+        let mut ring = Ring { job, pool, _lane: lane };
+        ring.job.until_printed(1);
+        ring.until_all_read_directly();
+        ring
+    }
+
+    fn saved() -> Ring {
+        let mut ring = Ring::connected("--checkpoint-every 1s", "");
+        ring.job.until_all_saved(RANKS);
+        ring
+    }
+
+    fn until_all_read_directly(&mut self) {
+        self.job.until("every rank had read a megabyte from each neighbour's socket", |job| {
+            job.history().placement().values().all(|rank| {
+                let sockets = sockets_of(&self.pool, &rank.machine, rank.pid);
+                sockets.iter().filter(|socket| socket.bytes_received > 1 << 20).count() == RANKS - 1
+            })
+        });
+    }
+
+    fn until_more_printed(&mut self, lines: usize) {
+        let printed = self.job.stdout().lines().count();
+        self.job.until_printed(printed + lines);
+    }
+
+    /// The program has checked every message. Each of its lines must have come once.
+    fn finish(self) -> History {
+        std::fs::write(self.pool.site.path("work/enough"), "").unwrap();
+        let outcome = self.job.finish().succeeded();
+        assert!(outcome.stdout.lines().zip(1..).all(|(line, number)| line == number.to_string()), "{}", outcome.stdout);
+        assert_eq!(promises::broken(&outcome.history, &self.pool.harm), [""; 0]);
+        outcome.history
+    }
+}
+
+fn sockets_of(pool: &Pool, machine: &str, pid: u32) -> Vec<Socket> {
+    let listing = pool.site.command(pool.host(machine), "ss").arg("-HOtinp").output().expect("iproute2 is installed");
+    let socket = |line: &str| {
+        let mut ports = line.split_whitespace().skip(3).filter_map(|end| Some(end.rsplit_once(':')?.1.to_owned()));
+        let bytes_received = line.split_once("bytes_received:")?.1.split(' ').next()?.parse().ok()?;
+        Some(Socket { ports: [ports.next()?, ports.next()?], bytes_received })
+    };
+    let listing = String::from_utf8_lossy(&listing.stdout);
+    listing.lines().filter(|line| line.contains(&format!("pid={pid},"))).filter_map(socket).collect()
+}
+
+fn restored(history: &History) -> Vec<u32> {
+    history.restorations().map(|restored| restored.rank).collect()
+}
+
+#[test]
+fn connected_ranks_outlive_a_killed_neighbour_and_a_destroyed_machine_and_connect_again() {
+    let mut ring = Ring::saved();
+    let victim = ring.job.history().placement()[&1].clone();
+    ring.pool.kill_rank(&victim);
+    ring.job.until_events("it caught up", |history| restored(history) == [1] && history.replaying().is_empty());
+    ring.until_all_read_directly();
+    let machine = ring.job.history().machine_of(0);
+    ring.pool.destroy(&[&machine]);
+    ring.job.until_recovered_from(&[&machine]);
+    ring.until_all_read_directly();
+    assert_eq!(restored(&ring.finish()), [1, 0]);
+}
+
+#[test]
+fn a_replaced_process_that_wakes_with_its_sockets_is_not_heard() {
+    let mut ring = Ring::saved();
+    let machine = ring.job.history().machine_of(2);
+    ring.pool.freeze(&machine);
+    ring.job.until_recovered_from(&[&machine]);
+    // Each survivor has dropped its connection to the frozen process, and has one to each living neighbour.
+    ring.until_all_read_directly();
+    ring.pool.thaw(&machine);
+    ring.until_more_printed(3);
+    assert_eq!(restored(&ring.finish()), [2]);
+}
+
+#[test]
+fn direct_connections_that_fall_silent_cost_only_time() {
+    let mut ring = Ring::saved();
+    let rank = ring.job.history().placement()[&1].clone();
+    let chain = "add table ip direct; add chain ip direct arriving { type filter hook input priority 0; }";
+    for Socket { ports: [own, other], .. } in sockets_of(&ring.pool, &rank.machine, rank.pid) {
+        let rule = format!("add rule ip direct arriving tcp sport {other} tcp dport {own} drop");
+        ring.pool.host(&rank.machine).script(&format!("nft '{chain}; {rule}'"));
+    }
+    ring.until_more_printed(10);
+    assert_eq!(restored(&ring.finish()), [0; 0]);
+}
+
+#[test]
+fn a_replay_is_checked_against_what_was_read_directly() {
+    let mut ring = Ring::connected("--checkpoint-every 3600s", "fickle");
+    ring.job.until_printed(10);
+    let victim = ring.job.history().placement()[&1].clone();
+    ring.pool.kill_rank(&victim);
+    let outcome = ring.job.finish();
+    assert!(outcome.stderr.contains("rank 1 is not deterministic: on replay, its message"), "{}", outcome.stderr);
+}
