@@ -66,6 +66,21 @@ fn every_way_of_losing_a_rumour_is_caught() {
 }
 
 #[test]
+fn reading_from_a_replaced_process_s_socket_is_caught() {
+    let campaign =
+        run_seeds(0..100, THREADS, |seed| Scenario { bug: Some(Bug::NoDirectFence), ..Scenario::direct(seed) });
+    assert!(campaign.failures.values().any(|violation| violation.promise == Promise::Fence));
+}
+
+#[test]
+fn sending_directly_what_depends_on_new_outcomes_is_caught() {
+    for bug in [Bug::NoDependencyCount, Bug::NoSecondHandCount] {
+        let campaign = run_seeds(0..300, THREADS, |seed| Scenario { bug: Some(bug), ..Scenario::direct(seed) });
+        assert!(!campaign.failures.is_empty(), "{bug:?} goes unnoticed");
+    }
+}
+
+#[test]
 fn a_rescue_that_lacks_what_survivors_depend_on_is_caught() {
     assert_caught(Bug::NoHeard, &[Promise::Liveness], cut_power_to_a_copyset(false, DiskFate::Same));
     assert_caught(Bug::NoWriteNumbers, &[Promise::Liveness], cut_power_to_a_copyset(true, DiskFate::Old));

@@ -101,6 +101,13 @@ fn every_promise_holds_when_a_whole_copyset_loses_power() {
 }
 
 #[test]
+fn every_promise_holds_while_ranks_send_directly() {
+    let campaign = run_seeds(0..1_000, THREADS, Scenario::direct);
+    assert!(campaign.failures.is_empty(), "to see why, trace a seed with --direct\n{:#?}", campaign.failures);
+    assert!(campaign.marks["a direct connection is fenced"] > 300);
+}
+
+#[test]
 fn every_promise_holds_while_slow_machines_lend_ranks() {
     let campaign = run_seeds(0..600, THREADS, Scenario::uneven);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --uneven\n{:#?}", campaign.failures);
