@@ -283,7 +283,7 @@ impl Job {
 
     /// Survivors drop what they have heard from a lost machine once its ranks are restored. That matters only if those are
     /// the `ranks` to be rescued, or if logs were completed with determinants whose causes their holders never heard.
-    fn unheard_below(&self, ranks: &[Rank]) -> Stamp {
+    pub(crate) fn unheard_below(&self, ranks: &[Rank]) -> Stamp {
         let restored_in = ranks.iter().map(|rank| self.posts[rank.0 as usize].failed_in);
         first_stamp(restored_in.fold(self.recalled_in, View::max))
     }

@@ -106,7 +106,9 @@ impl Share {
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values().for_each(|tenant| tally.merge(&tenant.tally(context, around)));
         });
-        tally.outcomes_below = context.job.past_voids(tally.outcomes_below);
+        // A rescue asks for disks that reach the last restore, even if nothing has been recorded since.
+        let restored = context.job.unheard_below(&self.tenants.keys().copied().collect::<Vec<_>>());
+        tally.outcomes_below = context.job.past_voids(tally.outcomes_below.max(restored));
         self.roll_call.answer(context, &tally);
     }
 }
