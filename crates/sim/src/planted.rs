@@ -93,6 +93,8 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
         }
         (Bug::NoSecondHand, JobFrame::Rumours(rumours)) => rumours.retain(|rumour| rumour.origin == from),
         (Bug::NoUntold, JobFrame::Untold(_)) => return (None, None),
+        // A rank that reads by offset from a socket would hide the duplicates, or trip over them.
+        (Bug::NoDuplicateSuppression, JobFrame::Stream { frame: StreamFrame::Connect(_), .. }) => return (None, None),
         (Bug::NoWarning, JobFrame::Outcomes { warning, .. }) => *warning = false,
         (Bug::NoCanvassAnswers, JobFrame::Canvassed { rumours, .. }) => rumours.clear(),
         (
