@@ -247,6 +247,8 @@ stops, while every rank of its machine has a checkpoint on its way.
 
 ## Through the agent, or a direct path
 
+[A direct path has since been built](direct-path.md). This is why it was not at first.
+
 Commit bbd2fd4 gives ranks their own sockets. It has no log, gate, fence or encryption, so it shows the most that a direct
 path could gain, and is compared with `--protect none`. `fine`, 3 x 8, 500 steps, on the EPYC and before any of the changes above:
 

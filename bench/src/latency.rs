@@ -8,7 +8,7 @@ use holdfast_testbed::site::Site;
 use holdfast_testbed::{cores, programs};
 
 use crate::statistics::{median, with_all};
-use crate::workload::{checkpoints_saved, describe_host, one_machine, pinned_pool};
+use crate::workload::{checkpoints_saved, describe_host, one_machine, pinned_pool, serve_remote_shell};
 
 const SOURCE: &str = "bench/pingpong.c";
 
@@ -87,17 +87,14 @@ fn between(options: &PingPong) -> Result<(), String> {
     let site = &pool.site;
     programs::compile_with("mpicc.openmpi", SOURCE, &site.path("work/open"))
         .map_err(|problem| format!("{problem}; this comparison needs openmpi-bin and libopenmpi-dev"))?;
-    // Open MPI starts its daemon on the second machine through a remote shell. A named pipe stands in for that.
-    std::fs::write(site.path("work/remote-shell"), "shift; echo \"$@\" >orders").map_err(|error| error.to_string())?;
-    let mut serve = site.command(pool.host("m2"), "sh");
-    let _server = site.start("remote-shell", serve.args(["-c", "mkfifo orders; while true; do sh orders; done"]));
+    let (_servers, shell) = (serve_remote_shell(&pool)?, site.path("remote-shell").display().to_string());
     let open_mpi = |placement: &[&str], warm_up: &str| {
         let mut command = site.command(pool.host("m1"), "mpiexec.openmpi");
         command.args("--allow-run-as-root --bind-to none --mca pml ob1 --mca btl tcp,self -n 2".split(' '));
         site.start("rival", command.args(placement).args(["./open", warm_up]))
     };
     let hosts = format!("{},{}", address_of("m1"), address_of("m2"));
-    let apart = |warm_up: &str| open_mpi(&["--host", &hosts, "--mca", "plm_rsh_agent", "sh remote-shell"], warm_up);
+    let apart = |warm_up: &str| open_mpi(&["--host", &hosts, "--mca", "plm_rsh_agent", &shell], warm_up);
     let together = |warm_up: &str| open_mpi(&[], warm_up);
     compare(options, &pool, &[("Open MPI over the same bridge", &apart), ("Open MPI over loopback TCP", &together)]);
     Ok(())

@@ -31,7 +31,7 @@ enum Benchmark {
     Drain(drain::Options),
     /// The solver, protected but undisturbed, against stock MPICH
     Undisturbed(undisturbed::Options),
-    /// Any programs that are built for MPICH, protected but undisturbed inside one machine, against stock MPICH
+    /// Any programs that are built for MPICH, protected but undisturbed, against stock MPICH
     Program(program::Options),
     /// One-way times inside a machine against MPICH, and between machines against Open MPI over TCP
     Pingpong(latency::PingPong),

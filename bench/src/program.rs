@@ -1,19 +1,22 @@
-//! Any MPI program inside one machine, protected and undisturbed, against stock MPICH on the same cores.
+//! Any MPI program, protected and undisturbed, against stock MPICH on the same cores and links.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use holdfast_testbed::job::Job;
-use holdfast_testbed::pool::Pool;
+use holdfast_testbed::pool::{Pool, address_of};
 
 use crate::statistics::{median, with_all};
-use crate::workload::{checkpoints_saved, describe_host, one_machine};
+use crate::workload::{checkpoints_saved, describe_host, one_machine, pinned_pool, serve_remote_shell};
 
 #[derive(clap::Args)]
 pub struct Options {
     /// Each has a core to itself
     #[arg(short = 'n', long, default_value_t = 4)]
     ranks: usize,
+    /// The ranks are divided among so many machines, between which stock MPICH uses TCP
+    #[arg(long, default_value_t = 1)]
+    machines: usize,
     /// Runs of each, taken alternately
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     repeats: u32,
@@ -43,6 +46,14 @@ fn compare(options: &Options, pool: &Pool, program: &str) -> Result<f64, String>
     let ranks = options.ranks.to_string();
     let stock = || {
         let mut command = pool.site.command(pool.host("m1"), "mpiexec.mpich");
+        if options.machines > 1 {
+            let slots = options.ranks / options.machines;
+            let hosts: Vec<_> =
+                (1..=options.machines).map(|at| format!("{}:{slots}", address_of(&format!("m{at}")))).collect();
+            command.env("UCX_TLS", "tcp,self").env("UCX_NET_DEVICES", "eth0");
+            command.args(["-iface", "eth0", "-hosts", &hosts.join(","), "-launcher", "rsh", "-launcher-exec"]);
+            command.arg(pool.site.path("remote-shell"));
+        }
         pool.site.start("rival", command.args(["-n", &ranks]).args(program.split_whitespace()))
     };
     let ours = || pool.holdfast("run", &format!("-n {ranks} {} {program}", options.with));
@@ -65,7 +76,13 @@ fn compare(options: &Options, pool: &Pool, program: &str) -> Result<f64, String>
 
 pub fn measure(options: &Options) -> Result<(), String> {
     println!("{}", describe_host());
-    let (pool, mut product) = (one_machine(options.ranks)?, 1.0);
+    let (slots, mut product) = (options.ranks / options.machines.max(1), 1.0);
+    let pool = match options.machines {
+        1 => one_machine(options.ranks)?,
+        machines if machines * slots == options.ranks => pinned_pool(machines.max(3), slots, slots)?,
+        _ => return Err("the machines must have the same number of ranks".into()),
+    };
+    let _servers = serve_remote_shell(&pool)?;
     for program in &options.programs {
         let absolute = std::path::absolute(program).map_err(|error| error.to_string())?;
         product *= compare(options, &pool, &absolute.display().to_string())?;

@@ -1,10 +1,12 @@
 //! The solver at some size, the machines that it runs on, and its time without protection.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::time::Instant;
 
 use holdfast_testbed::event::Kind;
 use holdfast_testbed::job::{Job, Outcome};
-use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::pool::{Hardware, Pool, address_of};
 use holdfast_testbed::site::Site;
 use holdfast_testbed::{cores, programs};
 
@@ -94,6 +96,22 @@ pub fn one_machine(ranks: usize) -> Result<Pool, String> {
         disk_size: None,
     };
     Ok(Pool::found(Site::open(rest), &[own, rest, rest].map(hardware)))
+}
+
+/// Other MPIs start their daemons through a remote shell. The site's `remote-shell` stands in for that, with a named
+/// pipe to each machine, for as long as these servers are kept.
+pub fn serve_remote_shell(pool: &Pool) -> Result<Vec<Job>, String> {
+    let (script, orders) = (pool.site.path("remote-shell"), pool.site.path("orders-").display().to_string());
+    let text = format!("#!/bin/sh\nto=$1; shift; echo \"$@\" >{orders}$to\n");
+    let written =
+        std::fs::write(&script, text).and_then(|()| std::fs::set_permissions(&script, Permissions::from_mode(0o755)));
+    written.map_err(|error| error.to_string())?;
+    let serve = |machine: String| {
+        let (pipe, mut shell) =
+            (format!("{orders}{}", address_of(&machine)), pool.site.command(pool.host(&machine), "sh"));
+        pool.site.start("remote-shell", shell.args(["-c", &format!("mkfifo {pipe}; while true; do sh {pipe}; done")]))
+    };
+    Ok(pool.machines().into_iter().map(serve).collect())
 }
 
 /// How many checkpoints a job saved of each of its ranks, on average.
