@@ -8,7 +8,7 @@ use holdfast_protocol::{JobId, Machine, MachineId, Millis, Standing};
 use holdfast_wire::{Incoming, Request, Response, Transport, encode, random_id};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use rustix::event::EventfdFlags;
+use rustix::event::{EventfdFlags, eventfd};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
@@ -141,8 +141,7 @@ impl Agent {
 
         let poll = Poll::new()?;
         let (mailbox, news) = Mailbox::new(mio::Waker::new(poll.registry(), WAKE)?);
-        let doorbell =
-            rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
+        let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
         poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
         let vigil = Vigil::new(&doorbell)?;
         let (for_depot, for_scribe) = (mailbox.clone(), mailbox.clone());

@@ -38,6 +38,20 @@ fn received(to: Rank, port: Port) -> Stream {
     Stream { from: Rank(port.peer), to, lane: port.lane }
 }
 
+fn tape_of(arena: &Arena, bytes: &[u8]) -> Cursor {
+    let head = Cursor::new_tape(arena, 0);
+    let mut writer = head;
+    writer.write(arena, bytes, Pressure::Spill);
+    writer.publish(arena);
+    head
+}
+
+fn file_of(ticket: &Ticket) -> io::Result<OwnedFd> {
+    let file = memfd_create("holdfast-ticket", MemfdFlags::CLOEXEC)?;
+    rustix::io::write(&file, &ticket.encode())?;
+    Ok(file)
+}
+
 impl Job {
     fn watch(&self, rank: Rank, descriptor: &OwnedFd) -> io::Result<()> {
         let token = ProcessToken { job: self.id, rank }.token();
@@ -61,10 +75,6 @@ impl Job {
             self.runnable.clone().ok_or_else(|| io::Error::other("the job is from another version of Holdfast"))?;
         let (arena, rank, serial) = (self.make_arena()?, start.rank, self.services.serial());
         let (image, logs) = self.fetches.remove(&rank).map(|fetch| fetch.into_parts()).unwrap_or_default();
-        let replay = Cursor::new_tape(&arena, 0);
-        let mut writer = replay;
-        writer.write(&arena, start.replay, Pressure::Spill);
-        writer.publish(&arena);
         let sealable = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let (sockets_channel, sockets) = std::os::unix::net::UnixDatagram::pair()?;
         let mut process = Process {
@@ -74,7 +84,7 @@ impl Job {
             notes: Channel::new(&arena),
             journal: Cursor::new_tape(&arena, 0),
             journal_end: start.manifest.journal + start.replay.len() as u64,
-            replay,
+            replay: tape_of(&arena, start.replay),
             connections: Default::default(),
             sockets_channel: sockets_channel.into(),
             sockets_are_watched: false,
@@ -103,18 +113,16 @@ impl Job {
                 mail: process.mail.head,
                 notes: process.notes.head,
                 journal: self.protected.then_some(process.journal),
-                replay,
+                replay: process.replay,
                 replay_at: start.manifest.journal,
                 polled: start.polled,
                 launched: runnable.program.launched,
                 scratch: process.scratch.clone(),
                 staged: runnable.folder.clone(),
             };
-            let ticket_file = memfd_create("holdfast-ticket", MemfdFlags::CLOEXEC)?;
-            rustix::io::write(&ticket_file, &ticket.encode())?;
             let [memory, spill, doorbell] = arena.descriptors().map(|descriptor| descriptor.try_clone_to_owned());
             let inherited =
-                [ticket_file, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?.into(), sockets.into()];
+                [file_of(&ticket)?, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?.into(), sockets.into()];
             let output =
                 [self.open_pipe(rank, &mut process, Lane::Stdout)?, self.open_pipe(rank, &mut process, Lane::Stderr)?];
             self.services.spawner.spawn(Spawn {

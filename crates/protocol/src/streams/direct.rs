@@ -12,7 +12,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{End, Streams, is_between_ranks};
+use super::{End, Outbound, Streams, is_between_ranks};
 use crate::context::Context;
 use crate::frame::{Invitation, StreamFrame};
 use crate::host::Tapes;
@@ -172,7 +172,7 @@ impl Streams {
 
     /// Learns which bytes of `stream` its sender has sent directly.
     pub(super) fn take_sent_directly(&mut self, tapes: &mut dyn Tapes, stream: Stream) {
-        let Some(flow) = self.outbound.get_mut(&stream).and_then(|out| out.flow.as_mut()) else { return };
+        let Some(Outbound { open: true, flow: Some(flow), .. }) = self.outbound.get_mut(&stream) else { return };
         flow.add_sent_directly(tapes.take_sent(stream));
         if flow.awaits_acknowledgement() {
             self.direct.unacknowledged.insert(stream);
