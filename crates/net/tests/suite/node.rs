@@ -51,6 +51,7 @@ impl Node {
                 LinkEvent::Relayed(peer) => self.relayed.push(peer),
                 LinkEvent::Request(id, request) => self.requests.push((id, request)),
                 LinkEvent::Bulk(stream) => self.bulk.push(stream),
+                LinkEvent::Direct(..) => unreachable!("no test here connects ranks"),
             });
         }
         if self.links.deadline().is_some_and(|deadline| now >= deadline) {

@@ -74,9 +74,15 @@ fn reading_from_a_replaced_process_s_socket_is_caught() {
 
 #[test]
 fn sending_directly_what_depends_on_new_outcomes_is_caught() {
+    // Rank 2 has come to depend on rank 0's clock by way of rank 1, and both of those are lost.
+    let both = Fault::Burst([0, 1].map(|rank| Fault::Destroy(Target::HostOf(rank))).into());
     for bug in [Bug::NoDependencyCount, Bug::NoSecondHandCount] {
-        let campaign = run_seeds(0..300, THREADS, |seed| Scenario { bug: Some(bug), ..Scenario::direct(seed) });
-        assert!(!campaign.failures.is_empty(), "{bug:?} goes unnoticed");
+        assert_caught(bug, &[Promise::Liveness], |mut scenario| {
+            let (at, program) = (2_800 + scenario.seed * 7, &mut scenario.jobs[0].program);
+            (program.rounds, program.pace, program.pipeline) = (200, 20, true);
+            (program.clock_rate, program.wildcard_rate, program.print_rate) = (5, 0, 0);
+            scenario.with(When::At(at), both.clone())
+        });
     }
 }
 
