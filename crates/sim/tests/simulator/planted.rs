@@ -74,15 +74,24 @@ fn reading_from_a_replaced_process_s_socket_is_caught() {
 
 #[test]
 fn sending_directly_what_depends_on_new_outcomes_is_caught() {
-    // Rank 2 has come to depend on rank 0's clock by way of rank 1, and both of those are lost.
+    // Rank 2 has come to depend on the clocks of ranks 0 and 1, and both of those are lost.
     let both = Fault::Burst([0, 1].map(|rank| Fault::Destroy(Target::HostOf(rank))).into());
-    for bug in [Bug::NoDependencyCount, Bug::NoSecondHandCount] {
-        assert_caught(bug, &[Promise::Liveness], |mut scenario| {
-            let (at, program) = (2_800 + scenario.seed * 7, &mut scenario.jobs[0].program);
+    let failures = |bug, seeds| {
+        let scenario = |seed| {
+            let mut scenario = Scenario { bug, ..Scenario::plain(seed, 9, 3) };
+            scenario.jobs[0].checkpoint_every = Some(60_000);
+            let program = &mut scenario.jobs[0].program;
             (program.rounds, program.pace, program.pipeline) = (200, 20, true);
-            (program.clock_rate, program.wildcard_rate, program.print_rate) = (5, 0, 0);
-            scenario.with(When::At(at), both.clone())
-        });
+            (program.clock_rate, program.wildcard_rate, program.print_rate) = (20, 0, 0);
+            scenario.with(When::At(2_800 + seed % 60 * 7), both.clone())
+        };
+        run_seeds(0..seeds, THREADS, scenario).failures
+    };
+    assert_eq!(failures(None, 600), Default::default());
+    // Mostly rank 1 has passed rank 0's outcomes on with its own, so the second bug shows in one run of sixty.
+    for (bug, seeds) in [(Bug::NoDependencyCount, 60), (Bug::NoSecondHandCount, 600)] {
+        let is_orphan = |what: &str| what.contains("not deterministic");
+        assert!(failures(Some(bug), seeds).values().any(|it| is_orphan(&it.what)), "{bug:?} goes unnoticed");
     }
 }
 
