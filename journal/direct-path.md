@@ -46,7 +46,8 @@ A 32-core EPYC virtual machine that ran nothing else; old and new in turn, three
 | Direct, with clocks that tick every 1 ms | | 6.76, 6.29, 5.82 | 1.60 |
 | Direct, ignoring all but every 65th reading | | 6.54, 6.42, 6.23 | 1.64 |
 
-FIGURES
+The medians are of each run's ratio to the stock run beside it. `heavy`, the ping-pong and outside programs across four machines
+(`bench/run program --machines 4`) have not been measured on a quiet machine, and there is no profile yet.
 
 ## Clock readings
 
@@ -72,6 +73,8 @@ neighbours, silences their connections, and changes one directly sent message on
 
 Seed 743 of `--direct` halted a job whose three disks were back. That had nothing to do with the path: a rescue asks for disks that reach the
 last restore, but replicas wrote nothing while nothing was recorded. Now a restore makes them write.
+Two more such halts were seen on one commit, and their causes are not known: `all_restart_just_as_a_job_turns_to_syncing` at seed 14, in which no
+connection had been offered, and seed 1326 with 12 decrees kept. Later commits changed those runs, and 400 seeds of the first were clean.
 
 ## Wrong guesses
 
