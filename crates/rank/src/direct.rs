@@ -59,10 +59,6 @@ pub(crate) enum Route {
     Whole(usize),
 }
 
-pub(crate) fn experiment(name: &str) -> u64 {
-    std::env::var(name).map_or(0, |value| value.parse().unwrap())
-}
-
 fn take_descriptor() -> Option<OwnedFd> {
     let (mut space, mut byte) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [0]);
     let (mut control, flags) = (RecvAncillaryBuffer::new(&mut space), RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC);
@@ -188,8 +184,6 @@ impl Runtime {
     pub fn route(&mut self, port: Port, payload: usize) -> Route {
         let (arena, direct) = (&self.link.arena, &mut self.direct);
         let determinants = (self.journal.offset, self.link.berth().polled.load(Relaxed));
-        static LAG: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| experiment("HOLDFAST_UNCOUNTED_BYTES"));
-        let determinants = if *LAG > 0 { (determinants.0 / *LAG, 0) } else { determinants };
         if direct.counted.replace(determinants) != Some(determinants) && self.link.ticket.journal.is_some() {
             arena.count_dependency();
         }

@@ -40,18 +40,6 @@ impl Runtime {
             Some(_) => self.diverged(),
             None => {
                 let (value, now) = (live(), seconds(ClockId::Monotonic));
-                static TICK: std::sync::LazyLock<f64> =
-                    std::sync::LazyLock::new(|| crate::direct::experiment("HOLDFAST_TICK_MICROS") as f64 * 1e-6);
-                if *TICK > 0.0 {
-                    let tick = (now / *TICK).floor();
-                    if previous.is_some() && latest.due == tick {
-                        self.chose_as_usual();
-                        return latest.value;
-                    }
-                    self.record(kind, &value);
-                    self.readings.0.insert((kind, clock), Latest { value, due: tick, ..latest });
-                    return value;
-                }
                 // A time further ahead than this was set on another machine.
                 let is_within_tick = (0.0..self.busy_wait_tick(now)).contains(&(now - latest.recorded_at));
                 if (now..now + SPACING).contains(&latest.due) || is_within_tick && previous.is_some() {
