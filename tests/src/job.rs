@@ -139,12 +139,18 @@ impl Job {
 
     /// Waits for the end, for as long as stdout keeps growing.
     #[track_caller]
-    pub fn finish(mut self) -> Outcome {
+    pub fn finish(self) -> Outcome {
+        self.finish_within(PATIENCE)
+    }
+
+    /// Waits for the end, for as long as stdout grows within every `silence`.
+    #[track_caller]
+    pub fn finish_within(mut self, silence: Duration) -> Outcome {
         let stdout = self.stem.with_extension("out");
         let printed = || fs::metadata(&stdout).expect("made at the start").len();
         let status = loop {
             let before = printed();
-            let status = wait::within(PATIENCE, "the command to print more or to end", || {
+            let status = wait::within(silence, "the command to print more or to end", || {
                 let status = self.running.exit_status();
                 (status.is_some() || printed() > before).then_some(status)
             });

@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::programs;
 use holdfast_testbed::site::Site;
+use holdfast_testbed::wait::PATIENCE;
 
 /// The lines of the code blocks that are marked as being in `language`.
 fn code(document: &str, language: &str) -> String {
@@ -26,7 +28,8 @@ fn the_tutorial_works_from_start_to_end() {
     let mut shell = site.command(&site.desk, "bash");
     shell.args(["-eux", "-o", "pipefail", "-c", &code("docs/tutorial.md", "sh")]).env_remove("HOLDFAST_TOKEN_FILE");
     shell.env("PATH", format!("{0}/bin:{0}/lib/holdfast/bin:/usr/bin:/bin", site.path("prefix").display()));
-    let outcome = site.start("tutorial", &mut shell).finish().succeeded();
+    // `run`, `chaos` and `check` print nothing until the last has ended. The 12 s are for check's unprotected run.
+    let outcome = site.start("tutorial", &mut shell).finish_within(PATIENCE + Duration::from_secs(12)).succeeded();
     assert!(outcome.stdout.contains("Safe to run") && outcome.stderr.contains("is lost, with rank"));
     assert!(fs::read_to_string(site.path("work/holdfast-report.html")).unwrap().contains("<svg"));
 }

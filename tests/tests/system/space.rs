@@ -151,7 +151,9 @@ fn disks_with_room_for_records_but_not_for_checkpoints_pause_a_job_once() {
     trial.endure(Duration::from_secs(15));
     assert_eq!(resumptions(trial.job.history()), 0);
     machines.iter().for_each(|machine| fs::remove_file(trial.pool.disk(machine).join("ballast")).unwrap());
-    assert_eq!(resumptions(&trial.finish()), 1);
+    let history = trial.finish();
+    let pauses: Vec<_> = history.kinds().filter(|kind| matches!(kind, Kind::Paused { .. } | Kind::Resumed)).collect();
+    assert_eq!(resumptions(&history), 1, "{pauses:#?}");
 }
 
 /// Runs `flood write` with a small and full disk under `folder` of the desk, and its stdout in the folder `out`.
