@@ -127,7 +127,12 @@ impl Quota {
         self.is_computing = space.is_computing;
         // In need, the logs take the room of the next checkpoints, and their memory a second time.
         let most = for_logs(0) + 2 * space.log_budget;
+        let before = self.doublings;
         self.watch_for_deadlock(context, &space, &situation, self.capacity << self.doublings >= most);
+        if self.doublings > before {
+            // A message that was begun may have taken the logs far past the limit. A raise that stays below frees nobody.
+            self.doublings = self.doublings.max((host.gauges().log_bytes / self.capacity.max(1)).max(1).ilog2() + 1);
+        }
         if self.doublings > 0 && host.gauges().log_bytes < self.capacity / 2 {
             self.doublings = 0;
         }
