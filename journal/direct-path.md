@@ -48,6 +48,8 @@ A 32-core EPYC virtual machine that ran nothing else; old and new in turn, three
 
 The medians are of each run's ratio to the stock run beside it. `heavy`, the ping-pong and outside programs across four machines
 (`bench/run program --machines 4`) have not been measured on a quiet machine, and there is no profile yet.
+On two machines of one core, on a loaded host, NAS CG and MG of class A took 1.22 and 1.19 times MPICH's time over TCP, in two runs each. An earlier commit took 1.34 and 1.22.
+Those runs last a second or so, so the launch weighs much.
 
 ## Clock readings
 

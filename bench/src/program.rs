@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Instant;
 
 use holdfast_testbed::job::Job;
 use holdfast_testbed::pool::{Pool, address_of};
@@ -14,7 +15,7 @@ pub struct Options {
     /// Each has a core to itself
     #[arg(short = 'n', long, default_value_t = 4)]
     ranks: usize,
-    /// The ranks are divided among so many machines, between which stock MPICH uses TCP
+    /// The ranks are divided among so many machines, between which stock MPICH uses TCP. Give --expect with it
     #[arg(long, default_value_t = 1)]
     machines: usize,
     /// Runs of each, taken alternately
@@ -61,7 +62,14 @@ fn compare(options: &Options, pool: &Pool, program: &str) -> Result<f64, String>
     for _ in 0..options.repeats {
         for (who, start) in [&stock as &dyn Fn() -> Job, &ours].into_iter().enumerate() {
             lay_out(&pool.site.path("work"), options.inputs.as_deref())?;
-            let outcome = start().finish().succeeded();
+            let (began, mut job) = (Instant::now(), start());
+            // Over TCP, stock MPICH may hang in MPI_Finalize. So its time ends a little early, with its result.
+            if let Some(text) = options.expect.as_ref().filter(|_| who == 0 && options.machines > 1) {
+                job.until("stock MPICH had printed its result", |job| job.stdout().contains(text));
+                times[who].push(began.elapsed().as_secs_f64());
+                continue;
+            }
+            let outcome = job.finish().succeeded();
             if let Some(text) = options.expect.as_ref().filter(|text| !outcome.stdout.contains(*text)) {
                 return Err(format!("{program} has not printed {text:?}:\n{}", outcome.stdout));
             }
