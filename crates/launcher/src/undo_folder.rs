@@ -43,11 +43,14 @@ impl UndoFolder {
         Some(UndoFolder(program.directory.join(format!("{UNDO_PREFIX}{:016x}", program.archive.as_ref()?.id))))
     }
 
-    /// Replaces one of its files durably, and makes the folders that lead to it.
+    /// Replaces one of its files durably, and makes the folder that it lies in.
     pub fn write(&self, name: impl AsRef<Path>, contents: &[u8]) -> io::Result<()> {
         let path = self.0.join(name);
         let (part, folder) = (path.with_added_extension("part"), path.parent().unwrap_or(&self.0));
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        // Only that one, or a set that is finished as the job ends would bring back what `remove` has deleted.
+        if !folder.is_dir() {
+            DirBuilder::new().mode(0o700).create(folder)?;
+        }
         File::create(&part).and_then(|mut file| file.write_all(contents).and_then(|()| file.sync_all()))?;
         fs::rename(part, &path)?;
         folder.ancestors().take(3).try_for_each(|folder| File::open(folder).map_or(Ok(()), |it| it.sync_all()))
@@ -138,6 +141,7 @@ impl UndoFolder {
 
     /// For when no restart is wanted or possible.
     pub fn remove(&self) {
-        fs::remove_dir_all(&self.0).ok();
+        // A set's checkpoint may be written meanwhile: its folder, a draft, and then the file.
+        (0..4).find(|_| fs::remove_dir_all(&self.0).is_ok());
     }
 }
