@@ -32,7 +32,8 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// `relied_on` is the launcher's. None if its output depends on determinants that a rollback has discarded.
+    /// `relied_on` is the launcher's. None if its output depends on determinants that a rollback has discarded,
+    /// or if the job has ended, since it then has no ranks and an empty set would count as whole.
     pub fn new(
         job: &Job,
         relied_on: Stamp,
@@ -40,7 +41,12 @@ impl Cut {
         received: Vec<(Stream, Offset)>,
     ) -> Option<Cut> {
         let stamp = job.committed_below.max(relied_on);
-        (!job.has_voided(relied_on)).then_some(Cut { stamp, revivals: job.revivals(), sent, received })
+        (job.ending.is_none() && !job.has_voided(relied_on)).then_some(Cut {
+            stamp,
+            revivals: job.revivals(),
+            sent,
+            received,
+        })
     }
 
     /// Whether a job can go on from here with these ranks. Replicas are asked at different moments, so one may have a
