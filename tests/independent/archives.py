@@ -6,6 +6,7 @@ A job without outcomes must leave one run's output. One with them may print line
 
 import argparse
 import random
+import re
 import shutil
 import sys
 import time
@@ -17,6 +18,7 @@ from pool import Pool
 from run import AIMED_MACHINES, HERE, MINIMUM, PATIENCE, Job, recover, set_up
 
 OPTIONS = "--checkpoint-every 1s --archive archive --archive-every 3s --wait-for-copies 3s".split()
+DISOWNED = re.compile(r'rank (\d+) differs from before the restart, .* line "(.*)"; disregard the (?:one line|(\d+) lines)')
 
 
 def restart(job, faults):
@@ -37,19 +39,42 @@ def restart(job, faults):
     job.launch("restart", "--events", "events", "--pool", job.pool, "archive")
 
 
-def drop_disowned(stdout):
-    """Where a rank says something again under the same number, drops all that it had printed from the first on."""
+def drop_disowned(folder):
+    """Drops from stdout the lines that the restart's warnings disown, and no others. `stdout.raw` keeps them."""
 
     def speaker(line):
         return line.split()[1] if line.startswith("say ") else "0"
 
-    kept = []
-    for line in stdout.read_text().splitlines(keepends=True):
-        again = [at for at, old in enumerate(kept) if line.startswith("say ") and old.split()[:3] == line.split()[:3]]
+    def drop(rank, first, count):
+        """What the rank prints next must be that line again, with other contents."""
+        own = [at for at, line in enumerate(printed) if speaker(line) == rank]
+        old, new = printed[own[first]], printed[own[first + count]]
+        assert old != new and place(old) == place(new), f"{count} lines from {old!r} are disowned, but {new!r} follows"
+        for at in reversed(own[first : first + count]):
+            del printed[at]
+
+    def place(line):
+        return line.split()[: 3 if line.startswith("say ") else 2]
+
+    def lines_of(rank):
+        return [line for line in printed if speaker(line) == rank]
+
+    stderr = (folder / "stderr").read_text()
+    printed = (folder / "stdout").read_text().splitlines(keepends=True)
+    shutil.copy(folder / "stdout", folder / "stdout.raw")
+    named = DISOWNED.findall(stderr)
+    for rank, quoted, count in named:
+        first = [line[:80].rstrip() for line in lines_of(rank)].index(quoted)
+        drop(rank, first, int(count or 1))
+    # Only the first few ranks are named. Each of the others may go back once.
+    further = set(map(speaker, printed)) - {rank for rank, _, _ in named} if "further ranks differs" in stderr else []
+    for rank in further:
+        places = [place(line) for line in lines_of(rank)]
+        again = next((at for at, each in enumerate(places) if each in places[:at]), None)
         if again:
-            kept[again[0] :] = [old for old in kept[again[0] :] if speaker(old) != speaker(line)]
-        kept.append(line)
-    stdout.write_text("".join(kept))
+            first = places.index(places[again])
+            drop(rank, first, again - first)
+    (folder / "stdout").write_text("".join(printed))
 
 
 def trial(folder, pool, options, mode):
@@ -66,8 +91,8 @@ def trial(folder, pool, options, mode):
     time.sleep(5)
     (job.folder / "stop").touch()
     job.finish()
-    if mode == "racing" and "differs from before the restart" in (job.folder / "stderr").read_text():
-        drop_disowned(job.folder / "stdout")
+    if mode == "racing":
+        drop_disowned(job.folder)
     return Check(job.folder, job.undisturbed()).report()
 
 

@@ -181,6 +181,7 @@ class Check:
         saved_at, placed_at = Counter(), 0
         killed = set(lines(self.folder / "killed"))
         consents = [float(line) for line in lines(self.folder / "consents")]
+        erasures = [float(line) for line in lines(self.folder / "erased")]
         saves_since_consent, unseen = None, []
         for event in self.events:
             kind, rank = event["event"], event.get("rank")
@@ -202,12 +203,12 @@ class Check:
                 excused |= {rank for rank, machine in home.items() if machine == event["machine"]}
             elif kind == "warning" and "every rank goes back" in event["message"]:
                 # Each takes its user's consent, after a halt. A halt takes restarts of a machine and its holders, and
-                # in jobs as small as these a restore or a move around the loss, which came after the named ranks' last saves.
+                # in jobs as small as these a restore, a move or erased records around the loss, after the named ranks' last saves.
                 self.seen["general rollbacks"] += 1
                 earliest = min(saved_at[rank] for rank in ranks_named(event["message"]))
                 consented = saves_since_consent is not None or self.during("consented", event)
                 saves_since_consent = None
-                caused = placed_at > earliest - JUST_BEFORE or self.during("flooded", event)
+                caused = any(earliest - JUST_BEFORE < cause <= event["time"] for cause in [placed_at, *erasures])
                 if consented and caused and not self.during("spared", event):
                     excused |= home.keys()
             elif kind == "accepted":

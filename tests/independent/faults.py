@@ -40,6 +40,9 @@ class Faults:
     def linger(self, longest):
         time.sleep(self.random.uniform(0, longest))
 
+    def conclude(self):
+        """After the last fault, a suite asserts here that it has reached what it aims at."""
+
     def bring_back(self, machine, disks=("own", "old", "empty", "new")):
         disk = self.random.choice(disks)
         self.say(f"  {machine.name} returns with disk: {disk}")

@@ -19,13 +19,25 @@ class Halts(Aimed):
             self.halt_and_wait, self.halt_after_an_idle_consent, self.halt_and_lose_a_survivor, self.halt_and_cut_power,
             self.lose_a_machine_while_going_back, self.lose_the_launcher_while_going_back, self.unattended_power_cut,
             self.power_cut_with_a_late_copyset, self.freeze_a_copyset, self.split_off_a_copyset,
+            self.restart_a_copyset,
         ]  # fmt: skip
+        self.erasures = self.halts_seen = 0
+
+    def conclude(self):
+        assert self.halts_seen or not self.erasures, "the job never halted, so nothing was shown about halts"
 
     def restart_a_copyset(self):
-        """A flooded job syncs its determinants to the owner's disk, so it halts only if that has lost them."""
+        """A flooded job syncs its determinants to the owner's disk, so the three disks are enough."""
+        with self.no_survivor_may_go_back():
+            super().restart_a_copyset()
+            assert not self.halts(), "the job halts although all three disks are back"
+
+    def restart_a_copyset_without_records(self):
         machines = self.a_copyset()
         self.destroy(machines)
-        shutil.rmtree(machines[0].disk / "records", ignore_errors=True)
+        shutil.rmtree(machines[0].disk / "records")
+        self.job.note("erased", time.time())
+        self.erasures += 1
         for machine in self.random.sample(machines, len(machines)):
             self.linger(2)
             self.bring_back(machine, ["own"])
@@ -48,8 +60,9 @@ class Halts(Aimed):
         """Whether it did. `survivors` then has the process of each rank whose machine was not given up."""
         since = time.time()
         before = {event["rank"]: event for event in self.job.events() if "pid" in event}
-        self.restart_a_copyset()
+        self.restart_a_copyset_without_records()
         halted = self.halts()
+        self.halts_seen += halted
         events = [event for event in self.job.events() if event["time"] > since]
         lost = {event["machine"] for event in events if event["event"] == "lost"}
         moved = {event["rank"] for event in events if event["event"] == "moved"}
@@ -148,10 +161,14 @@ class Consented(Halts):
         super().__init__(*arguments)
         self.all = [
             self.restart_a_copyset, self.restart_a_copyset_after_a_takeover, self.storm, self.freeze_a_copyset,
-            self.cut_a_copyset, self.kill_owner_peer_and_holder,
+            self.cut_a_copyset, self.kill_owner_peer_and_holder, self.restart_a_copyset_without_records,
         ]  # fmt: skip
+
+    def conclude(self):
+        went_back = any("every rank goes back" in event.get("message", "") for event in self.job.events())
+        assert went_back or not self.erasures, "the job never went back, so nothing was shown about the consent"
 
     def restart_a_copyset_after_a_takeover(self):
         self.job.take_over()
         self.go_on_without()
-        self.restart_a_copyset()
+        self.restart_a_copyset_without_records()

@@ -114,6 +114,7 @@ def harm(pool, jobs, options):
             fault()
             recover(jobs, pool)
             draw.choice(pool.machines).back_up()
+    faults.conclude()
 
 
 def short_jobs(folder, addresses, options):
@@ -143,8 +144,6 @@ def witness(folder, options):
         pool = None if options.pool else Pool(folder, site_etcd=options.site_etcd, **shape | options.faults.POOL)
         mode = "fixed" if options.fixed else options.faults.MODE
         jobs = [Job(folder / "c", options.ranks, options.programs / "relay", [mode])]
-        if mode == "flood":
-            jobs[0].note("flooded", 0, "inf")
         if "--go-back" in options.faults.OPTIONS:
             jobs[0].note("consented", 0, "inf")
         if options.fixed:
