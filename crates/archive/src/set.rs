@@ -145,3 +145,30 @@ impl Set<'_> {
         io::Error::new(ErrorKind::InvalidData, format!("{} is damaged or missing", self.key(name)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_protocol::Epoch;
+    use holdfast_protocol::manifest::Manifest;
+
+    use super::*;
+    use crate::store::Folder;
+
+    #[test]
+    fn a_sound_object_from_another_set_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, rank) = (Folder(folder.path().into()), Rank(0));
+        let manifest = Manifest { image: Some(Parcel { rank, epoch: Epoch(0), serial: 1 }), ..Manifest::default() };
+        let holding = Holding { rank, manifest, journal: Default::default(), settled: 8, revivals: 0 };
+        let [old, new] = ["old", "new"].map(|name| {
+            let set = Set { store: &store, name: name.into() };
+            let object = set.put_rank(MachineId(1), &holding, |_, sink| write!(sink, "the {name} image")).unwrap();
+            let path = folder.path().join(set.key(&object.name));
+            set.publish(&Index { cut: 8, ranks: vec![object], undo_folder: OsString::new() }).unwrap();
+            set.check(rank).unwrap();
+            (set, path)
+        });
+        std::fs::copy(old.1, new.1).unwrap();
+        assert_eq!(new.0.check(rank).unwrap_err().kind(), ErrorKind::InvalidData);
+    }
+}

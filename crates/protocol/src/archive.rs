@@ -167,6 +167,17 @@ mod tests {
     }
 
     #[test]
+    fn a_restarted_rank_replays_the_determinants_between_its_checkpoint_and_the_cut() {
+        let mut holding = holding(0, vec![], vec![]);
+        [(5, b"a"), (7, b"b"), (9, b"c")]
+            .iter()
+            .for_each(|(stamp, bytes)| _ = holding.journal.record(*stamp, *bytes, 0));
+        holding.manifest.journal = 1;
+        assert_eq!(holding.clone().into_seed(8).unwrap().outcomes, b"b"[..]);
+        assert!(holding.into_seed(5).is_none(), "its checkpoint is beyond the cut");
+    }
+
+    #[test]
     fn a_set_never_counts_with_a_gap_in_a_stream_or_in_the_determinants_or_with_a_later_checkpoint() {
         let cut = Cut { stamp: 8, revivals: 0, sent: vec![(REPLIES, 20..30)], received: vec![(PRINTED, 10)] };
         let sender = holding(0, vec![(MESSAGES, 50..60)], vec![]);
