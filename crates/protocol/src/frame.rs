@@ -178,7 +178,8 @@ pub enum HostFrame {
     /// used only once that is committed.
     Seal { number: u32, manifest: Box<Manifest>, source: MachineId, generation: Option<Generation> },
     /// Keep these messages to the rank in memory, until its checkpoint is past them.
-    Cache(Vec<CachedMessages>),
+    /// Each comes with the epoch of its sender.
+    Cache(Vec<(Epoch, CachedMessages)>),
     /// What do you have of this rank?
     Query,
     /// The rank wants to move here. This is its log so far; say when you have that, and have time for the rest.

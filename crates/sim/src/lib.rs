@@ -16,7 +16,7 @@ mod scenario;
 mod world;
 
 pub use campaign::{Campaign, run, run_seeds};
-pub use check::{Promise, Violation};
+pub use check::{DIVERGED, Promise, Violation};
 pub use planted::Bug;
 pub use program::Program;
 pub use scenario::*;

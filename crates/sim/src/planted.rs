@@ -13,6 +13,8 @@ pub enum Bug {
     TrimOnDelivery,
     /// Messages from a replaced process are taken as its replacement's.
     NoFence,
+    /// A replica caches messages from a replaced process.
+    NoCacheFence,
     /// What a replaying rank sends again is delivered again.
     NoDuplicateSuppression,
     /// A checkpoint is saved without the log that it still owes.
@@ -145,6 +147,15 @@ pub(crate) fn on_receive(
     from: &mut MachineId,
     packet: &mut Packet,
 ) -> Option<Packet> {
+    if bug == Some(Bug::NoCacheFence)
+        && let Frame::Job(job, JobFrame::FromHost { rank, epoch, frame: HostFrame::Cache(cached) }) = &mut packet.frame
+    {
+        let job = pool.jobs.get(job)?;
+        (*epoch, *from) = job.locate(*rank)?;
+        for (epoch, run) in cached {
+            *epoch = job.locate(run.stream.from)?.0;
+        }
+    }
     let (bug, Frame::Job(job, JobFrame::Stream { stream, epochs, frame })) = (bug?, &mut packet.frame) else {
         return None;
     };

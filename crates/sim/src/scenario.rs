@@ -221,9 +221,9 @@ impl Scenario {
         self.seed % 5 < 2
     }
 
-    /// Whether the user limits the wait for copies, as in one seed of three.
+    /// Whether the user limits the wait for copies, as in one seed of three, whether or not it syncs.
     pub fn limits_wait(&self) -> bool {
-        self.seed % 3 == 1
+        self.seed / 3 % 3 == 1
     }
 
     /// In two seeds of three, a few lines use up the budget for unpublished output.

@@ -40,11 +40,9 @@ impl Share {
             let mut budget = 3 * elapsed.clamp(EVERY, 3 * EVERY) * BYTES_A_MILLISECOND * u64::from(cores);
             let mut by_receiver = BTreeMap::<Rank, Vec<_>>::new();
             for (stream, end) in ends {
-                by_receiver.entry(stream.to).or_default().extend(self.streams.take_uncached(
-                    host,
-                    (stream, end),
-                    &mut budget,
-                ));
+                let Some(sender) = self.tenants.get(&stream.from) else { continue };
+                let runs = self.streams.take_uncached(host, (stream, end), &mut budget);
+                by_receiver.entry(stream.to).or_default().extend(runs.into_iter().map(|run| (sender.epoch, run)));
             }
             for (rank, cached) in by_receiver.into_iter().filter(|(_, cached)| !cached.is_empty()) {
                 // The replica that a restore asks first. A copy on this machine would be lost with the ranks.

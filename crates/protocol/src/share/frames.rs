@@ -99,7 +99,11 @@ impl Share {
             HostFrame::Seal { number, manifest, source, generation } => {
                 self.keep.handle_seal(context, host, rank, (number, source), *manifest, generation);
             }
-            HostFrame::Cache(cached) => self.keep.handle_cached(rank, cached),
+            HostFrame::Cache(cached) => {
+                let epoch_of = |sender| context.job.post(sender).map(|post| post.epoch);
+                let unfenced = cached.into_iter().filter(|(epoch, run)| epoch_of(run.stream.from) == Some(*epoch));
+                self.keep.handle_cached(rank, unfenced.map(|(_, run)| run).collect());
+            }
             HostFrame::Query => {
                 if let Some(cached) = self.keep.cached(rank) {
                     context.send(from, JobFrame::ToHost { rank, epoch, frame: Reply::Cached(cached) });

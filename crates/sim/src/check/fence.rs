@@ -15,8 +15,8 @@ pub(super) struct Fence {
     starts: FxHashMap<(JobId, Rank), Vec<(Epoch, View)>>,
     /// By address, which the bytes keep for as long as they are here.
     arrived: FxHashMap<(SiteId, *const u8), (JobId, Stream, Epoch, Bytes)>,
-    /// What replicas took into their caches while its machine was not fenced there. That may be delivered later, or again.
-    cached: BTreeMap<*const u8, Bytes>,
+    /// What has reached replicas' caches, and whether it was unfenced then. If so it may be delivered later, or again.
+    cached: BTreeMap<*const u8, (Bytes, Verdict)>,
 }
 
 impl Fence {
@@ -32,11 +32,15 @@ impl Fence {
             Sight::Arrived { job, site, stream, epoch, bytes } => {
                 self.arrived.insert((site, bytes.as_ptr()), (job, stream, epoch, bytes.clone()));
             }
-            Sight::Cached { process, site, view, bytes } if self.accepts(site, view, process, "messages").is_ok() => {
-                self.cached.insert(bytes.as_ptr(), bytes.clone());
+            Sight::Cached { sender, receiver, site, view, bytes } => {
+                let accepts = |process| self.accepts(site, view, process, "messages into its cache");
+                let verdict = accepts(sender).and(accepts(receiver));
+                self.cached.insert(bytes.as_ptr(), (bytes.clone(), verdict));
             }
-            Sight::Delivered { bytes, .. } if self.is_cached(bytes) => {}
             Sight::Delivered { site, view, bytes } => {
+                if let Some(verdict) = self.verdict_on_cached(bytes) {
+                    return verdict.clone();
+                }
                 // The start of a frame is left out if the receiver has read that directly.
                 let holds =
                     |(at, _): &_, frame: &mut (_, _, _, Bytes)| *at == site && frame.3.as_ptr_range().contains(&bytes);
@@ -58,8 +62,9 @@ impl Fence {
         Ok(())
     }
 
-    fn is_cached(&self, address: *const u8) -> bool {
-        self.cached.range(..=address).next_back().is_some_and(|(_, bytes)| bytes.as_ptr_range().contains(&address))
+    fn verdict_on_cached(&self, address: *const u8) -> Option<&Verdict> {
+        let (_, (bytes, verdict)) = self.cached.range(..=address).next_back()?;
+        bytes.as_ptr_range().contains(&address).then_some(verdict)
     }
 
     fn accepts(&self, site: SiteId, view: View, (job, rank, epoch): (JobId, Rank, Epoch), what: &str) -> Verdict {

@@ -29,6 +29,11 @@ pub(crate) type SiteId = usize;
 pub(crate) const CANCELLED: &str = "the user has cancelled it";
 pub(crate) const GIVEN_UP: &str = "the user has given up waiting for copies";
 
+/// Part of the reason, when a replay has differed from the original.
+pub(crate) const NOT_DETERMINISTIC: &str = "not deterministic";
+/// Marks such a run. It passes only in the one case that docs/promises.md allows, and campaigns count those.
+pub const DIVERGED: &str = "a job stops as not deterministic";
+
 /// What a run must keep to. The first seven are those of docs/promises.md, in its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -113,9 +118,10 @@ pub(crate) enum Sight<'a> {
         epoch: Epoch,
         bytes: &'a Bytes,
     },
-    /// Messages to this process have reached a replica's cache, at this view.
+    /// Messages between these processes have reached a replica's cache, at this view.
     Cached {
-        process: (JobId, Rank, Epoch),
+        sender: (JobId, Rank, Epoch),
+        receiver: (JobId, Rank, Epoch),
         site: SiteId,
         view: View,
         bytes: &'a Bytes,
@@ -147,6 +153,7 @@ pub(crate) enum Sight<'a> {
     /// `archived`, in which these ranks had `exited`. The output has been `returned_to` these lengths.
     Restarted {
         job: JobId,
+        plan: &'a JobPlan,
         after: JobId,
         archived: JobId,
         exited: &'a [Rank],
@@ -165,6 +172,8 @@ pub(crate) enum Sight<'a> {
     Reverted(SiteId),
     /// Of some rank, only copies on old or damaged disks were left.
     RevivedFromHarmedDisks(JobId),
+    /// A rescue has trusted a synced log that may have lost writes since the last roll call.
+    RevivedFromShortLog(JobId),
     Conditions {
         majority: bool,
         machines: usize,

@@ -22,8 +22,11 @@ impl Output {
                 self.published.entry(job).or_default().entry(stream).or_default().extend(bytes);
             }
             // Whatever is doubled or lost across a restart then shows as other bytes.
-            Sight::Restarted { job, after, returned_to, .. } => {
+            Sight::Restarted { job, plan, after, returned_to, .. } => {
                 let mut earlier = self.published.remove(&after).unwrap_or_default();
+                if plan.program.clock_rate + plan.program.wildcard_rate == 0 {
+                    check_beginnings(after, plan.program, &earlier)?;
+                }
                 if let Some(lengths) = returned_to {
                     earlier
                         .iter_mut()
@@ -43,6 +46,17 @@ impl Output {
             _ => {}
         }
         Ok(())
+    }
+}
+
+/// A program that makes no choices has only one output, so even what a restart takes back must have been a part of it.
+fn check_beginnings(job: JobId, program: Program, published: &Streams) -> Verdict {
+    let no_outcomes = Vec::new();
+    let expected = undisturbed(program, |_| &no_outcomes)?;
+    let is_right = |stream, bytes| expected.get(stream).is_some_and(|all: &Vec<u8>| all.starts_with(bytes));
+    match published.iter().find(|(stream, bytes)| !bytes.is_empty() && !is_right(stream, bytes)) {
+        Some((stream, _)) => Err(format!("job {job} published wrong bytes on {stream:?} before it stopped")),
+        None => Ok(()),
     }
 }
 

@@ -285,7 +285,8 @@ impl World<'_> {
             let set = self.archives[&site].restarted_from();
             let (archived, exited, lengths) = (set.job, set.exited(), set.cut.received.iter().copied().collect());
             let returned_to = Some(&lengths).filter(|_| self.scenario.bug != Some(Bug::NoUndo));
-            self.see(Sight::Restarted { job, after, archived, exited: &exited, returned_to });
+            let plan = &self.scenario.jobs[self.ledger.pool.jobs[&after].spec.program[0] as usize];
+            self.see(Sight::Restarted { job, plan, after, archived, exited: &exited, returned_to });
             self.mark(site, "a job is restarted from its archive");
         }
         if self.scenario.archived {

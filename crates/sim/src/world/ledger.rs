@@ -9,7 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::cold_start::Doubt;
 use super::launcher::WAIT_FOR_COPIES;
 use super::{Event, Local, Role, SiteId, World};
-use crate::check::{Promise, Sight};
+use crate::check::{DIVERGED, NOT_DETERMINISTIC, Promise, Sight};
 use crate::host::Folds;
 use crate::scenario::Store;
 
@@ -171,9 +171,11 @@ impl World<'_> {
             }
         }
         for change in changes {
-            if matches!(change, Change::Revived { job, .. } if short_logs.contains(&job)) {
+            if let Change::Revived { job, .. } = change
+                && short_logs.contains(&job)
+            {
                 self.mark(site, "undetectable: a synced log has lost less than a roll call");
-                self.is_over = true;
+                self.see(Sight::RevivedFromShortLog(job));
             }
             self.trace(site, || format!("  so {change:?}"));
             if let Change::Revived { job, .. } = change
@@ -190,6 +192,9 @@ impl World<'_> {
             let state = &self.ledger.pool.jobs[&job];
             if let Some(ending) = state.ending.clone() {
                 let plan = &self.scenario.jobs[state.spec.program[0] as usize];
+                if ending.reason.as_ref().is_some_and(|reason| reason.contains(NOT_DETERMINISTIC)) {
+                    self.mark(site, DIVERGED);
+                }
                 let harmed_disks = self.sites.iter().filter(|site| site.harmed).count();
                 let single_loss = self.has_had_single_loss();
                 self.see(Sight::Ended {

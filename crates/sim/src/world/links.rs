@@ -262,8 +262,11 @@ impl World<'_> {
         if let Frame::Job(job, JobFrame::FromHost { rank, epoch, frame: HostFrame::Cache(cached) }) = &packet.frame
             && let Some(Role::Agent(machine)) = self.sites[site].node.as_ref().map(|node| &node.role)
         {
-            let (process, view) = ((*job, *rank, *epoch), machine.pool().view);
-            cached.iter().for_each(|run| self.see(Sight::Cached { process, site, view, bytes: &run.bytes }));
+            let (receiver, view) = ((*job, *rank, *epoch), machine.pool().view);
+            for (epoch, run) in cached {
+                let sender = (*job, run.stream.from, *epoch);
+                self.see(Sight::Cached { sender, receiver, site, view, bytes: &run.bytes });
+            }
         }
         let (now, bug) = (self.clock(site), self.scenario.bug);
         let node = self.sites[site].node.as_mut().expect("alive");
@@ -283,6 +286,7 @@ fn name_frame(frame: &JobFrame) -> Option<&'static str> {
     Some(match frame {
         JobFrame::FromHost { frame: HostFrame::Seal { .. }, .. } => "a seal is sent",
         JobFrame::FromHost { frame: HostFrame::Handover(_), .. } => "a rank is handed over",
+        JobFrame::FromHost { frame: HostFrame::Cache(_), .. } => "messages are sent to a cache",
         JobFrame::FromHost { frame: HostFrame::Query, .. } => "a holder is queried",
         JobFrame::ToHost { frame: Reply::Sealed { .. }, .. } => "a seal is answered",
         JobFrame::Outcomes { .. } => "outcomes are sent",

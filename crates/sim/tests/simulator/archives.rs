@@ -1,17 +1,18 @@
 //! A job that has lost a rank for good goes on from its archive, with output neither doubled nor lost.
 
-use holdfast_sim::{Bug, Campaign, Fault::*, Promise, Scenario, Target::*, When, run_seeds};
+use holdfast_sim::{Bug, Campaign, Delays, DiskFate, Fault::*, Promise, Scenario, Target::*, When, run_seeds};
 
 use crate::THREADS;
 
 const TIMINGS: u64 = 40;
+const RESTARTED: &str = "a job is restarted from its archive";
 const COMPLETES: &str = "a job completes after a restart from its archive";
 
 /// A burst destroys a rank's machine and both holders. The job that goes on loses a machine as it starts.
 fn campaign(bug: Option<Bug>, makes_choices: bool, prints: bool) -> Campaign {
     run_seeds(0..TIMINGS, THREADS, |seed| {
         let burst = Burst([HostOf(8), HolderOf(8, 0), HolderOf(8, 1)].map(Destroy).to_vec());
-        let restarted = When::After { mark: "a job is restarted from its archive", count: 1, delay: 5 * seed };
+        let restarted = When::After { mark: RESTARTED, count: 1, delay: 5 * seed };
         let mut scenario = Scenario { archived: true, bug, calm_at: 100_000, ..Scenario::plain(seed, 9, 9) }
             .with(When::At(5_000 + 37 * seed), burst)
             .with(restarted, Destroy(HostOf(seed as u32)));
@@ -77,4 +78,31 @@ fn nothing_is_archived_after_old_disks_have_lost_what_the_output_depends_on() {
     let outcome = holdfast_sim::run(&Scenario::random(45_833), false);
     assert_eq!(outcome.violation, None);
     assert!(outcome.marks.contains_key("output has relied on outcomes that no disk has"));
+}
+
+#[test]
+fn a_job_that_syncs_loses_a_copyset_while_a_rank_is_still_being_read_from_the_archive() {
+    const FIRST: u64 = 12_775;
+    let after = |mark, count, delay| When::After { mark, count, delay };
+    let reboot = |(target, lasting)| Restart(target, DiskFate::Same, lasting);
+    let copyset = [(HostOf(7), 11_266), (HolderOf(7, 1), 2_314), (HolderOf(7, 0), 8_693)];
+    let cut = CutLink { ends: (Any(5), Any(46)), both_ways: false, lasting: 570 };
+    let mut scenario = Scenario { zones: 3, cores: 4, patience: 800, calm_at: 25_000, ..Scenario::plain(FIRST, 6, 6) }
+        .with(after("a rank is handed over", 9, 200), Burst(vec![Drain(Any(19)), Drain(Marked)]))
+        .with(When::At(8_007), Burst(copyset.map(reboot).to_vec()))
+        .with(after("a deposit is proposed", 1, 3), reboot((Marked, 399)))
+        .with(after("a generation is archived", 1, 20), Cancel(0))
+        .with(after(RESTARTED, 1, 200), Burst(vec![Drain(Marked), Drain(Marked), cut, Drain(Marked)]))
+        .with(after(RESTARTED, 1, 20), Cancel(0));
+    (scenario.archived, scenario.sync_determinants) = (true, true);
+    scenario.delays = Delays { link: 2, ledger: 3, disk: 1, transfer: 600 };
+    let job = &mut scenario.jobs[0];
+    (job.min_machines, job.checkpoint_every) = (2, Some(300));
+    let program = &mut job.program;
+    (program.seed, program.rounds, program.pace, program.padding) = (12_515_383_819_517_899_140, 21, 419, 50);
+    (program.clock_rate, program.wildcard_rate, program.print_rate) = (10, 0, 10);
+
+    let campaign = run_seeds(FIRST..FIRST + TIMINGS, THREADS, |seed| Scenario { seed, ..scenario.clone() });
+    assert!(campaign.marks.contains_key("ranks are rescued from disks"));
+    assert_completes(campaign);
 }

@@ -40,6 +40,20 @@ fn a_missing_fence_is_caught() {
 }
 
 #[test]
+fn caching_what_a_replaced_process_has_sent_is_caught() {
+    // Messages for the cache are held up until their machine's ranks have been replaced. Then those replay once more.
+    let sent = |delay| When::After { mark: "messages are sent to a cache", count: 1, delay };
+    let cut = Fault::Isolate { targets: vec![Target::Marked], outwards: true, inwards: true, lasting: 3_000 };
+    assert_caught(Bug::NoCacheFence, &[Promise::Fence], |Scenario { seed, bug, .. }| {
+        let mut scenario = Scenario { bug, slots: 2, calm_at: 30_000, ..Scenario::plain(seed, 5, 8) };
+        let job = &mut scenario.jobs[0];
+        (job.checkpoint_every, job.program.rounds, job.program.pace) = (Some(9_000), 50, 500);
+        let kills = Fault::Burst((0..8).map(Fault::KillRank).collect());
+        scenario.with(sent(0), cut.clone()).with(sent(3_100 + 10 * seed), kills)
+    });
+}
+
+#[test]
 fn delivering_duplicates_is_caught() {
     assert_caught(Bug::NoDuplicateSuppression, &[Promise::Messages], strike(Fault::KillRank(2)));
 }

@@ -165,16 +165,18 @@ fn a_sound_holder_that_drains_is_not_struck_off_for_one_whose_disk_is_full() {
 
 #[test]
 fn a_pause_is_announced_in_time_though_the_majority_goes_just_as_it_gives_a_late_verdict() {
-    let scenario = |seed: u64| {
+    let scenario = |seed: u64, patience| {
         let mut scenario = Scenario::plain(seed, 4, 8)
             .with(At(4_000), Destroy(Any(seed as usize)))
             .with(At(4_250 + 8 * seed), Destroy(Any(0)))
             .with(after("decree Lost", 1), Destroy(Marked));
-        (scenario.jobs[0].min_machines, scenario.patience, scenario.calm_at) = (4, 800, 40_000);
+        (scenario.jobs[0].min_machines, scenario.patience, scenario.calm_at) = (4, patience, 40_000);
         scenario
     };
-    let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
-    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    for patience in [600, 800] {
+        let campaign = run_seeds(0..TIMINGS, THREADS, |seed| scenario(seed, patience));
+        assert!(campaign.failures.is_empty(), "with a patience of {patience}: {:#?}", campaign.failures);
+    }
 }
 
 #[test]

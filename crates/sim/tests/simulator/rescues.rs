@@ -297,11 +297,6 @@ fn a_rank_is_lost_just_after_the_machine_that_it_moved_from_has_left() {
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
-#[test]
-fn a_job_that_syncs_loses_a_copyset_while_a_rank_is_still_being_read_from_the_archive() {
-    assert_eq!(run(&Scenario::random(12_775), false).violation, None);
-}
-
 /// The holder loses power `delay` after the decree that reinstates it.
 fn restart_the_reinstated_holder(delay: u64) {
     const BACK: &str = "a rank that was being restored gets its holders back";

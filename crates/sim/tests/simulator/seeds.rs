@@ -1,6 +1,6 @@
 //! Scenarios drawn at random.
 
-use holdfast_sim::{Fault, Outcome, Scenario, Target, Usage, When, run, run_seeds};
+use holdfast_sim::{DIVERGED, Fault, Outcome, Scenario, Target, Usage, When, run, run_seeds};
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -75,6 +75,7 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
         campaign.failures
     );
     assert!(campaign.marks["a job completes after a restart from its archive"] > 200);
+    assert_eq!(campaign.marks.get(DIVERGED), None);
     for mark in INTRUSIONS.into_iter().chain(STORES).chain(MEDDLING) {
         assert!(campaign.marks.contains_key(mark), "no seed reached {mark:?}");
     }
@@ -94,10 +95,18 @@ fn outcomes_on_their_way_survive_faults_among_neighbours() {
 }
 
 #[test]
+fn they_also_survive_with_less_patience_than_the_default() {
+    let campaign = run_seeds(0..1_000, THREADS, |seed| Scenario { patience: 600, ..Scenario::chatty(seed) });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks["a holder learns of an outcome from an inquest"] > 300);
+}
+
+#[test]
 fn every_promise_holds_when_a_whole_copyset_loses_power() {
     let campaign = run_seeds(0..600, THREADS, Scenario::blackout);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --blackout\n{:#?}", campaign.failures);
     assert!(campaign.marks["journals are completed from what survivors have heard"] > 300);
+    assert_eq!(campaign.marks.get(DIVERGED), None);
 }
 
 #[test]
