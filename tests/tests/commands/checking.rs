@@ -18,14 +18,17 @@ fn check(arguments: &str) -> Outcome {
 }
 
 #[track_caller]
-fn assert_verdict(arguments: &str, code: i32, words: &[&str]) {
+fn assert_verdict(arguments: &str, code: i32, words: &[&str]) -> String {
     let Outcome { code: got, stdout, stderr, .. } = check(arguments);
     assert!(got == Some(code) && words.iter().all(|it| stdout.contains(it)), "{got:?}\n{stdout}{stderr}");
+    stdout
 }
 
 #[test]
 fn check_names_the_rank_that_does_not_replay() {
-    assert_verdict("-n 2 ./fickle counter", 1, &["Not safe", "rank ", "deterministic"]);
+    let stdout = assert_verdict("-n 2 ./fickle counter", 1, &["Not safe", "deterministic"]);
+    let names_one = |line: &str| line.contains("deterministic") && (line.contains("rank 0") || line.contains("rank 1"));
+    assert!(stdout.lines().any(names_one), "{stdout}");
 }
 
 #[test]

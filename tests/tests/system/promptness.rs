@@ -9,13 +9,23 @@ use crate::trial::hardware;
 
 #[test]
 fn agents_answer_while_ranks_record_hundreds_of_megabytes_between_checkpoints() {
-    let lane = Lane::take();
     // Such a job syncs before each message, and a busy disk would thin the flood out.
-    let on_one_core = |core: &usize| Hardware { cores: vec![*core], disk_size: Some(2 << 30), ..hardware(&lane, 2) };
+    assert_agents_answer_under_a_flood(Some(2 << 30), 2000);
+}
+
+/// In memory a sync takes no time, so only a real disk shows an event loop that waits for one.
+#[test]
+fn agents_answer_while_they_sync_determinants_to_a_real_disk() {
+    assert_agents_answer_under_a_flood(None, 200);
+}
+
+fn assert_agents_answer_under_a_flood(disk_size: Option<u64>, rounds: u32) {
+    let lane = Lane::take();
+    let on_one_core = |core: &usize| Hardware { cores: vec![*core], disk_size, ..hardware(&lane, 2) };
     let machines: Vec<_> = lane.cores().iter().cycle().take(4).map(on_one_core).collect();
     let pool = Pool::found(Site::open(lane.cores()), &machines);
     let program = programs::compile("tests/independent/relay.c", &pool.site.path("work"));
-    let job = pool.holdfast("run", &format!("-n 8 --checkpoint-every 8s {program} 2000 0 flood"));
+    let job = pool.holdfast("run", &format!("-n 8 --checkpoint-every 8s {program} {rounds} 0 flood"));
     let history = job.finish().succeeded().history;
     assert_eq!(history.lost().collect::<Vec<_>>(), [""; 0], "healthy machines were given up");
 

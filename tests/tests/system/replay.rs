@@ -101,13 +101,13 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
     let lane = Lane::take();
     let mut pool = pool(&lane, MACHINES, hardware(&lane, 1));
     let (mut job, rank, victims) = cut_power_under_a_flood(&mut pool);
-    // The holders' own ranks may have a holder left, and are then restored at once.
+    // The holders' own ranks may have a holder left, and are then restored at once, and only once.
     let placement = job.history();
     let started_on_holders = |kind: &Kind| match kind {
         Kind::Started(first) if victims[1..].contains(&first.machine) => Some(first.rank),
         _ => None,
     };
-    let may_be_restored: Vec<_> = placement.kinds().filter_map(started_on_holders).collect();
+    let mut may_be_restored: Vec<_> = placement.kinds().filter_map(started_on_holders).collect();
     // The last determinants were on the disk of the rank's own machine alone.
     std::fs::remove_dir_all(pool.disk(&victims[0]).join("records")).unwrap();
     victims.iter().for_each(|victim| pool.power_on(victim));
@@ -119,7 +119,10 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
         let names_it = ["rank", "ranks"].iter().any(|word| verdict.contains(&format!("of {word} {rank}")));
         assert_eq!(halted.code, Some(69), "{}", halted.stderr);
         assert!(names_it && verdict.ends_with("--go-back 1`"), "{verdict}");
-        assert!(halted.history.restorations().all(|restored| may_be_restored.contains(&restored.rank)));
+        for restored in halted.history.restorations() {
+            let allowed = may_be_restored.iter().position(|rank| *rank == restored.rank);
+            may_be_restored.remove(allowed.unwrap_or_else(|| panic!("rank {} went back", restored.rank)));
+        }
         assert!(!halted.history.kinds().any(|kind| matches!(kind, Kind::Finished { .. })));
         stdout += &halted.stdout;
     }
