@@ -26,7 +26,7 @@ The thresholds are reckoned from the real machines' network, and not tuned. A ma
 
 **Old disks.** A synced log is taken to be whole, so one that has gone back must be found out. Roll calls show that only to within a second, and the simulator soon
 replayed wrongly. Machines therefore number their writes, and pass on those numbers within a copyset (`write_numbers.rs`). That is exact when one copyset is lost. To be exact for
-any burst would take a vector of all machines, or a sync at every hop. Without the simulator's exception for that case, 1 of 10,000 `--blackout` seeds stopped as not deterministic; with it, 59 end unjudged.
+any burst would take a vector of all machines, or a sync at every hop. That case arose in 59 of 10,000 `--blackout` seeds, and 1 of them stopped as not deterministic. The simulator excuses that ending of that job, and judges all else. It remains an exception to promise 7: such a job should halt instead.
 
 **Other losses.** Restoring any rank used to count as a dependency that nobody had heard of, so a further loss during a rescue halted the job. But a failed rank's holders have
 heard what its log depends on. That now counts only if the rank is itself to be rescued, or its log was completed from piggybacks (`Job::unheard_below`).

@@ -30,9 +30,10 @@ const CUES: [&str; 17] = [
     "decree Inventory",
 ];
 
-/// Whether a seed's jobs sync their determinants from the start. This draws nothing, so the seed keeps its faults.
-fn syncs(seed: u64) -> bool {
-    seed % 3 == 1
+/// Whether a seed's jobs sync their determinants from the start, and whether they limit the wait for copies. All four
+/// mixtures come up. This draws nothing, so the seed keeps its faults.
+fn syncs_and_limits_wait(seed: u64) -> (bool, bool) {
+    (seed % 3 == 1, seed / 3 % 3 == 1)
 }
 
 fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
@@ -77,7 +78,7 @@ impl Scenario {
             calm_at: 25_000,
             ..Scenario::plain(seed, machines, 1)
         };
-        scenario.sync_determinants = syncs(seed);
+        (scenario.sync_determinants, scenario.limits_wait) = syncs_and_limits_wait(seed);
         scenario.add_rare_faults(rng, span, &kinds);
         scenario.add_launcher_faults(span);
         scenario
@@ -259,7 +260,7 @@ impl Scenario {
         let machines = pick(rng, &[7, 8, 9, 9, 10]);
         let size = rng.u32(5..=14);
         let mut scenario = Scenario::plain(seed, machines, size);
-        scenario.sync_determinants = syncs(seed);
+        (scenario.sync_determinants, scenario.limits_wait) = syncs_and_limits_wait(seed);
         scenario.log_budget = pick(rng, &[1 << 30, 1 << 30, 40_000, 8_000]);
         (scenario.delays.link, scenario.delays.disk) = (pick(rng, &[1, 2, 10]), pick(rng, &[1, 10, 150]));
         scenario.flakiness = pick(rng, &[0, 0, 0, 3]);

@@ -28,6 +28,8 @@ pub struct Scenario {
     pub log_disk: Option<u64>,
     /// Jobs sync their determinants from the start, as large ones do.
     pub sync_determinants: bool,
+    /// The user limits the wait for copies, as in one seed of three.
+    pub limits_wait: bool,
     /// If set, agents remember only so many decrees, and those that ask around may be given annals.
     pub decrees_kept: Option<usize>,
     /// If set, agents keep the ledger on their disks, and decide as real ones do when to restart, found or rebuild the
@@ -221,11 +223,6 @@ impl Scenario {
         self.seed % 5 < 2
     }
 
-    /// Whether the user limits the wait for copies, as in one seed of three, whether or not it syncs.
-    pub fn limits_wait(&self) -> bool {
-        self.seed / 3 % 3 == 1
-    }
-
     /// In two seeds of three, a few lines use up the budget for unpublished output.
     pub fn output_budget(&self) -> Option<u64> {
         (!self.seed.is_multiple_of(3)).then_some(100)
@@ -260,6 +257,7 @@ impl Scenario {
             log_budget: 1 << 30,
             log_disk: None,
             sync_determinants: false,
+            limits_wait: seed % 3 == 1,
             decrees_kept: None,
             store: None,
             delays: Delays { link: 2, ledger: 10, disk: 10, transfer: 50 },

@@ -113,7 +113,7 @@ impl World<'_> {
             protect: plan.protect,
             min_machines: plan.min_machines,
             checkpoint_every: plan.checkpoint_every,
-            wait_for_copies: self.scenario.limits_wait().then_some(WAIT_FOR_COPIES),
+            wait_for_copies: self.scenario.limits_wait.then_some(WAIT_FOR_COPIES),
             go_back: self.scenario.consents_in_advance(),
             sync_determinants: self.scenario.sync_determinants,
             balances: true,

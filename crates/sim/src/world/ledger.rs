@@ -2,7 +2,7 @@
 //!
 //! A vote belongs to a disk, and an old or empty one has none. That etcd's seats behave so is tested where they are run.
 
-use holdfast_protocol::pool::{Change, Decree, Holder, Job, JobDecree, LauncherState, Place, Pool, Post};
+use holdfast_protocol::pool::{Change, Decree, Ending, Holder, Job, JobDecree, LauncherState, Place, Pool, Post};
 use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -171,17 +171,15 @@ impl World<'_> {
             }
         }
         for change in changes {
-            if let Change::Revived { job, .. } = change
-                && short_logs.contains(&job)
-            {
-                self.mark(site, "undetectable: a synced log has lost less than a roll call");
-                self.see(Sight::RevivedFromShortLog(job));
-            }
             self.trace(site, || format!("  so {change:?}"));
-            if let Change::Revived { job, .. } = change
-                && running.iter().any(|(id, _, sound)| *id == job && !sound)
-            {
-                self.see(Sight::RevivedFromHarmedDisks(job));
+            if let Change::Revived { job, .. } = change {
+                if short_logs.contains(&job) {
+                    self.mark(site, "undetectable: a synced log has lost less than a roll call");
+                    self.see(Sight::RevivedFromShortLog(job));
+                }
+                if running.iter().any(|(id, _, sound)| *id == job && !sound) {
+                    self.see(Sight::RevivedFromHarmedDisks(job));
+                }
             }
             if let Change::Departed { machine, .. } = change {
                 self.ledger.given_up.insert(machine, self.now);
@@ -191,23 +189,7 @@ impl World<'_> {
         for (job, copies_remain, _) in running {
             let state = &self.ledger.pool.jobs[&job];
             if let Some(ending) = state.ending.clone() {
-                let plan = &self.scenario.jobs[state.spec.program[0] as usize];
-                if ending.reason.as_ref().is_some_and(|reason| reason.contains(NOT_DETERMINISTIC)) {
-                    self.mark(site, DIVERGED);
-                }
-                let harmed_disks = self.sites.iter().filter(|site| site.harmed).count();
-                let single_loss = self.has_had_single_loss();
-                self.see(Sight::Ended {
-                    job,
-                    plan,
-                    ending: &ending,
-                    copies_remain,
-                    has_limit: self.scenario.limits_wait(),
-                    cut_too_long: self.scenario.limits_wait() && self.links.longest_cut > WAIT_FOR_COPIES * 9 / 10,
-                    fit_machine: self.has_fit_machine(),
-                    harmed_disks,
-                    single_loss,
-                });
+                self.see_ending(site, job, &ending, copies_remain);
             } else if self.tracing && state.layout == view {
                 let posts: Vec<_> = state.ranks().map(|(rank, post)| describe_post(job, rank, post)).collect();
                 posts.into_iter().for_each(|post| self.trace(site, || post));
@@ -223,6 +205,26 @@ impl World<'_> {
         if seats != self.ledger.pool.members.seats {
             self.call_election();
         }
+    }
+
+    fn see_ending(&mut self, site: SiteId, job: JobId, ending: &Ending, copies_remain: bool) {
+        let plan = &self.scenario.jobs[self.ledger.pool.jobs[&job].spec.program[0] as usize];
+        if ending.reason.as_ref().is_some_and(|reason| reason.contains(NOT_DETERMINISTIC)) {
+            self.mark(site, DIVERGED);
+        }
+        let harmed_disks = self.sites.iter().filter(|site| site.harmed).count();
+        let single_loss = self.has_had_single_loss();
+        self.see(Sight::Ended {
+            job,
+            plan,
+            ending,
+            copies_remain,
+            has_limit: self.scenario.limits_wait,
+            cut_too_long: self.scenario.limits_wait && self.links.longest_cut > WAIT_FOR_COPIES * 9 / 10,
+            fit_machine: self.has_fit_machine(),
+            harmed_disks,
+            single_loss,
+        });
     }
 
     /// In a pool of three, no rank's copies may be struck off for one on its own machine, however full the disks are.

@@ -75,7 +75,7 @@ fn a_set_is_completed_although_the_store_fails_and_a_replica_is_lost_during_its_
 
 #[test]
 fn nothing_is_archived_after_old_disks_have_lost_what_the_output_depends_on() {
-    let outcome = holdfast_sim::run(&Scenario::random(45_833), false);
+    let outcome = holdfast_sim::run(&Scenario { limits_wait: false, ..Scenario::random(45_833) }, false);
     assert_eq!(outcome.violation, None);
     assert!(outcome.marks.contains_key("output has relied on outcomes that no disk has"));
 }

@@ -34,7 +34,7 @@ fn a_machine_that_hears_nobody_is_given_up_and_no_other() {
 
 #[test]
 fn a_machine_that_never_hears_that_it_has_joined_is_given_up() {
-    let outcome = run(&Scenario::random(55_729), false);
+    let outcome = run(&Scenario { limits_wait: true, ..Scenario::random(55_729) }, false);
     assert_eq!(outcome.violation, None);
     assert!(outcome.marks.contains_key("decree Lost"));
 }

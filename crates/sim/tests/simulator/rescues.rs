@@ -293,7 +293,11 @@ fn a_survivor_that_is_moving_is_accounted_for() {
 /// Survivors drop what they have heard from the machine that has left, and the rank that recorded it is then lost.
 #[test]
 fn a_rank_is_lost_just_after_the_machine_that_it_moved_from_has_left() {
-    let campaign = run_seeds(6_755..6_755 + TIMINGS, THREADS, |seed| Scenario { seed, ..Scenario::blackout(6_755) });
+    let campaign = run_seeds(6_755..6_755 + TIMINGS, THREADS, |seed| Scenario {
+        seed,
+        limits_wait: seed % 3 == 1,
+        ..Scenario::blackout(6_755)
+    });
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
