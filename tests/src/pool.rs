@@ -285,6 +285,21 @@ impl Pool {
         self.host(&victim.machine).process(victim.pid).expect("the rank runs").signal(Signal::KILL);
     }
 
+    /// Stops one process of a rank, or lets it go on.
+    pub fn signal_rank(&mut self, victim: &Incarnation, signal: Signal) {
+        self.host(&victim.machine).process(victim.pid).expect("the rank runs").signal(signal);
+    }
+
+    /// Deletes what a running agent has on its disk.
+    pub fn empty_disk(&mut self, machine: &str) {
+        self.harm.machines.insert(machine.to_owned());
+        let aside = self.site.path("emptied");
+        fs::create_dir(&aside).expect("it is done once");
+        for entry in fs::read_dir(self.data_dir(machine)).expect("the folder is ours").flatten() {
+            fs::rename(entry.path(), aside.join(entry.file_name())).expect("the folder is ours");
+        }
+    }
+
     /// Sends a machine's agent the signal that a cloud gives notice with.
     pub fn terminate(&mut self, machine: &str) {
         self.booted(machine).agent.process().expect("the agent runs").signal(Signal::TERM);

@@ -3,7 +3,7 @@
 //! The standard library forks whenever the child has anything to prepare. A fork holds the lock on the agent's address
 //! space, so the event loop stops at its next page fault for as long as the fork is kept waiting: seconds, on a busy host.
 
-use rustix::process::{Pid, Signal, WaitOptions, waitpid};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, waitid, waitpid};
 use std::ffi::{CString, OsString, c_char, c_int, c_void};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
@@ -73,6 +73,12 @@ impl Child {
 
     pub fn id(&self) -> u32 {
         self.pid.as_raw_nonzero().get() as u32
+    }
+
+    /// Whether a signal has stopped it.
+    pub fn is_stopped(&self) -> bool {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        self.status.is_none() && matches!(waitid(WaitId::Pid(self.pid), options), Ok(Some(_)))
     }
 
     /// How it ended, if it has.

@@ -40,6 +40,14 @@ impl DataDir {
         Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, _lock: lock })
     }
 
+    /// A machine whose folder has been emptied has none of the copies that it is counted on for, so it must leave.
+    pub fn check_intact(&self) -> Result<(), Error> {
+        match self.path.join("disk").try_exists() {
+            Ok(false) => Err(Error::DataDirEmptied(self.path.clone())),
+            _ => Ok(()),
+        }
+    }
+
     /// The same for all agents of one computer whose folders are on one file system.
     pub fn volume(&self) -> u64 {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().zip(fs::metadata(&self.path).ok());

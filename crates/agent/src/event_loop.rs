@@ -66,7 +66,7 @@ pub(crate) struct Agent {
     /// When a job or the coordinators last needed this machine while it drained.
     needed_at: Millis,
     standing: Standing,
-    _data: DataDir,
+    data: DataDir,
 }
 
 fn listen(config: &Config) -> Result<(TcpListener, SocketAddr), Error> {
@@ -200,7 +200,7 @@ impl Agent {
             terminated_at: None,
             needed_at: 0,
             standing,
-            _data: data,
+            data,
         })
     }
 
@@ -225,6 +225,11 @@ impl Agent {
             let listens = self.vigil.should_listen(&self.host, !incoming.is_empty());
             incoming.drain(..).for_each(|incoming| self.handle_incoming(incoming, now));
             while let Ok(news) = self.news.try_recv() {
+                if let News::Pulled(holdfast_net::Pulled { result: Err(holdfast_net::PullError::Failed(_)), .. }) =
+                    &news
+                {
+                    self.data.check_intact()?;
+                }
                 self.handle_news(news, now);
             }
             if listens {

@@ -98,6 +98,8 @@ pub enum Error {
     DataDir(PathBuf, io::Error),
     #[error("another agent is using {0}; give each its own --data-dir")]
     DataDirInUse(PathBuf),
+    #[error("the data folder {0} has been emptied; start the agent again, and it joins as a new machine")]
+    DataDirEmptied(PathBuf),
     #[error("the installation lacks {0}; run `make dist`, and copy the folder whole")]
     Incomplete(PathBuf),
     #[error("the agent cannot go on: {0}")]

@@ -168,6 +168,8 @@ pub struct Space {
     pub is_full: bool,
     /// Some rank has neither waited nor polled for the last [`COMPUTING_AFTER`].
     pub is_computing: bool,
+    /// A rank that somebody else has stopped with a signal.
+    pub stopped: Option<Rank>,
 }
 
 /// A rank that waits shows so more often than this.

@@ -45,6 +45,7 @@ pub(crate) struct Quota {
     /// The memory that the logs can have touched by now, at a cost that does not show.
     pub warm: u64,
     pub is_computing: bool,
+    pub stopped: Option<Rank>,
     began_at: Option<Millis>,
     next_at: Millis,
     doublings: u32,
@@ -124,7 +125,7 @@ impl Quota {
         let (cores, age) =
             (context.members.live[&context.me].spec.cores, context.now - *self.began_at.get_or_insert(context.now));
         self.warm = WARM_AT_FIRST + WARMED_A_MILLISECOND * u64::from(cores) * age;
-        self.is_computing = space.is_computing;
+        (self.is_computing, self.stopped) = (space.is_computing, space.stopped);
         // In need, the logs take the room of the next checkpoints, and their memory a second time.
         let most = for_logs(0) + 2 * space.log_budget;
         let before = self.doublings;

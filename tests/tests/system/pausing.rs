@@ -39,6 +39,26 @@ fn below_its_minimum_of_machines_a_job_waits_for_a_newcomer() {
     resume_and_finish(trial);
 }
 
+#[test]
+fn a_rank_that_somebody_has_stopped_is_named() {
+    let mut trial = Trial::saved();
+    let victim = trial.job.history().placement()[&27].clone();
+    trial.pool.signal_rank(&victim, Signal::STOP);
+    assert!(pause(&mut trial).starts_with(&format!("rank 27 on {} has been stopped", victim.machine)));
+    trial.pool.signal_rank(&victim, Signal::CONT);
+    resume_and_finish(trial);
+}
+
+#[test]
+fn a_machine_whose_folder_is_emptied_leaves_and_checkpoints_go_on() {
+    let mut trial = Trial::started(MACHINES, OFTEN).once_saved();
+    let victim = trial.machine_of(40);
+    trial.pool.empty_disk(&victim);
+    wait::until("its agent has ended", || trial.pool.agent_exit(&victim).is_some());
+    trial.job.until_all_saved(RANKS);
+    trial.finish();
+}
+
 /// Leaves too little for an image, but enough for the coordinators.
 fn fill(disk: &Path) {
     let mut ballast = File::options().append(true).create(true).open(disk.join("ballast")).unwrap();

@@ -158,6 +158,10 @@ impl Process {
         }
     }
 
+    pub fn is_stopped(&self) -> bool {
+        matches!(&self.state, State::Alive { child, .. } if child.is_stopped())
+    }
+
     pub fn remember_stderr(&mut self, bytes: &[u8]) {
         self.last_words.extend_from_slice(&bytes[bytes.len().saturating_sub(LAST_WORDS)..]);
         self.last_words.drain(..self.last_words.len().saturating_sub(LAST_WORDS));

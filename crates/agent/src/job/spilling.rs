@@ -253,6 +253,7 @@ impl Job {
             refused: usage.refused,
             is_full: arena.is_some_and(|arena| arena.is_full()),
             is_computing: running.any(|process| process.waited_at.elapsed() > Duration::from_millis(COMPUTING_AFTER)),
+            stopped: self.processes.iter().find(|(_, it)| !self.frozen && it.is_stopped()).map(|(rank, _)| *rank),
         }
     }
 }

@@ -25,6 +25,8 @@ struct Waits {
     write: (Option<u64>, Millis),
     /// Whether a rank waits for the archive, and for how long that has been so.
     archive: (bool, Millis),
+    /// A rank that a signal has stopped, and for how long.
+    stopped: (Option<Rank>, Millis),
 }
 
 #[derive(Default)]
@@ -56,6 +58,8 @@ impl Machine {
             let waits = self.stalls.waits.entry(id).or_insert(before.remove(&id).unwrap_or_default());
             let write = self.shares.get(&id).and_then(|share| share.awaited_write());
             let reads = self.shares.get(&id).is_some_and(|share| share.reads_archive(job));
+            let stopped = self.shares.get(&id).and_then(|share| share.quota.stopped);
+            let stopped_for = prolong(&mut waits.stopped, stopped, elapsed);
             let has_part = !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty();
             // The launcher pings a spare only once that has been given a part.
             let unpinged = if has_part { elapsed } else { 0 };
@@ -64,6 +68,7 @@ impl Machine {
                 write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk))),
                 Some((prolong(&mut waits.launcher, job.launcher.1, unpinged), Stall::Launcher)),
                 Some((prolong(&mut waits.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
+                stopped.map(|rank| (stopped_for, Stall::Stopped(rank))),
             ];
             // The root of the tree speaks for all, or a thousand machines would propose the same.
             let is_root = job.roster.first() == Some(&me);

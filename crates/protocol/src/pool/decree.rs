@@ -177,6 +177,8 @@ pub enum Stall {
     Launcher,
     /// A rank from the archive that the job was restarted from.
     Archive,
+    /// One of its ranks, which somebody else has stopped with a signal.
+    Stopped(Rank),
 }
 
 /// How a job ended.

@@ -234,6 +234,7 @@ impl Job {
             (by, Stall::Link(to)) => format!("{by} cannot reach {}, directly or through others", members.name(to)),
             (name, Stall::Disk) if members.has_full_disk(by) => format!("the disk of {name} is full; free some space"),
             (by, Stall::Disk) => format!("the disk of {by} does not complete a write; repair or stop that machine"),
+            (by, Stall::Stopped(rank)) => format!("rank {rank} on {by} has been stopped; send it SIGCONT, or kill it"),
             (by, Stall::Archive) => {
                 format!("{by} is still reading ranks from the archive, whose store is slow or down")
             }
