@@ -86,7 +86,8 @@ fn a_machine_is_lost_while_every_other_has_dead_links_of_each_kind() {
 
 #[test]
 fn status_says_why_a_job_that_is_cut_off_from_its_launcher_stands_still() {
-    let mut trial = Trial::saved();
+    // With room for its output it would run on.
+    let mut trial = Trial::started(MACHINES, "--checkpoint-every 2s --output-budget 100").once_saved();
     trial.pool.machines().iter().for_each(|machine| trial.pool.cut_from_desk(machine));
     trial.job.until_events("the launcher said why", |history| history.pause().is_some());
     wait::within(Duration::from_secs(30), "status to say why", || {
