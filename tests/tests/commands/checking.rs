@@ -109,6 +109,17 @@ fn every_fault_of_chaos_strikes_and_changes_no_byte() {
     }
 }
 
+#[test]
+fn faults_that_strike_before_the_last_is_repaired_change_no_byte() {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    let ocean = format!("{} --profile small --grid-for 8 --steps 400", programs::shipped("ocean"));
+    let options = "-n 8 --faults kill,freeze --overlap --every 2s --seed 1 --checkpoint-every 500ms";
+    let outcome = site.holdfast("chaos", &format!("{options} {ocean}")).finish().succeeded();
+    assert!(outcome.stdout == programs::oracle(2, lane.cores(), &ocean));
+    assert_eq!(site.leftovers(), [""; 0]);
+}
+
 /// The checker shares no code with the runtime. The seed is fixed only so that a failure can be repeated.
 fn chaos_keeps_every_promise(faults: &str) -> String {
     let lane = Lane::take();

@@ -13,8 +13,6 @@ use crate::tally::Tally;
 
 /// How long to wait for the pool to notice a fault. A machine that holds nothing may be missed only slowly.
 const NOTICING_TIME: Duration = Duration::from_secs(30);
-/// Until a restored rank has moved, a frozen machine around it is taken for busy, and given about this much longer.
-const MOVING_TIME: Duration = Duration::from_secs(2);
 /// The shortest notice that clouds give.
 const DRAINING_TIME: Duration = Duration::from_secs(30);
 /// The least that a fault of the network lasts.
@@ -116,11 +114,9 @@ impl<'a> Mischief<'a> {
         self.wait(Duration::MAX, |tally| tally.all_started() && tally.recovering.is_empty() && tally.pause.is_none())
     }
 
-    /// Like [`Mischief::wait_for_calm`], and gives the pool time to move restored ranks to the newcomer and to replace
-    /// the copies that it has lost.
+    /// Like [`Mischief::wait_for_calm`], and gives the pool time to replace the copies that it has lost.
     pub fn wait_for_repair(&mut self) -> bool {
         self.wait_for_calm();
-        self.linger_while(MOVING_TIME, |job, _| job.ranks().any(|(_, post)| post.is_displaced()));
         self.linger_while(NOTICING_TIME, |job, members| job.short_of_copies(members).next().is_some());
         self.wait_for_calm()
     }

@@ -161,6 +161,11 @@ pub(crate) enum Sight<'a> {
     },
     /// The job's launcher is gone.
     Detached(JobId),
+    /// The job's launcher can tell its user nothing for so long.
+    Frozen {
+        job: JobId,
+        lasting: Millis,
+    },
     /// The user lets the job's survivors go back, once.
     Consented(JobId),
     Decreed {

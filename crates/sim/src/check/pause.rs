@@ -89,6 +89,10 @@ impl Pause {
                     Some(matches!(event, Event::Paused(_)) || *says_so == Some(true) && *event != Event::Resumed);
                 return Ok(());
             }
+            Sight::Frozen { job, lasting } => {
+                let job = self.jobs.get_mut(&job).expect("submitted");
+                job.launched_at = job.launched_at.max(now + lasting);
+            }
             Sight::Detached(job) | Sight::Ended { job, .. } => {
                 let job = self.jobs.get_mut(&job).expect("submitted");
                 job.says_so = None;

@@ -14,10 +14,7 @@ impl World<'_> {
 
     pub(super) fn pause_launcher(&mut self, site: SiteId, lasting: Millis) {
         if let Some(job) = self.is_awake(site).then(|| self.console(site).job).flatten() {
-            // It can tell the user nothing meanwhile, though a pause that it has told of stands.
-            if !self.console(site).says_paused {
-                self.see(Sight::Detached(job));
-            }
+            self.see(Sight::Frozen { job, lasting });
             self.pause(site, lasting);
         }
     }
