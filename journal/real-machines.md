@@ -3,6 +3,31 @@
 The machines were virtual, of one AMD core and 4 GB each. `bench/real-pool` runs the main job on any such pool, and
 [the commands for a large one](../docs/thousand-machines.md) take addresses as arguments.
 
+## Three programs, with balancing
+
+Default settings, 6 spares, 16 ranks a machine, one run each. Seeds were chosen beforehand for their number of losses. Each job ran for a set time and was
+then cancelled. Goodput is the time in which `--protect none`, run straight afterwards on the same machines, printed as many steps, over that time.
+All steps that both printed are equal. `bench/run analyse` was not run on these, so the other promises were not checked.
+
+| Program; machines | `main`; 64 | `main`; 256 | `deep`; 64 | `particles`; 64 |
+| --- | --- | --- | --- | --- |
+| Commit; seed | 5baec4a; 95150 | 1e05b8b; 500003 | 5baec4a; 426165 | 5baec4a; 426165 |
+| Losses; other machines declared lost | 25; 0 | 10; 0 | 8; 3 | 8; 1 |
+| Unprotected; protected, s | 1,340; 1,639 | 623; 689 | 503; 690 | 405; 690 |
+| **Goodput** (target) | **0.82** (0.90) | **0.90**, charged 0.89 (0.90) | **0.73** (0.88) | **0.59** (0.85) |
+| At f2ec31b | 0.80 | 0.78 | 0.54, on 12 machines | under 0.3, on 12 |
+| Longest time between two steps, s | 36 | 16 | 36 | 53 |
+| The job's own account: detection, restore, replay, s | 15, 41, 115 | 5, 12, 31 | 5, 21, 52 | 3, 4, 69 |
+| The same: checkpoints, moves, logging, s | 128, 80, 3 | 44, 15, 1 | 58, 57, 2 | 54, 8, 0 |
+| Their sum; the measured loss, s | 381; 298 | 106; 66 | 194; 187 | 138; 285 |
+
+- **The figure for 256 is not firm.** The unprotected run printed 294 of the 338 steps, and the rest are scaled from its last 40. Its pace drifted between 1.6 and
+  2.0 s a step. Against the job's own quiet steps the goodput is 0.85. The 64 drifted too, between 1.5 and 1.7 s.
+- The account is within a tenth only for `deep`. It misses what changes the quiet steps: balancing's gain in `main`, and the cost of determinants in `particles`.
+- Three of the four unplanned losses were of one machine, which then really vanished. The fourth is not explained.
+- What is left is checkpoints, replay and moves, in that order for `main` and in equal parts for `deep`. None of these builds has the [direct path](direct-path.md) or
+  [delta transfers](delta-transfer.md).
+
 ## 256 machines, and 64, with loans
 
 Commit 179d076, default settings, `ocean --profile main --report-every 1`, one run each. Seeds were chosen beforehand for their number of losses. Both outputs

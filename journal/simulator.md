@@ -379,6 +379,26 @@ makes 60. Other budgets, clock rates and moments did no better than 2 of 24. It 
 Its survivor was meant to be the machine with one rank, but that was one of the struck holders; the true survivor overflowed its own share of piggybacks, and so needed no telling. Striking the other three,
 with their disks stalled first, caught the bug in 59 runs of 60. Synced determinants then changed what overflows, and brought a scenario of their own, which catches it in 7 of 60.
 
+## A million with the checker of promise 7
+
+Runs of 320,000 seeds found these, which 10,000 had not:
+
+| Seed | What | Mended by |
+| --- | --- | --- |
+| 45833 | **Wrong bytes.** A job that came back from disks older than its output archived a set before its launcher could end it. A restart from that set took other bytes for duplicates. | No set is begun then, and a set fits only if no rollback has come since its cut. |
+| 55647 | A rescue that waited for one stalled disk was given up as stuck. | Its clock stops meanwhile. |
+| 55729 | A newcomer that could send but not hear asked to join for ever, and that counted as a sign of life. | It no longer does. |
+| 53380 | A machine [cached messages](message-cache.md) with itself. | It no longer does. |
+
+**At 6f4f367, 33 of seeds 0 to 999,999 still fail.** None gives other bytes or passes a fence.
+
+| Seeds | What | As far as is known |
+| --- | --- | --- |
+| 21, such as 17862, 432076 and 776860 | No progress for 30 s while `status` says `running`. | Most have drains or dead links that leave only departed machines with a vote; in many the launcher does say `paused`. In 776860 a deaf coordinator is heard by one other, which keeps it from being given up. |
+| 6, such as 101837 and 612237 | A halt, though the lost ranks' machines and holders are back with their disks. | Not explained. `--blackout` seed 1436 was another, and the independent check met one on real processes. |
+| 3: 489347, 599501, 679924 | The job waits for copies for good. | In 599501, under `--protect global`, the one replica that a rollback had chosen was destroyed at once, and the other no longer counted. |
+| 3: 97476, 543341, 762491 | Survivors go back, under `--go-back`, where the checker sees no need. | Not explained. |
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
