@@ -71,6 +71,10 @@ fn disk_id(folder: &Path, name: &str) -> io::Result<DiskId> {
     {
         return Ok(DiskId(id));
     }
+    if path.try_exists().is_ok_and(|exists| !exists) {
+        // An agent whose folder was emptied under it may have written the end of a history there.
+        let _ = fs::remove_file(folder.join("history"));
+    }
     let id = random_id();
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
     writeln!(file, "{id} {name}")?;
