@@ -90,8 +90,7 @@ impl Pause {
                 return Ok(());
             }
             Sight::Frozen { job, lasting } => {
-                let job = self.jobs.get_mut(&job).expect("submitted");
-                job.launched_at = job.launched_at.max(now + lasting);
+                self.jobs.entry(job).and_modify(|job| job.launched_at = job.launched_at.max(now + lasting));
             }
             Sight::Detached(job) | Sight::Ended { job, .. } => {
                 let job = self.jobs.get_mut(&job).expect("submitted");
