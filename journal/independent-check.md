@@ -476,3 +476,16 @@ error names every stranded rank, the lost ones among them. The ranks to name are
 **7ab60e7 and 0fe8df5 were withdrawn too.** A further reader agreed that the check was wrong about seed 640242, but found that for two saves after a missed
 `restored` event the mended one let a needless restore pass. So the check was again the stricter one, which could wrongly fail after a cold start. It now dates each
 rank's home from its restored process's first tap, and a forgery restores such a rank again a millisecond later.
+
+## With promise 7
+
+Somebody who had written none of the code ran 56 pools through 542 faults, at 1e05b8b, 583d91d, ac0e248 and ec5641d, and compared 2.1 million messages. No run that
+ended had a wrong byte, a lost or doubled message, or a fence passed. The pools had 9 machines and 16 ranks at most, and no S3, MPI-IO, windows or threads.
+
+| Finding | State |
+| --- | --- |
+| A rank stopped by SIGSTOP left the job standing still, and `running`. | Mended, and checked again. |
+| With a live holder's folder emptied, its ranks were never saved again; and once its agent ended for that, it could not join again. | Mended, and checked again. |
+| Seed 534205, `--sync-determinants`: a halt, though every machine was back with its own disk. | **Open.** |
+| Seed 535363: the launcher of a halted job left with code 69 just as the last holder returned, after which the lost ranks replayed alone. | **Open.** |
+| Seed 504670: `most_seats()` in `ledgers.py` can empty both holders of a rank, so that the job rightly waits for good. | **Open,** and a fault of the check. |
