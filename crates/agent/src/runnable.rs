@@ -27,6 +27,8 @@ pub(crate) struct Runnable {
     pub folder: PathBuf,
     /// It has refused to run a rank, and would not now.
     pub is_fit_again: AtomicBool,
+    /// A restore has failed before for a reason that the check did not find.
+    has_failed_unexplained: AtomicBool,
     /// Ends the threads that fetch and check.
     pub has_ended: AtomicBool,
     submitter: MachineId,
@@ -70,6 +72,7 @@ impl Runnable {
             program,
             folder: stock.folder_of(submitter),
             is_fit_again: false.into(),
+            has_failed_unexplained: false.into(),
             has_ended: false.into(),
             submitter,
             installation,
@@ -108,12 +111,15 @@ impl Runnable {
     }
 
     /// The restorer has found a file changed. If the check finds that too, it will also find when it is put right.
+    /// If not, the file may be back already, so the machine offers itself once more.
     pub fn handle_failed_restore(self: &Arc<Self>) {
         self.is_fit_again.store(false, Relaxed);
         let runnable = self.clone();
         holdfast_net::spawn(c"fitness", move || {
             runnable.verdict.lock().expect("a panic aborts").take();
-            runnable.prepare(true).ok();
+            if runnable.prepare(true).is_ok() && !runnable.has_failed_unexplained.swap(true, Relaxed) {
+                runnable.check_until_fit();
+            }
         });
     }
 
