@@ -239,6 +239,10 @@ impl Agent {
             let due = self.started + Duration::from_millis(self.machine.poll(now, &mut self.host));
             self.host.transport.links.tick(instant);
             self.host.transport.links.flush();
+            // A record that cannot be written counts as a full disk, and then no checkpoint comes that could fail.
+            if self.machine.pool().members.has_full_disk(self.machine.spec().id) {
+                self.data.check_intact()?;
+            }
             if self.tend(now) {
                 return Ok(());
             }
