@@ -48,11 +48,15 @@ deploy-check:
 
 SUITES = $(addprefix suite-,$(filter-out site,$(basename $(notdir $(wildcard tests/tests/*)))))
 AT_ONCE = --no-print-directory --jobs --keep-going --output-sync
-.PHONY: quick-test test-binaries crate-tests suites $(SUITES)
+CRATE_SUITES = $(addprefix crate-suite-,$(filter-out simulator,$(basename $(notdir $(wildcard crates/*/tests/*.rs) \
+  $(patsubst %/main.rs,%,$(wildcard crates/*/tests/*/main.rs))))))
+# Always the same packages, or cargo would build their dependencies again with other features.
+TEST_CRATES = MAKEFLAGS= cargo test --no-fail-fast --workspace --exclude holdfast-testbed
+.PHONY: quick-test test-binaries crate-tests unit-tests simulator-tests suites $(CRATE_SUITES) $(SUITES)
 
 test:
 	$(MAKE) $(AT_ONCE) lint dist test-binaries build/witness build/other-mpis/ready
-	$(MAKE) --no-print-directory --jobs=1 --keep-going crate-tests suites
+	$(MAKE) --no-print-directory --jobs=1 --keep-going simulator-tests crate-tests suites
 
 # The unit tests of the protocol and the MPI library, and the tests on real processes that take a few seconds each.
 quick-test: dist
@@ -65,16 +69,29 @@ test-binaries: | packages
 	cargo test --no-run -p holdfast-testbed
 	cargo build -p holdfast-bench
 
+# These mostly wait, so one runs for every four cores. The simulator would starve their transfers.
 crate-tests:
-	cargo test --no-fail-fast --workspace --exclude holdfast-testbed
-	cargo test -p holdfast-testbed --lib
+	$(MAKE) $(AT_ONCE) --jobs=$$((($$(nproc) + 3) / 4)) $(CRATE_SUITES) unit-tests
+
+simulator-tests:
+	$(TEST_CRATES) --test simulator
+
+# Naming the kinds of target would also select those three, which cannot have tests.
+unit-tests:
+	$(TEST_CRATES) --lib --bins --exclude holdfast-restore --exclude holdfast-libmpi --exclude holdfast-abi
+	$(TEST_CRATES) --doc
+	MAKEFLAGS= cargo test -p holdfast-testbed --lib
+
+$(CRATE_SUITES): crate-suite-%:
+	$(TEST_CRATES) --test $*
 
 # The binaries in tests/ share the cores out among themselves, so none leaves cores idle while its last test ends.
+# All tests queue for cores at once, so that the short ones can come last.
 suites:
 	$(MAKE) $(AT_ONCE) $(SUITES)
 
 $(SUITES): suite-%:
-	MAKEFLAGS= cargo test -p holdfast-testbed --test $*
+	MAKEFLAGS= cargo test -p holdfast-testbed --test $* -- --test-threads 256
 
 # As root. It installs Slurm and Prometheus, whose daemons Debian starts, so use a machine that you can spare.
 site-check: tarball build/site/debian

@@ -10,11 +10,13 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Causal recording of outcomes](causal-logging.md)
 - [How soon a silent machine is given up](detection.md)
 - [Dead links, long cuts, and jobs that stand still](dead-links.md)
-- [Moving ranks home after a replay](moves.md)
+- [Moving ranks home after a replay](moves.md), and [with a checkpoint wave](migration-in-waves.md)
 - [Slow machines lend ranks to spares](relief.md), and then [balancing over all machines](balancing.md)
 - [Caching a machine's internal messages](message-cache.md)
 - [When a machine and both of its holders come back](rescue.md)
 - [Syncing determinants: the same promise at every size](syncing.md)
+- [A process starts only from a stable determinant log](stable-starts.md)
+- [Disks that prove to be old after the job has gone on](old-disks.md)
 - [Outliving a zone](zones.md)
 - [Full disks](full-disks.md)
 - [Sender logs on disk, and senders that wait](log-on-disk.md)
@@ -44,6 +46,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Large ranks with a core each, and the cloud's notice](large-ranks.md)
 - [The path of a message when nothing fails](message-path.md)
 - [The direct path between ranks](direct-path.md)
+- [Piggybacks on the direct path](direct-piggybacks.md)
+- [A rank a core, when nothing fails](rank-a-core.md)
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md)
 - [Accounting for a job's wall time](accounting.md)

@@ -51,6 +51,9 @@ The client is the `object_store` crate. The tests' server is rclone's: it checks
 can truncate, and is one wheel. It answers a range with status 200, which the client refuses, so objects are read as streams.
 With `--dir-cache-time 0` it spins until it answers nothing; I first took that for a slow `syncfs`.
 
+The first try over TLS showed that the client ignores `AWS_CA_BUNDLE`, and that I took an unknown certificate for an outage, which never ends. The launcher now refuses
+that, and passes the bundle's certificates on with the key.
+
 ## What it costs
 
 `tests/programs/historian.c` on 4 local machines and 3 cores of a shared host, with 128 MiB a rank, at 21b83b1. A run lasts 16 s and
@@ -65,7 +68,10 @@ By the last column, and not by measurement: with every core busy, 0.01 of goodpu
 at 2.8 GiB for S3. The undo log alone, at three files made, one truncated, one renamed and two removed in every step, cost 1.4% of the
 steps, which is about the noise of these runs.
 
-**Not measured:** a real shared file system, Amazon's own service or any over TLS, and any job beyond 16 ranks.
+**The main job's shape,** on a host that ran nothing else: `ocean --profile main`, 128 ranks on 8 agents and 8 busy cores, 16 steps, with one set of 2.5 GiB in a folder in memory.
+It took 13.8 and 13.9 s, against 12.9 s without an archive (and 16.6 s as the machine's first run). That is 1 s a set, or 0.002 of the default interval.
+
+**Not measured:** a real shared file system, Amazon's own service, the cost of TLS, and S3 beyond 16 ranks.
 
 ## In the simulator
 

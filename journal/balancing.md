@@ -15,10 +15,39 @@ All on 64 such machines, under `main`. One run each, so differences under 5% mea
 | The same, and those hosts take part | 0d48664 | A replay of 30 s, and 36 s in all. | Withdrawn. |
 | Balance every 20 s, by the last 30 s of idle time | c5cbd3e | 0 to 3% after its migrations. It chases noise. | Replaced. |
 | **Balance every 40 s and after each commit, by a longer memory, with paced migrations** | cf25494, 369f1f3 | Quiet steps of 1.58 s, against about 1.74 s unprotected. | Chosen. |
-| Slow machines hold fewer replicas; migrations only in stalls | | Not built. | |
+| Migrations only in stalls; slow machines hold fewer replicas | | See [migration with a wave](migration-in-waves.md), and below. | |
 
 The plan (`pool/balancing.rs`) is part of the replicated state machine, as before. A machine over 115% of the mean offloads ranks until it is
 at 108%, to any machine with time to spare, and takes them back below 90%.
+
+## The machine that ends a wave last
+
+A wave that stops the job costs what its last machine takes. Samples of every machine's processor, second by second, showed the median done after 6 to 7 s
+and the last after 9 to 15. There were three causes.
+
+- *Replicas had piled up.* A loss while there was no spare left one machine with 64 ranks' copies for 32, for good, and the wave took 15 s.
+  They now go to the replacement when it comes (31eb705).
+- *A machine that had taken ranks* sent half as much again.
+- *Some machines' networks are slow.* They count twice the packets for the same bytes, for as long as they live, and compute as fast as any.
+
+Waves of `main` on the same 64 machines, without losses, one run each. The first two waves of each run, in which nothing has been learnt yet, are left out.
+
+| Option | Commit | Later waves, s | Verdict |
+| --- | --- | --- | --- |
+| Every machine holds the same | 507da5e | 10.1, 11.7 | As before. |
+| Machines that compute slowly hold half | deaea53 | 11.9, 13.8 | Reverted: they were the wrong ones. |
+| Those that were busiest in the last wave pass a quarter to the idlest | 0c6d1b3 | 12.6, 9.8 | It found the right two, but one was slow at sending. |
+| **The same, and they send one copy, which its replica forwards** | 5ae03e7 | 8.8, 9.8, 8.8 | Chosen (`pool/replica_shares.rs`). |
+
+Each quarter that is passed on adds a copyset, and with it to the chance that a burst of losses destroys a rank. So at most one is passed on for every six
+machines, which adds half as many copysets again.
+
+A replay was slowed in the same way by its busiest host, which was sometimes also sending or receiving a repair: 48 s of work once took 7.7 s, where 3 is usual.
+Such machines now host last (507da5e).
+
+**Worked out from these figures, and not built.** *Hosts of a replay hold nothing, so that a wave can hide in its stall:* the others' waves grow by a sixth at 64
+machines, and the hosts still need 2.3 s to send, which leaves 9.8 s a loss for 10.5. *Every other wave sends only one copy, which is not called saved:* 1.1 s a
+loss less, for twice the sender logs and two kinds of checkpoint.
 
 ## What I had wrong
 

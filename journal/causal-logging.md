@@ -17,8 +17,8 @@ it and is not held. So ahead of stream data, batches, journals and moving ranks 
 peer has not been told. A rumour is a stretch of opaque bytes, so passing it on costs a copy. An inquest needs it until its origin's
 next says that it is held, or a roll call does; it is kept until it is on disk (`rescue.md`). Batches have no timer: they go at roll calls, or when half the allowance is used.
 
-**The allowance** (`gate.rs`). The machines of a job divide 64 KiB equally, and a machine may have only its share of unheld
-outcomes abroad. Beyond that its bytes wait for its own batch, as they always did. No canvass carries more than the 64 KiB,
+**The allowance** (`gate.rs`). The machines of a job divide 256 KiB equally (64 KiB before [ranks piggybacked](direct-piggybacks.md)), and a machine may have only its share of unheld
+outcomes abroad. Beyond that its bytes wait for its own batch, as they always did. No canvass carries more than that,
 no frame or machine has much more than 8 MiB of rumours, held ones included, and nobody ever waits for another machine's holders. A job of more than 128 machines has no allowance.
 
 **The canvass** (`canvass.rs`). After a loss, what each machine has heard from the lost goes up the roll call's tree, and the
@@ -42,7 +42,7 @@ recorded nothing lately recovers as it did before.
   news that a rumour is held travels no faster than the rumour, and never catches it up. The bound would be met all the time,
   and a machine would wait on a chain of others. An allowance for each origin needs no such news.
 - *Have survivors hand rumours to the holders directly.* Each would need links to those holders, and a late frame could leave
-  the two with different journals. The ledger gives both the same, for a decree of at most 64 KiB.
+  the two with different journals. The ledger gives both the same, for a decree of at most 256 KiB.
 - *Deliver only when both holders have told the receiver; start the batch at the clock read; several batches in flight.* Each saves
   one trip at best.
 

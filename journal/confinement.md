@@ -32,6 +32,12 @@ way to a rule is therefore a mount point, which cannot be renamed, and the file 
 
 An empty job of 128 ranks on 3 shared cores took 0.49 s with the sandbox and 0.27 s before it: under 2 ms a rank.
 
+## Keys in images
+
+The keys of a direct connection are in the rank's memory, so `--plain-bulk` sent them in the clear. Keeping them out of images would mean scrubbing stacks and registers that
+the cipher has used, which cannot be checked. Changing them at each checkpoint leaves recorded traffic readable. So the image of a process that has had keys
+says so in its name, and whoever pulls it encrypts, except on loopback.
+
 ## Wrong guesses
 
 - That a refused `open` for reading and writing should be named at once. gfortran opens every input so, and then again

@@ -44,12 +44,19 @@ What cannot be routed round is reported. A machine that has waited 8 s for a pee
 | No machine can run the program | The user's, at launch | Ends only if no rank has been lost, restored or moved |
 | A loss under `--protect none`; `cancel`; a closed stdout | The user's | Ends |
 | A replay that differs; the same crash three times, or the same kill ten times | The program's | Ends |
-| Every disk that came back is older than the output; a halt in a local pool | Every copy of some data is gone | Ends |
+| Every disk that came back is older than the output | Every copy of some data is gone | [Pauses](old-disks.md) |
+| A halt in a local pool | The same, and nobody can attach | Ends |
 
 ## Wrong guesses
 
 - *With relays, nothing need replace the eviction of one end.* It had also removed a machine that is heard and hears nobody, which accuses all and is accused by none.
-  The test of `chaos` found that: the job paused for as long as the fault lasted. A seat now pings an accuser, and gives it up if it goes on accusing without answering.
+  The test of `chaos` found that: the job paused for as long as the fault lasted. Whoever gets an accusation now pings the accuser, and counts it as silent
+  once it has gone on accusing for 6 s without answering.
+- *A deaf machine's accusations reach a seat.* Its view is as old as its deafness, so the one seat that it still knows may be the accused, and whom else it accuses
+  may have gone. So the accused is sent the accusation too, and one against a departed machine counts.
+- *Only the seats in the cluster state can enter a proposal.* A draining machine gives its seat up at once, but keeps its vote until the others can do without it.
+  If the one that stays cannot reach etcd's leader, only draining machines are in touch with the majority, and the job stood still for good while `status` said
+  `running`. Accusations now go to those too, and so does a proposal that has to be repeated.
 - *A dead link shows in the kernel.* Not behind a proxy, such as the one that `chaos` uses. A dial that no agent greets is relayed too.
 - *Only a job's own machines can hold it up.* The simulator's new checker found recoveries that waited, in silence, for the stalled disk of a machine that had just rejoined; and pools of
   two that waited for a full disk.

@@ -1,8 +1,8 @@
 # The direct path between ranks
 
 **Decision.** Where each rank has a core, a rank sends to its busiest neighbours on other machines itself. What it sends is a duplicate of
-its sender log, and never depends on a determinant that the receiver's agent lacks. Messages that follow a new determinant still go through
-the agents, so a program that reads the clock around *every* exchange gains nothing. That target is missed; the options are below.
+its sender log. As first built, and as described here, it carried no determinant, so a program that read the clock around every exchange
+gained nothing. [Ranks now carry piggybacks too](direct-piggybacks.md), and the count below is what they fall back on.
 
 ## The problem
 
@@ -76,7 +76,7 @@ neighbours, silences their connections, and changes one directly sent message on
 Seed 743 of `--direct` halted a job whose three disks were back. That had nothing to do with the path: a rescue asks for disks that reach the
 last restore, but replicas wrote nothing while nothing was recorded. Now a restore makes them write.
 Two more such halts were seen on one commit, and their causes are not known: `all_restart_just_as_a_job_turns_to_syncing` at seed 14, in which no
-connection had been offered, and seed 1326 with 12 decrees kept. Later commits changed those runs, and 400 seeds of the first were clean.
+connection had been offered, and seed 1326 with 12 decrees kept. Later commits changed those runs, and 400 seeds of the first were clean. [The halts that could be traced](stable-starts.md) have been mended since.
 
 ## Wrong guesses
 

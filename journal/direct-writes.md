@@ -23,6 +23,53 @@ Without the copy, the test that wakes a replaced rank after the job finds old by
 
 ## Measured
 
+`bench/run io`: 256 ranks on 4 agents write 16 GiB to ext4, with no `fsync`, on 32 cores that ran nothing else. Seconds from the first open until every rank has
+closed its file and finished one more file call, for each run.
+
+| Files | A call | Holdfast | Stock MPICH | Ratio of rates | Launch to end |
+| --- | --- | --- | --- | --- | --- |
+| one | `pwrite`, 1 MiB | 5.8, 6.1 | 12.3, 7.5 | 1.2 to 2.1 | 6.7 against 14 |
+| one | `MPI_File_write_at`, 1 MiB | 5.4, 5.8 | 12.2, 12.3 | 2.2 | 6.3 against 19 |
+| one, 256 MiB in all | `MPI_File_write_all`, rows of 64 KiB | 0.43 | 7.1 | 17 | 1.1 against 15 |
+| each | `pwrite`, 64 MiB | 1.8 | 4.5 | 2.5 | 3.4 against 12 |
+| each | `pwrite`, 1 MiB | 1.44, 1.48, 1.59, 1.45, 1.47, 1.51 | 4.6, 4.7, 3.6, 0.47, 0.45, 0.85 | 2.3 to 3.2, or **0.31 to 0.56** | 2.0 against 7 to 12 |
+| each | `fwrite`, 8 KiB | 1.7, 2.3, 2.4, 2.4 | 1.04, 1.00, 1.00, 1.01 | **0.43** | 3.1 against 7.5 |
+
+MPICH's ranks spin once they are done, at eight to a core, which flatters us where writing is slow. Its 3.6 to 4.7 s were each the first run on a fresh machine; later it fills the
+page cache at up to 36 GiB/s, which no disk takes, and against that the target of 0.7 is missed. Our 1.5 s barely vary, and in one run all files were closed after 0.76 s. So I suspect
+that the syncs of determinants, for which a grant and the next request wait, queue behind the snapshot's own writeback. That has not been tested.
+Collective writes of 16 GiB were stopped unfinished, ours after 20 s and the pair after 70.
+The host's memory grew by at most 1 GiB beside the program's own, and the launcher took 45 MiB.
+
+**Small writes** took 2.7 s at first. The look at the sticky bit after each asked for the file's times too, and Linux then updates those at the very next write, in the
+file system's journal. And a rank sent its first MiB through the launcher; that is now 256 KiB.
+
+**Reads** go at 0.2 to 0.3 GB/s in all, and 16 GiB did not finish in a minute. I had taken their memory to be bounded, but all requests that came together were answered together, and
+the launcher's part of an archived set was built in memory: 32 ranks that read 512 MiB took 2 GB. Now 4 MiB are read at each turn of its loop, and a set's replies are copied
+from file to file. 256 ranks that read 2 GiB in calls of 8 MiB take 104 MiB. An input that every machine can reach need not pass through it at all (`HOLDFAST_LOCAL_PATHS`).
+
+**With an archive,** a file is granted if it is newer than the last set: a rollback deletes it, so it needs no undo log.
+
+**In the simulator,** a quarter of the jobs with files write them directly, and half of those are paused or lost just before such a write. The checker compares all that
+each file has ever held with an undisturbed run. In 10,000 seeds, 71 had a replaced process write; without the fence that is caught. The rank's and the file's parts are a model, and the gate is real.
+
+## How it grows (a model)
+
+With `HOLDFAST_DIRECT_WRITES=shared`, a rank's snapshot costs the launcher five requests (open, grant, release, one to settle, close) and the
+bytes before the threshold: under 256 KiB, and none if its writes are that large. At 0.1 ms a request, R ranks that write S bytes each to a file system of
+bandwidth B take about
+
+    40 ms + R x (0.5 ms + bytes before the threshold / 0.5 GB/s) + R x S / B
+
+For 16,000 ranks, 2.5 GB each, and 200 GB/s, that is 8 s at the launcher beside 200 s of writing, where one process would take 22 hours. The launcher's part is under a
+tenth while S exceeds 5 ms x B. With synced records, each batch of requests adds two syncs.
+
+A loss in a snapshot costs one copy of each file that its ranks were writing: 2.5 GB each with a file a rank, but all 40 TB with one file, unless the file system
+shares blocks. That, and that it has not run on a real network file system, is why `shared` is not the default. Its test has ranks that
+take the launcher's kernel for another, on one file system.
+
+## Appendix: on a small host, against bare processes
+
 2 GiB in all, with `tests/programs/snapshots.c`, on 3 cores of a host that was shared, with ext4 and no `fsync`. MB/s; medians of three runs, but for the
 last two columns. Stock MPICH spins, so that 256 of its ranks on 3 cores wrote 276 MB/s or did not finish. "Bare" is therefore the same source
 with forked processes and a sleeping barrier, which no MPI would beat.
@@ -38,23 +85,9 @@ with forked processes and a sleeping barrier, which no MPI would beat.
 | each | 256 | 8 | 8 MiB | 2,112 | 1,420 | 0.67 | 1,517 | |
 | each | 32 | 64 | 4 KiB | 4,159 | 2,416 | 0.58 | 575 | |
 
-These runs checked the file's name after each write, which the sticky bit has since replaced. 16 GB were not run, for want of disk.
+These runs checked the file's name after each write, which the sticky bit has since replaced.
 
-## How it grows (a model)
-
-With `HOLDFAST_DIRECT_WRITES=shared`, a rank's snapshot costs the launcher five requests (open, grant, release, one to settle, close) and the
-bytes before the threshold: under 1 MiB, and none if its writes are that large. At 0.1 ms a request, R ranks that write S bytes each to a file system of
-bandwidth B take about
-
-    40 ms + R x (0.5 ms + bytes before the threshold / 0.5 GB/s) + R x S / B
-
-For 16,000 ranks, 2.5 GB each, and 200 GB/s, that is 8 s at the launcher beside 200 s of writing, where one process would take 22 hours. The launcher's part is under a
-tenth while S exceeds 5 ms x B. With synced records, each batch of requests adds two syncs.
-
-A loss in a snapshot costs one copy of each file that its ranks were writing: 2.5 GB each with a file a rank, but all 40 TB with one file, unless the file system
-shares blocks. That, and that it has not run on a real network file system, is why `shared` is not the default. Reads still pass through the launcher.
-
-## Appendix: the runs, bare and direct in turn
+The runs, bare and direct in turn:
 
     one  32 x 64 MiB, 1 MiB   570 2379  3230 2524  1162 1159      each  1598 6687  7648 6232  3811 6995
     one 256 x  8 MiB, 1 MiB  2604 1082  1377 1173  1330 1233      each  4760 3895  4758 3866  4689 3935

@@ -28,6 +28,23 @@ A pool with fewer than three machines that are not draining goes on as before.
 - That a pool had been small only if it was so before its first loss. The narrowed checker then blamed five seeds in 20,000, each a pool
   of one whose machine had restarted before the job.
 
+## When only the sync fails
+
+A file server may take a write and refuse it at `fsync`. The program's own `fsync` then failed; worse, the launcher's `syncfs` ended the job.
+
+| Option | Verdict |
+| --- | --- |
+| Repeat the sync | Wrong. The kernel has dropped the pages, and reports that only once. |
+| Write synchronously, or `fallocate` first | Not built. A round trip to the server for each write, and older NFS has no `fallocate`. |
+| **Keep the bytes until they are synced, and write them again** | Chosen (`files/src/service/unsynced.rs`). Where the launcher syncs at each commit, that is one turn's worth. |
+
+Local file systems reserve room at the write, so there only 16 MiB are kept. The tests inject the error with `strace` and empty the file meanwhile; no real file server was filled.
+
+## A folder that is emptied
+
+An agent looked whether its folder was still there only after a checkpoint had failed. If a record was the first write to fail, that counted as a full disk, no checkpoint
+was sent there any more, and the agent stayed for good. It now also looks while its disk counts as full (dcc7773).
+
 ## What remains
 
 A disk with room for outcomes alone once ended the pause at each try. [It is now measured first](log-on-disk.md#pausing-once).

@@ -489,3 +489,17 @@ ended had a wrong byte, a lost or doubled message, or a fence passed. The pools 
 | Seed 534205, `--sync-determinants`: a halt, though every machine was back with its own disk. | **Open.** |
 | Seed 535363: the launcher of a halted job left with code 69 just as the last holder returned, after which the lost ranks replayed alone. | **Open.** |
 | Seed 504670: `most_seats()` in `ledgers.py` can empty both holders of a rank, so that the job rightly waits for good. | **Open,** and a fault of the check. |
+
+## After direct piggybacks, stable starts and migration in waves
+
+Somebody else who had written none of the code ran about 40 pools at 89d2f29, 57bf7f2 and 946ef90, on a shared host, with fresh seeds. Faults were aimed at ranks' own sockets while every message followed
+a clock reading, at a copyset just after a restore or a migration (`restores.py`), at ranks that were suspended for a wave, at a dominant rank's own checkpoints, at long logs that migrate,
+and at a launcher whose folder was gone. One program used windows and three racing threads. No message was lost or doubled, and no job halted while all disks were intact.
+The pools had 9 machines and 16 ranks at most. A power cut was a kill, so unsynced writes survived it.
+
+| Finding | State at 946ef90 |
+| --- | --- |
+| Seed 180842, `storm` and then `kill_during_a_replay`: a learner was slow, and voters that had restarted with their disks were removed until two were left. The loss of one then paused a pool of nine until a `rebuild`. | **Open.** |
+| After a takeover from the pool alone, the old launcher woke and printed one line a second time. | **Open,** and among the limits of `attach`. |
+| `attach --standby` whose folder vanished said only "No such file or directory". `attach --force` went on from the pool. | **Open.** |
+| A rank's `restored` and `saved` came after its machine's `lost`, and `caught_up` before `restored`. The checker objects; by the taps no survivor went back. | **Open.** |

@@ -83,9 +83,23 @@ in memory. A machine that was lost 8 s later had caught up after 4.8 s. By the s
 - That nothing relied on the tries of a full disk. A restored process was stopped at its birth while the job was paused, and had said `restored` only during a try.
 - That copying was what a cold log loses on. The median message was already faster than MPICH's.
 
+## Long logs that arrive
+
+A rank that migrates, or was saved without the others, brings its whole log. That was fetched into memory and then copied there, whatever the budget: a test with
+a budget of 16 MiB and a log of 200 was stopped at 183 MiB. Logs that would exceed the budget are now fetched into a file without a name, and the thread that unpacks them
+writes each MiB to the spill file at once. Shorter ones go as before, since a rank may be standing still for them. Without room on the disk, memory is still taken.
+
+## Two images of a rank
+
+The documents said that a holder keeps two checkpoints of a rank, and the simulator allowed four. I had suspected quick checkpoints on a slow disk, but a test of that passed.
+The third image came after a loss: the uncommitted checkpoint of the broken generation stayed until the next was sealed (five images for two ranks, in a test). A holder now drops that
+when another image is offered, and fetches nothing of a rank while it has an obsolete parcel of it (`keep/fetching.rs`). The simulator's bound is now two images and three logs. It found one more way
+in 10,000 seeds: a stale copy that is repaired while the next image is on offer. The repair now goes first.
+
+How many ranks a machine holds is still a preference. Refusing ranks would leave them without a copy in another zone, or with none, so the warning counts them instead.
+
 ## What remains
 
-- A rank that moves, or is saved without the others, takes its whole log along, and the receiving machine holds that in memory. With logs on disk it can be several budgets.
 - A machine whose disk has no room for the job's program is passed over.
 
 ## Appendix: raw runs

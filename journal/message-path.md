@@ -1,6 +1,6 @@
 # The path of a message when nothing fails
 
-The launch, 8 B inside a machine and 1 MiB over a bridge meet their targets. `fine`, the clock, `heavy`, 1 MiB inside on a cold log and
+[Later figures are in their own note](rank-a-core.md). The launch, 8 B inside a machine and 1 MiB over a bridge meet their targets. `fine`, the clock, `heavy`, 1 MiB inside on a cold log and
 8 B between machines miss theirs. This says what was measured, what helped, and where the rest goes.
 
 Figures are from a 32-core Xeon virtual machine unless they say EPYC, with each pool machine a set of namespaces on its own

@@ -21,4 +21,8 @@ the launcher lasts until a round of output commit has passed. Microseconds for a
 | `MPI_File_write_shared`, no messages | 2,102 | 916 |
 
 Now there is a barrier only where the direction changes, or the view between two writes. MPICH's `writeall*` tests then finish.
-Its `writeord*` and `writesh*` tests need a message before each of their many small accesses, and still take over 3 minutes on three machines.
+Its `writeord*` and `writesh*` tests need a message before each of their many small accesses, and still took over 3 minutes on three machines.
+
+**That wait was needless.** Any message counted as a dependency on the current round, although each frame says which determinants it depends on, and these programs have none.
+Output now waits only for those (`Streams::depends`). The `writeord*` tests then take 22 to 30 s, two at once on three shared cores.
+The `writesh*` tests still run out of time. They pass a token by `MPI_Ssend`, after which an access waits ten times as long as after `MPI_Send`.

@@ -43,15 +43,74 @@ the puts' time over the messages', as medians of 21 alternating batches, on thre
 | 16, 4 | 1.99 (2.87) | 1.53 (1.95) | 1.31 (1.49) |
 | 16, 4, directly | 2.56 (4.67) | 1.66 (2.76) | 1.53 (2.45) |
 
-The aim of 1.3 is met with a core for each rank, except for the smallest exchange within one machine. With 8 and 16 ranks on
-three cores it is missed. A fence must hear from every rank, since any may have made a put, and neighbours' messages need not.
-Where ranks share cores, each hop of that costs a turn of the scheduler. It has not been measured with more cores.
+Those figures are from before the direct path, which made messages between machines cheaper. The next are from a quiet host of 32 cores,
+with a core for each rank except in the last row but one. They are medians of three runs at f368b6e, and of five for the piggybacks.
+
+| Ranks, machines | Side 64, exchange only | With piggybacks | Side 256, with a stencil | With piggybacks |
+| --- | --- | --- | --- | --- |
+| 2, 1 | 1.47 (1.69) | 1.42 (1.66) | 1.04 (1.03) | 1.03 (1.04) |
+| 8, 1 | 1.59 (1.97) | 1.93 (2.26) | 1.06 (1.11) | 1.09 (1.14) |
+| 16, 1 | 1.77 (2.26) | | 1.08 (1.13) | |
+| 4, 4 | 1.59 (2.12) | 0.82 (1.45) | 1.32 (1.55) | 0.95 (1.16) |
+| 8, 4 | 2.12 (2.96) | 2.14 (3.02) | 1.26 (1.43) | 1.28 (1.54) |
+| 16, 4 | 1.91 (2.72) | 2.11 (3.15) | 1.29 (1.48) | 1.35 (1.56) |
+| 8, 4, on three cores | 1.56 (2.90) | 1.54 (2.81) | 1.16 (1.62) | 1.10 (1.54) |
+| 8, 1, stock MPICH | 2.46 (2.45) | | 1.10 (1.10) | |
+
+**The aim of 1.3 is missed for an exchange alone.** A step of 0.1 to 0.8 ms with a stencil meets it within a machine, and is at 1.16 to 1.32 between machines if its
+opening fence has the assertion. Stock MPICH, in the one row measured, misses it by more.
+
+### Why a fence cannot wait for its neighbours alone
+
+Suppose that a target left a fence with no chain of messages from some rank, sent after that rank had entered it. Then in another run that
+looks the same to the target, that rank is late and makes a put to it. The program reads its window without the put, which is a wrong
+answer. Earlier epochs prove nothing of this one, and only `MPI_MODE_NOPRECEDE` or `MPI_Win_post` lets a program say more. So every rank must hear from every
+other, whatever the design, unless survivors may roll back. What is left is to make those hops cheaper.
+
+| Option | Verdict |
+| --- | --- |
+| **Let a rank with a window sleep on the one stream that it waits for** (189c872) | Each put used to wake it, in case it was a request. On three shared cores, one run each, exchange only: 1.68 to 1.54 for 8 ranks on 4 machines, and 1.92 to 1.42 for 16 |
+| Piggyback small puts on the fence's own messages | Halves the time where every neighbour is next in the tree, as with four ranks. Larger jobs lose, probably since the leaders copy more on the critical path. Built and reverted |
+
+### Programs that use none of this
+
+Against f2ec31b, which had no windows or threads, alternately on the quiet host. The ratios are of medians, in two benchmarks of three and five runs each. Much else
+changed between the two commits.
+
+| Program | First | Second | Range of f2ec31b; and of ours, in the second |
+| --- | --- | --- | --- |
+| `ocean --profile fine`, 8 ranks, 1 machine | 1.03 | 1.12 | 2.7-4.1 s; 2.7-3.9 s |
+| The same, 4 machines | 1.11 | 0.99 | 3.7-5.7 s; 4.0-5.6 s |
+| `small`, 16 ranks on three cores | 1.02 | 1.07 | 2.3-3.6 s; 2.6-3.3 s |
+| Ping-pong in a machine, 8 B | 1.25 | 1.73 | 0.26-0.57 µs; 0.31-0.61 µs |
+| 64 KiB | 0.83 | 0.52 | 34-38 µs; 17-20 µs |
+| 1 MiB, cold | 0.93 | 1.16 | 126-137 µs; 146-184 µs |
+
+The model's runs differ by less than they scatter, though five of six medians are higher. The 8-byte times fall into two groups, near 0.3 and 0.55 µs, and ours are about
+0.04 µs higher in each. So a cost of a few percent is not ruled out, and its cause has not been found.
 
 **Wrong guess:** that one hop with p² messages would beat the tree's three hops in a small job. It was not kept.
 
 **Wrong guess:** that an operation lies within one attached region. MPICH's `win_dynamic_rma_flush_get` attaches pieces that abut.
 
-## What remains
+## Fetching after `MPI_Win_start`
 
-Fetching accumulates after `MPI_Win_start` are answered in rank order, to keep their results free of timing. A program in which a
-lower rank cannot complete its epoch until a higher one has would hang. Plain gets go on the `Ack` lane to avoid that.
+Fetching accumulates are answered in the group's order, to keep their results free of timing. So a later origin waits in
+`MPI_Win_complete` for an earlier one. The standard lets the earlier one wait for the later, and that hung (`tests/programs/fetches.c`).
+Plain gets change nothing, and go on the `Ack` lane.
+
+| Option | Verdict |
+| --- | --- |
+| Serve fetches as they come, and record that | The result depends on timing in every such program |
+| Serve out of turn after a while | A slow or lost rank changes the result |
+| Order operations by Lamport clocks | Every message of every program would carry one, and blocked ranks would have to send null messages |
+| **Serve out of turn only in a deadlock, found by edge chasing** | A deadlock is a property of the program |
+
+The waiting origin sends a probe along the wait-for graph, as Chandy, Misra and Haas do (`crates/mpi/src/deadlock.rs`). A probe says how many
+messages its sender has taken from the receiver, which drops it if it has sent more. So one that returns has gone round ranks that
+are all stuck. Probes are logged messages on the `Ack` lane, and the protocol did not change. Programs that do not fetch after `MPI_Win_start` send none.
+
+Where the graph is not known (polls, wildcards, locks, threads) every possible edge is followed. That may serve an origin early, which MPI
+allows, but never hangs. A receive that stays posted at a polling rank can keep an old search alive at its sender, at the cost of a probe for each wait there.
+
+**Wrong guess:** that a rank which waits for a lock could compare counts on the `Data` lane. It does not read that lane meanwhile, so its probe was dropped for good.

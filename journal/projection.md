@@ -13,13 +13,16 @@ checkpoint costs ten times as much on the second kind.
 | A checkpoint costs the job; is saved after | 1.2 s; 10 s, with one disk for all | 11.5 s; 12.1 s |
 | Detection and fencing | 0.45 s | 0.45 s |
 | Restoring | 0.31 s | 0.9 s |
-| Replay, over real speed | 16, and 1 if a rank owns its core | 13.3, and likewise |
+| Replay, over real speed | 16 | 13.3 |
 | Moves and repairs cost the job | 0.6 s | 1.5 s |
 | The pace of quiet steps, against unprotected ones | 0.98, from an earlier run; the latest gave 0.90 | 0.95, from earlier runs |
 
 Goodput is `pace x (1 - cost / interval) x exp(-stall / gap)`, and a stall replays half an interval plus the time to save.
 A notice that is long enough turns a loss into a move and a repair; 10% of losses still come without. *Global* is Daly's
 formula for the same checkpoints and notices, with every rank rolled back, which is kinder than a shared file system.
+
+Ranks with a core each ([measured here](large-ranks.md)) are saved in 1.1 times the checkpoint's cost, unless the disk (`--disk-rate`) or the network is slower. They arrive on a
+spare at 300 MB/s a core, and replay faster only by what they used to wait (`--waiting`). A slow disk costs the job 0.3 of its time.
 
 It leaves out start-up, generations that a loss breaks off or a full log brings forward, and all that grows with the job's size
 (`scale.md`). It takes the rates to grow in proportion to the cores, which nobody has measured.
@@ -43,32 +46,43 @@ says 0.75, and it knows nothing of [loans](relief.md). For the same commit on 64
 
     holdfast plan --machines 256 --ranks-a-core 16 --state 313M --halo-rate 9M --dear-network
 
-## 2,000 machines, each with 20 GB and 200 MB/s of halos; a loss every 70 s; a rank a core
+### A rank a core
 
-    holdfast plan --machines 2000 --cores 64 --state 19073M --halo-rate 191M --network 25 --notice 30s
+The runs are those of [large ranks](large-ranks.md#where-the-time-goes). *Beforehand* was worked out from short runs on a shared host, for a loss with ranks every 87 to 91 s and an assumed pace.
+*Fitted* is the present model, given each run's own pace (`--logging-cost`) and rate of losses with ranks, and with notice its interval.
 
-Projected goodput, with that of global rollback in brackets:
+| Run | Measured | Beforehand | Fitted |
+| --- | --- | --- | --- |
+| A; B. `heavy`, silent | 0.79; 0.71 | 0.80 | 0.81; 0.74 |
+| C; D. With notice | 0.78; 0.79 | 0.90; none | 0.78; 0.82 |
+| E. One slow disk, silent | 0.58 | 0.76 | 0.57 |
+| F; G. MITgcm | 0.78; 0.78 | 0.81; 0.88 | 0.81; 0.80 |
 
-| Cores a machine | Gbit/s | No notice | 30 s notice | 120 s notice | With a dear network: no notice; 120 s |
-| --- | --- | --- | --- | --- | --- |
-| 8 | 10 | 0.36 (0.15) | 0.36 (0.15) | 0.39 (0.36) | 0.21 (0.09); 0.29 (0.24) |
-| 8 | 25 or 100 | 0.39 to 0.40 (0.18) | the same | 0.40 (0.37) | 0.23 (0.10); 0.29 (0.25) |
-| 64 | 10 | 0.50 (0.34) | 0.71 (0.71) | 0.71 (0.71) | 0.41 (0.29); 0.62 (0.63) |
-| 64 | 25 | 0.67 (0.63) | 0.83 (0.84) | 0.83 (0.84) | 0.50 (0.47); 0.72 (0.74) |
-| 64 | 100 | 0.73 (0.72) | 0.84 (0.85) | 0.84 (0.85) | 0.54 (0.52); 0.72 (0.75) |
+The fits are within 0.04, **but most predictions were not.** (G's already had F's costs, all but the pace.) They took the pace for better than it was, and knew nothing of what a slow disk costs; that constant comes from run E alone.
 
-Without notice the log needs 30 GB a machine with 8 cores, and 5 to 15 GB with 64. Either way 7 spares do, and 20 machines lost at once end
-the job with a chance of 0.17%.
+    holdfast plan --machines 6 --cores 1 --state 284M --halo-rate 40M --loss-gap 97s --logging-cost 14   # B
+    holdfast plan --machines 8 --cores 4 --state 210M --halo-rate 10M --changed 42 --dear-network --loss-gap 108s --waiting 85 --logging-cost 16   # G
 
-**When a rank owns its core, logging gains little over global rollback.** One machine replays at real speed while all
+## 2,000 machines, each with 20 GB and 200 MB/s of halos; a loss every 70 s; 64 cores
+
+    holdfast plan --machines 2000 --cores 64 --state 19073M --halo-rate 191M --network 25 [--notice 30s]
+
+Projected goodput, with that of global rollback in brackets. One loss in ten comes without its notice, the disks are taken to keep up, and logging to cost 2%.
+
+| | No notice (target 0.80) | 30 s notice (target 0.92) |
+| --- | --- | --- |
+| **A rank a core, 25 Gbit/s** | **0.64** (0.63) | **0.83** (0.84) |
+| The same, if 42% of the pages change, as in MITgcm | 0.70 (0.70) | 0.84 (0.85) |
+| A rank a core, 100 Gbit/s | 0.77 (0.78) | 0.90 (0.91) |
+| Four ranks a core, 25 Gbit/s | 0.82 (0.66) | 0.94 (0.92) |
+
+**Both targets are missed.** A silent loss costs 23 s: 6.4 s to restore, and the replay of half an interval and of the 13.7 s that two copies take. A drain halts the job for 6.4 s.
+
+**When a rank owns its core, logging gains little over global rollback.** One machine replays at about real speed while all
 others wait, which takes as long as if all of them replayed.
 
 ## What would raise it
 
-1. **Several ranks a core,** so that a lost machine's work can be spread. The model gives 0.82 with 4 and 0.87 with 16 (64
-   cores, 25 Gbit/s, no notice), in place of 0.67. It needs no change to the runtime, but smaller tiles have more halo.
-2. **Fewer bytes.** At 25 Gbit/s two copies take 14 s, which every replay pays for. A parity block in place of the second copy would
-   nearly halve that, but is not what promise 3 says.
-3. **Moves and repairs that cost the job nothing.** With notice these are nearly all of the loss. A holder that takes over
-   the ranks it holds has their images already.
-4. **Copying before the halt,** for programs that do not rewrite all of their state at every step.
+1. **Several ranks a core,** so that a lost machine's work can be spread. It needs no change to the runtime, but smaller tiles have more halo, which the table leaves out.
+2. **Fewer bytes.** A parity block in place of the second copy would nearly halve the time to save, but is not what promise 3 says.
+3. **[Three leads](large-ranks.md#the-leads)** that gain nothing on the machines that were measured, and are not built.

@@ -3,6 +3,34 @@
 The machines were virtual, of one AMD core and 4 GB each. `bench/real-pool` runs the main job on any such pool, and
 [the commands for a large one](../docs/thousand-machines.md) take addresses as arguments.
 
+## Three programs, with migration in waves
+
+64 machines and 6 spares, default settings, one run each, all under the losses of seed 828398, which was chosen beforehand for its 25 losses in 1,640 s. Each job ran
+for a set time and was cancelled. All steps that a job and its unprotected run both printed are equal. `bench/run analyse` was not run, so the other promises were not checked.
+
+| Program | `main` | `main`, `--no-balancing` | `deep` | `particles` |
+| --- | --- | --- | --- | --- |
+| Commit | 3d43d3b | 507da5e | just before 5ae03e7 | 9767266 |
+| Losses; false alarms | 26; 0 | 25; 0 | 11; 0 | 10; 0 |
+| Unprotected; protected, s | 1,476; 1,799 | 1,459; 1,800 | 542; 719 | 518; 488, for the first 236 steps and 6 losses |
+| **Goodput** (target) | **0.82** (0.90) | **0.81** (0.85) | **0.75** (0.88) | **1.06** (0.85) |
+| Longest time between two steps, s | 25 | 20 | 22 | 9.7 (15) |
+| A quiet step; unprotected, s | 1.26; 1.21 | 1.28; 1.21 | 1.01; 0.95 | 1.6 to 2.0; 1.9 to 2.5 |
+| The job's own account: detection, restore, replay, s | 14, 27, 97 | 13, 28, 70 | 6, 14, 53 | 5, 5, 22 |
+| The same: checkpoints, moves, logging and repair, s | 117, 10, 6 | 135, 11, 6 | 61, 13, 5 | 54, 4, 107 |
+| Their sum; the measured loss, s | 269; 323 | 262; 340 | 151; 177 | 197; none |
+
+- **`main` is where it was, although its own account fell from 23% of the run to 15%.** These machines were more alike than those below, so balancing gained 2% and not 9%.
+  And a quiet step costs 4 to 6% more than unprotected, which the account does not see. Of the processors' 5% more time, a third is the agent's, a quarter the ranks' own, and the rest the kernel's.
+- The unprotected time of `main` is from one run between the two, which ended after 1,011 steps, when a machine's network was out for 3 s. The other 200 are scaled, and change no figure by more than 0.01.
+  29 steps straight after the balanced run were 15% slower than that run's.
+- `particles` is above 1 because balancing takes the neighbours off its busiest ranks' machines, and its unprotected pace kept falling. Its account overstates the loss for the same reason.
+- Under the first 11 of these losses, on the machines of `deep`, `main` had a goodput of **0.46** with `--protect global`, and **0.58** at the baseline commit, f22e52a. Both are against 50 unprotected steps, scaled.
+- A run of fbf0193 was stopped after 800 s, since it took a checkpoint every minute. The likely cause was a lone displaced rank that spun on a spare, and so passed for the
+  job's busiest. It did not recur after 3d43d3b.
+
+What is left in `main`, for each loss: checkpoints 4.5 s, replay 3.7, the quiet steps 2.1, restore 1.0, detection 0.5 and moves 0.4. A goodput of 0.90 allows 7 s in all.
+
 ## Three programs, with balancing
 
 Default settings, 6 spares, 16 ranks a machine, one run each. Seeds were chosen beforehand for their number of losses. Each job ran for a set time and was

@@ -125,7 +125,7 @@ Ignoring, unsoundly, what restores leave untold made that 31, and what moves do 
 
 **What was left,** until [determinants were synced](syncing.md). A job of more than 128 machines passes nothing on, and halts. So may one that has overflowed, restored or moved in its
 last second, as in both of those storms. An `untold` for each rank is not enough for restores: what an inquest adds to a journal may depend on
-outcomes that its holders never heard, and the one survivor that did may be in the burst. I have not built it.
+outcomes that its holders never heard, and the one survivor that did may be in the burst. I did not build it, and [stable starts](stable-starts.md) made it needless.
 
 ## A loan that shortened a journal
 

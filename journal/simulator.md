@@ -390,14 +390,50 @@ Runs of 320,000 seeds found these, which 10,000 had not:
 | 55729 | A newcomer that could send but not hear asked to join for ever, and that counted as a sign of life. | It no longer does. |
 | 53380 | A machine [cached messages](message-cache.md) with itself. | It no longer does. |
 
-**At 6f4f367, 33 of seeds 0 to 999,999 still fail.** None gives other bytes or passes a fence.
+At 6f4f367, 33 of seeds 0 to 999,999 failed. Nine halted or went back needlessly, which [stable starts](stable-starts.md#the-seeds) have mended.
+The other 24 are below. No run has since given other bytes or passed a fence.
 
-| Seeds | What | As far as is known |
+| Commit | Failed | Why |
 | --- | --- | --- |
-| 21, such as 17862, 432076 and 776860 | No progress for 30 s while `status` says `running`. | Most have drains or dead links that leave only departed machines with a vote; in many the launcher does say `paused`. In 776860 a deaf coordinator is heard by one other, which keeps it from being given up. |
-| 6, such as 101837 and 612237 | A halt, though the lost ranks' machines and holders are back with their disks. | Not explained. `--blackout` seed 1436 was another, and the independent check met one on real processes. |
-| 3: 489347, 599501, 679924 | The job waits for copies for good. | In 599501, under `--protect global`, the one replica that a rollback had chosen was destroyed at once, and the other no longer counted. |
-| 3: 97476, 543341, 762491 | Survivors go back, under `--go-back`, where the checker sees no need. | Not explained. |
+| About d0d0a1f | 18 | Four are below. 14 halted needlessly in jobs that sync their determinants; in those that were read, a restored rank had lost both replicas before it started. |
+| c992892 with 9d99d23 | **1** | In 81351, under `--go-back`, a rescue waits 45 s for three machines that are cut off for 80 s, and the survivors then go back. |
+| 3eb4b4d | **0** | The job now waits while going back could not finish either. |
+
+With a sound copy back, a job with `--go-back` still goes back after 45 s, since it cannot tell a long cut from a death. The checker objects to that if no machine has died, as in 5 of
+400 timings of 81351 (17 before). None of the million comes to it.
+
+Outside the million, with only 12 entries of the cluster log kept, seeds 3021 and 4844 let a node go on from a forked log. It was exactly as far behind as the oldest entry kept, so
+nothing overlapped that it could have compared. Such a node now takes a snapshot instead (`Node::excerpt_for_peer`).
+
+### Jobs that stood still
+
+These had six causes. The first five have scripts in `tests/simulator/stalls.rs`.
+
+| Seeds | Cause | Mended by | Timings of 40 that failed before |
+| --- | --- | --- | --- |
+| 11, such as 17862 | **The simulator's.** It never told a machine that it was a voter, as an agent does. So the last voter could leave the pool and serve nobody. | It does now. | 40 |
+| 139090, 218815, 432076, 940944 | Only draining machines were in touch with a majority, and nobody sent them proposals. Real processes did the same. | [They are sent repeated ones](dead-links.md#wrong-guesses). | 26 |
+| 185727, 231210, 499245, 586274, 776860 | A deaf machine was never given up, since none of its accusations reached a seat that heeded them. | [Any machine heeds any](dead-links.md#wrong-guesses). | 36 |
+| 824438 | A job has one reported stall. That was a silent launcher, which `status` rightly does not call a pause, and it hid an archive that was down. | A launcher that is silent to all is no stall. | 40 |
+| 599501 | A global rollback cut the logs as late as it could, and so struck off a live replica that was one round behind. The other was then lost. | It cuts where every replica is complete that has stayed in the pool. After a power cut, when any disk may be old, it cuts as before. | 10 |
+| 489347, 679924 | **The simulator's.** Its user gave up after 60 s of waiting for copies, of which the launcher had said for 45 that there was no majority. | The user goes by what the launcher says. | |
+
+Seed 513864 of the next run, and 5 in 32,000 of `--timed`, found a new one. After a machine had overflowed its share of piggybacks, its ranks
+could piggyback later determinants before the earlier ones were stable. Peers then dropped the earlier ones unawares, and a recovery from the disks left a gap in both replicas'
+logs, so the job waited for copies for good. Ranks now wait until those are stable, as the agent does. The script failed under 4 of 40 timings.
+
+The next million found three more:
+
+| Seeds | Cause | Guarded by |
+| --- | --- | --- |
+| 386398, 818578 | A replica that had rejoined was to sync its log and testify. Its disk was stalled, and it did not say so, having no part in the job yet. | A script, which failed under 31 of 40 timings |
+| 618371 | A replica lent its determinant log just after it had been given up, and did not lend it again under its new id. | Nothing but the seeds: four attempts at a script did not fail |
+| 949099 | The launcher took a warning about a rank for the news of its migration, so its events did not explain a later restore. | A unit test in `news.rs` |
+
+The checker asked only the cluster log what `status` would say. The real command asks any agent that has news of a majority, whose state may be
+behind. Now neither the log nor any such agent may say `running`.
+
+With these mended, the million passed at 3eb4b4d and again at 9251813.
 
 ## What it does not show
 

@@ -26,10 +26,10 @@ The thresholds are reckoned from the real machines' network, and not tuned. A ma
 
 **Old disks.** A synced log is taken to be whole, so one that has gone back must be found out. Roll calls show that only to within a second, and the simulator soon
 replayed wrongly. Machines therefore number their writes, and pass on those numbers within a copyset (`write_numbers.rs`). That is exact when one copyset is lost. To be exact for
-any burst would take a vector of all machines, or a sync at every hop. That case arose in 59 of 10,000 `--blackout` seeds, and 1 of them stopped as not deterministic. The simulator excuses that ending of that job, and judges all else. It remains an exception to promise 7: such a job should halt instead.
+any burst would take a vector of all machines, or a sync at every hop. That case arose in 59 of 10,000 `--blackout` seeds, and 1 of them stopped as not deterministic. Such a job [now halts](old-disks.md).
 
 **Other losses.** Restoring any rank used to count as a dependency that nobody had heard of, so a further loss during a rescue halted the job. But a failed rank's holders have
-heard what its log depends on. That now counts only if the rank is itself to be rescued, or its log was completed from piggybacks (`Job::unheard_below`).
+heard what its log depends on. That then counted only if the rank was itself to be rescued, or its log was completed from piggybacks. [Stable starts](stable-starts.md) have since replaced this, and emptied the middle rows below.
 
 | 10,000 `--blackout` seeds, a third of which sync from the start | Halts or rollbacks |
 | --- | --- |
@@ -56,4 +56,18 @@ So syncing is several times slower for a fine-grained program on a busy disk, wh
 - A machine that had restarted heard the number of its own last write from a peer, and wrote it to its old disk, which then passed for whole.
 - I took every departed machine's piggybacks to be covered by its ranks' failure. Not those of a rank that had moved away first: `--blackout` seed 6755.
 - I had hoped for fewer ways to recover. Piggybacking stays, since fine-grained jobs need it, so there is one more source of a log, though no new procedure.
-- The case after a restore or a move is not closed while a job piggybacks. It is closed, but for one write's time, by `--sync-determinants`.
+- The case after a restore or a move stayed open, until [stable starts](stable-starts.md).
+
+## A needless halt during the switch
+
+Not mended. On a busy host, `survivors_give_back_the_outcomes_that_an_owner_and_both_holders_lost_with_their_power` halted in about one run of 14, and in 3 of 215 on a quieter one. The halt is safe: nothing wrong
+is published, and `--go-back` goes on. The simulator's million seeds do not flag it.
+
+In the first failure that was traced, the job had decided to sync from stamp S on, and no checkpoint had been committed since. The holders' disks were whole below S+3,
+and a survivor depended on some lost machine's determinants below S+5. Piggybacks could not fill the gap, since none are kept after the decision.
+
+- **Wrong guess:** that a rank which records nothing never writes its own log. The first batch after the switch writes every rank's.
+- **The cause,** from a second trace: one lost machine had synced its logs, while the other two had none on their disks yet. Nobody should depend on what those two
+  recorded after S, since they send nothing until their first write is durable. But the rescue asks the same stamp of every lost rank.
+- **The likely cure** is to count a holder's log as whole if it reaches S and no survivor has heard of a synced write by the rank's machine. That widens what may be replayed,
+  so it needs a script that fails first, and the million seeds.

@@ -1,7 +1,7 @@
 # A job outlives its launcher's computer
 
-**Decision.** The launcher's records lie in the job's directory. The pool keeps all output that those records do not cover yet,
-in the ranks' logs and checkpoints, and the program, the launcher's epoch and whether it is silent. A marker file and a timer's signal
+**Decision.** The pool keeps the program, the unpublished output, how far each rank's output is published, and whether the file service has any state.
+That state is a part of the job's files, and lies in its directory. A marker file and a timer's signal
 fence the old launcher. [What users see](../docs/operating.md#another-computer).
 
 ## The problem
@@ -18,7 +18,7 @@ ask for, the open files, and stdout.
 | --- | --- |
 | Each reply is a determinant of its rank | In the pool for nothing, but inputs would be copied into two machines' memory, and each request would wait 14 to 22 ms for the last one's determinant. Not built. |
 | The diary is replicated on three agents | A round trip to them for each commit. All that ranks read, and days of a detached job's stdout, need a disk anyway, and the files must still be synced before the diary speaks of them. Not built. |
-| **In the job's directory** | Chosen. It survives exactly when the files do, without which nothing can go on, and one `syncfs` orders the two. The price: a job that only prints also needs its directory to survive. |
+| **In the job's directory** | Chosen. It survives exactly when the files do, without which nothing can go on, and one `syncfs` orders the two. |
 
 Syncing is the default only on network file systems, where `close` pays for it already. A local disk is usually lost with its computer.
 
@@ -26,10 +26,35 @@ Tried by hand, since it needs root: the job's directory on ext4 on a loop device
 `tests/programs/snapshots.c`, with the launcher killed and its home folder deleted each time. With `--sync-files always`, stdout and every file
 equalled stock MPICH's. With `never`, not even the records were there after the first cut.
 
+## What the pool keeps
+
+At first the directory had everything, so a job that only printed was lost with its launcher if its directory was read-only or had been cleaned.
+Now a successor needs the records only while a file is open, or a rank has had a reply since its saved checkpoint (`protocol/src/takeover.rs`).
+
+| Where the offsets of published output are | Why not, or why |
+| --- | --- |
+| In the cluster log | An entry for each batch of lines, broadcast to every machine. Not built. |
+| Only with the sender, which is told them anyway | If its machine is lost too, all since its checkpoint is printed again. The simulator's script shows that without the next row. |
+| **Also in the memory of the rank's replicas, and in each checkpoint** | Chosen. Two small frames a batch, and nobody waits. A successor asks all machines once. |
+
+A line can still be repeated if the launcher is lost between printing it and telling the pool. Nothing makes those two one step, which is why the records,
+where they exist, [narrow that to one write](launcher.md#a-job-outlives-its-launcher) and are believed when they are further on.
+
+Whether the file service is idle is in the cluster log, since a wrong answer would repeat an append. It is written ahead: no request is delivered until
+the log says that the service is in use. That is at most two entries a checkpoint wave, and none for a job that uses files at every step.
+Copying the open files and replies to the pool as well was not built. Done behind, it lacks the last requests, which are the ones in doubt;
+done ahead, every file call waits for two machines.
+
+## Files without a name
+
+`attach` failed for any job that had called `tmpfile`, or had a Fortran scratch file on another file system than its directory. I had counted on giving such a
+file a link among the records, but glibc makes its file with `O_EXCL`, which forbids that, and a link cannot cross file systems. Now the file is copied there when it loses
+its name, which is nearly always while it is empty, and its handles move to the copy. A file that is still empty and has gone with its disk is made again.
+
 ## Doing each request once
 
 Requests after the last commit are served again. An append notes the file's size first. A request that makes, removes or renames a name runs
-alone between two commits, so whether that name exists tells whether it happened. An open file that is removed gets a link among the records.
+alone between two commits, so whether that name exists tells whether it happened.
 Only a command is left in doubt. A unit test kills two launchers in a row at each pair of commits.
 
 A commit used to list every open file and copy every unfinished request. It now has only what changed, and ranks keep what is not served.

@@ -33,6 +33,10 @@ Tests run on lanes of four cores, one test to a lane, so that a large host runs 
 runs them in turn. A loss during replay is not left to luck: the test stops the replacement's process, and checks
 that it had not caught up.
 
+On 32 cores the whole took 16.5 minutes and used 41% of the processor time. Narrower lanes for all would have changed every test's timing. Instead tests
+that are short or mostly wait take two cores and come last, a test waits for stock MPICH's answer before it takes its lane, and the crates' tests run side by side.
+Running the simulator beside those, at the lowest priority, starved a transfer on idle time for longer than its peer waits, so it has its own turn.
+
 ## What the first runs found
 
 45 of 47 tests passed at first. The other two were mended in the system, with the tests unchanged.

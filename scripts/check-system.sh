@@ -20,7 +20,7 @@ for program in ../diffusion "../life 3000" "../files 150" "python /src/examples/
 done
 
 # With etcd and encrypted links, as in a real pool.
-ocean="../environment/lib/holdfast/bin/ocean --profile small --steps 300"
+ocean="ocean --profile small --steps 300"
 holdfast run -n 4 $ocean >calm
 holdfast chaos -n 4 --faults destroy,reboot,isolate,drain,power-cut --every 500ms --checkpoint-every 300ms $ocean >rough
 cmp calm rough

@@ -30,10 +30,12 @@ while read -r link; do
 done < <(find "$home" -type l)
 stub "$prefix/lib/libmpi.so.12" holdfast/lib libmpich.so.12
 
-for command in holdfast mpiexec mpirun mpicc mpicxx mpifort mpif90; do
+for command in holdfast mpiexec mpirun mpicc mpicxx mpic++ mpifort mpif90 mpif77; do
   printf '#!/bin/sh\nexec "$(dirname "$(readlink -f "$0")")/../lib/holdfast/bin/%s" "$@"\n' $command >"$prefix/bin/$command"
   chmod +x "$prefix/bin/$command"
 done
+# The tutorial runs it by name. It is a copy, since a script would be run as a job's wrapper.
+cp "$home/bin/ocean" "$prefix/bin"
 
 cp "$(dirname "$0")/../LICENSE" "$info"
 cat >"$info/METADATA" <<END

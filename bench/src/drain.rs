@@ -4,8 +4,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_testbed::job::Job;
 use holdfast_testbed::pool::Hardware;
-use holdfast_testbed::process::Signal;
-use holdfast_testbed::{promises, wait};
+use holdfast_testbed::wait;
 
 use crate::statistics::{mean, median, percentile};
 use crate::workload::{self, Workload};
@@ -131,7 +130,7 @@ impl Watch {
 
 pub fn measure(options: &Options) -> Result<(), String> {
     let workload = Workload::start(&options.workload, if options.halve { 0 } else { options.spares })?;
-    let job = workload.launch_command("log", &format!("{} --report-every 1", workload.ocean(1 << 30)));
+    let job = workload.launch_endless();
     let mut watch = Watch { workload, job };
     watch.job.until_all_saved(watch.workload.ranks);
     if options.halve {
@@ -140,19 +139,5 @@ pub fn measure(options: &Options) -> Result<(), String> {
         watch.one_by_one(options)
     }
 
-    let Watch { workload, job } = watch;
-    job.process().signal(Signal::INT);
-    let outcome = job.finish();
-    let mut broken = promises::broken(&outcome.history, &workload.pool.harm);
-    broken.extend(outcome.history.lost().map(|machine| format!("{machine} was lost")));
-    let expected = workload.time_stock(outcome.stdout.lines().count() as u64 - 1).stdout;
-    // Each line has a hash of all the steps before it.
-    if expected.lines().last() != outcome.stdout.lines().last() {
-        broken.push("the output differs from stock MPICH's".into());
-    }
-    if !broken.is_empty() {
-        return Err(format!("these figures do not count:\n  {}", broken.join("\n  ")));
-    }
-    println!("the output is right, and {} ranks replayed", outcome.history.restorations().count());
-    Ok(())
+    watch.workload.cancel_and_check(watch.job, &[])
 }

@@ -7,8 +7,9 @@ use std::time::Instant;
 use holdfast_testbed::event::Kind;
 use holdfast_testbed::job::{Job, Outcome};
 use holdfast_testbed::pool::{Hardware, Pool, address_of};
+use holdfast_testbed::process::Signal;
 use holdfast_testbed::site::Site;
-use holdfast_testbed::{cores, programs};
+use holdfast_testbed::{cores, programs, promises};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -184,6 +185,31 @@ impl Workload {
     /// Launches the solver on the pool.
     pub fn launch(&self, protect: &str, steps: u64) -> Job {
         self.launch_command(protect, &self.ocean(steps))
+    }
+
+    /// Launches the solver protected, to print every step until [`Workload::cancel_and_check`].
+    pub fn launch_endless(&self) -> Job {
+        self.launch_command("log", &format!("{} --report-every 1", self.ocean(1 << 30)))
+    }
+
+    /// Checks the job's output and the promises, and that only the `destroyed` machines were lost.
+    pub fn cancel_and_check(&self, job: Job, destroyed: &[String]) -> Result<(), String> {
+        job.process().signal(Signal::INT);
+        let outcome = job.finish();
+        let mut broken = promises::broken(&outcome.history, &self.pool.harm);
+        let false_alarms = outcome.history.lost().filter(|machine| destroyed.iter().all(|it| it != machine));
+        broken.extend(false_alarms.map(|machine| format!("{machine} was lost")));
+        // Each line has a hash of all the steps before it.
+        let last = outcome.stdout.lines().last().unwrap_or_default();
+        let steps = last.split_whitespace().nth(1).and_then(|step| step.parse().ok()).ok_or("it printed no step")?;
+        if self.time_stock(steps).stdout.lines().last() != Some(last) {
+            broken.push("the output differs from stock MPICH's".into());
+        }
+        if !broken.is_empty() {
+            return Err(format!("these figures do not count:\n  {}", broken.join("\n  ")));
+        }
+        println!("the output is right, and {} ranks replayed", outcome.history.restorations().count());
+        Ok(())
     }
 
     /// Launches any command line on the pool.

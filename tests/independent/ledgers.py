@@ -39,11 +39,11 @@ class Ledgers(Aimed):
     def seats(self):
         return [self.named(name) for name, machine in self.pool.status().items() if machine["coordinator"]]
 
-    def most_seats(self):
-        """A majority that is not all of a rank's copies."""
-        seats, copysets = self.seats(), [set(each) for each in self.copysets(self.job)]
+    def most_seats(self, in_power_cut=False):
+        """A majority that is not all of a rank's copies. After a power cut a rank's own machine has none."""
+        seats, copies = self.seats(), [set(each[1:] if in_power_cut else each) for each in self.copysets(self.job)]
         groups = combinations(seats, len(seats) // 2 + 1)
-        return self.aim(self.random.choice([group for group in groups if not any(each <= set(group) for each in copysets)]))
+        return self.aim(self.random.choice([group for group in groups if not any(each <= set(group) for each in copies)]))
 
     def lengthen_the_ledger(self):
         """By a loss, whose decrees then reach every machine's disk."""
@@ -92,7 +92,7 @@ class Ledgers(Aimed):
             self.rebuild_after_standing_still(since, destroyed=self.pool.machines)
 
     def cold_start_on_empty_seats(self):
-        emptied = self.most_seats()
+        emptied = self.most_seats(in_power_cut=True)
         with self.unattended():
             self.destroy(self.pool.machines)
             since = time.time()

@@ -22,6 +22,7 @@ from halts import HALTED, Consented, Halts
 from ledgers import Ledgers
 from loans import FeignedLoans, Loans
 from pool import LAUNCHER, Pool
+from restores import Restores
 
 HERE = Path(__file__).resolve().parent
 # A job that takes no checkpoint for this long after a fault has ended is hanging.
@@ -29,6 +30,7 @@ PATIENCE = 90
 MACHINES, AIMED_MACHINES, MINIMUM = 7, 9, 5
 SUITES = {
     "halts": Halts, "consented": Consented, "disks": Disks, "ledgers": Ledgers, "loans": Loans, "feigned-loans": FeignedLoans,
+    "restores": Restores,
 }  # fmt: skip
 
 

@@ -13,7 +13,7 @@
   (immediate ? (MPI_##Immediate(__VA_ARGS__, &request), MPI_Wait(&request, MPI_STATUS_IGNORE)) : MPI_##Blocking(__VA_ARGS__))
 #define EACH(index, count) for (int index = 0; index < (count); index++)
 
-enum { MOST_RANKS = 64, LARGE = 20011 };
+enum { MOST_RANKS = 64, LARGE = 20011, PIECE = 65536 };
 
 static int me, size, immediate;
 static MPI_Request request;
@@ -76,6 +76,24 @@ static void movements(MPI_Comm comm, int root) {
   EACH(rank, size) CHECK(all[3 * rank] == value(rank, root, 0));
 }
 
+/* Blocks of just under, at and over the size of the library's pieces. Every third rank sends every other number of its
+ * memory, and every second receives so. */
+static void large_blocks(MPI_Comm comm, int count) {
+  MPI_Datatype spaced, types[3] = {0, MPI_INT};
+  MPI_Type_create_resized(MPI_INT, 0, 2 * sizeof(int), &spaced);
+  MPI_Type_commit(&spaced);
+  types[2] = spaced;
+  int out = 1 + (me % 3 == 2), in = 1 + me % 2;
+  int *sent = malloc(2 * sizeof(int) * count * size), *received = malloc(2 * sizeof(int) * count * size);
+  EACH(rank, size) EACH(index, count) sent[out * (rank * count + index)] = value(me, rank, index);
+  CALL(Alltoall, Ialltoall, sent, count, types[out], received, count, types[in], comm);
+  EACH(rank, size) EACH(index, count) CHECK(received[in * (rank * count + index)] == value(rank, me, index));
+  CALL(Alltoall, Ialltoall, MPI_IN_PLACE, 0, MPI_INT, received, count, types[in], comm);
+  EACH(rank, size) EACH(index, count) CHECK(received[in * (rank * count + index)] == value(me, rank, index));
+  MPI_Type_free(&spaced);
+  free(sent), free(received);
+}
+
 /* Even and odd ranks face each other. */
 static void between_groups(MPI_Comm comm) {
   MPI_Comm half, both, merged;
@@ -123,6 +141,7 @@ int main(int argc, char **argv) {
     for (immediate = 0; immediate < 2; immediate++) {
       int root = immediate ? size - 1 : size / 3;
       reductions(comm, 70, root), reductions(comm, LARGE, root), movements(comm, root);
+      if (size == 6) large_blocks(comm, PIECE - 1), large_blocks(comm, PIECE), large_blocks(comm, 3 * PIECE), large_blocks(comm, 7 * PIECE / 2);
       if (size > 1) between_groups(comm);
     }
     progress_while_blocked(comm);

@@ -2,7 +2,8 @@
  * rank's state takes in a clock reading or a wildcard's match. Each message carries its sender's state, and a digest of
  * all that the sender has sent before, which the receiver compares with what it has had.
  *
- * With the argument `fickle`, rank 1 also sends something that no replay repeats. */
+ * With the argument `fickle`, rank 1 also sends something that no replay repeats. With `timed`, all messages are
+ * short, and each depends on a clock reading of its own. */
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -25,15 +26,15 @@ static int words_in(long round) {
 }
 
 int main(int argc, char **argv) {
-  int me, ranks, go_on = 1, fickle = argc > 1 && !strcmp(argv[1], "fickle");
+  int me, ranks, go_on = 1, fickle = argc > 1 && !strcmp(argv[1], "fickle"), timed = argc > 1 && !strcmp(argv[1], "timed");
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   int neighbour[2] = {(me + 1) % ranks, (me + ranks - 1) % ranks};
   uint64_t state = me, sent = 0, received[2] = {0, 0};
   for (long round = 1; go_on; round++) {
-    int words = words_in(round), first = 0;
-    if ((round + 31 * me) % 101 == 0) state = mix(state, MPI_Wtime() * 1e9);
+    int words = timed ? 3 + round % 200 : words_in(round), first = 0;
+    if (timed || (round + 31 * me) % 101 == 0) state = mix(state, MPI_Wtime() * 1e9);
     outgoing[0] = sent, outgoing[1] = state;
     for (int word = 2; word < words; word++) outgoing[word] = state + word;
     if (fickle && me == 1 && round % ROUNDS_A_LINE == 250 && round > 8 * ROUNDS_A_LINE) outgoing[2] = __rdtsc();

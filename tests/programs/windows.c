@@ -7,8 +7,8 @@
 
 enum { SIDE = 32, CELLS = SIDE * SIDE, TICKETS = 3 };
 
-static long grid[CELLS], *tally, attached[SIDE];
-static MPI_Win created, allocated, dynamic;
+static long grid[CELLS], *tally, *kept, attached[SIDE];
+static MPI_Win created, allocated, dynamic, shared;
 static MPI_Aint addresses[MOST_RANKS];
 static MPI_Datatype column;
 static MPI_Group beside;
@@ -84,10 +84,32 @@ static uint64_t locks(int round) {
   return attached[0];
 }
 
+/* The request forms, from what this rank keeps in its shared window. */
+static uint64_t requests(int round) {
+  long before;
+  MPI_Request pending[3];
+  MPI_Win_lock_all(0, shared);
+  long value = me + round + 1;
+  MPI_Accumulate(&value, 1, MPI_LONG, 0, 0, 1, MPI_LONG, MPI_REPLACE, shared);
+  MPI_Win_unlock_all(shared);
+  MPI_Barrier(world);
+  MPI_Win_lock_all(0, created);
+  MPI_Rput(kept, 1, MPI_LONG, neighbour(1), 4, 1, MPI_LONG, created, &pending[0]);
+  MPI_Raccumulate(kept, 1, MPI_LONG, 0, 5, 1, MPI_LONG, MPI_SUM, created, &pending[1]);
+  MPI_Rget_accumulate(kept, 1, MPI_LONG, &before, 1, MPI_LONG, neighbour(-1), 6, 1, MPI_LONG, MPI_SUM, created, &pending[2]);
+  linger();
+  for (int index = 0; index < 3; index++) MPI_Wait(&pending[index], MPI_STATUS_IGNORE);
+  MPI_Win_flush_all(created);
+  MPI_Win_unlock_all(created);
+  MPI_Barrier(world);
+  return mix(mix_all(0, grid, SIDE), before);
+}
+
 static uint64_t one_round(int round) {
   uint64_t digest = fences(round);
   digest = mix(digest, posts(round));
   digest = mix(digest, atomics());
+  digest = mix(digest, requests(round));
   return mix(digest, locks(round));
 }
 
@@ -106,9 +128,14 @@ int main(int argc, char **argv) {
   MPI_Win_attach(dynamic, attached, sizeof attached);
   MPI_Get_address(attached, &addresses[me]);
   MPI_Allgather(MPI_IN_PLACE, 0, MPI_AINT, addresses, 1, MPI_AINT, world);
+  MPI_Comm machine, alone;
+  MPI_Comm_split_type(world, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
+  MPI_Comm_split(machine, me, 0, &alone);
+  MPI_Win_allocate_shared(sizeof(long), sizeof(long), MPI_INFO_NULL, alone, &kept, &shared);
   run_rounds(argc > 1 ? fences : one_round);
   MPI_Win_detach(dynamic, attached);
   MPI_Win_free(&dynamic), MPI_Win_free(&allocated), MPI_Win_free(&created);
+  MPI_Win_free(&shared), MPI_Comm_free(&alone), MPI_Comm_free(&machine);
   MPI_Type_free(&column);
   MPI_Finalize();
 }

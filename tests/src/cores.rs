@@ -7,12 +7,11 @@ use std::time::Duration;
 use crate::programs;
 
 /// A test gets this many cores, or all there are if that is fewer.
-const LANE_WIDTH: usize = 4;
+const WIDE: usize = 4;
+/// And this many if it mostly waits.
+const NARROW: usize = 2;
 
-static LANES: LazyLock<Vec<Vec<usize>>> = LazyLock::new(|| {
-    let cores = available();
-    cores.chunks_exact(LANE_WIDTH.min(cores.len())).map(Vec::from).collect()
-});
+static CORES: LazyLock<Vec<usize>> = LazyLock::new(available);
 
 /// The cores that this process may run on.
 pub fn available() -> Vec<usize> {
@@ -35,36 +34,64 @@ pub fn list(cores: &[usize]) -> String {
 /// A few cores that no other test of this checkout, in any process, uses until this is dropped.
 pub struct Lane {
     cores: &'static [usize],
-    _lock: File,
+    _locks: Vec<File>,
 }
 
 impl Lane {
     /// Waits for a free lane.
     pub fn take() -> Lane {
+        Lane::take_soon(WIDE)
+    }
+
+    /// Waits for half a lane, for a test that is short or mostly waits. Such tests come last, and fill the gaps.
+    pub fn narrow() -> Lane {
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().unwrap();
+        poll(|| try_lock("queue").and_then(|_| Lane::try_take(NARROW)))
+    }
+
+    /// Waits for so many cores, ahead of all [`Lane::narrow`] ones.
+    pub(crate) fn take_soon(width: usize) -> Lane {
+        let queue = lock_file("queue");
+        queue.lock_shared().expect("the checkout has locks");
         // Only one thread of each process polls.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock().unwrap();
-        loop {
-            if let Some(lane) = LANES.iter().find_map(|cores| Lane::try_take(cores)) {
-                return lane;
-            }
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        poll(|| Lane::try_take(width))
     }
 
-    fn try_take(cores: &'static [usize]) -> Option<Lane> {
-        let folder = programs::repository().join("build/lanes");
-        let file = fs::create_dir_all(&folder).and_then(|()| File::create(folder.join(list(cores))));
-        let file = file.expect("the checkout is writable");
-        match file.try_lock() {
-            Ok(()) => Some(Lane { cores, _lock: file }),
-            Err(TryLockError::WouldBlock) => None,
-            Err(TryLockError::Error(error)) => panic!("cannot lock a file in {}: {error}", folder.display()),
-        }
+    fn try_take(width: usize) -> Option<Lane> {
+        CORES.chunks_exact(width.min(CORES.len())).find_map(|cores| {
+            let locks = cores.iter().map(|core| try_lock(&core.to_string()));
+            Some(Lane { cores, _locks: locks.collect::<Option<_>>()? })
+        })
     }
 
     /// The lane's cores.
     pub fn cores(&self) -> &[usize] {
         self.cores
+    }
+}
+
+fn poll(attempt: impl Fn() -> Option<Lane>) -> Lane {
+    loop {
+        if let Some(lane) = attempt() {
+            return lane;
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn lock_file(name: &str) -> File {
+    let folder = programs::repository().join("build/lanes");
+    fs::create_dir_all(&folder).and_then(|()| File::create(folder.join(name))).expect("the checkout is writable")
+}
+
+fn try_lock(name: &str) -> Option<File> {
+    let file = lock_file(name);
+    match file.try_lock() {
+        Ok(()) => Some(file),
+        Err(TryLockError::WouldBlock) => None,
+        Err(TryLockError::Error(error)) => panic!("cannot lock a file in build/lanes: {error}"),
     }
 }

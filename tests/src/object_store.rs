@@ -23,6 +23,7 @@ pub struct ObjectStore {
     pub host: Host,
     root: PathBuf,
     log: PathBuf,
+    tls: Vec<String>,
 }
 
 impl ObjectStore {
@@ -35,9 +36,23 @@ impl ObjectStore {
             ("AWS_ACCESS_KEY_ID", KEY.0.into()),
             ("AWS_SECRET_ACCESS_KEY", KEY.1.into()),
         ]);
-        let mut store = ObjectStore { server: None, host: site.boot(HOST, cores), root, log };
+        let mut store = ObjectStore { server: None, host: site.boot(HOST, cores), root, log, tls: Vec::new() };
         store.start();
         store
+    }
+
+    /// From now on it speaks only TLS, and the site's commands know that. Returns the file with its self-signed certificate.
+    pub fn turn_to_tls(&mut self, site: &mut Site) -> String {
+        let address = network::address(HOST).to_string();
+        site.desk_environment.insert("AWS_ENDPOINT_URL", format!("https://{address}:{PORT}"));
+        let made = rcgen::generate_simple_self_signed([address]).expect("an address is a valid name");
+        let [certificate, key] = ["store.crt", "store.key"].map(|name| site.path(name).display().to_string());
+        fs::write(&certificate, made.cert.pem()).expect("the folder is ours");
+        fs::write(&key, made.signing_key.serialize_pem()).expect("the folder is ours");
+        self.tls = vec![format!("--cert={certificate}"), format!("--key={key}")];
+        self.kill();
+        self.start();
+        certificate
     }
 
     /// Starts the server, with the objects that it had.
@@ -45,7 +60,7 @@ impl ObjectStore {
         let rclone = programs::repository().join("build/python/bin/rclone");
         assert!(rclone.exists(), "there is no {}; run `make build/python/ready`", rclone.display());
         let mut command = self.host.command(&self.root, rclone);
-        command.args(["serve", "s3", "--config=", "--etag-hash=", "."]);
+        command.args(["serve", "s3", "--config=", "--etag-hash=", "."]).args(&self.tls);
         command.arg(format!("--addr=0.0.0.0:{PORT}")).arg(format!("--auth-key={},{}", KEY.0, KEY.1));
         command.stderr(File::create(&self.log).expect("the folder is ours"));
         self.server = Some(Running::spawn(&mut command));

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
-use crate::cores;
+use crate::cores::{self, Lane};
 
 /// The root of the repository.
 pub fn repository() -> &'static Path {
@@ -46,8 +46,17 @@ pub fn stock(ranks: usize, on: &[usize], command_line: &str) -> String {
 
 /// Like [`stock`], but runs each command line once however many tests ask.
 pub fn oracle(ranks: usize, on: &[usize], command_line: &str) -> String {
+    once(ranks, command_line, || stock(ranks, on, command_line))
+}
+
+/// Has the [`oracle`] answer on cores of its own. A test that calls this before it takes its lane keeps none idle meanwhile.
+pub fn consult_oracle_first(ranks: usize, command_line: &str) {
+    once(ranks, command_line, || stock(ranks, Lane::take_soon(ranks).cores(), command_line));
+}
+
+fn once(ranks: usize, command_line: &str, run: impl FnOnce() -> String) -> String {
     type Answer = Arc<OnceLock<String>>;
     static ANSWERS: LazyLock<Mutex<HashMap<(usize, String), Answer>>> = LazyLock::new(Mutex::default);
     let answer = ANSWERS.lock().unwrap().entry((ranks, command_line.to_owned())).or_default().clone();
-    answer.get_or_init(|| stock(ranks, on, command_line)).clone()
+    answer.get_or_init(run).clone()
 }

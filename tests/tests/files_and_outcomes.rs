@@ -237,7 +237,7 @@ fn a_script_runs_once_though_its_rank_starts_again() {
 
 #[test]
 fn a_program_finds_what_its_script_arranged_for_it() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     let relay = build("relay.c", &site);
     for (script, printed) in [
@@ -272,7 +272,7 @@ fn python_that_is_not_seen_to_use_mpi_until_it_does_starts_again_with_the_same_s
 
 #[test]
 fn seeds_drawn_before_joining_differ_from_job_to_job() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     let program = "import random; draw = random.random(); __import__('mpi4py.MPI'); print(draw)";
     fs::write(site.path("draw.py"), program).unwrap();
@@ -292,7 +292,7 @@ fn a_log_can_be_followed_while_the_job_runs() {
 
 #[test]
 fn what_cannot_be_replayed_is_named() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     let program = build("unsafe_calls.c", &site);
     fs::write(site.path("wrapper"), format!("exec {} 3> by-script", program.display())).unwrap();
@@ -306,7 +306,7 @@ fn what_cannot_be_replayed_is_named() {
 
 #[test]
 fn a_file_that_python_writes_before_it_joins_is_named() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     fs::write(site.path("early.py"), "open('too-soon', 'w').close(); __import__('mpi4py.MPI')").unwrap();
     let outcome = site.holdfast("run", &format!("-n 1 {PYTHON} ../early.py")).finish().succeeded();

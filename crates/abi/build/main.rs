@@ -20,4 +20,6 @@ fn main() {
     write("calls.rs", calls::generate(&String::from_utf8_lossy(&header.stdout)));
     write("constants.rs", constants::generate(include_str!("../constants.txt")));
     println!("cargo::rerun-if-changed=build");
+    // Every machine reads the library for each job, and keeps a copy. Most of it is line tables.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,--compress-debug-sections=zlib");
 }

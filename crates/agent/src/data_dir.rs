@@ -5,7 +5,7 @@
 //! history     the ledger, as far as this machine knows it
 //! parcels/    other machines' images and owed logs
 //! records/N   job N's manifests and journals
-//! scratch/    spilled logs and ranks' private folders; of no use after a restart
+//! scratch/    spilled logs, ranks' private folders and copies of the installation; of no use after a restart
 //! seats/ERA/  etcd's
 //! staged/     running jobs' environments, programs and libraries
 //! ```

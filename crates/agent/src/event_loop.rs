@@ -27,7 +27,7 @@ use crate::data_dir::DataDir;
 use crate::host::RealHost;
 use crate::installation::Installation;
 use crate::janitor::Janitor;
-use crate::job::{ProcessToken, parse_parcel};
+use crate::job::{ProcessToken, may_be_plain, parse_parcel};
 use crate::mailbox::{Mailbox, News};
 use crate::patience::Patience;
 use crate::promptness::{Standstills, keep_freed_memory, reserve_descriptors, run_ahead_of_workers, take_precedence};
@@ -115,6 +115,16 @@ fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> Machi
     }
 }
 
+fn open_depot(config: &Config, data: &DataDir, mailbox: Mailbox) -> Result<Depot, Error> {
+    let depot =
+        Depot::open(data.path.join("parcels"), &config.secret, move |pulled| mailbox.send(News::Pulled(pulled)));
+    let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
+    if config.plain_bulk {
+        depot.exempt_from_encryption(may_be_plain);
+    }
+    Ok(depot)
+}
+
 /// Tells the protocol what an earlier agent has left on the disk of each job.
 fn load_copies(machine: &mut Machine, data: &DataDir, depot: &Depot) {
     let mut left: BTreeMap<JobId, (Vec<_>, Vec<_>)> = BTreeMap::new();
@@ -144,11 +154,7 @@ impl Agent {
         let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
         poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
         let vigil = Vigil::new(&doorbell)?;
-        let (for_depot, for_scribe) = (mailbox.clone(), mailbox.clone());
-        let depot =
-            Depot::open(data.path.join("parcels"), &config.secret, move |pulled| for_depot.send(News::Pulled(pulled)));
-        let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
-        depot.set_encryption(!config.plain_bulk);
+        let (depot, for_scribe) = (open_depot(&config, &data, mailbox.clone())?, mailbox.clone());
         let links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
 
         let patience = Patience::new(config.patience);
@@ -157,6 +163,7 @@ impl Agent {
         load_copies(&mut machine, &data, &depot);
 
         let stockkeeper = Stockkeeper::start(data.path.join("staged"), &config.secret, mailbox.clone());
+        let (scratch, stock) = (data.path.join("scratch"), stockkeeper.stock.clone());
         let host = RealHost {
             transport: Transport::new(links.with_routes(depot.routes())),
             coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox),
@@ -167,7 +174,6 @@ impl Agent {
             services: Rc::new(Services {
                 address: spec.address.clone(),
                 secret: config.secret.clone(),
-                scratch: data.path.join("scratch"),
                 log_budget: config.log_budget.unwrap_or(spec.memory / 4),
                 cores: spec.cores,
                 registry: poll.registry().try_clone()?,
@@ -175,8 +181,9 @@ impl Agent {
                 depot,
                 scribe: Scribe::new(&data.path, move |synced| for_scribe.send(News::Synced(synced))),
                 syncing: Default::default(),
-                janitor: Janitor::start(data.path.join("scratch")),
-                spawner: Spawner::start(installation, stockkeeper.stock.clone(), &config, niceness, mailbox.clone()),
+                janitor: Janitor::start(scratch.clone()),
+                spawner: Spawner::start(installation, scratch.clone(), stock, &config, niceness, mailbox.clone()),
+                scratch,
                 mailbox,
                 dying: Default::default(),
                 serials: Default::default(),

@@ -28,7 +28,7 @@ pub(crate) struct RealHost {
     pub services: Rc<Services>,
     pub binding: Binding,
     pub crowding: Crowding,
-    /// The event loop's processor time at the last tidying.
+    /// The agent's processor time at the last tidying. Its transfers are no strangers either.
     pub worked: Duration,
 }
 
@@ -62,7 +62,7 @@ impl RealHost {
     }
 
     fn watch_for_strangers(&mut self) {
-        let worked = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let worked = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         let own = worked.saturating_sub(std::mem::replace(&mut self.worked, worked));
         let own = if self.processes() < self.services.cores as usize { Duration::ZERO } else { own };
         self.crowding.observe(Instant::now(), self.jobs.values().map(Job::take_displacement).sum(), own);

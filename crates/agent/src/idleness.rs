@@ -13,11 +13,12 @@ pub(crate) fn idle_time() -> Millis {
     mean_idle(&table, |core| ours.is_set(core))
 }
 
-/// How long a process has run outside the kernel.
-pub(crate) fn user_time(pid: u32) -> Option<Millis> {
+/// How long a process has run, in the kernel and outside it.
+pub(crate) fn processor_time(pid: u32) -> Option<Millis> {
     let line = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The fields that count from 3 follow the name, which may have anything in it.
-    Some(TICK * line.rsplit_once(") ")?.1.split(' ').nth(11)?.parse::<u64>().ok()?)
+    let ticks = line.rsplit_once(") ")?.1.split(' ').skip(11).take(2).map(|ticks| ticks.parse::<u64>().ok());
+    Some(TICK * ticks.sum::<Option<u64>>()?)
 }
 
 fn mean_idle(table: &str, is_ours: impl Fn(usize) -> bool) -> Millis {

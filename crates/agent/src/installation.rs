@@ -27,7 +27,10 @@ impl Installation {
     /// Looks beside the running program. Fails if the library or the restorer is not there.
     pub fn find() -> Result<Installation, Error> {
         let program = std::env::current_exe()?;
-        let bin = program.parent().unwrap_or(&program);
+        Installation::at(program.parent().unwrap_or(&program))
+    }
+
+    pub(crate) fn at(bin: &Path) -> Result<Installation, Error> {
         let libraries = bin.with_file_name("lib");
         let required = |path: PathBuf| if path.exists() { Ok(path) } else { Err(Error::Incomplete(path)) };
         Ok(Installation {
@@ -36,6 +39,17 @@ impl Installation {
             etcd: required(bin.join("etcd")).unwrap_or_else(|_| "etcd".into()),
             libraries,
         })
+    }
+
+    /// The folder that all of it is in.
+    pub(crate) fn root(&self) -> &Path {
+        self.libraries.parent().expect("it is beside the program's folder")
+    }
+
+    /// The compilers' libraries are there only for the glibc that they were built with. Other systems have their own.
+    pub(crate) fn compilers_libraries(&self) -> PathBuf {
+        let (major, minor) = holdfast_glibc::version();
+        self.libraries.join(format!("glibc-{major}.{minor}"))
     }
 
     /// The job's command, with the environment that one of its ranks gets.
@@ -73,9 +87,7 @@ impl Installation {
 
     /// Makes a program that starts in `environment` use our MPI.
     pub fn add_library(&self, environment: &mut Environment) {
-        // The compilers' libraries are there only for the glibc that they were built with. Other systems have their own.
-        let (major, minor) = holdfast_glibc::version();
-        prepend(environment, "LD_LIBRARY_PATH", &self.libraries.join(format!("glibc-{major}.{minor}")));
+        prepend(environment, "LD_LIBRARY_PATH", &self.compilers_libraries());
         prepend(environment, "LD_LIBRARY_PATH", &self.libraries);
         prepend(environment, "LD_PRELOAD", &self.mpi);
     }

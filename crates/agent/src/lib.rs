@@ -14,6 +14,7 @@ mod idleness;
 mod installation;
 mod janitor;
 mod job;
+mod kept_installation;
 mod log;
 mod mailbox;
 mod patience;

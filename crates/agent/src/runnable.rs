@@ -1,19 +1,19 @@
 //! A job's program, and whether this machine can run it.
 //!
 //! Ranks start from the user's own files while those are what the job was started with, since a program may look for its
-//! data beside itself. Otherwise they start from the staged copies.
+//! data beside itself. Otherwise they start from the staged copies. Likewise with Holdfast's own files.
 
 use holdfast_platform::Processor;
 use holdfast_protocol::MachineId;
 use holdfast_wire::Program;
 use std::ffi::OsStr;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use crate::installation::{Installation, prepend};
+use crate::kept_installation::{Installations, KeptInstallation, Version, version};
 use crate::staging::Stock;
 
 const SEARCH_PATH: &str = "LD_LIBRARY_PATH";
@@ -32,76 +32,88 @@ pub(crate) struct Runnable {
     /// Ends the threads that fetch and check.
     pub has_ended: AtomicBool,
     submitter: MachineId,
-    installation: Arc<Installation>,
+    installations: Arc<Installations>,
+    /// The installation as it was when this machine was first found fit.
+    kept: OnceLock<Arc<KeptInstallation>>,
     stock: Arc<Stock>,
     verdict: Mutex<Option<Result<Arc<Checked>, String>>>,
     is_checking_again: AtomicBool,
 }
 
 /// What a machine that can restore the job's ranks has found.
-struct Checked {
+pub(crate) struct Checked {
     /// With the paths from which ranks start here.
-    program: Arc<Program>,
+    pub program: Program,
+    pub installation: Arc<Installation>,
+    /// Of the installed files, from before they were read.
+    installed: Vec<Version>,
     /// A library with a fixed path has changed, so that only the restorer can be made to take its copy.
     cannot_start: Option<String>,
     /// Of the user's own files, from before they were read.
-    versions: Vec<Option<[i64; 4]>>,
+    versions: Vec<Version>,
     /// Likewise of this machine's copies, from when they were found whole.
-    copies: Vec<Option<[i64; 4]>>,
+    copies: Vec<Version>,
 }
 
-fn version(path: &Path) -> Option<[i64; 4]> {
-    path.metadata().ok().map(|file| [file.ino() as i64, file.size() as i64, file.ctime(), file.ctime_nsec()])
-}
-
-fn versions(program: &Program) -> Vec<Option<[i64; 4]>> {
+fn versions(program: &Program) -> Vec<Version> {
     let paths = program.apps.iter().map(|app| &app.path).chain(program.staged.iter().map(|file| &file.origin));
     paths.map(|path| version(path)).collect()
 }
 
+fn check_files(program: &Program, installation: &Installation, excused: &[&str]) -> Result<(), String> {
+    program.apps.iter().try_for_each(|app| {
+        let Some(needs) = &app.needs else { return Ok(()) };
+        let mut environment = program.environment_of(app);
+        installation.add_library(&mut environment);
+        needs.check_files_but(&app.path, &environment, excused).map_err(|unfit| unfit.to_string())
+    })
+}
+
 impl Runnable {
-    /// Starts checking at once, so that a spare does not first read the files while a job waits for it. Only a pass is
-    /// remembered from that: a newcomer's files may yet arrive.
     pub fn new(
         submitter: MachineId,
         program: Program,
-        installation: Arc<Installation>,
+        installations: Arc<Installations>,
         stock: Arc<Stock>,
-    ) -> Arc<Runnable> {
-        let runnable = Arc::new(Runnable {
+    ) -> Runnable {
+        Runnable {
             program,
             folder: stock.folder_of(submitter),
             is_fit_again: false.into(),
             has_failed_unexplained: false.into(),
             has_ended: false.into(),
             submitter,
-            installation,
+            installations,
+            kept: OnceLock::new(),
             stock,
             verdict: Mutex::default(),
             is_checking_again: false.into(),
-        });
-        let early = runnable.clone();
-        holdfast_net::spawn(c"fitness", move || {
-            let mut verdict = early.verdict.lock().expect("a panic aborts");
-            if verdict.is_none() {
-                *verdict = early.check().ok().map(Ok);
-            }
-        });
-        runnable
+        }
+    }
+
+    /// Checks before any rank comes, so that a spare does not first read the files while a job waits for it. Only a pass is
+    /// remembered from that: a newcomer's files may yet arrive.
+    pub fn check_early(self: &Arc<Self>) {
+        let mut verdict = self.verdict.lock().expect("a panic aborts");
+        if verdict.is_none() && !self.has_ended.load(Relaxed) {
+            *verdict = self.check().ok().map(Ok);
+        }
     }
 
     /// The whole program, for a rank that is `restored` from an image or not. Fails, with the reason, if this machine must
     /// be passed over. It may read files, so it is not for the event loop.
-    pub fn prepare(self: &Arc<Self>, restored: bool) -> Result<Arc<Program>, String> {
+    pub fn prepare(self: &Arc<Self>, restored: bool) -> Result<Arc<Checked>, String> {
         let mut verdict = self.verdict.lock().expect("a panic aborts");
         let is_stale = |checked: &Arc<Checked>| {
             checked.copies != self.copies(&checked.program)
+                || checked.installed != self.installations.versions()
                 || !restored && checked.versions != versions(&checked.program)
         };
         verdict.take_if(|verdict| verdict.as_ref().is_ok_and(is_stale));
-        let prepared = verdict.get_or_insert_with(|| self.check()).clone().and_then(|checked| {
-            checked.cannot_start.clone().filter(|_| !restored).map_or(Ok(checked.program.clone()), Err)
-        });
+        let prepared = verdict
+            .get_or_insert_with(|| self.check())
+            .clone()
+            .and_then(|checked| checked.cannot_start.clone().filter(|_| !restored).map_or(Ok(checked), Err));
         if prepared.is_err() && !self.is_checking_again.swap(true, Relaxed) {
             self.is_fit_again.store(false, Relaxed);
             let runnable = self.clone();
@@ -123,7 +135,7 @@ impl Runnable {
         });
     }
 
-    fn check_until_fit(&self) {
+    fn check_until_fit(self: &Arc<Self>) {
         while !self.has_ended.load(Relaxed) {
             std::thread::sleep(CHECK_AGAIN);
             if let Some(checked) = self.check().ok().filter(|checked| checked.cannot_start.is_none()) {
@@ -135,36 +147,52 @@ impl Runnable {
         }
     }
 
-    fn check(&self) -> Result<Arc<Checked>, String> {
+    fn check(self: &Arc<Self>) -> Result<Arc<Checked>, String> {
         let own = self.stock.fetch_program(self.submitter, &self.has_ended)?;
         let mut needs = own.apps.iter().filter_map(|app| app.needs.as_ref());
         needs.try_for_each(|needs| needs.check_processor(Processor::here())).map_err(|unfit| unfit.to_string())?;
+        let installed = self.installations.versions();
+        let kept = self.kept.get().filter(|kept| kept.versions != installed);
+        if let Some(checked) = kept.and_then(|kept| self.check_with(own.clone(), &kept.installation, &installed).ok()) {
+            return Ok(checked.into());
+        }
+        let checked = self.check_with(own, &self.installations.installed, &installed)?;
+        if self.kept.get().is_none() {
+            let runnable = self.clone();
+            holdfast_net::spawn(c"keep", move || match runnable.installations.keep(installed) {
+                Ok(kept) => _ = runnable.kept.set(kept),
+                Err(error) => tracing::warn!("this machine keeps no copy of its installation: {error}"),
+            });
+        }
+        Ok(checked.into())
+    }
+
+    fn check_with(
+        &self,
+        own: Program,
+        installation: &Arc<Installation>,
+        installed: &[Version],
+    ) -> Result<Checked, String> {
         let (before, fetched) = (versions(&own), self.stock.fetch(&own.staged, &self.has_ended));
-        let copies = self.copies(&own);
+        let (copies, installed) = (self.copies(&own), installed.to_vec());
+        let checked = |versions, program, cannot_start| {
+            Ok(Checked { program, installation: installation.clone(), installed, cannot_start, versions, copies })
+        };
         // With a full disk there are no copies, and the user's files may do.
-        if own.stage_also.is_none() && self.check_files(&own, &[]).is_ok() {
-            return Ok(Checked { program: own.into(), cannot_start: None, versions: before, copies }.into());
+        if own.stage_also.is_none() && check_files(&own, installation, &[]).is_ok() {
+            return checked(before, own, None);
         }
         fetched?;
         let staged = self.staged(own);
-        let cannot_start = self.check_files(&staged, &[]).err();
+        let cannot_start = check_files(&staged, installation, &[]).err();
         if cannot_start.is_some() {
-            self.check_files(&staged, &Vec::from_iter(staged.staged.iter().map(|file| &*file.name)))?;
+            check_files(&staged, installation, &Vec::from_iter(staged.staged.iter().map(|file| &*file.name)))?;
         }
-        Ok(Checked { versions: versions(&staged), program: staged.into(), cannot_start, copies }.into())
+        checked(versions(&staged), staged, cannot_start)
     }
 
-    fn copies(&self, program: &Program) -> Vec<Option<[i64; 4]>> {
+    fn copies(&self, program: &Program) -> Vec<Version> {
         program.staged.iter().map(|file| version(&self.folder.join(&file.name))).collect()
-    }
-
-    fn check_files(&self, program: &Program, excused: &[&str]) -> Result<(), String> {
-        program.apps.iter().try_for_each(|app| {
-            let Some(needs) = &app.needs else { return Ok(()) };
-            let mut environment = program.environment_of(app);
-            self.installation.add_library(&mut environment);
-            needs.check_files_but(&app.path, &environment, excused).map_err(|unfit| unfit.to_string())
-        })
     }
 
     /// The program as it starts from the copies.

@@ -16,8 +16,9 @@ use std::sync::mpsc::{Sender, channel};
 use crate::Config;
 use crate::child::{Child, Invocation};
 use crate::installation::Installation;
+use crate::kept_installation::Installations;
 use crate::mailbox::{JobNews, Mailbox, News};
-use crate::runnable::Runnable;
+use crate::runnable::{Checked, Runnable};
 use crate::staging::Stock;
 
 /// One process to start.
@@ -39,7 +40,8 @@ pub(crate) struct Spawn {
 #[derive(Clone)]
 pub(crate) struct Spawner {
     queue: Sender<Spawn>,
-    installation: Arc<Installation>,
+    early_checks: Sender<Arc<Runnable>>,
+    installations: Arc<Installations>,
     stock: Arc<Stock>,
 }
 
@@ -47,6 +49,7 @@ impl Spawner {
     /// Ranks run with `niceness`, and without the secrets of `config`. The thread must last, since they are killed when it ends.
     pub fn start(
         installation: Installation,
+        scratch: PathBuf,
         stock: Arc<Stock>,
         config: &Config,
         niceness: i32,
@@ -54,7 +57,11 @@ impl Spawner {
     ) -> Spawner {
         let secrets: Vec<_> = config.token_file.iter().chain([&config.data_dir]).cloned().collect();
         let (sender, receiver) = channel::<Spawn>();
-        let spawner = Spawner { queue: sender, installation: Arc::new(installation.clone()), stock };
+        let (early_checks, unchecked) = channel::<Arc<Runnable>>();
+        let installations = Arc::new(Installations::new(installation.clone(), scratch));
+        let spawner = Spawner { queue: sender, early_checks, installations, stock };
+        // One thread for all: malloc would keep the room for a large environment in the arena of each new one.
+        std::thread::spawn(move || unchecked.into_iter().for_each(|runnable| runnable.check_early()));
         std::thread::spawn(move || {
             check_confinement(&installation, &secrets);
             for spawn in receiver {
@@ -67,7 +74,9 @@ impl Spawner {
     }
 
     pub fn runnable(&self, submitter: MachineId, program: Program) -> Arc<Runnable> {
-        Runnable::new(submitter, program, self.installation.clone(), self.stock.clone())
+        let runnable = Arc::new(Runnable::new(submitter, program, self.installations.clone(), self.stock.clone()));
+        self.early_checks.send(runnable.clone()).expect("the thread outlives the event loop");
+        runnable
     }
 
     pub fn spawn(&self, spawn: Spawn) {
@@ -86,12 +95,15 @@ fn check_confinement(installation: &Installation, secrets: &[PathBuf]) {
     }
 }
 
-/// Of the data folder, a rank sees only its private folder and its job's staged files.
-fn sandbox(spawn: &Spawn, installation: &Installation, secrets: &[PathBuf]) -> io::Result<Sandbox> {
+/// Of the data folder, a rank sees only its private folder and its job's copies of the program and the installation.
+fn sandbox(spawn: &Spawn, checked: &Checked, installation: &Installation, secrets: &[PathBuf]) -> io::Result<Sandbox> {
     let program = &spawn.runnable.program;
     let mut policy = installation.policy(&program.all_grants(), secrets);
     policy.allow(&spawn.scratch, Access::Write);
     policy.allow(&spawn.runnable.folder, Access::Read);
+    if checked.installation.root() != installation.root() {
+        policy.allow(checked.installation.root(), Access::Read);
+    }
     let (_, app) = program.app_of(spawn.rank);
     let directory = program.directory_of(app);
     let is_here = directory.canonicalize().is_ok_and(|it| it.is_dir() && policy.access(&it) > Access::Hidden);
@@ -99,23 +111,25 @@ fn sandbox(spawn: &Spawn, installation: &Installation, secrets: &[PathBuf]) -> i
 }
 
 fn launch(spawn: Spawn, installation: &Installation, secrets: &[PathBuf], niceness: i32) -> Result<Child, String> {
-    let program = &*spawn.runnable.prepare(spawn.restored)?;
+    let checked = spawn.runnable.prepare(spawn.restored)?;
+    let program = &checked.program;
     let (_, app) = program.app_of(spawn.rank);
     let failed = |error: io::Error| format!("{} cannot be started: {error}", app.path.display());
     std::fs::create_dir_all(&spawn.scratch).map_err(failed)?;
-    let mut command = installation.rank_command(program, spawn.job, spawn.rank, spawn.size);
+    let mut command = checked.installation.rank_command(program, spawn.job, spawn.rank, spawn.size);
     let mut placed: Vec<_> = spawn.inherited.iter().map(AsRawFd::as_raw_fd).zip(descriptors::ALL).collect();
     if spawn.restored {
-        let (path, snapshot) = (installation.restorer.clone(), descriptors::SNAPSHOT.to_string());
+        let (path, snapshot) = (checked.installation.restorer.clone(), descriptors::SNAPSHOT.to_string());
         // A machine whose disk was full has no copies.
         let origins = program.staged.iter().filter_map(|file| file.origin.parent());
-        let staged = [&*spawn.runnable.folder].into_iter().chain(origins).map(OsString::from);
+        let compilers = checked.installation.compilers_libraries();
+        let staged = [&*spawn.runnable.folder, &compilers].into_iter().chain(origins).map(OsString::from);
         let arguments = [path.clone().into(), snapshot.into()].into_iter().chain(staged).collect();
         command = Invocation { path, arguments, environment: Vec::new() };
     }
     let (stdin, [stdout, stderr]) = (File::open("/dev/null").map_err(failed)?, &spawn.output);
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
-    let mut sandbox = sandbox(&spawn, installation, secrets).map_err(failed)?;
+    let mut sandbox = sandbox(&spawn, &checked, installation, secrets).map_err(failed)?;
     let agent = std::process::id() as i32;
     // It decides where libraries are mapped too, so a rank that starts again must have the same.
     let maximum = getrlimit(Resource::Stack).maximum;

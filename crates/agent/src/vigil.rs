@@ -59,8 +59,12 @@ impl Vigil {
         match watch {
             Watch::Work => {}
             Watch::Yielded if may_doze() => {
-                rest(host, Attention::Dozing, &mut self.dozing, events, DOZE)?;
+                // A link moves only so much in a turn, and then asks for another.
                 poll.poll(events, Some(Duration::ZERO))?;
+                if events.is_empty() {
+                    rest(host, Attention::Dozing, &mut self.dozing, events, DOZE)?;
+                    poll.poll(events, Some(Duration::ZERO))?;
+                }
             }
             // Ranks that share a core make an exchange's sends one after another. Each would be a packet of its own.
             Watch::Nothing if self.has_work && host.jobs.values().any(Job::fills_shared_cores) => {

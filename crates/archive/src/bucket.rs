@@ -12,9 +12,10 @@ use holdfast_wire::StoreSettings;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::HttpError;
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, RetryError, WriteMultipart};
+use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, RetryError, WriteMultipart};
 use tokio::runtime::Runtime;
 
+use crate::settings::CERTIFICATE;
 use crate::store::{Contents, Store};
 
 /// The most that one request uploads. An object has at most 10,000 parts, so a checkpoint may have 160 GB.
@@ -38,7 +39,11 @@ impl Bucket {
         let is_plain = endpoint.is_some_and(|url| url.starts_with("http://"));
         // A bare machine has no certificates, and the client would insist on some although it needs none.
         let needs_none = is_plain && settings.0.contains_key("AWS_ACCESS_KEY_ID");
-        let client = client.with_allow_http(is_plain).with_no_system_certificates(needs_none);
+        let bundle: Vec<_> = settings.0.iter().filter(|(name, _)| name.starts_with(CERTIFICATE)).collect();
+        let mut client = client.with_allow_http(is_plain).with_no_system_certificates(needs_none || !bundle.is_empty());
+        for (_, certificate) in bundle {
+            client = client.with_root_certificate(Certificate::from_pem(certificate.as_bytes()).map_err(explain)?);
+        }
         // Callers try again for as long as they like, and say so meanwhile.
         let retry = RetryConfig { max_retries: 3, retry_timeout: time, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::new().with_client_options(client).with_retry(retry);
@@ -75,11 +80,14 @@ fn explain(error: object_store::Error) -> io::Error {
     let causes = || std::iter::successors(Some(&error as &dyn Error), |cause| (*cause).source());
     let reply = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
     let Some((status, body)) = reply.and_then(|reply| Some((reply.status()?, reply.body().unwrap_or_default()))) else {
+        let cause = causes().last().expect("there is the error itself").to_string();
         return match causes().any(|cause| cause.is::<HttpError>()) {
-            true => {
-                let cause = causes().last().expect("there is the error itself");
-                io::Error::new(ErrorKind::HostUnreachable, format!("the store does not answer ({cause})"))
+            // The TLS library's error is hidden in an `io::Error`.
+            true if cause.contains("invalid peer certificate") => {
+                let advice = "name a file with its issuer's certificate in AWS_CA_BUNDLE";
+                io::Error::new(ErrorKind::PermissionDenied, format!("the store is not trusted ({cause}); {advice}"))
             }
+            true => io::Error::new(ErrorKind::HostUnreachable, format!("the store does not answer ({cause})")),
             false => io::Error::other(error),
         };
     };

@@ -158,7 +158,10 @@ mod tests {
     fn a_sound_object_from_another_set_is_refused() {
         let folder = tempfile::tempdir().unwrap();
         let (store, rank) = (Folder(folder.path().into()), Rank(0));
-        let manifest = Manifest { image: Some(Parcel { rank, epoch: Epoch(0), serial: 1 }), ..Manifest::default() };
+        let manifest = Manifest {
+            image: Some(Parcel { rank, epoch: Epoch(0), serial: 1, has_keys: false }),
+            ..Manifest::default()
+        };
         let holding = Holding { rank, manifest, journal: Default::default(), settled: 8, revivals: 0 };
         let [old, new] = ["old", "new"].map(|name| {
             let set = Set { store: &store, name: name.into() };

@@ -9,6 +9,9 @@ use ini::Ini;
 
 const KEYS: [&str; 3] = ["aws_access_key_id", "aws_secret_access_key", "aws_session_token"];
 
+/// With a number, each certificate of `AWS_CA_BUNDLE`. The machines need not have that file.
+pub(crate) const CERTIFICATE: &str = "AWS_CA_CERTIFICATE_";
+
 /// The `AWS_*` variables of an environment.
 pub fn settings_in(environment: impl IntoIterator<Item = (OsString, OsString)>) -> StoreSettings {
     let text =
@@ -32,10 +35,15 @@ pub fn own_settings() -> StoreSettings {
     if !settings.contains_key("AWS_ACCESS_KEY_ID") {
         settings.extend(KEYS.into_iter().filter_map(|key| Some((key.to_uppercase(), found.remove(key)?))));
     }
-    for (key, variable) in [("region", "AWS_DEFAULT_REGION"), ("endpoint_url", "AWS_ENDPOINT_URL")] {
+    for (key, variable) in
+        [("region", "AWS_DEFAULT_REGION"), ("endpoint_url", "AWS_ENDPOINT_URL"), ("ca_bundle", "AWS_CA_BUNDLE")]
+    {
         if let Some(value) = found.remove(key) {
             settings.entry(variable.into()).or_insert(value);
         }
     }
+    let bundle = settings.get("AWS_CA_BUNDLE").and_then(|path| std::fs::read_to_string(path).ok()).unwrap_or_default();
+    let certificates = bundle.split_inclusive("-----END CERTIFICATE-----").filter(|it| it.contains("-----BEGIN CERT"));
+    settings.extend(certificates.enumerate().map(|(number, it)| (format!("{CERTIFICATE}{number}"), it.into())));
     StoreSettings(settings)
 }

@@ -33,6 +33,12 @@ impl Confinement {
         let all = kinds.into_iter().flat_map(|(paths, access)| paths.iter().map(move |path| (resolved(path), access)));
         Ok(Grants(all.collect()))
     }
+
+    /// The options as they were given, each with one path.
+    pub fn options(&self) -> impl Iterator<Item = (&'static str, &PathBuf)> {
+        let all = [("--hide", &self.hide), ("--allow-read", &self.allow_read), ("--allow-write", &self.allow_write)];
+        all.into_iter().flat_map(|(option, paths)| paths.iter().map(move |path| (option, path)))
+    }
 }
 
 /// What `program` needs to start and the user's temporary folder, but not other jobs' records.

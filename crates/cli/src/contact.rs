@@ -43,10 +43,14 @@ impl Token {
 #[derive(clap::Args)]
 pub struct PoolOptions {
     /// Any of the pool's agents; one that answers is enough
-    #[arg(long, env = "HOLDFAST_POOL", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(long, env = "HOLDFAST_POOL", value_name = "HOST:PORT,...", value_delimiter = ',', required = true, value_parser = parse_address)]
     pub pool: Vec<String>,
     #[command(flatten)]
     pub token: Token,
+}
+
+pub fn parse_address(text: &str) -> Result<String, &'static str> {
+    text.contains(':').then(|| text.into()).ok_or("write HOST:PORT, as in the agent's --listen")
 }
 
 impl PoolOptions {

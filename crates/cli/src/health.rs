@@ -6,6 +6,7 @@ use holdfast_protocol::{Rank, name_ranks};
 use holdfast_wire::Vitals;
 use indicatif::HumanBytes;
 
+use crate::job_options::MACHINES_TO_SAVE;
 use crate::overview::{MachineRow, Overview};
 use crate::units::{count, seconds};
 use crate::vitals;
@@ -58,6 +59,9 @@ fn concerns(Overview { machines, jobs, .. }: &Overview) -> Vec<String> {
     for job in jobs.iter().filter(|job| !job.short_of_copies.is_empty()) {
         let ranks: Vec<_> = job.short_of_copies.iter().copied().map(Rank).collect();
         found.push(format!("Job {} is short of copies of {}.", job.id, name_ranks(&ranks)));
+    }
+    if machines.len() < MACHINES_TO_SAVE && jobs.iter().any(|job| !job.short_of_copies.is_empty()) {
+        found.push(format!("With {} nothing can be saved; start more agents.", count(machines.len(), "machine")));
     }
     let waiting: Vec<_> = answered().filter_map(|(name, it)| Some((name, it.waiting?))).collect();
     // What holds a paused or recovering job up has been said.

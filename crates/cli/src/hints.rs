@@ -29,6 +29,9 @@ pub fn explain(error: &clap::Error) -> String {
         None if error.kind() == ErrorKind::MissingRequiredArgument && word.contains("--pool") => {
             "`holdfast use HOST:PORT` names a pool once and for all".into()
         }
+        None if error.kind() == ErrorKind::MissingRequiredArgument && word.contains("--ranks") => {
+            "-n and the other options come before the program".into()
+        }
         None => {
             match context(&similar).as_deref().and_then(|all| all.rsplit(", ").next()).filter(|it| !it.is_empty()) {
                 Some(best) => format!("did you mean {best}?"),

@@ -118,9 +118,18 @@ impl JobFolder {
     /// A new job's folder, which this process holds. Keeps what the user has granted the job, for later launchers.
     pub fn create(spec: &JobSpec, grants: &Grants, syncing: Syncing) -> Result<JobFolder> {
         forget_old_jobs(&root()?);
-        let mut folder = JobFolder::of(spec)?;
-        let made = make_private(&folder.home).and_then(|()| fs::write(folder.home.join("grants"), encode(grants)));
-        made.with_context(|| {
+        let mut folder = JobFolder::make(spec, syncing)?;
+        folder.is_new = true;
+        fs::write(folder.home.join("grants"), encode(grants))
+            .with_context(|| format!("cannot write in {}", folder.home.display()))?;
+        folder.take_over(false)?;
+        Ok(folder)
+    }
+
+    /// An empty one.
+    pub fn make(spec: &JobSpec, syncing: Syncing) -> Result<JobFolder> {
+        let folder = JobFolder::of(spec)?;
+        make_private(&folder.home).with_context(|| {
             format!("cannot make {}; set HOLDFAST_STATE_DIR to a writable folder", folder.home.display())
         })?;
         // An unprotected job has no second launcher.
@@ -129,26 +138,30 @@ impl JobFolder {
             && let Err(error) = make_live().and_then(|_| folder.link_home())
         {
             fs::remove_dir_all(&folder.live).ok();
-            say(format!("only this computer will be able to attach: cannot make {}: {error}", folder.live.display()));
+            say(format!(
+                "cannot make {}: {error}; while the job uses files, a launcher can take it over only where it finds {}",
+                folder.live.display(),
+                folder.home.display()
+            ));
         }
         let is_networked = || rustix::fs::statfs(folder.path()).is_ok_and(|it| NETWORKED.contains(&(it.f_type as u32)));
-        if folder.path() != folder.home && (syncing == Syncing::Always || syncing == Syncing::Auto && is_networked()) {
-            File::create(folder.live.join("synced"))?;
+        let syncs = syncing == Syncing::Always || syncing == Syncing::Auto && is_networked();
+        if spec.protect != Protect::None && syncs {
+            File::create(folder.path().join("synced"))?;
         }
-        folder.is_new = true;
-        folder.take_over(false)?;
         Ok(folder)
     }
 
     fn link_home(&self) -> std::io::Result<()> {
+        fs::remove_file(self.home.join("live")).ok();
         make_private(&self.home).and_then(|()| std::os::unix::fs::symlink(&self.live, self.home.join("live")))
     }
 
     pub fn find(id: JobId, spec: &JobSpec) -> Result<JobFolder> {
         let folder = JobFolder::of(spec)?;
         ensure!(
-            folder.path().is_dir(),
-            "there is neither {} nor {}; job {id} can be followed only by the user who launched it, where its directory \
+            folder.path().join("lock").exists(),
+            "there are records in neither {} nor {}; job {id} can be followed only by the user who launched it, where its directory \
              is at the same path, and after its end with the home folder of its last launcher",
             folder.live.display(),
             folder.home.display()
@@ -215,15 +228,14 @@ impl JobFolder {
         decode(&fs::read(self.path().join("lock")).ok()?)
     }
 
-    /// Fails if the last launcher's computer may have lost writes that the ranks have forgotten.
-    pub fn check_durable(&self) -> Result<()> {
-        match self.last_holder().filter(|last| last.boot_id != holdfast_files::boot_id() && !self.is_synced()) {
-            Some(Holder { host, .. }) => bail!(
-                "its launcher on {host} did not sync its files, so if that computer has lost power, its last writes are \
-                 lost too; to go on all the same, pass --force. A job that is run with `--sync-files always` loses none"
-            ),
-            None => Ok(()),
-        }
+    /// What to tell the user if the last launcher's computer may have lost writes that the ranks have forgotten.
+    pub fn doubt_of_durability(&self) -> Option<String> {
+        let last = self.last_holder().filter(|last| last.boot_id != holdfast_files::boot_id() && !self.is_synced())?;
+        Some(format!(
+            "the job's launcher on {} did not sync its files, so if that computer has lost power, their last writes are \
+             lost too; a job that is run with `--sync-files always` loses none",
+            last.host
+        ))
     }
 
     /// Becomes the only process that writes the job's files and records. A launcher on this computer is asked to make

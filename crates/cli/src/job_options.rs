@@ -60,6 +60,9 @@ pub struct JobOptions {
     /// Leave ranks where they are, even while slow machines hold the job back
     #[arg(long, alias = "idle-spares")]
     no_balancing: bool,
+    /// Save checkpoints at full speed, not on idle time. A job turns to this by itself on a slow network
+    #[arg(long)]
+    hurry_checkpoints: bool,
     /// The most that libraries may use of a processor: sse2, sse4, avx, avx2 or avx512. Newcomers need as much
     #[arg(long, value_name = "LEVEL", default_value = "avx2")]
     cpu_features: Level,
@@ -111,6 +114,7 @@ impl JobOptions {
             go_back: self.go_back,
             sync_determinants: self.sync_determinants,
             balances: !self.no_balancing,
+            hurries_checkpoints: self.hurry_checkpoints,
             output_budget: self.output_budget,
             seeded: false,
             program: holdfast_wire::encode(&program).into(),

@@ -2,11 +2,11 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use holdfast_launcher::event::Record;
@@ -30,6 +30,9 @@ use crate::staging;
 
 /// How long a cancelled job's launcher waits for the pool to agree, and then for its last output to be read.
 const CANCEL_TIME: Duration = Duration::from_secs(5);
+
+/// `timeout` signals its command and then its process group. Signals so close together count as one.
+const REPEAT_TIME: Duration = Duration::from_millis(100);
 
 /// What the user is told.
 #[derive(clap::Args)]
@@ -103,7 +106,12 @@ pub struct Launch {
 impl Launch {
     /// Returns the job's code.
     pub fn run(self) -> Result<i32> {
-        self.run_with(channel())
+        self.run_with(channel(), None)
+    }
+
+    /// The same, but on Ctrl-C `successor` is run to put another launcher in the background.
+    pub fn run_until_interrupted(self, successor: Command) -> Result<i32> {
+        self.run_with(channel(), Some(successor))
     }
 
     /// Runs the job on another thread. Meanwhile `companion` hears its events, and may add some.
@@ -111,12 +119,12 @@ impl Launch {
         let ((listener, heard), (records, to_tell)) = (channel(), channel());
         self.progress.listener = Some(listener);
         let additions = records.clone();
-        let job = std::thread::spawn(move || self.run_with((records, to_tell)));
+        let job = std::thread::spawn(move || self.run_with((records, to_tell), None));
         companion(heard, additions)?;
         job.join().expect("a panic aborts")
     }
 
-    fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>)) -> Result<i32> {
+    fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>), successor: Option<Command>) -> Result<i32> {
         let Launch { contact, annals, mut task, policy, output, mut progress } = self;
         let rank_command = stage_task(&mut task, &annals.pool, contact.clone())?;
         let Contact { addresses, secret } = contact;
@@ -161,9 +169,19 @@ impl Launch {
                 let cancel = job.map_or("jobs".into(), |job| format!("cancel {job}"));
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
             }
+            Parting::Left(Some(job)) if stopped_by == Some(SIGINT) && successor.is_some_and(succeeds) => {
+                say(format!(
+                    "job {job} goes on in the background; `holdfast attach {job}` returns to it, and `holdfast cancel {job}` ends it"
+                ));
+                Ok(TAKEN_OVER)
+            }
             parting => Ok(tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw()))),
         }
     }
+}
+
+fn succeeds(mut command: Command) -> bool {
+    command.status().is_ok_and(|status| status.success())
 }
 
 /// Says how the job can go on, unless it has ended, and gives the launcher's code.
@@ -184,6 +202,14 @@ fn tell_parting(parting: Parting, pool: &str, made_way: bool) -> i32 {
                      to its saved checkpoint and go on, run `holdfast attach --pool {pool} --go-back {job}`"
             ));
             HALTED
+        }
+        Parting::AheadOfRecords(job, rank) => {
+            say(format!(
+                "cannot attach to job {job}: its directory is older than what rank {rank} has done with its files, as after \
+                 a power cut or in an early copy. Attach where the directory is whole; or cancel the job, and restart it \
+                 from its archive if it has one"
+            ));
+            1
         }
         Parting::Outdated => {
             say(
@@ -246,11 +272,13 @@ fn cancelling_signals(task: &Task, owns_pool: bool, is_detached: bool) -> &'stat
 
 /// Returns the signal that has stopped the session, if one has.
 fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bool) -> Option<i32> {
-    let mut stopping = None;
+    let mut stopping = None::<(i32, Instant)>;
     for signal in signals.forever().filter(|signal| *signal != SIGHUP) {
         let cancelled = cancelling.contains(&signal);
-        if stopping.replace(signal).is_some() {
-            std::process::exit(128 + signal);
+        match stopping {
+            Some((_, since)) if since.elapsed() < REPEAT_TIME => continue,
+            Some(_) => std::process::exit(128 + signal),
+            None => stopping = Some((signal, Instant::now())),
         }
         let session = session.clone();
         std::thread::spawn(move || {
@@ -265,7 +293,7 @@ fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bo
             std::process::exit(128 + signal);
         });
     }
-    stopping
+    stopping.map(|(signal, _)| signal)
 }
 
 /// How a job ends that the user has stopped.

@@ -2,10 +2,18 @@
 
 use std::time::Duration;
 
-/// `500ms`, `5s`, `2min` or `1h 30min`. A bare number is seconds.
+/// `500ms`, `5s`, `2min`, `1h 30min`, or Slurm's `3-12:00:00`. A bare number is seconds.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     let seconds = || Duration::try_from_secs_f64(text.strip_suffix('s').unwrap_or(text).parse().ok()?).ok();
-    seconds().or_else(|| humantime::parse_duration(text).ok()).ok_or("write a time such as 500ms, 5s or 2min".into())
+    seconds()
+        .or_else(|| humantime::parse_duration(&slurm_time_with_units(text).unwrap_or(text.into())).ok())
+        .ok_or("write a time such as 500ms, 5s, 2min or 72h".into())
+}
+
+fn slurm_time_with_units(text: &str) -> Option<String> {
+    let (days, rest) = text.split_once('-').unwrap_or(("0", text));
+    let [hours, minutes, seconds] = Vec::from_iter(rest.split(':')).try_into().ok()?;
+    Some(format!("{days}d {hours}h {minutes}min {seconds}s"))
 }
 
 /// `64M` or `1.5G`, in powers of 1024.

@@ -20,7 +20,9 @@ pub(crate) const FENCED: Mode = Mode::SVTX;
 
 /// Which regular file this is, with its count of names and whether it is fenced. A file server is asked afresh.
 pub(crate) fn examine(file: &File) -> Result<(Inode, u32, bool)> {
-    let found = fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::ALL)?;
+    // Once the time of its last change has been asked for, Linux updates that at the very next write, in the journal.
+    let wanted = StatxFlags::TYPE | StatxFlags::MODE | StatxFlags::NLINK | StatxFlags::INO | StatxFlags::BTIME;
+    let found = fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, wanted)?;
     let (mode, born) = (found.stx_mode.into(), (found.stx_btime.tv_sec, found.stx_btime.tv_nsec.into()));
     let examined = (Inode { number: found.stx_ino, born }, found.stx_nlink, Mode::from_raw_mode(mode).contains(FENCED));
     FileType::from_raw_mode(mode).is_file().then_some(examined).ok_or(Errno::INVAL)

@@ -6,8 +6,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use holdfast_files::wire::{Handle, Request, Target, frame};
-use holdfast_files::{Access, FileService, Policy, UndoLog, roll_back};
+use holdfast_files::wire::{HEADER, Handle, Reply, Request, Target, frame};
+use holdfast_files::{Access, Action, FileService, Policy, UndoLog, roll_back};
 use proptest::prelude::*;
 use rustix::fs::OFlags;
 
@@ -56,6 +56,31 @@ fn carry_out(service: &mut FileService, work: &Path, serial: u64, (kind, one, ot
     };
     service.feed(0, &frame(&request));
     while service.poll().is_some() {}
+}
+
+#[test]
+fn only_a_file_that_a_rollback_deletes_is_granted() {
+    let (root, mut service) = (tempfile::tempdir().unwrap(), FileService::new(Policy::uniform(Access::Write), || {}));
+    carry_out(&mut service, root.path(), 1, (0, 0, 0));
+    service.log_changes(UndoLog::create(&root.path().join("log")).unwrap());
+    carry_out(&mut service, root.path(), 2, (0, 1, 0));
+    let is_granted = [1, 2].map(|handle| {
+        service.feed(0, &frame(&Request::Grant { handle: Handle(handle) }));
+        let Some(Action::Reply { bytes, .. }) = service.poll() else { panic!("there is no reply") };
+        postcard::from_bytes::<Reply>(&bytes[HEADER..]).unwrap().is_ok()
+    });
+    assert_eq!(is_granted, [false, true]);
+}
+
+#[test]
+fn writing_to_a_scratch_file_that_the_records_keep_does_not_give_the_log_up() {
+    let (root, mut service) = (tempfile::tempdir().unwrap(), FileService::new(Policy::uniform(Access::Write), || {}));
+    service.set_witness(root.path().into(), false, |_| ());
+    carry_out(&mut service, root.path(), 1, (0, 2, 0));
+    carry_out(&mut service, root.path(), 2, (11, 2, 2));
+    service.log_changes(UndoLog::create(&root.path().join("log")).unwrap());
+    carry_out(&mut service, root.path(), 3, (4, 2, 0));
+    assert!(!root.path().join("c").exists() && UndoLog::is_whole(&root.path().join("log")));
 }
 
 proptest! {

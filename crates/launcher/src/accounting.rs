@@ -1,7 +1,8 @@
 //! Where a job's wall time goes (journal/accounting.md).
 //!
 //! Bytes sent stand for the program's progress. Any stretch of time is useful for as long as its progress would have
-//! taken at the pace of the quiet times around it. The rest was lost to whatever the runtime was doing.
+//! taken at the pace of the quiet times around it. The rest was lost to whatever the runtime was doing. What logging costs
+//! even the quiet times is estimated for the bytes, and measured by the machines for the determinants.
 
 use holdfast_protocol::event::{Activity, Progress};
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,8 @@ const QUIET: Cause = Cause::Runtime(Activity::Quiet);
 struct Stretch {
     seconds: f64,
     bytes: f64,
+    /// The seconds by which determinants have delayed it.
+    delay: f64,
 }
 
 #[derive(Clone)]
@@ -82,6 +85,8 @@ pub(crate) struct Accounting {
     cause: Cause,
     /// The most that the ranks have been seen to have sent. A replay is no progress.
     sent: Option<u64>,
+    /// The delay in the last report, in seconds.
+    delay: Option<f64>,
     /// Those that share the work of logging.
     cores: u32,
 }
@@ -89,7 +94,7 @@ pub(crate) struct Accounting {
 impl Accounting {
     pub fn new(now: f64) -> Accounting {
         let (closed, window, earlier_quiet) = Default::default();
-        Accounting { closed, window, earlier_quiet, since: now, cause: QUIET, sent: None, cores: 1 }
+        Accounting { closed, window, earlier_quiet, since: now, cause: QUIET, sent: None, delay: None, cores: 1 }
     }
 
     fn book(&mut self, cause: Cause, now: f64, bytes: u64) {
@@ -106,6 +111,8 @@ impl Accounting {
         // Reports come as soon as the activity changes, so the time before this one belongs to the last.
         let cause = std::mem::replace(&mut self.cause, next);
         self.book(cause, now, progress.sent.saturating_sub(before));
+        let delay = progress.delay as f64 / 1e3;
+        self.window.entry(cause).or_default().delay += delay - self.delay.replace(delay).unwrap_or(delay);
         let is_full = cause == QUIET && self.window[&QUIET].seconds >= QUIET_A_WINDOW;
         if is_full {
             self.close_window();
@@ -131,15 +138,17 @@ impl Accounting {
         if quiet.seconds < QUIET_A_WINDOW {
             quiet.seconds += self.earlier_quiet.seconds;
             quiet.bytes += self.earlier_quiet.bytes;
+            quiet.delay += self.earlier_quiet.delay;
         }
         self.earlier_quiet = quiet;
+        let delayed = if quiet.delay > 0.0 { quiet.delay / quiet.seconds } else { 0.0 };
         for (cause, stretch) in std::mem::take(&mut self.window) {
             let is_stall = cause >= Cause::Runtime(Activity::Replay);
             // Of a program that sends nothing, only the stalls are known.
             let unmeasured = if is_stall { 0.0 } else { stretch.seconds };
             let useful = if quiet.bytes > 0.0 { stretch.bytes * quiet.seconds / quiet.bytes } else { unmeasured };
             let useful = if cause == QUIET { stretch.seconds } else { useful.min(stretch.seconds) };
-            let logging = (stretch.bytes * LOGGING_A_BYTE / f64::from(self.cores)).min(useful);
+            let logging = (stretch.bytes * LOGGING_A_BYTE / f64::from(self.cores) + useful * delayed).min(useful);
             *self.closed.lost_to(cause) += stretch.seconds - useful;
             self.closed.logging += logging;
             self.closed.useful += useful - logging;
@@ -163,7 +172,7 @@ mod tests {
     fn a_slow_checkpoint_costs_what_it_fell_behind_and_a_replay_is_no_progress() {
         let mut accounting = Accounting::new(0.0);
         let report = |accounting: &mut Accounting, now, sent, activity| {
-            accounting.handle_progress(Progress { sent, activity }, 1, now);
+            accounting.handle_progress(Progress { sent, delay: 0, activity }, 1, now);
         };
         report(&mut accounting, 0.0, 0, Activity::Quiet);
         report(&mut accounting, 10.0, 100, Activity::Checkpoint);
@@ -175,5 +184,19 @@ mod tests {
         report(&mut accounting, 40.0, 270, Activity::Quiet);
         let seconds = accounting.total(40.0).parts().map(|(_, seconds)| seconds.round());
         assert_eq!(seconds, [27.0, 1.0, 2.0, 4.0, 6.0, 0.0, 0.0, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn determinants_take_the_same_share_of_all_progress_as_they_do_in_quiet_times() {
+        let mut accounting = Accounting::new(0.0);
+        for (now, sent, delay, activity) in [
+            (0.0, 0, 0, Activity::Quiet),
+            (20.0, 200, 5_000, Activity::Checkpoint),
+            (30.0, 240, 14_000, Activity::Quiet),
+        ] {
+            accounting.handle_progress(Progress { sent, delay, activity }, 1, now);
+        }
+        let TimeSpent { useful, checkpoints, logging, .. } = accounting.total(30.0);
+        assert_eq!([useful, checkpoints, logging].map(f64::round), [18.0, 6.0, 6.0]);
     }
 }

@@ -96,7 +96,7 @@ impl Archivist {
     }
 
     /// Begins a set if one is due and a generation has just been committed. All of the service's replies must be in `tapes`.
-    pub fn follow(&mut self, launcher: &Launcher, files: &mut FileService, tapes: &MemoryTapes) -> io::Result<()> {
+    pub fn follow(&mut self, launcher: &Launcher, files: &mut FileService, tapes: &mut MemoryTapes) -> io::Result<()> {
         let Some((id, job)) = launcher.job() else { return Ok(()) };
         if self.seen.replace(job.generation).is_none_or(|seen| seen == job.generation) || !self.is_due {
             return Ok(());
@@ -104,13 +104,14 @@ impl Archivist {
         let cut = Cut::new(job, launcher.relied_on(), tapes.log_ranges(), tapes.all_published().collect());
         let Some(cut) = cut else { return Ok(()) };
         let (set, earlier) = self.begin_log(files)?;
-        let checkpoint = Checkpoint { cut, replies: tapes.logs().collect(), files: files.checkpoint()?.into() };
+        let checkpoint = Checkpoint { cut, replies: tapes.stretches().collect(), files: files.checkpoint()?.into() };
+        let replies = tapes.store.pin(checkpoint.replies.iter().filter_map(Stretch::extent).collect())?;
         let members = &launcher.pool().members;
         let (uploads, machines) = (Uploads::new(job, members), members.live.iter());
         let machines = machines.map(|(id, member)| (*id, member.spec.clone())).collect();
         self.is_due = false;
         self.drafts
-            .send(Draft { job: id, generation: job.generation, set, checkpoint, earlier, uploads, machines })
+            .send(Draft { job: id, generation: job.generation, set, checkpoint, replies, earlier, uploads, machines })
             .ok();
         Ok(())
     }

@@ -116,8 +116,11 @@ impl Diary {
     ) -> io::Result<Diary> {
         let DiaryPlace { path, synced } = place;
         let (folder, syncs) = (path.with_file_name(""), !synced.is_empty());
-        tapes.store.file =
-            Some(records::open(&folder.join("replies"), File::options().read(true).write(true).create(true))?);
+        tapes.store.file = Some(records::open_synced(
+            &folder.join("replies"),
+            File::options().read(true).write(true).create(true),
+            syncs,
+        )?);
         let mut book = Book {
             path,
             syncs,
@@ -151,10 +154,10 @@ impl Diary {
     }
 
     /// Makes the job's files durable before a commit that has news, if they are to be. After an error they may lack
-    /// bytes that the ranks were told are written.
-    pub fn sync_files(&self, served: &[(Stream, Offset)]) -> io::Result<()> {
+    /// bytes, which must then be written `again`.
+    pub fn sync_files(&self, served: &[(Stream, Offset)], files: &mut FileService, again: bool) -> io::Result<()> {
         let has_news = served.iter().any(|(stream, offset)| self.served.get(stream) != Some(offset));
-        Ok(self.synced.iter().filter(|_| has_news).try_for_each(rustix::fs::syncfs)?)
+        if has_news { files.sync(&self.synced, again) } else { Ok(()) }
     }
 
     /// Writes down what has happened, with how far some ranks are `served` now. Until then no rank may hear of it.

@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 
 use holdfast_files::{Doubt, FileService};
 use holdfast_protocol::host::Tapes;
-use holdfast_protocol::pool::JobSpec;
+use holdfast_protocol::pool::{FileOffsets, JobSpec};
 use holdfast_protocol::{Errand, JobId, Lane, MachineId, Offset, Stamp, Stream};
 use holdfast_wire::random_id;
 
 use crate::archivist::Checkpoint;
 use crate::diary::Entry;
-use crate::tapes::MemoryTapes;
-use crate::undo_folder::UndoFolder;
+use crate::reply_store::StoredReplies;
+use crate::tapes::{MemoryTapes, Stretch};
+use crate::undo_folder::{REPLIES, UndoFolder};
 
 /// Why a job cannot be taken over.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +34,8 @@ pub struct Legacy {
     pub(crate) tapes: MemoryTapes,
     files: Vec<bytes::Bytes>,
     doubts: Vec<Doubt>,
+    /// What `tapes` lack of an archived set's replies.
+    replies: Option<StoredReplies>,
     /// How much stdout and stderr an archived job had printed.
     pub printed: Vec<(Stream, Offset)>,
     pub(crate) sound_length: u64,
@@ -67,6 +70,19 @@ impl Legacy {
         }
     }
 
+    /// What the cluster log has of a job whose file service is idle.
+    pub fn of_pool(idle: &FileOffsets) -> Legacy {
+        let (mut legacy, (sent, received)) = (Legacy::default(), Errand::file_streams(idle));
+        sent.into_iter().for_each(|(stream, range)| legacy.tapes.begin_log(stream, range.end));
+        received.into_iter().for_each(|(stream, offset)| legacy.set_published(stream, offset));
+        legacy
+    }
+
+    /// Whether it has lost requests that were served before the file service became idle.
+    pub fn is_older_than(&self, idle: &FileOffsets) -> bool {
+        idle.iter().any(|&(rank, served, _)| self.tapes.published(Stream::file_requests(rank)) < served)
+    }
+
     /// Says how much of a rank's stdout or stderr earlier launchers have published.
     pub fn set_published(&mut self, stream: Stream, offset: Offset) {
         self.tapes.publish(stream, offset - self.tapes.published(stream));
@@ -90,11 +106,22 @@ impl Legacy {
         files.restore(&self.files, &self.doubts).map_err(TakeoverError::Files)
     }
 
+    /// Fills the store of replies, once that has a file.
+    pub(crate) fn restore_replies(&self) -> io::Result<()> {
+        let store = || self.tapes.store.file.as_ref().ok_or(io::Error::other("cannot make a temporary file"));
+        self.replies.iter().try_for_each(|replies| replies.copy(Some(store()?)))
+    }
+
     /// Reads the launcher's checkpoint of an archived set. Its stamps were the old job's, and mean nothing to a new one.
     pub fn of_set(folder: &UndoFolder, set: u64) -> io::Result<Legacy> {
         let Checkpoint { cut, replies, files } = Checkpoint::read(folder, set)?;
         let mut legacy = Legacy { files: vec![files], ..Legacy::default() };
         replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
+        let extents: Vec<_> = replies.iter().filter_map(Stretch::extent).collect();
+        if !extents.is_empty() {
+            let file = fs::File::open(folder.log(set).join(REPLIES)).map_err(io::Error::other)?;
+            legacy.replies.insert(StoredReplies { file, extents }).copy(None)?;
+        }
         let (requests, printed) = cut.received.into_iter().partition(|(stream, _)| stream.lane == Lane::Files);
         legacy.printed = printed;
         Vec::into_iter(requests).for_each(|(stream, offset)| legacy.set_published(stream, offset));

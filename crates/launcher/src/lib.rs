@@ -21,14 +21,17 @@ pub mod records;
 mod reply_queue;
 mod reply_store;
 mod session;
+mod settings;
 mod shortage;
 mod tapes;
 mod undo_folder;
+mod uplink;
 
 pub use diary::DiaryPlace;
 pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;
 pub use mailbox::Remote;
 pub use printer::{Retry, Sink};
-pub use session::{Parting, RankCommand, Session, Settings, Task};
+pub use session::{Parting, Session};
+pub use settings::{RankCommand, Settings, Task};
 pub use undo_folder::UndoFolder;

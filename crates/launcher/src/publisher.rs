@@ -18,7 +18,8 @@ use holdfast_wire::{ArchiveTerms, Object, Request, Response, UploadOrder, Upload
 
 use crate::archivist::Checkpoint;
 use crate::mailbox::{Mail, Remote};
-use crate::undo_folder::UndoFolder;
+use crate::reply_store::StoredReplies;
+use crate::undo_folder::{REPLIES, UndoFolder};
 
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 const ASKED_AT_ONCE: usize = 64;
@@ -35,6 +36,7 @@ pub(crate) struct Draft {
     pub generation: Generation,
     pub set: u64,
     pub checkpoint: Checkpoint,
+    pub replies: Option<Arc<StoredReplies>>,
     /// The undo log that ends at that checkpoint.
     pub earlier: Option<UndoLog>,
     pub uploads: Uploads,
@@ -105,6 +107,9 @@ impl Publisher {
         let uploaded = self.collect(&mut draft, &order)?;
         if !draft.checkpoint.cut.fits(uploaded.values().map(|(holding, _)| holding)) {
             return Err(io::Error::other("the ranks' checkpoints are from different times"));
+        }
+        if let Some(replies) = draft.replies {
+            replies.copy(Some(&std::fs::File::create(self.folder.log(draft.set).join(REPLIES))?))?;
         }
         draft.checkpoint.write(&self.folder, draft.set)?;
         draft.earlier.map_or_else(|| self.folder.sync_file_system(), UndoLog::sync_changes)?;

@@ -19,6 +19,10 @@ impl ReplyQueue {
         if length < LARGE { self.0.push_front((stream, 0)) } else { self.0.push_back((stream, length)) }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Those that may go now, given the links' `backlog`.
     pub fn take(&mut self, backlog: impl FnOnce() -> usize) -> Vec<Stream> {
         let mut backlog = if self.0.back().is_some_and(|(_, length)| *length > 0) { backlog() } else { 0 };

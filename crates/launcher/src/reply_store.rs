@@ -1,11 +1,12 @@
 //! Large replies on disk. A rank may ask for all that it has read since its last checkpoint, which can be far more than
 //! the launcher has memory for. Ranks often read the same input, so equal replies are stored once.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,28 @@ pub(crate) struct Extent {
     hash: u128,
 }
 
+/// Replies in some store's file.
+pub(crate) struct StoredReplies {
+    pub file: File,
+    pub extents: Vec<Extent>,
+}
+
+impl StoredReplies {
+    /// Checks each, and writes it to the same place in `to`.
+    pub fn copy(&self, to: Option<&File>) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        for (at, extent) in self.extents.iter().map(|it| (it.at, it)).collect::<BTreeMap<_, _>>() {
+            bytes.resize(extent.length as usize, 0);
+            self.file.read_exact_at(&mut bytes, at)?;
+            if XxHash3_128::oneshot(&bytes) != extent.hash {
+                return Err(io::Error::other("the launcher's copy of what the ranks have read is damaged"));
+            }
+            to.map_or(Ok(()), |to| to.write_all_at(&bytes, at))?;
+        }
+        to.map_or(Ok(()), File::sync_data)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ReplyStore {
     pub file: Option<File>,
@@ -30,6 +53,7 @@ pub(crate) struct ReplyStore {
     extents: HashMap<u128, (Extent, u32)>,
     /// No log has these any more, but the diary may still say so.
     unused: Vec<Extent>,
+    pinned: Vec<Arc<StoredReplies>>,
 }
 
 impl ReplyStore {
@@ -58,6 +82,15 @@ impl ReplyStore {
         }
     }
 
+    /// Keeps these until the result is dropped. None if there are none.
+    pub fn pin(&mut self, extents: Vec<Extent>) -> io::Result<Option<Arc<StoredReplies>>> {
+        let Some(file) = self.file.as_ref().filter(|_| !extents.is_empty()) else { return Ok(None) };
+        let pinned = Arc::new(StoredReplies { file: file.try_clone()?, extents });
+        pinned.extents.iter().for_each(|extent| self.retain(*extent));
+        self.pinned.push(pinned.clone());
+        Ok(Some(pinned))
+    }
+
     pub fn read(&self, extent: Extent, range: Range<u64>, into: &mut Vec<u8>) -> io::Result<()> {
         let start = into.len();
         into.resize(start + (range.end - range.start) as usize, 0);
@@ -66,6 +99,8 @@ impl ReplyStore {
 
     /// Gives back the space of what was released. A file system that cannot make holes gets it back only all at once.
     pub fn free(&mut self) {
+        let dropped: Vec<_> = self.pinned.extract_if(.., |it| Arc::strong_count(it) == 1).collect();
+        dropped.iter().flat_map(|it| &it.extents).for_each(|extent| self.release(*extent));
         let Some(file) = self.file.as_ref().filter(|_| !self.unused.is_empty()) else { return };
         if self.extents.is_empty() && file.set_len(0).is_ok() {
             (self.end, self.unused) = Default::default();

@@ -3,81 +3,37 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
-use holdfast_files::{Action, FileService, Policy};
+use holdfast_files::{Action, FileService};
 use holdfast_net::Links;
-use holdfast_protocol::frame::Packet;
-use holdfast_protocol::host::Network;
-use holdfast_protocol::pool::{Decree, Ending, JobSpec};
-use holdfast_protocol::{Annals, JobId, Kinship, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
+use holdfast_protocol::pool::Ending;
+use holdfast_protocol::{JobId, Kinship, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
 use holdfast_wire::{Incoming, Scout, Transport};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::archivist::Archivist;
 use crate::chronicle::Chronicle;
-use crate::diary::{Diary, DiaryPlace, take_served};
-use crate::event::{Event, Record};
+use crate::diary::{Diary, take_served};
+use crate::event::Event;
 use crate::exits::Exits;
 use crate::fence::Guard;
 use crate::legacy::Legacy;
 use crate::lines::Chunk;
 use crate::mailbox::{Mail, Remote};
-use crate::printer::{Printer, Sink};
+use crate::printer::{Printer, lacks_room};
 use crate::reply_queue::ReplyQueue;
+use crate::settings::{RankCommand, Settings, Task};
 use crate::shortage::Shortage;
 use crate::tapes::MemoryTapes;
+use crate::uplink::Uplink;
 
 const WAKER: Token = Token(0);
+/// So that the replies to many ranks are not in memory at once, and the links are tended in between.
+const READ_A_TURN: u64 = 4 << 20;
 /// The shell's code for a process that wrote to a closed pipe.
 const BROKEN_PIPE: i32 = 128 + 13;
-
-/// What a session is there for.
-pub enum Task {
-    /// A new job. Its `submitter` must be a fresh id, and becomes the session's.
-    Submit(JobSpec),
-    /// A job that had another launcher.
-    Attach {
-        /// Its number.
-        job: JobId,
-        /// What that launcher has left.
-        legacy: Legacy,
-        /// The user agrees that survivors go back, once, if the job is halted for want of that already.
-        go_back: bool,
-    },
-    /// A new job that goes on from another's archive, with [`Legacy::of_set`].
-    Restart(JobSpec, Legacy),
-}
-
-/// Makes the command that starts a rank of a job, for a script that is to run at the launcher.
-pub type RankCommand = Box<dyn FnMut(JobId, &JobSpec, Rank) -> io::Result<std::process::Command> + Send>;
-
-/// What a session needs.
-pub struct Settings {
-    /// Agents to ask when no news comes.
-    pub addresses: Vec<String>,
-    /// The pool's secret.
-    pub secret: Vec<u8>,
-    /// The ledger, as one of the agents knew it.
-    pub annals: Annals,
-    /// The job.
-    pub task: Task,
-    /// What it may read and write here.
-    pub policy: Policy,
-    /// Where to keep what [`Legacy::read`] needs, if the job is to outlive this session.
-    pub diary: Option<DiaryPlace>,
-    /// The pool ends with this session, so it need not be told that the job has.
-    pub owns_pool: bool,
-    /// How a rank starts.
-    pub rank_command: RankCommand,
-    /// Takes the job's stdout.
-    pub stdout: Box<dyn Sink>,
-    /// Takes the job's stderr.
-    pub stderr: Box<dyn Sink>,
-    /// Is told of all that happens.
-    pub records: Sender<Record>,
-}
 
 /// Why a session is over.
 #[derive(Debug)]
@@ -90,29 +46,11 @@ pub enum Parting {
     Halted(JobId, String),
     /// Another launcher has taken the job over.
     Superseded(JobId),
+    /// This rank has had more file requests served than the records show that this launcher was given.
+    AheadOfRecords(JobId, Rank),
     /// The coordinators were rebuilt, or restarted from old disks, without the last decrees that this launcher knew;
     /// or nobody remembers the decrees that it has missed.
     Outdated,
-}
-
-struct Uplink(Transport);
-
-impl Network for Uplink {
-    fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
-        self.0.send(to, address, packet);
-    }
-
-    fn forget(&mut self, node: MachineId) {
-        self.0.forget(node);
-    }
-
-    fn is_deaf(&self, node: MachineId) -> bool {
-        self.0.links.is_deaf(node.0)
-    }
-
-    fn append(&mut self, _: Decree) {
-        unreachable!("a launcher holds no seat");
-    }
 }
 
 /// One launcher's time with one job.
@@ -174,6 +112,7 @@ impl Session {
         if diary.is_none() {
             legacy.tapes.store.file = tempfile::tempfile().ok();
         }
+        legacy.restore_replies()?;
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
         let mut launcher = Launcher::new(me, errand, settings.annals, 0);
         if consents {
@@ -253,6 +192,8 @@ impl Session {
             Some(Parting::Ended(ending.clone()))
         } else if let Some((id, _)) = job.filter(|(_, job)| job.launcher.1 != self.me) {
             Some(Parting::Superseded(id))
+        } else if let Some((id, rank)) = id.zip(self.launcher.ahead_of_records()) {
+            Some(Parting::AheadOfRecords(id, rank))
         } else if self.outdated {
             Some(Parting::Outdated)
         } else if let Some((id, reason)) = id.zip(self.launcher.why_halted()) {
@@ -302,6 +243,10 @@ impl Session {
         drop(guard);
         scripts.into_iter().for_each(|rank| self.start_script(rank));
         self.release_replies();
+        if !self.owns_pool && self.replies.is_empty() && self.shortage.is_over(&self.files) && self.files.is_stateless()
+        {
+            self.launcher.handle_files_idle(self.millis(), &mut self.tapes);
+        }
         let now = Instant::now();
         self.stdout.flush(now);
         self.stderr.flush(now);
@@ -314,7 +259,9 @@ impl Session {
             self.scout.search(self.launcher.pool(), self.launcher.pool().view);
         }
         let others = [self.uplink.0.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
-        others.into_iter().flatten().fold(self.began + Duration::from_millis(due), Instant::min)
+        let reads_wait = self.files.has_deferred() && self.shortage.sync.is_none();
+        let others = others.into_iter().chain([reads_wait.then_some(now)]);
+        others.flatten().fold(self.began + Duration::from_millis(due), Instant::min)
     }
 
     fn read_mail(&mut self) {
@@ -371,7 +318,8 @@ impl Session {
         let Some(archivist) = &mut self.archivist else { return };
         archivist.echoes.warnings.drain(..).for_each(|text| self.chronicle.warn(text));
         if self.ending.is_none()
-            && let Err(error) = archivist.follow(&self.launcher, &mut self.files, &self.tapes)
+            && self.shortage.sync.is_none()
+            && let Err(error) = archivist.follow(&self.launcher, &mut self.files, &mut self.tapes)
         {
             self.chronicle.warn(format!("a generation was not archived: cannot write the undo log: {error}"));
         }
@@ -393,7 +341,9 @@ impl Session {
         let arrivals = std::mem::take(&mut self.tapes.arrivals);
         for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
             match stream.lane {
-                Lane::Files if self.files.no_room().is_some() => self.shortage.requests.push((stream, bytes)),
+                Lane::Files if self.shortage.holds_requests(&self.files) => {
+                    self.shortage.requests.push((stream, bytes))
+                }
                 Lane::Stdout => self.take_stdout(stream, bytes, now),
                 Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
                 Lane::Files => {
@@ -411,10 +361,16 @@ impl Session {
     fn serve_files(&mut self) -> Vec<u32> {
         let mut scripts = Vec::new();
         // What the last launcher left unanswered has nowhere to go before the job is ours.
-        if self.launcher.job().is_none() {
+        if !self.launcher.is_serving() {
             return scripts;
         }
-        self.shortage.retry(&mut self.files);
+        let is_due = self.shortage.is_retry_due(&self.files);
+        if self.shortage.sync.is_some() && !(is_due && self.commit()) {
+            return scripts;
+        } else if is_due {
+            self.files.retry();
+        }
+        self.files.allow_reading(READ_A_TURN);
         while self.shortage.is_over(&self.files)
             && let Some(rank) = self.launcher.next_flushed()
         {
@@ -422,17 +378,11 @@ impl Session {
         }
         while let Some(action) = self.files.poll() {
             match action {
-                Action::Reply { rank, bytes } => {
-                    let stream = Stream { from: Rank::LAUNCHER, to: Rank(rank), lane: Lane::Files };
-                    self.replies.push(stream, bytes.len());
-                    let stretch = self.tapes.append(stream, bytes.into());
-                    if let Some(diary) = &mut self.diary {
-                        diary.note_reply(stretch);
-                    }
-                }
+                Action::Reply { rank, bytes } => self.shortage.replies.push((Rank(rank), bytes)),
                 Action::Flush { rank } => self.launcher.flush(Rank(rank)),
                 Action::StartScript { rank } => scripts.push(rank),
-                Action::Commit => self.commit(),
+                Action::Commit if self.commit() => {}
+                Action::Commit => return scripts,
                 Action::Notice(text) => self.chronicle.warn(text),
                 Action::Failed(reason) => self.end(Ending::failure(reason)),
             }
@@ -441,11 +391,28 @@ impl Session {
         scripts
     }
 
-    fn commit(&mut self) {
-        let served = take_served(&mut self.files, &self.tapes);
-        if let Some(Err(error)) = self.diary.as_ref().map(|diary| diary.sync_files(&served)) {
-            self.end(Ending::failure(format!("cannot sync the job's files: {error}; put that right and run it again")));
+    /// False if it must be tried again, for want of room. No rank has heard of it then.
+    fn commit(&mut self) -> bool {
+        self.shortage.served.extend(take_served(&mut self.files, &self.tapes));
+        let again = self.shortage.sync.take().is_some();
+        match self.diary.as_ref().map(|diary| diary.sync_files(&self.shortage.served, &mut self.files, again)) {
+            Some(Err(error)) if lacks_room(&error) => {
+                self.shortage.sync = Some(error);
+                return false;
+            }
+            Some(Err(error)) => self
+                .end(Ending::failure(format!("cannot sync the job's files: {error}; put that right and run it again"))),
+            _ => {}
         }
+        for (rank, bytes) in std::mem::take(&mut self.shortage.replies) {
+            let stream = Stream { from: Rank::LAUNCHER, to: rank, lane: Lane::Files };
+            self.replies.push(stream, bytes.len());
+            let stretch = self.tapes.append(stream, bytes.into());
+            if let Some(diary) = &mut self.diary {
+                diary.note_reply(stretch);
+            }
+        }
+        let served = std::mem::take(&mut self.shortage.served);
         let committed =
             self.diary.as_mut().map_or(Ok(()), |diary| diary.commit(&served, &mut self.files, &mut self.tapes));
         if let Err(error) = self.shortage.note_diary(committed) {
@@ -453,6 +420,7 @@ impl Session {
         }
         self.newly_published.extend(served);
         self.tapes.store.free();
+        true
     }
 
     fn start_script(&mut self, rank: u32) {
@@ -488,7 +456,7 @@ impl Session {
         }
         let now = Instant::now();
         self.exits.settle(published, now);
-        let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
+        let served = self.files.is_idle() && self.shortage.is_over(&self.files) && self.stderr.has_run_dry(now);
         if let Some(ending) = self.exits.ending(size, served, now) {
             self.end(ending);
         }

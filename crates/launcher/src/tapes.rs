@@ -25,6 +25,10 @@ enum Contents {
 }
 
 impl Stretch {
+    pub fn extent(&self) -> Option<Extent> {
+        if let Contents::Stored(extent) = self.contents { Some(extent) } else { None }
+    }
+
     fn end(&self) -> Offset {
         self.start
             + match &self.contents {
@@ -74,17 +78,17 @@ impl MemoryTapes {
         log.replies.push_back(stretch.clone());
     }
 
+    /// Begins a log of which nothing is kept.
+    pub fn begin_log(&mut self, stream: Stream, at: Offset) {
+        self.logs.insert(stream, Log { end: at, ..Log::default() });
+    }
+
     /// All logs as they are kept. Each ends with an empty stretch, which tells where one that is trimmed stands.
     pub fn stretches(&self) -> impl Iterator<Item = Stretch> {
         self.logs.iter().flat_map(|(stream, log)| {
             let end = Stretch { stream: *stream, start: log.end, contents: Contents::Here(Bytes::new()) };
             log.replies.iter().filter(|it| it.end() > it.start).cloned().chain([end])
         })
-    }
-
-    /// Likewise, for somebody who will not have the store.
-    pub fn logs(&self) -> impl Iterator<Item = Stretch> {
-        self.stretches().map(|it| Stretch { contents: Contents::Here(self.read(it.stream, it.start..it.end())), ..it })
     }
 
     pub fn log_ranges(&self) -> Vec<(Stream, Range<Offset>)> {
@@ -158,9 +162,13 @@ impl Tapes for MemoryTapes {
         unreachable!("{stream:?} cannot have both ends at the launcher");
     }
 
+    /// The pool may know of more output than the launcher's records do.
+    fn open_inbox(&mut self, stream: Stream, at: Offset) {
+        self.publish(stream, at.saturating_sub(self.published(stream)));
+    }
+
     // The session reports every write unasked, and its streams last as long as it does.
     fn watch_log(&mut self, _: Stream) {}
     fn close_log(&mut self, _: Stream) {}
-    fn open_inbox(&mut self, _: Stream, _: Offset) {}
     fn close_inbox(&mut self, _: Stream) {}
 }

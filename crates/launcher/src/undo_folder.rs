@@ -5,6 +5,7 @@
 //! owner            the job that last went on from here, and the output that its launchers have not had to print
 //! lock             held by that job's launcher
 //! N/checkpoint     the launcher's own part of set N
+//! N/replies        the large replies that this refers to
 //! N/log, ...       undoes the changes to files from then until the next N
 //! N/stdout         what was printed in that time
 //! ```
@@ -22,6 +23,7 @@ use holdfast_wire::{ArchiveTerms, Program, decode, encode};
 use serde::de::DeserializeOwned;
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
+pub(crate) const REPLIES: &str = "replies";
 const OWNER: &str = "owner";
 
 /// The path of one.
@@ -124,7 +126,7 @@ impl UndoFolder {
 
     /// No restart will use this set. Its log stays, since it is on the way to earlier ones.
     pub(crate) fn forget_set(&self, set: u64) {
-        fs::remove_file(self.log(set).join(CHECKPOINT)).ok();
+        [CHECKPOINT, REPLIES].iter().for_each(|name| _ = fs::remove_file(self.log(set).join(name)));
     }
 
     /// Makes durable all that the job has written in its directory.

@@ -72,6 +72,13 @@ impl Buffer {
         plain.then(|| unsafe { &*self.memory(self.layout.true_bounds.start, self.bytes()) })
     }
 
+    /// The data from this byte on as an array of bytes, if they are [contiguous](Buffer::contiguous).
+    pub fn rest_from(&self, start: usize) -> Option<Buffer> {
+        let count = self.contiguous()?.len() - start;
+        let base = self.memory(self.layout.true_bounds.start + start as isize, count).cast();
+        Some(Buffer { base, count, layout: Layout::basic(Element::Plain(1), 1) })
+    }
+
     /// As [`Buffer::pack_into`], in the external32 representation.
     pub fn pack_external(&self, mut packed: &mut [u8]) {
         self.each_element(|element, native| {

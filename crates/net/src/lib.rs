@@ -9,7 +9,7 @@
 //! [`Scribe`] makes small writes durable off the event loop.
 //!
 //! The handshake proves that both ends know the pool's secret. Unless that is empty, TLS protects all that follows;
-//! [`Depot::set_encryption`] exempts parcels.
+//! [`Depot::exempt_from_encryption`] exempts parcels.
 
 mod channel;
 mod client;
@@ -31,7 +31,7 @@ mod worker;
 pub use bytes::Bytes;
 pub use channel::BulkStream;
 pub use client::{AskError, ask};
-pub use depot::{Base, Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage};
+pub use depot::{Base, Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Reuse, Source, Usage};
 pub use direct::dial_direct;
 pub use links::{LinkEvent, Links, RequestId};
 pub use relay::Routes;

@@ -5,11 +5,15 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::worker::{self, lock};
+
+/// The thread waits this long for more work, since starting one costs about as much as a sync does.
+const LINGER: Duration = Duration::from_millis(200);
 
 /// The answer to [`Scribe::sync`].
 #[derive(Debug)]
@@ -40,6 +44,7 @@ pub struct Scribe {
 
 struct Shared {
     queue: Mutex<Queue>,
+    has_tasks: Condvar,
     desk: Mutex<Desk>,
     report: Box<dyn Fn(Synced) + Send + Sync>,
 }
@@ -53,7 +58,12 @@ struct Queue {
 impl Scribe {
     /// `report` is called on the worker thread, once for each [`Self::sync`] and in their order.
     pub fn new(folder: impl Into<PathBuf>, report: impl Fn(Synced) + Send + Sync + 'static) -> Self {
-        let shared = Shared { queue: Mutex::default(), desk: Mutex::default(), report: Box::new(report) };
+        let shared = Shared {
+            queue: Mutex::default(),
+            has_tasks: Condvar::new(),
+            desk: Mutex::default(),
+            report: Box::new(report),
+        };
         Self { folder: Path::new(".").join(folder.into()), shared: Arc::new(shared) }
     }
 
@@ -86,6 +96,9 @@ impl Scribe {
             drop(queue);
             let shared = self.shared.clone();
             worker::spawn(c"scribe", move || shared.work());
+        } else {
+            drop(queue);
+            self.shared.has_tasks.notify_one();
         }
     }
 }
@@ -93,7 +106,8 @@ impl Scribe {
 impl Shared {
     fn work(&self) {
         loop {
-            let mut queue = lock(&self.queue);
+            let waited = self.has_tasks.wait_timeout_while(lock(&self.queue), LINGER, |queue| queue.tasks.is_empty());
+            let (mut queue, _) = waited.expect("a worker thread panicked");
             let tasks = std::mem::take(&mut queue.tasks);
             if tasks.is_empty() {
                 queue.working = false;

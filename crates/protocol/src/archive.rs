@@ -75,7 +75,7 @@ impl Holding {
         let (outcomes, polled) = (journal.bytes_from(manifest.journal), journal.tip().polled);
         // Epochs, stamps and the journal's offsets all begin again. No parcel of the new job has serial 0.
         let Manifest { image, exited, sent, received, .. } = manifest;
-        let image = image.map(|_| Parcel { rank, epoch: Epoch(0), serial: 0 });
+        let image = image.map(|image| Parcel { rank, epoch: Epoch(0), serial: 0, ..image });
         Some(Seed { manifest: Manifest { image, exited, sent, received, ..Manifest::default() }, outcomes, polled })
     }
 }

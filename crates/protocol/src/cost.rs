@@ -11,6 +11,8 @@ const GUESSED_RATE: u64 = 125_000;
 const NOISE: f64 = 0.2;
 /// Transfers that slow the job by this much more are not hidden in its idle time.
 const UNHIDDEN: f64 = 0.25;
+/// A job that is slowed by this much has stood still, as it does when ranks migrate with a wave.
+const STANDSTILL: f64 = 0.7;
 /// A pace is not worked out from less.
 const SHORTEST_SAMPLE: Millis = 2_000;
 
@@ -23,6 +25,7 @@ pub(crate) struct Reading {
     pub ranks: usize,
     /// Each core's time on snapshots and their transfer.
     pub work: Millis,
+    pub idle: Millis,
 }
 
 impl Reading {
@@ -78,16 +81,27 @@ impl CostMeter {
         (self.generation, self.since) = (Some(self.since.is_some()), self.since.and(Some(now)));
     }
 
+    /// The percentage of the time for which the cores have been idle in the wave under way, if nothing has disturbed it.
+    pub fn slack_in_wave(&self, now: Millis, idle: Millis) -> Option<u8> {
+        let began = self.since.filter(|began| self.generation == Some(true) && now >= began.at + SHORTEST_SAMPLE)?;
+        Some((100 * idle.saturating_sub(began.idle) / (now - began.at)).min(100) as u8)
+    }
+
     pub fn committed(&mut self, now: Reading) {
         let (Some(began), Some(whole)) = (self.since.replace(now), self.generation.take()) else { return };
         // A machine whose guest has gone home sends less, though the job is no slower.
         let usual = self.usual.filter(|(pace, ranks)| *pace > 0.0 && *ranks == now.ranks).map(|(pace, _)| pace);
         let slowed = now.pace_since(&began).zip(usual).map(|((pace, _), usual)| 1.0 - NOISE - pace / usual);
-        self.wants_haste = slowed.is_some_and(|slowed| slowed > UNHIDDEN);
-        let lost = ((now.at - began.at) as f64 * slowed.unwrap_or(0.0)) as Millis;
+        // If the cores were idle in a standstill, the ranks might as well have run.
+        let was_idle = 2 * now.idle.saturating_sub(began.idle) > now.at - began.at;
+        let wants_haste = |slowed| slowed > UNHIDDEN && !(slowed > STANDSTILL && was_idle);
+        self.wants_haste = slowed.map_or(self.wants_haste && now.ranks > 0, wants_haste);
+        // What is far beyond the noise counts in full.
+        let slowed = slowed.map_or(0.0, |slowed| if slowed > UNHIDDEN { slowed + NOISE } else { slowed });
+        let lost = ((now.at - began.at) as f64 * slowed) as Millis;
         if whole {
             self.sent_while_saving = usual.map(|usual| (usual * (now.at - began.at) as f64) as u64);
-            let sample = lost.max(now.work.saturating_sub(began.work) * LOST_A_WORKED);
+            let sample = lost.max(now.work.saturating_sub(began.work) * LOST_A_WORKED).min(now.at - began.at);
             self.cost = Some(self.cost.map_or(sample, |cost| (cost + sample).div_ceil(2)));
         } else if lost > 0 {
             // The whole would have cost no less than this part.
@@ -102,15 +116,15 @@ mod tests {
 
     fn meter_with(sent_meanwhile: u64) -> CostMeter {
         let mut meter = CostMeter::default();
-        meter.quiet(|| Reading { at: 0, sent: 0, ranks: 16, work: 0 });
-        meter.ordered(Reading { at: 10_000, sent: 1_000, ranks: 16, work: 0 });
-        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, ranks: 16, work: 500 });
+        meter.quiet(|| Reading { at: 0, sent: 0, ranks: 16, work: 0, idle: 0 });
+        meter.ordered(Reading { at: 10_000, sent: 1_000, ranks: 16, work: 0, idle: 0 });
+        meter.committed(Reading { at: 20_000, sent: 1_000 + sent_meanwhile, ranks: 16, work: 500, idle: 0 });
         meter
     }
 
     #[test]
     fn a_slower_pace_counts_only_beyond_the_noise() {
-        assert_eq!([1_200, 900, 300].map(|sent| (meter_with(sent).cost(|| 0) + 50) / 100), [10, 10, 50]);
+        assert_eq!([1_200, 900, 300].map(|sent| (meter_with(sent).cost(|| 0) + 50) / 100), [10, 10, 70]);
     }
 
     #[test]
@@ -121,7 +135,7 @@ mod tests {
     #[test]
     fn a_spare_that_once_had_a_guest_sees_no_slowdown_in_sending_nothing() {
         let mut meter = CostMeter::default();
-        let idle = |at| Reading { at, sent: 0, ranks: 0, work: 0 };
+        let idle = |at| Reading { at, sent: 0, ranks: 0, work: 0, idle: 0 };
         meter.quiet(|| Reading { ranks: 1, ..idle(0) });
         meter.disturbed(|| Reading { sent: 1_000, ranks: 1, ..idle(10_000) });
         meter.ordered(idle(60_000));

@@ -4,7 +4,8 @@
 //! once, each would stand still until the last had arrived. Their logs all come first, on idle time: once ranks live
 //! here, there is little of that.
 //!
-//! Small ranks arrive in a moment, so they come together, and share a decree.
+//! Small ranks arrive in a moment, so they come together, and share a decree. So do ranks that migrate with a checkpoint
+//! wave, whose images come first.
 //!
 //! A large rank of a machine that is leaving may have its saved checkpoint fetched along with its log, so that it stands
 //! still only for the pages that have changed since (journal/large-ranks.md).
@@ -35,6 +36,8 @@ enum Step {
     FetchingLog,
     Queued(Millis),
     Invited(Millis),
+    /// Its image is here.
+    AwaitingCommit,
     FetchingRest(Box<Handover>),
     Fetched {
         handover: Box<Handover>,
@@ -91,7 +94,7 @@ impl Door {
     ) {
         storage.discard(rank);
         let source = &context.members.live[&from.1];
-        storage.fetch(rank, &log, &source.spec, source.draining);
+        storage.fetch(rank, &log, &source.spec, source.draining || log.image.is_some());
         self.arrivals.insert(rank, Arrival { from, number, log, step: Step::FetchingLog });
     }
 
@@ -126,9 +129,14 @@ impl Door {
             }
             return storage.discard(rank);
         }
-        let due = context.now + if small_ones_at_once(context) >= MANY { GATHER } else { 0 };
+        let is_prefetched = arrival.log.image.is_some();
+        let due = context.now + if is_prefetched || small_ones_at_once(context) >= MANY { GATHER } else { 0 };
         arrival.step = match arrival.step {
             Step::FetchingRest(handover) => Step::Fetched { handover, due, is_proposed: false },
+            _ if is_prefetched => {
+                arrival.answer(context, rank, true);
+                Step::AwaitingCommit
+            }
             _ => Step::Queued(context.now),
         };
         self.arrivals.insert(rank, arrival);
@@ -181,17 +189,18 @@ impl Door {
     fn propose_moves(&mut self, context: &mut Context) {
         let all_are_here = self.arrivals.values().all(|arrival| matches!(arrival.step, Step::Fetched { .. }));
         let is_gathered = all_are_here || self.due().is_some_and(|due| due <= context.now);
-        let mut ranks = Vec::new();
+        let (mut ranks, mut depends) = (Vec::new(), 0);
         for (rank, arrival) in &mut self.arrivals {
-            if let Step::Fetched { due, is_proposed, .. } = &mut arrival.step
+            if let Step::Fetched { due, is_proposed, handover } = &mut arrival.step
                 && (*due <= context.now || is_gathered && !*is_proposed)
             {
                 (*due, *is_proposed) = (context.now + PROPOSE_AGAIN, true);
                 ranks.push((*rank, arrival.from.0));
+                depends = handover.manifest.relied_on.max(depends);
             }
         }
         if !ranks.is_empty() {
-            context.propose(JobDecree::Moved { ranks, to: context.me });
+            context.propose(JobDecree::Moved { ranks, to: context.me, depends });
         }
     }
 

@@ -53,6 +53,8 @@ pub enum Activity {
 pub struct Progress {
     /// All that the ranks have sent from their start. It falls when one is restored, until that has caught up.
     pub sent: u64,
+    /// How far determinants have delayed the job along its critical path. Only its rise in quiet times means anything.
+    pub delay: Millis,
     pub activity: Activity,
 }
 

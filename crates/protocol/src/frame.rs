@@ -53,7 +53,7 @@ pub enum Frame {
     },
     /// To a seat, for the ledger.
     Propose(Decree),
-    /// To a seat: this machine does not answer.
+    /// To a seat, or to that machine itself: this machine does not answer.
     Accuse(MachineId),
     /// Between seats: this machine, which was accused, has answered the sender.
     Reached(MachineId),
@@ -82,8 +82,10 @@ pub enum JobFrame {
         warning: bool,
         pieces: Vec<(Rank, Epoch, Piece)>,
     },
-    /// The holder has that batch, if only in memory.
-    OutcomesHeld(Batch),
+    /// The holder has that batch, if only in memory; and whether it has a dominant rank and has lately not been idle.
+    OutcomesHeld { batch: Batch, is_busy: bool },
+    /// How far determinants have delayed the messages that follow.
+    Delay(Millis),
     /// Outcomes that the next frames may depend on.
     Rumours(Vec<Rumour>),
     /// What else they may depend on is stamped below this.
@@ -102,6 +104,12 @@ pub enum JobFrame {
     Sound { rank: Rank, epoch: Epoch, serial: u64 },
     /// The answer.
     Sounded { rank: Rank, epoch: Epoch, serial: u64, end: Offset },
+    /// From the launcher to a rank's replicas: how far its output is published.
+    Published(Vec<(Stream, Offset)>),
+    /// From a new launcher to every machine: how far had the earlier ones come?
+    AskPublished,
+    /// The answer. A stream may be named several times.
+    KnownPublished { muster: View, offsets: Vec<(Stream, Offset)> },
     /// Up the tree: somebody waits for roll calls.
     Hurry,
     /// To the launcher.
@@ -183,7 +191,8 @@ pub enum HostFrame {
     /// What do you have of this rank?
     Query,
     /// The rank wants to move here. This is its log so far; say when you have that, and have time for the rest.
-    /// Most of its image will be like `base`, which its holders have.
+    /// Most of its image will be like `base`, which its holders have. A rank that is suspended in a checkpoint wave names
+    /// its image in place of its log.
     Knock { number: u32, log: Box<Manifest>, base: Option<Parcel> },
     /// The rank has halted, and this is the rest of it.
     Handover(Box<Handover>),
@@ -239,14 +248,20 @@ pub struct Call {
     pub order: Option<Order>,
     /// The time between generations, as the chair has last worked it out.
     pub interval: Millis,
+    /// A rank that dominates its machine takes an independent checkpoint once its last is this old, unless this is 0.
+    pub dominant_interval: Millis,
     /// Transfers are to take what they need, and not to wait for idle time.
     pub haste: bool,
+    /// Unless this is zero, ranks migrate with the next wave, and wait so long at most for the others' snapshots.
+    pub suspension_limit: Millis,
     /// As the last call found.
     pub computing: bool,
     /// What the last round found going on.
     pub activity: Activity,
     /// Each machine is to say how idle it has been.
     pub wants_slacks: bool,
+    /// How far determinants had delayed the job by the last round.
+    pub delay: Millis,
 }
 
 /// Comes back up the tree. Each field is the most that any machine says.
@@ -256,6 +271,8 @@ pub struct Tally {
     pub outcomes_below: Stamp,
     /// A rank has yet to catch up.
     pub replaying: bool,
+    /// A rank may have more of its determinant log to replay, or a replay has failed.
+    pub unverified: bool,
     /// A rank is being restored, is starting or is moving.
     pub unsettled: bool,
     /// A rank lacks a holder.
@@ -266,6 +283,8 @@ pub struct Tally {
     pub unsealed: bool,
     /// A log is filling, or a snapshot is left over from a generation that a loss broke off.
     pub wants_generation: bool,
+    /// A dominant rank is due to be saved, and has too long a log to go alone.
+    pub wants_early_generation: bool,
     /// A rank needs no other for now, or is being restored or repaired. So the job is not deadlocked.
     pub computing: bool,
     /// Somebody waits for the next call.
@@ -275,11 +294,12 @@ pub struct Tally {
     /// The size of a rank's image.
     pub image_bytes: u64,
     pub ranks_a_core: u32,
-    /// The thousandths of a core that a rank takes.
+    /// The thousandths of a core that a rank takes: one that does not dominate its machine, and one that does.
     pub busiest_rank: u32,
+    pub dominant_rank: u32,
     /// The last generation held the job up although it gave way.
     pub wants_haste: bool,
-    /// Only if the call wants them.
+    /// Only if the call wants them; or else in a wave that holds the job up, and then since its beginning.
     pub slacks: Slacks,
     /// What has been sent is summed.
     pub progress: Progress,
@@ -289,20 +309,24 @@ impl Tally {
     pub(crate) fn merge(&mut self, other: &Tally) {
         self.outcomes_below = self.outcomes_below.max(other.outcomes_below);
         self.replaying |= other.replaying;
+        self.unverified |= other.unverified;
         self.unsettled |= other.unsettled;
         self.insecure |= other.insecure;
         self.unpledged |= other.unpledged;
         self.unsealed |= other.unsealed;
         self.wants_generation |= other.wants_generation;
+        self.wants_early_generation |= other.wants_early_generation;
         self.computing |= other.computing;
         self.hurry |= other.hurry;
         self.cost = self.cost.max(other.cost);
         self.image_bytes = self.image_bytes.max(other.image_bytes);
         self.ranks_a_core = self.ranks_a_core.max(other.ranks_a_core);
         self.busiest_rank = self.busiest_rank.max(other.busiest_rank);
+        self.dominant_rank = self.dominant_rank.max(other.dominant_rank);
         self.wants_haste |= other.wants_haste;
         self.slacks.merge(&other.slacks);
         self.progress.sent = self.progress.sent.saturating_add(other.progress.sent);
+        self.progress.delay = self.progress.delay.max(other.progress.delay);
         self.progress.activity = self.progress.activity.max(other.progress.activity);
     }
 }

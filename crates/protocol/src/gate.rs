@@ -15,15 +15,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::context::Context;
+use crate::delay::UndelayedTime;
 use crate::frame::JobFrame;
 use crate::hearsay::{Entry, Hearsay, Rumour};
 use crate::ids::*;
 use crate::journal::Piece;
 use crate::marks::mark;
 use crate::pool::{Job, Protect};
+use crate::shared_piggybacks::Terms;
 
 /// The allowances of all of a job's machines, in bytes.
-const ALLOWANCES: u64 = 64 << 10;
+const ALLOWANCES: u64 = 256 << 10;
 /// Likewise, what they may have abroad that is not on disk.
 const RETENTIONS: u64 = 8 << 20;
 /// The two take at most these shares of the memory for logs.
@@ -48,9 +50,11 @@ struct Waiting {
     rumour_end: Offset,
     /// Its outcomes until then are stamped below this.
     recorded_below: Stamp,
-    stream: Stream,
-    end: Offset,
+    log_end: LogEnd,
 }
+
+/// How far a stream was written, and when.
+pub(crate) type LogEnd = (Stream, Offset, UndelayedTime);
 
 #[derive(Default)]
 pub(crate) struct Gate {
@@ -74,6 +78,8 @@ pub(crate) struct Gate {
     retention: usize,
     /// The entries that are passed on, and where those of each stamp end.
     own: Rumour,
+    /// Whether ranks extend them, in shared memory. Otherwise each collection does.
+    pub is_shared: bool,
     ends: VecDeque<(Stamp, Offset)>,
     /// Those that are no longer among them, or never were, are stamped below this.
     untold: Stamp,
@@ -82,7 +88,7 @@ pub(crate) struct Gate {
     has_overflowed: bool,
     /// The first of `held` waits for roll calls.
     awaits_stability: bool,
-    recorded_below: Stamp,
+    pub recorded_below: Stamp,
     /// Where those ended when batch `sent` was made.
     own_sent: Offset,
     /// The batches with the last outcome that may travel, and with the last that may not.
@@ -94,8 +100,9 @@ pub(crate) struct Gate {
     cut_is_short: bool,
     cut_must_wait: bool,
     held: VecDeque<Waiting>,
-    /// Ends of output, each waiting for its stamp to be durable: what is published cannot be taken back after a power cut.
-    unpublished: VecDeque<(Stamp, Stream, Offset)>,
+    /// Ends of output, each waiting for the outcomes below its stamp to be durable: what is published cannot be taken
+    /// back after a power cut.
+    unpublished: VecDeque<(Stamp, LogEnd)>,
     /// How far somebody waits for each stream of output. Printing, or writing a log, never makes anybody wait.
     urgent: BTreeMap<Stream, Offset>,
 }
@@ -203,9 +210,7 @@ impl Gate {
         }
         if fits && !must_wait || stamp >= self.untold {
             self.own.text.extend_from_slice(&self.cut);
-            self.own.stamp = stamp;
-            self.ends.pop_back_if(|(last, _)| *last == stamp);
-            self.ends.push_back((stamp, self.own.end()));
+            self.note_stamp(stamp);
         }
         if must_wait {
             self.close();
@@ -213,14 +218,67 @@ impl Gate {
             mark("outcomes exceed the allowance");
             self.close();
         } else {
-            self.rumoured = self.latest();
-            // Early enough that the other half lasts until the holders answer.
-            if self.own.end() - self.own_sent > self.allowance as u64 / 2 {
-                self.barrier();
-            }
+            self.let_travel();
         }
         self.cut.clear();
         true
+    }
+
+    fn note_stamp(&mut self, stamp: Stamp) {
+        self.own.stamp = stamp;
+        self.ends.pop_back_if(|(last, _)| *last == stamp);
+        self.ends.push_back((stamp, self.own.end()));
+    }
+
+    fn let_travel(&mut self) {
+        self.rumoured = self.latest();
+        if self.own.end() > self.batch_due_at() {
+            self.barrier();
+        }
+    }
+
+    /// Early enough that the other half of the allowance lasts until the holders answer. While ranks extend the text, the
+    /// agent seldom looks, and takes an earlier chance.
+    fn batch_due_at(&self) -> Offset {
+        self.own_sent + self.allowance as u64 / if self.is_shared { 8 } else { 2 }
+    }
+
+    /// Whether more outcomes are expected, and any that fit would travel at once. None does until all that are not passed
+    /// on are `durable`, since whoever hears of the new ones forgets those.
+    pub fn may_share(&self, now: Millis, durable: Stamp, mut holders: impl Iterator<Item = MachineId>) -> bool {
+        self.mode == Mode::Piggybacking
+            && self.expects_more(now)
+            && self.has_passed(self.floor)
+            && durable >= self.untold
+            && !self.warned.is_empty()
+            && holders.all(|holder| self.warned.contains(&holder))
+    }
+
+    pub fn terms(&self, origin: MachineId, stamp: Stamp) -> Terms {
+        let limit = (self.own.held + self.allowance as u64).min(self.own.start + self.retention as u64);
+        Terms {
+            origin,
+            stamp,
+            end: self.own.end(),
+            held: self.own.held,
+            limit,
+            call_at: self.own_sent + self.allowance as u64 / 2,
+        }
+    }
+
+    pub fn share(&mut self, stamp: Stamp) {
+        (self.is_shared, self.recorded_below) = (true, stamp + 1);
+        self.released_untold = self.released_untold.max(self.untold);
+    }
+
+    /// Takes in entries that ranks have let travel.
+    pub fn record_shared(&mut self, entries: &Rumour, hearsay: &mut Hearsay) {
+        assert!(self.is_shared && entries.start == self.own.end(), "ranks have not kept to their terms");
+        self.own.text.extend_from_slice(&entries.text);
+        (self.own.origin, self.unsent) = (entries.origin, true);
+        self.note_stamp(entries.stamp);
+        self.let_travel();
+        hearsay.hear(&self.own);
     }
 
     /// Outcomes that are stamped below `below` need no longer be passed on, once they are held.
@@ -241,8 +299,12 @@ impl Gate {
         self.recorded_at = (self.allowance > 0).then_some(now);
     }
 
+    fn expects_more(&self, now: Millis) -> bool {
+        self.recorded_at.is_some_and(|at| now < at + QUIET)
+    }
+
     fn must_warn(&self, now: Millis) -> bool {
-        self.recorded_at.is_some_and(|at| now < at + QUIET) || !self.has_passed(self.rumoured)
+        self.expects_more(now) || self.is_shared || !self.has_passed(self.rumoured)
     }
 
     pub fn advance(&mut self, now: Millis) {
@@ -320,9 +382,9 @@ impl Gate {
         self.awaited.iter().copied()
     }
 
-    pub fn hold(&mut self, stream: Stream, end: Offset) {
+    pub fn hold(&mut self, log_end: LogEnd) {
         let (barrier, rumour_end, recorded_below) = (self.floor, self.own.end(), self.recorded_below);
-        self.held.push_back(Waiting { barrier, rumour_end, recorded_below, stream, end });
+        self.held.push_back(Waiting { barrier, rumour_end, recorded_below, log_end });
     }
 
     /// Somebody waits for this much of a stream to be published.
@@ -330,15 +392,15 @@ impl Gate {
         self.urgent.insert(stream, end);
     }
 
-    /// The next log end that may leave, once `hearsay` goes ahead of it. No outcome that has had any effect here is
-    /// stamped later than `stamp`.
+    /// The next log end that may leave, once `hearsay` goes ahead of it. All outcomes that have had any effect here
+    /// are stamped below `depends`.
     pub fn release(
         &mut self,
         (me, hearsay): (MachineId, &mut Hearsay),
-        stamp: Stamp,
+        depends: Stamp,
         durable: Stamp,
-    ) -> Option<(Stream, Offset)> {
-        while let Some(&Waiting { rumour_end, recorded_below, stream, end, .. }) =
+    ) -> Option<LogEnd> {
+        while let Some(&Waiting { rumour_end, recorded_below, log_end: log_end @ (stream, ..), .. }) =
             self.held.front().filter(|waiting| self.has_passed(waiting.barrier))
         {
             let untold = self.untold.min(recorded_below);
@@ -356,15 +418,15 @@ impl Gate {
                 self.own.origin = me;
                 // Later entries may follow outcomes that cannot travel, and must not be heard of before those are held.
                 hearsay.hear_until(&self.own, rumour_end);
-                return Some((stream, end));
+                return Some(log_end);
             }
-            self.unpublished.push_back((stamp, stream, end));
+            self.unpublished.push_back((depends, log_end));
         }
-        let (_, stream, end) = self.unpublished.pop_front_if(|(stamp, ..)| *stamp < durable)?;
+        let (_, log_end @ (stream, end, _)) = self.unpublished.pop_front_if(|(depends, ..)| *depends <= durable)?;
         if self.urgent.get(&stream).is_some_and(|wanted| *wanted <= end) {
             self.urgent.remove(&stream);
         }
-        Some((stream, end))
+        Some(log_end)
     }
 
     /// Whether outcomes must reach the disks soon, if all are to be passed on until then.
@@ -380,12 +442,13 @@ impl Gate {
     /// Whether a rank or the job's end may be waiting for roll calls.
     pub fn is_awaited(&self) -> bool {
         self.awaits_stability && !self.held.is_empty()
-            || !self.urgent.is_empty() && self.unpublished.iter().any(|(_, stream, _)| self.urgent.contains_key(stream))
+            || !self.urgent.is_empty()
+                && self.unpublished.iter().any(|(_, (stream, ..))| self.urgent.contains_key(stream))
     }
 
     pub fn drop_rank(&mut self, rank: Rank) {
         self.urgent.retain(|stream, _| stream.from != rank);
-        self.held.retain(|waiting| waiting.stream.from != rank);
-        self.unpublished.retain(|(_, stream, _)| stream.from != rank);
+        self.held.retain(|waiting| waiting.log_end.0.from != rank);
+        self.unpublished.retain(|(_, (stream, ..))| stream.from != rank);
     }
 }

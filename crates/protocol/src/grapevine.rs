@@ -20,7 +20,7 @@ use crate::marks::mark;
 pub(crate) struct Grapevine {
     /// This machine's own outcomes are among it, once they may travel.
     pub hearsay: Hearsay,
-    /// How often it has grown by what peers have told.
+    /// How often it has grown by what peers have told, and the ranks here do not pass on.
     pub news: u64,
     /// By peer and origin, where the rumour ends that the peer is known to have.
     told: BTreeMap<MachineId, BTreeMap<MachineId, Offset>>,
@@ -43,36 +43,37 @@ pub(crate) fn depends_on_outcomes(frame: &JobFrame) -> bool {
     }
 }
 
-/// Whether anybody may yet need what `origin` has told. What an inquest has not found, nothing depends on.
+/// Whether anybody may yet need what `origin` has told. What a departed machine has told is stable once its ranks may
+/// start again, or else nothing depends on it (`pool/stability.rs`).
 fn matters(context: &Context, origin: MachineId) -> bool {
-    context.members.is_live(origin) || context.job.has_inquest(origin)
-}
-
-/// What must count as untold when the rumour of a departed machine is dropped. Of the ranks that have failed with it or
-/// since, a rescue knows that by itself (`Job::unheard_below`); but others may have moved away before.
-fn untold_without(context: &Context, rumour: &Rumour) -> Stamp {
-    let departed_in = context.members.departed_in(rumour.origin);
-    let moved = rumour.entries().filter(|entry| context.job.post(entry.rank).map(|post| post.failed_in) < departed_in);
-    moved.map(|entry| entry.stamp + 1).max().unwrap_or(0)
+    context.members.is_live(origin) || context.job.has_inquest(origin) || context.job.has_unstable()
 }
 
 impl Grapevine {
-    pub fn handle_rumours(&mut self, context: &Context, from: MachineId, rumours: &[Rumour]) {
-        let told = self.told.entry(from).or_default();
+    /// True if any of them is news.
+    pub fn handle_rumours(&mut self, context: &Context, from: MachineId, rumours: &[Rumour]) -> bool {
+        let mut is_news = false;
         for rumour in rumours {
-            if !matters(context, rumour.origin) {
-                self.untold = self.untold.max(untold_without(context, rumour));
-                continue;
+            let is_longer = self.hearsay.end_of(rumour.origin) < rumour.end();
+            if self.hear(context, rumour) {
+                let end = self.told.entry(from).or_default().entry(rumour.origin).or_default();
+                (*end, is_news) = (rumour.end().max(*end), is_news || is_longer);
             }
-            if rumour.stamp < self.settled.1 {
-                self.untold = self.untold.max(rumour.stamp + 1);
-                continue;
-            }
-            let end = told.entry(rumour.origin).or_default();
-            *end = rumour.end().max(*end);
-            self.news += u64::from(self.hearsay.end_of(rumour.origin) < rumour.end());
-            self.hearsay.hear(rumour);
         }
+        is_news
+    }
+
+    /// False if it is not kept, since it is stable or nothing depends on it.
+    pub fn hear(&mut self, context: &Context, rumour: &Rumour) -> bool {
+        if !matters(context, rumour.origin) {
+            return false;
+        }
+        if rumour.stamp < self.settled.1 {
+            self.lack(rumour.stamp + 1);
+            return false;
+        }
+        self.hearsay.hear(rumour);
+        true
     }
 
     /// This machine has come to depend on outcomes that it has not heard, and which are stamped below `untold`.
@@ -123,8 +124,6 @@ impl Grapevine {
     }
 
     pub fn forget_departed(&mut self, context: &Context) {
-        let dropped = self.hearsay.rumours().filter(|rumour| !matters(context, rumour.origin));
-        self.untold = dropped.map(|rumour| untold_without(context, rumour)).fold(self.untold, Stamp::max);
         self.hearsay.retain(|rumour| matters(context, rumour.origin));
         self.untold_at.retain(|peer, _| context.members.is_live(*peer));
         self.told.retain(|peer, told| {

@@ -10,6 +10,7 @@ use crate::ids::*;
 use crate::journal::Piece;
 use crate::manifest::{Manifest, Parcel, Seed, Snapshot};
 use crate::pool::{Change, Crash, Decree, JobSpec, MachineSpec, Pool};
+use crate::shared_piggybacks::SharedPiggybacks;
 use crate::write_numbers::Writes;
 
 /// Links to other nodes, and the ledger.
@@ -31,8 +32,8 @@ pub trait Network {
 /// The direct connections of one job's ranks on one node. Each is named by the stream of messages from the rank here to the
 /// other. The defaults are for a node that has none.
 pub trait Connections {
-    /// Waits for a connection with this invitation, and then gives it to the rank.
-    fn listen(&mut self, _stream: Stream) -> Option<Invitation> {
+    /// Waits for a connection from that machine with this invitation, and then gives it to the rank.
+    fn listen(&mut self, _stream: Stream, _from: MachineId) -> Option<Invitation> {
         None
     }
     /// Makes a connection to the machine that has sent the invitation, and gives it to the rank.
@@ -54,6 +55,10 @@ pub trait Connections {
     }
     /// Ranks may come to depend on something new. The next bytes of each stream must go through the agent.
     fn count_dependency(&mut self) {}
+    /// What the ranks piggyback on these connections.
+    fn shared_piggybacks(&self) -> Option<SharedPiggybacks<'_>> {
+        None
+    }
 }
 
 /// The memory that holds one job's streams on one node: logs at their sending ends, inboxes at their receiving ends.
@@ -120,8 +125,8 @@ pub trait Processes {
     /// Hands over each rank's new outcomes and its `polled`, at a cut that is consistent across the ranks and includes
     /// all that came before any log end that has been read.
     fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64));
-    /// A hint that ranks may come whose logs take this much. Fresh pages cost them more than the writing does.
-    fn warm(&mut self, _bytes: u64) {}
+    /// A hint that so many ranks may come, each with this much image and log. Fresh pages cost more than the writing does.
+    fn warm(&mut self, _ranks: u32, _image_bytes: u64, _log_bytes: u64) {}
     /// What the job uses now.
     fn gauges(&mut self) -> Gauges;
     /// What the job has, and could have, of the disk.
@@ -178,6 +183,8 @@ pub const COMPUTING_AFTER: Millis = 2_500;
 /// How far a machine's logs may grow, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LogLimits {
+    /// So much stays in memory even while the disk has room.
+    pub in_memory: u64,
     pub on_disk: u64,
     /// In memory and on disk together. From here on, no rank begins a message.
     pub in_all: u64,
@@ -226,11 +233,16 @@ pub trait Storage {
     /// Deletes a parcel, or stops storing it without a report.
     fn remove(&mut self, parcel: Parcel);
     /// Gets a manifest's parcels into memory for `start`. If an earlier fetch for this rank has succeeded and not been
-    /// discarded, the logs go on from its. Unless `urgent`, it gives way to ranks. Answered by [`Report::Fetched`].
+    /// discarded, the logs go on from its, and the same image is not fetched twice. Unless `urgent`, it gives way to ranks.
+    /// Answered by [`Report::Fetched`].
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool);
     /// Whether the ranks here change so little, and the network is so slow, that `fetch_base` pays when they migrate.
     fn favours_bases(&self) -> bool {
         false
+    }
+    /// Bytes that the network has lately been sure to carry in a millisecond. Only a hint.
+    fn least_network_rate(&self) -> u64 {
+        0
     }
     /// A hint that the `fetch` which has just begun should also get this older image, if it can. The rank's next fetch
     /// then needs only the pages that have changed.
@@ -294,6 +306,8 @@ pub enum Report {
     Wrote(Stream),
     /// The logs have grown by many megabytes since this was last said.
     LogsGrew,
+    /// A rank was told to [call the agent](crate::shared_piggybacks::Appended::CallAgent).
+    Piggybacked,
     /// A receiver has read as much as [`Tapes::consumed`] asked to hear of.
     Consumed(Stream),
     /// The rank waits for the file service to reply. The range is the last of its requests that followed the ones before

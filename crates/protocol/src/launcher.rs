@@ -14,9 +14,12 @@ use crate::lineage::{Kinship, Lineage};
 use crate::marks::mark;
 use crate::news::News;
 use crate::node::Node;
-use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, LauncherState, Pool};
+use crate::pool::{
+    Change, Decree, Ending, FileOffsets, Job, JobDecree, JobSpec, LauncherState, Pool, Protect, ReplayFailure,
+};
 use crate::soundings::Soundings;
 use crate::streams::Streams;
+use crate::takeover::{Arrival, Takeover};
 
 const TICK: Millis = 100;
 /// Agents cannot dial a launcher, so it keeps a link open to each of the job's machines.
@@ -28,7 +31,8 @@ pub enum Errand {
     Submit(JobSpec),
     /// Submit a job that goes on from an archive. The driver's logs hold `sent`, and it wants what follows `received`.
     Restart { spec: JobSpec, sent: Vec<(Stream, Range<Offset>)>, received: Vec<(Stream, Offset)> },
-    /// Take over a running job. The driver's logs hold `sent`, and it has published up to `received`.
+    /// Take over a running job. The driver's logs hold `sent`, and its records have it published up to `received`.
+    /// The pool may know better, and then output's inboxes are opened further on.
     Attach {
         job: JobId,
         sent: Vec<(Stream, Range<Offset>)>,
@@ -38,6 +42,15 @@ pub enum Errand {
     },
 }
 
+impl Errand {
+    /// `sent` and `received` for a launcher that knows of the file service only what the cluster log has.
+    #[expect(clippy::type_complexity, reason = "they are the two fields")]
+    pub fn file_streams(idle: &FileOffsets) -> (Vec<(Stream, Range<Offset>)>, Vec<(Stream, Offset)>) {
+        let ends = idle.iter().map(|&(rank, served, replied)| (Stream::file_requests(rank), served, replied));
+        ends.map(|(stream, served, replied)| ((stream.reversed(), replied..replied), (stream, served))).unzip()
+    }
+}
+
 /// One launcher's protocol. Call the `handle_*` methods as things happen, then [`Launcher::poll`] before sleeping.
 pub struct Launcher {
     node: Node,
@@ -45,6 +58,7 @@ pub struct Launcher {
     job: Option<JobId>,
     streams: Streams,
     soundings: Soundings,
+    takeover: Takeover,
     news: News,
     ending: Option<Ending>,
     /// The job has gone back beyond what its output relied on.
@@ -82,6 +96,7 @@ impl Launcher {
             job: None,
             streams,
             soundings: Soundings::default(),
+            takeover: Takeover::default(),
             news: News::default(),
             ending: None,
             disowned: false,
@@ -106,6 +121,16 @@ impl Launcher {
     /// The job, once the pool has it as this launcher's.
     pub fn job(&self) -> Option<(JobId, &Job)> {
         self.job.map(|id| (id, &self.node.pool.jobs[&id]))
+    }
+
+    /// Whether the driver may reply to the job's ranks.
+    pub fn is_serving(&self) -> bool {
+        self.job.is_some() && self.takeover.is_over()
+    }
+
+    /// A rank whose files are further on than the driver's records, so that it cannot take the job over.
+    pub fn ahead_of_records(&self) -> Option<Rank> {
+        self.takeover.ahead_of_records
     }
 
     /// Whether gossip does not reach this launcher, so that the driver should ask any agent it knows for decrees.
@@ -149,6 +174,9 @@ impl Launcher {
         if job.spec.wait_for_copies.is_none() && !job.absent(&self.node.pool.members).is_empty() {
             return None;
         }
+        if job.awaits_verdict(&self.node.pool.members) {
+            return None;
+        }
         // After a power cut the ledger has survivors for some seconds more, and then the job goes on by itself.
         self.heard.iter().any(|machine| !job.posts.hosted_by(*machine).is_empty()).then_some(reason)
     }
@@ -186,8 +214,16 @@ impl Launcher {
     /// The driver has published these streams up to these offsets, and no later launcher will ask for less.
     pub fn handle_published(&mut self, published: &[(Stream, Offset)], now: Millis, tapes: &mut dyn Tapes) {
         if let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
+            self.takeover.replicate(&mut context, published);
             self.streams.announce_saved(&mut context, &[], published);
             published.iter().for_each(|(stream, _)| self.streams.consumed(&mut context, tapes, *stream));
+        }
+    }
+
+    /// The driver has no file open, and has served and answered every request that was delivered.
+    pub fn handle_files_idle(&mut self, now: Millis, tapes: &mut dyn Tapes) {
+        if let Some(context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
+            self.takeover.handle_idle(&context, &self.streams, tapes);
         }
     }
 
@@ -212,10 +248,15 @@ impl Launcher {
                 self.next_tick = now;
             }
         }
+        self.advance_takeover(now, tapes);
         while let Some((from, id, frame)) = self.node.next_job_frame() {
             match (frame, Context::new(&mut self.node, id, now).filter(|_| self.job == Some(id))) {
-                (JobFrame::Stream { stream, epochs, frame }, Some(mut context)) if !self.disowned => {
-                    self.streams.handle(&mut context, tapes, from, (stream, epochs), frame);
+                (JobFrame::Stream { stream, epochs, frame }, Some(_)) => {
+                    self.handle_stream_frame((from, (stream, epochs), frame), now, tapes)
+                }
+                (JobFrame::KnownPublished { muster, offsets }, Some(_)) => {
+                    self.takeover.handle_answer(from, muster, offsets);
+                    self.advance_takeover(now, tapes);
                 }
                 (JobFrame::Event(Event::Rank { rank, epoch, machine, what }), Some(context)) => {
                     // News from a process that has since been replaced would come out of order.
@@ -239,11 +280,29 @@ impl Launcher {
             }
         }
         if now >= self.next_tick {
-            self.next_tick = now + TICK;
+            self.next_tick = now + self.takeover.held_since().map_or(TICK, |since| ((now - since) / 2).clamp(2, TICK));
             self.tick(now);
         }
         self.node.flush(now, network);
         self.next_tick
+    }
+
+    fn handle_stream_frame(&mut self, arrival: Arrival, now: Millis, tapes: &mut dyn Tapes) {
+        let context = self.job.and_then(|id| Context::new(&mut self.node, id, now));
+        let Some(mut context) = context.filter(|_| !self.disowned) else { return };
+        match self.takeover.admit(&context, arrival) {
+            Some((from, stream, frame)) => self.streams.handle(&mut context, tapes, from, stream, frame),
+            None if self.takeover.held_since() == Some(now) => self.next_tick = now,
+            None => {}
+        }
+    }
+
+    fn advance_takeover(&mut self, now: Millis, tapes: &mut dyn Tapes) {
+        let context = self.job.and_then(|id| Context::new(&mut self.node, id, now));
+        let Some(mut context) = context.filter(|_| !self.disowned) else { return };
+        for arrival in self.takeover.advance(&mut context, &mut self.streams, tapes) {
+            self.handle_stream_frame(arrival, now, tapes);
+        }
     }
 
     fn follow(&mut self, changes: &[Change], now: Millis, network: &mut dyn Network, tapes: &mut dyn Tapes) {
@@ -276,19 +335,22 @@ impl Launcher {
         // If every disk that is left is an old one, only the launcher can know.
         if context.job.has_voided(self.streams.relied_on) {
             mark("output has relied on outcomes that no disk has");
-            let reason = "the job was restored from disks that are older than its output so far; start it again";
-            self.ending.get_or_insert(Ending::failure(reason.into()));
+            self.streams.failure = Some(ReplayFailure::Outdated((0..context.job.spec.size).map(Rank).collect()));
             // No stream resumes, or a rank would find its output changed and blame the program.
             return self.disowned = true;
         }
         match self.errand.take() {
             Some(Errand::Submit(_)) => self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &[], &[]),
+            Some(Errand::Attach { sent, received, .. }) if context.job.spec.protect != Protect::None => {
+                self.takeover.begin(sent, received)
+            }
             Some(Errand::Attach { sent, received, .. } | Errand::Restart { sent, received, .. }) => {
                 self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &sent, &received)
             }
             None => {
                 let changed = context.job.posts.changed();
                 changed.iter().for_each(|rank| self.streams.follow_rank(&mut context, tapes, *rank));
+                self.takeover.follow_ranks(&mut context, changed);
             }
         }
         self.news.follow_layout(context.job);
@@ -301,18 +363,20 @@ impl Launcher {
         let (pool, me) = (&self.node.pool, self.node.me);
         let job = self.job.map(|id| &pool.jobs[&id]);
         let coming = if let Some(Errand::Attach { job, .. }) = &self.errand { pool.jobs.get(job) } else { None };
-        let ending = self.ending.clone().or(self.streams.failure.clone().map(Ending::failure));
+        let failure = job.zip(self.streams.failure.as_ref()).and_then(|(job, failure)| job.report(failure));
         // Disks hear of this a call later, or never if they have been given up.
         let needs_disks = |job: &&Job| !job.stranded.is_empty() || job.inventory_of(me).is_some();
         let untold = job.filter(needs_disks).filter(|job| job.relied_on < self.streams.relied_on);
         let relied = untold.map(|_| JobDecree::Relied(self.streams.relied_on));
         let halt = job.and_then(Job::halted_in).filter(|view| self.consents_to == Some(*view));
-        let request = ending.map(JobDecree::End).or(relied).or(halt.map(|halted_in| JobDecree::GoBack { halted_in }));
+        let consent = halt.map(|halted_in| JobDecree::GoBack { halted_in });
+        let request = self.ending.clone().map(JobDecree::End).or(failure).or(relied).or(consent);
         let is_news = job.is_some_and(|job| job.ending.is_none() && job.no_room.get(&me) != self.no_room.as_ref());
         let request = request.or_else(|| is_news.then(|| JobDecree::NoRoom { node: me, reason: self.no_room.clone() }));
         let missed = job.filter(|job| job.launcher.1 == me && job.launcher_state != LauncherState::Heard);
         let present = |job: &Job| JobDecree::Launcher { changes: job.launcher_changes, state: LauncherState::Heard };
         let request = request.or(missed.filter(|job| job.ending.is_none()).map(present));
+        let request = request.or_else(|| self.takeover.proposal(job.filter(|job| job.launcher.1 == me)?));
         let wish = match (&self.errand, self.job) {
             (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {
                 Some(Decree::Submit(Arc::new(JobSpec { submitter: me, ..spec.clone() })))

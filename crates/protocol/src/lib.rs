@@ -17,6 +17,7 @@ pub mod marks;
 mod piggyback_cost;
 pub mod pool;
 pub mod seating;
+pub mod shared_piggybacks;
 pub mod slack;
 pub mod survey;
 
@@ -24,6 +25,7 @@ mod annals;
 mod canvass;
 mod context;
 mod cost;
+mod delay;
 mod detector;
 mod door;
 mod gate;
@@ -44,6 +46,7 @@ mod schedule;
 mod share;
 mod soundings;
 mod streams;
+mod takeover;
 mod tenant;
 mod write_numbers;
 

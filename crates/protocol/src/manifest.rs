@@ -7,12 +7,14 @@ use crate::ids::*;
 use crate::journal::Journal;
 
 /// Names an immutable blob of one job: a process image, or the pieces of a log one after another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Parcel {
     pub rank: Rank,
     pub epoch: Epoch,
     /// Counts within the epoch.
     pub serial: u32,
+    /// It is the image of a process that has had the keys of a direct connection, so it must not travel unencrypted.
+    pub has_keys: bool,
 }
 
 /// Where a rank stood when it was captured.
@@ -20,6 +22,8 @@ pub struct Parcel {
 pub struct Snapshot {
     /// None if the rank has exited. It still owes its log then.
     pub image_bytes: Option<u64>,
+    /// As [`Parcel::has_keys`].
+    pub has_keys: bool,
     /// How far it had written each stream.
     pub sent: Vec<(Stream, Offset)>,
     /// How far it had read each.

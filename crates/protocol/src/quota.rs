@@ -11,13 +11,15 @@ use crate::frame::Call;
 use crate::host::{COMPUTING_AFTER, JobHost, LogLimits, Space};
 use crate::ids::*;
 use crate::marks::mark;
-use crate::pool::{COPIES, JobDecree, Protect};
+use crate::pool::{COPIES, JobDecree, MachineSpec, Protect};
 
 const MEASURE_EVERY: Millis = 100;
 /// For so long every rank must have waited, with the logs full, before that is taken for a deadlock.
 const DEADLOCK_AFTER: Millis = COMPUTING_AFTER + 500;
 /// So many generations are waited for first. The snapshots of the first may be older than the wait.
 const TRIES: u32 = 2;
+/// A limit that has been raised stays so for this long. A program that needed it once will mostly need it again.
+const RAISED_FOR: Millis = 60_000;
 /// A holder has a rank's last checkpoint until the next is saved.
 const GENERATIONS: u64 = 2;
 /// Logs leave this much of the disk, or an eighth of what they could have, to records and coordinators.
@@ -29,6 +31,9 @@ const RETRY_ANYWAY: Millis = 600_000;
 /// A fresh MiB of shared memory costs 0.7 ms to get and give back, so this rate takes about a hundredth of a core.
 const WARM_AT_FIRST: u64 = 128 << 20;
 const WARMED_A_MILLISECOND: u64 = 16 << 10;
+/// While the disk keeps up, the logs take this much memory for each core, or up to so many times the size of the images.
+const WORKING_SET: u64 = 96 << 20;
+pub(crate) const LOG_TO_IMAGE: u64 = 5;
 
 /// What the job is doing, as far as this machine knows.
 pub(crate) struct Situation {
@@ -49,6 +54,7 @@ pub(crate) struct Quota {
     began_at: Option<Millis>,
     next_at: Millis,
     doublings: u32,
+    raised_at: Millis,
     /// Since when the logs have been full, with no rank computing and no checkpoint on its way.
     blocked_since: Option<Millis>,
     /// How many generations have been committed since the logs have been full and no rank has computed.
@@ -72,8 +78,10 @@ impl Need {
     fn reckon(context: &Context, host: &dyn JobHost, space: &Space) -> Need {
         let (job, live) = (context.job, &context.members.live);
         let spec = &live[&context.me].spec;
-        let sharers =
-            if spec.volume == 0 { 1 } else { live.values().filter(|it| it.spec.volume == spec.volume).count() };
+        let shares = |other: &MachineSpec| other.id == spec.id || spec.volume != 0 && other.volume == spec.volume;
+        let sharing = live.values().map(|member| &member.spec).filter(|other| shares(other));
+        let (sharers, held_now) =
+            sharing.fold((0, 0), |(count, held), other| (count + 1, held + job.posts.held_by(other.id).len() as u64));
         let hosted = job.posts.hosted_by(context.me).len().max(1) as u64;
         let image = match job.image_bytes {
             _ if job.spec.protect == Protect::None => 0,
@@ -82,8 +90,9 @@ impl Need {
         };
         let size = u64::from(job.spec.size);
         let each = size.div_ceil(live.len() as u64).max(spec.slots.into());
-        let held = (COPIES as u64 * size.min(sharers as u64 * each)).min(sharers as u64 * size);
-        Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * held * image }
+        // Zones and full disks can leave a machine with more than its share.
+        let held = (COPIES as u64 * size.min(sharers * each)).min(sharers * size).max(held_now);
+        Need { sharers, image, checkpoints: GENERATIONS * held * image }
     }
 }
 
@@ -131,21 +140,36 @@ impl Quota {
         let before = self.doublings;
         self.watch_for_deadlock(context, &space, &situation, self.capacity << self.doublings >= most);
         if self.doublings > before {
+            self.raised_at = context.now;
             // A message that was begun may have taken the logs far past the limit. A raise that stays below frees nobody.
             self.doublings = self.doublings.max((host.gauges().log_bytes / self.capacity.max(1)).max(1).ilog2() + 1);
         }
-        if self.doublings > 0 && host.gauges().log_bytes < self.capacity / 2 {
+        if self.doublings > 0
+            && context.now >= self.raised_at + RAISED_FOR
+            && host.gauges().log_bytes < self.capacity / 2
+        {
             self.doublings = 0;
         }
         // No generation is saved before a replay has ended, and the whole job waits for that.
         let in_all = (self.capacity << self.doublings.max(situation.replaying.into())).min(most);
-        host.limit_logs(LogLimits { on_disk: for_logs(0).min(in_all - space.log_budget), in_all });
+        let in_memory = self.working_set(context, need.image, situation.call.order.is_some());
+        host.limit_logs(LogLimits { in_memory, on_disk: for_logs(0).min(in_all - space.log_budget), in_all });
 
         self.tell_of_pause(context, in_all);
         self.plan_retry(context, &need, usable >= need.checkpoints && space.free >= space.refused.max(1), space.free);
         if usable < need.checkpoints + u64::from(on_disk == 0 && space.log_disk > 0) {
             self.warn(context, &need, usable, space.log_disk);
         }
+    }
+
+    /// Fresh pages cost far more than writing old ones out, but only once. Ranks with a core each replay slowly, so they
+    /// are saved often, and their logs come back to the same pages; on disk they would compete with the checkpoints.
+    fn working_set(&self, context: &Context, image: u64, is_saving: bool) -> u64 {
+        let cores = u64::from(context.members.live[&context.me].spec.cores);
+        let ranks = context.job.posts.hosted_by(context.me).len() as u64;
+        let usual = if ranks <= cores { LOG_TO_IMAGE * image * ranks } else { 0 };
+        let reused = if is_saving { 2 * usual } else { usual.min(self.warm) };
+        reused.max(WORKING_SET * cores)
     }
 
     fn watch_for_deadlock(&mut self, context: &Context, space: &Space, situation: &Situation, is_at_most: bool) {
@@ -194,8 +218,8 @@ impl Quota {
         let shared =
             if need.sharers > 1 { format!(" for the {} machines that share it", need.sharers) } else { "".into() };
         let warning = format!(
-            "its machine {} has {} of disk{shared}. Checkpoints need four times the ranks' memory ({} so far), and \
-             message logs can use up to {} more; free some, or the job may pause",
+            "its machine {} has {} of disk{shared}. Checkpoints need twice the memory of the ranks that it holds ({} so \
+             far), and message logs can use up to {} more; free some, or the job may pause",
             context.members.name(context.me),
             mebibytes(usable),
             mebibytes(need.checkpoints),

@@ -40,6 +40,10 @@ struct Chair {
     /// When the next call is due; none while one is out, or while none may be made.
     due: Option<Millis>,
     commit: Option<JobDecree>,
+    /// The `settled` of the muster's second call, once that is complete. All that restored ranks need is stable then.
+    stable: Option<Stamp>,
+    /// Set once a call has found every replay to be over.
+    is_verified: bool,
     /// What the last call found.
     none_replaying: bool,
     /// A rank has moved since the call that is out was made.
@@ -60,10 +64,11 @@ pub(crate) struct RollCall {
     /// The chair knows that somebody here is waiting.
     hurried: bool,
     began_at: Option<Millis>,
-    /// When the last generation was ordered.
+    /// When the last generation was ordered, plus the time for which the job has since waited for replays.
     ordered_at: Millis,
     /// Whether that has yet to be committed.
     pub uncommitted: bool,
+    called_at: Millis,
     /// Set when snapshots are ordered afresh.
     pub fresh_order: bool,
     /// When the launcher was last told of the job's progress, and what was going on.
@@ -91,8 +96,9 @@ impl RollCall {
         self.parent = position.filter(|at| *at > 0).map(|at| roster[(at - 1) / FAN_OUT]);
         let children = position.into_iter().flat_map(|at| roster.iter().skip(at * FAN_OUT + 1).take(FAN_OUT));
         self.children = children.copied().collect();
-        let Call { interval, haste, .. } = self.call;
-        self.call = Call { number: first_stamp(context.job.muster), interval, haste, ..Call::default() };
+        let Call { interval, haste, suspension_limit, delay, .. } = self.call;
+        let number = first_stamp(context.job.muster);
+        self.call = Call { number, interval, haste, suspension_limit, delay, ..Call::default() };
         (self.open, self.hurried) = (None, false);
         let due = || (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
         let chair = || Chair {
@@ -100,6 +106,8 @@ impl RollCall {
             closed: 0,
             due: due(),
             commit: None,
+            stable: None,
+            is_verified: false,
             none_replaying: false,
             may_have_missed: false,
             has_committed: false,
@@ -123,7 +131,7 @@ impl RollCall {
         }
         self.uncommitted = false;
         // Logs have just been trimmed, so ranks are light.
-        self.rebalancing = schedule::Rebalancing::default();
+        self.rebalancing.committed();
         self.chair.iter_mut().for_each(|chair| chair.has_committed = true);
         self.drop_order();
     }
@@ -145,6 +153,10 @@ impl RollCall {
         // An order that takes up a generation which a loss broke off reuses its snapshots, and so is no newer.
         if call.order.is_some() && !std::mem::replace(&mut self.uncommitted, true) {
             (self.ordered_at, self.fresh_order) = (context.now, true);
+        }
+        let elapsed = context.now - std::mem::replace(&mut self.called_at, context.now).max(self.ordered_at);
+        if matches!(call.activity, Activity::Restore | Activity::Replay) {
+            self.ordered_at += elapsed;
         }
         (self.call, self.durable) = (call, self.durable.max(call.durable));
         self.children.iter().for_each(|child| context.send(*child, JobFrame::Call(call)));
@@ -209,13 +221,17 @@ impl RollCall {
         let interval =
             schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally, &self.replays);
         let number = self.call.number;
+        if chair.closed > 0 {
+            chair.stable.get_or_insert(self.call.settled);
+        }
         let until_due = (self.ordered_at + interval).saturating_sub(context.now);
-        let wants_slacks = self.rebalancing.advance(context, &tally, until_due);
+        let is_due = schedule::is_due(job, context.now - self.ordered_at, interval, &tally);
+        let until_due = if is_due || self.uncommitted { 0 } else { until_due };
+        let suspension_limit = self.rebalancing.suspension_limit(context.now, &tally, until_due);
+        let wants_slacks = !self.uncommitted && self.rebalancing.advance(context, &tally, until_due);
         let order = match chair.next.order {
-            None => {
-                let due = schedule::is_due(job, context.now - self.ordered_at, interval, &tally);
-                due.then_some(Order { generation: number + 1, pack: false })
-            }
+            None => (is_due && !self.rebalancing.is_awaited(context, self.call.all_caught_up))
+                .then_some(Order { generation: number + 1, pack: false }),
             Some(order) => {
                 if order.pack && !tally.unsealed {
                     chair.commit.get_or_insert(JobDecree::Commit {
@@ -223,6 +239,7 @@ impl RollCall {
                         settled: self.call.settled,
                         layout: job.layout,
                         image_bytes: tally.image_bytes,
+                        slacks: tally.slacks.clone(),
                     });
                 }
                 Some(Order { pack: order.pack || !tally.unpledged && !tally.insecure, ..order })
@@ -230,8 +247,10 @@ impl RollCall {
         };
         // One call is not enough: a sender may have answered it just before it heard that it is behind.
         let all_caught_up = std::mem::replace(&mut chair.none_replaying, !tally.replaying) && !tally.replaying;
+        chair.is_verified |= all_caught_up && !tally.unverified && !tally.unsettled;
         let pause = match () {
             _ if tally.hurry
+                || job.has_unstable() && chair.stable.is_none()
                 || all_caught_up != chair.next.all_caught_up
                 || all_caught_up == tally.replaying
                 || order != chair.next.order =>
@@ -246,15 +265,18 @@ impl RollCall {
             layout: job.layout,
             // Holders need write nothing for stamps at which there were no outcomes.
             settled: number.min(tally.outcomes_below),
-            relied_on: self.call.settled,
-            durable: chair.closed,
+            relied_on: if job.is_unverified() { 0 } else { self.call.settled },
+            durable: if job.is_unverified() { 0 } else { chair.closed },
             all_caught_up,
             order,
             interval,
+            dominant_interval: schedule::dominant_interval(job, interval, until_due, &tally),
             haste: schedule::is_hasty(&tally),
+            suspension_limit,
             computing: tally.computing || tally.unsettled || tally.insecure && !tally.replaying,
             activity: tally.progress.activity,
             wants_slacks,
+            delay: tally.progress.delay,
         };
         (chair.closed, chair.due) = (number, Some(context.now + pause + restraint(context)));
     }
@@ -263,6 +285,12 @@ impl RollCall {
     pub fn advance(&mut self, context: &mut Context) {
         let Some(chair) = &mut self.chair else { return };
         chair.commit.iter().for_each(|commit| context.propose(commit.clone()));
+        if let Some(settled) = chair.stable.filter(|_| context.job.has_unstable()) {
+            context.propose(JobDecree::Stable { muster: context.job.muster, settled });
+        }
+        if chair.is_verified && context.job.is_unverified() && context.job.stranded.is_empty() {
+            context.propose(JobDecree::Verified { muster: context.job.muster });
+        }
         if chair.due.take_if(|due| *due <= context.now).is_some() {
             (chair.next.number, chair.next.layout) = (chair.next.number + 1, context.job.layout);
             chair.may_have_missed = false;

@@ -18,6 +18,9 @@ const SMALL_LOG: u64 = 512 << 20;
 /// The share of the ideal speed-up that ranks reach when they replay spread over idle cores: 0.9 on one host, and 0.6
 /// across a slow network.
 const SPREAD_EFFICIENCY: f64 = 0.8;
+/// A dominant rank is saved after so much processor time, but at most so many times from one wave to the next.
+const DOMINANT_REPLAY: Millis = 7_000;
+const DOMINANT_A_WAVE: Millis = 6;
 
 /// Whether to order a generation, `age` after the last.
 ///
@@ -30,6 +33,7 @@ pub(crate) fn is_due(job: &Job, age: Millis, interval: Millis, tally: &Tally) ->
         (true, _) if tally.ranks_a_core <= 1 && job.spec.protect != Protect::Global => interval / 4,
         (true, false) => interval / 2,
         (true, true) => interval * 3 / 2,
+        (false, _) if tally.wants_early_generation => interval / 2,
         (false, _) => interval,
     };
     !tally.unsettled && (tally.wants_generation || age >= wait)
@@ -56,6 +60,14 @@ pub(crate) fn interval(job: &Job, running_for: Millis, tally: &Tally, replays: &
     ((2.0 * tally.cost as f64 * gap * speed_up).sqrt() as Millis).clamp(SHORTEST, longest)
 }
 
+/// The time between the checkpoints that dominant ranks take by themselves, or 0 for none before the next wave.
+///
+/// No spreading speeds up the replay of one rank, but it is far cheaper to save than all (journal/polling.md).
+pub(crate) fn dominant_interval(job: &Job, interval: Millis, until_due: Millis, tally: &Tally) -> Millis {
+    let own = (DOMINANT_REPLAY * 1000 / Millis::from(tally.dominant_rank.max(1))).max(interval / DOMINANT_A_WAVE);
+    if job.spec.checkpoint_every.is_none() && until_due > own / 4 { own } else { 0 }
+}
+
 /// How fast this job's ranks have been seen to replay, by the root of the tree.
 #[derive(Default)]
 pub(crate) struct Replays {
@@ -70,8 +82,10 @@ pub(crate) struct Replays {
 }
 
 impl Replays {
-    /// The first guess counts as one replay of this much run time.
-    const GUESS_WEIGHT: f64 = 30_000.0;
+    /// The first guess counts as one replay that took this long.
+    const GUESS_WEIGHT: f64 = 2_400.0;
+    /// A replay skips all waiting for the network, so one may be this fast however few cores it has.
+    const WITHOUT_WAITS: f64 = 16.0;
     /// The rounds take about this long to notice that a replay is over.
     const NOTICING: Millis = 200;
 
@@ -95,7 +109,8 @@ impl Replays {
 
     /// Against the job's usual pace.
     fn speed(&self, guess: f64) -> f64 {
-        ((self.repeated + Self::GUESS_WEIGHT) / (self.took + Self::GUESS_WEIGHT / guess)).clamp(1.0, 2.0 * guess)
+        let seen = (self.repeated + Self::GUESS_WEIGHT * guess) / (self.took + Self::GUESS_WEIGHT);
+        seen.clamp(1.0, Self::WITHOUT_WAITS.max(2.0 * guess))
     }
 }
 
@@ -121,30 +136,84 @@ pub(crate) fn longest_log_to_migrate(job: &Job) -> u64 {
     (3 * job.image_bytes).max(64 << 20)
 }
 
-/// When the root of the tree reports the machines' idle time to the cluster log.
+/// A migration waits for a wave that is due within this many times its cost.
+const WORTH_WAITING: Millis = 20;
+/// All ranks have usually taken their snapshots within this time, however little those cost.
+const SNAPSHOTS: Millis = 2_000;
+/// The first plan's migrations begin within this time. They do not wait, since they gain the most.
+const FIRST_PLAN: Millis = 5_000;
+/// A wave waits this long at most for the plan whose migrations it carries.
+const PLANNING: Millis = 2_500;
+
+/// When the root of the tree reports the machines' idle time to the cluster log, which then plans migrations.
 #[derive(Default)]
 pub(crate) struct Rebalancing {
+    first_at: Option<Millis>,
     /// Zero from a commit until the first report.
     next: Millis,
     /// What the ranks had sent at the first round after the last commit.
     sent_at_trim: Option<u64>,
+    /// Since when a wave waits for a plan, and the index of the plan before.
+    awaited: Option<(Millis, View)>,
 }
 
 impl Rebalancing {
+    pub fn committed(&mut self) {
+        *self = Rebalancing { first_at: self.first_at, ..Rebalancing::default() };
+    }
+
+    /// For [`Call::suspension_limit`](crate::frame::Call). Migrations are free in a wave that stops the job anyway.
+    pub fn suspension_limit(&self, now: Millis, tally: &Tally, until_due: Millis) -> Millis {
+        let stops_the_job = tally.wants_haste && tally.ranks_a_core > 1;
+        let (is_settled, limit) = (self.first_at.is_none_or(|at| now >= at + FIRST_PLAN), tally.cost.max(SNAPSHOTS));
+        if stops_the_job && is_settled && until_due <= WORTH_WAITING * limit { limit } else { 0 }
+    }
+
+    /// Whether a wave should wait for the plan, or for the machines to `have_settled` after it, so that they measure the wave.
+    pub fn is_awaited(&self, context: &Context, have_settled: bool) -> bool {
+        let is_ready = |last| context.job.rebalanced_in != last && have_settled;
+        self.awaited.is_some_and(|(since, last)| context.now < since + PLANNING && !is_ready(last))
+    }
+
     /// True if the next round should gather idle times. The next checkpoint is due in `until_due`.
     pub fn advance(&mut self, context: &mut Context, tally: &Tally, until_due: Millis) -> bool {
         let job = context.job;
         let logged = tally.progress.sent.saturating_sub(*self.sent_at_trim.get_or_insert(tally.progress.sent));
-        // Migrations would break a generation off, and cost less after it.
-        let is_quiet = tally.progress.activity == Activity::Quiet && (self.next == 0 || until_due > REBALANCE_EVERY);
-        if !is_quiet || tally.ranks_a_core <= 1 || job.generation == 0 || context.now < self.next {
+        let with_wave = self.first_at.is_some() && self.suspension_limit(context.now, tally, until_due) > 0;
+        let is_time = match with_wave {
+            true => until_due == 0 && self.awaited.is_none_or(|_| context.now >= self.next),
+            // Migrations would break a generation off, and cost less after it.
+            false => context.now >= self.next && (self.next == 0 || until_due > REBALANCE_EVERY),
+        };
+        let is_calm = if with_wave { !tally.replaying } else { tally.progress.activity == Activity::Quiet };
+        if !is_time || !is_calm || tally.ranks_a_core <= 1 || job.generation == 0 {
             return false;
         }
+        if with_wave && self.awaited.is_none() {
+            (self.awaited, self.next) = (Some((context.now, job.rebalanced_in)), 0);
+        }
         if tally.slacks.mean().is_some() {
-            let logs_are_short = 2 * logged <= longest_log_to_migrate(job) * u64::from(job.spec.size);
-            context.propose(JobDecree::Rebalance { layout: job.layout, slacks: tally.slacks.clone(), logs_are_short });
+            let may_migrate = with_wave || 2 * logged <= longest_log_to_migrate(job) * u64::from(job.spec.size);
+            context.propose(JobDecree::Rebalance { layout: job.layout, slacks: tally.slacks.clone(), may_migrate });
+            self.first_at.get_or_insert(context.now);
             self.next = context.now + REBALANCE_EVERY;
         }
         context.now >= self.next
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_short_replays_outweigh_the_guess_that_a_rank_replays_at_real_speed() {
+        let mut replays = Replays::default();
+        for began in [0, 1_200, 2_400] {
+            replays.committed(7_000);
+            replays.note_round(Activity::Replay, began + 1_200);
+            replays.note_round(Activity::Quiet, began + 1_200);
+        }
+        assert!((4.0..7.0).contains(&replays.speed(1.0)), "{}", replays.speed(1.0));
     }
 }

@@ -127,7 +127,7 @@ impl Seating {
 
     /// What this agent tells one that has `known` decrees.
     pub fn survey(&self, machine: &Machine, known: View, now: Millis) -> Survey {
-        let (from, decrees) = machine.excerpt(known);
+        let (from, decrees) = machine.excerpt_for_peer(known);
         Survey {
             name: machine.spec().name.clone(),
             lineage: machine.lineage().clone(),

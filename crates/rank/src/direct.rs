@@ -1,7 +1,9 @@
 //! A rank's direct connections. `protocol/src/streams/direct.rs` says why losing any of this costs only time.
 
 use holdfast_protocol::frame::Digest;
-use holdfast_protocol::{Lane, Offset};
+use holdfast_protocol::hearsay::Entry;
+use holdfast_protocol::shared_piggybacks::Appended;
+use holdfast_protocol::{Lane, MachineId, Offset, Rank};
 use holdfast_shm::{Arena, Note, Port, SharedConnection, descriptors};
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
@@ -24,17 +26,22 @@ struct Socket {
     opener: Opener,
     /// The start of the last record that the agent was given a digest of.
     digested: Option<Offset>,
+    /// The start of the last record whose piggyback has been appended. No record is looked at before that.
+    accepted: Option<Offset>,
 }
 
 /// The connection to one peer.
 pub(crate) struct Connection {
     /// The index of the peer's stream among the sources.
     source: usize,
+    machine: MachineId,
     shared: SharedConnection,
     /// None once either side has closed it.
     socket: Option<Box<Socket>>,
     /// The machine's count of dependencies before the last bytes that were left to the agent.
     covered: Option<u64>,
+    /// The tail of the shared piggybacks before the last bytes, by either path.
+    told: u64,
 }
 
 #[derive(Default)]
@@ -45,8 +52,10 @@ pub(crate) struct Direct {
     turn: usize,
     /// Whether the last message to a connected peer went directly. Its answer is then likely to.
     pub is_flowing: bool,
-    /// How far this rank's determinants had come when it last counted them as a dependency.
+    /// How far this rank's determinants had come at its last write to a stream.
     counted: Option<(Offset, u64)>,
+    /// Room to work in, and the piggyback for the next record.
+    buffers: [Vec<u8>; 2],
     /// What the cipher has relied on so far.
     features: [u32; 3],
 }
@@ -71,7 +80,7 @@ fn take_descriptor() -> Option<OwnedFd> {
 
 impl Socket {
     /// True if the socket has taken the whole record.
-    fn send(&mut self, offset: Offset, parts: [&[u8]; 2]) -> io::Result<bool> {
+    fn send(&mut self, offset: Offset, parts: [&[u8]; 2], piggyback: &[u8]) -> io::Result<bool> {
         let send = |bytes: &[u8]| match rustix::net::send(&self.descriptor, bytes, SendFlags::NOSIGNAL) {
             Err(Errno::AGAIN | Errno::INTR) => Ok(0),
             sent => Ok(sent?),
@@ -79,7 +88,7 @@ impl Socket {
         if !self.sealer.flush(send)? {
             return Ok(false);
         }
-        self.sealer.seal(offset, parts)?;
+        self.sealer.seal(offset, parts, piggyback)?;
         self.sealer.flush(send)
     }
 
@@ -106,7 +115,8 @@ impl Connection {
     /// What has been received from `offset` on, without a gap.
     #[inline]
     fn bytes_at(&self, offset: Offset) -> &[u8] {
-        let (start, bytes) = self.socket.as_ref().map_or((0, &[][..]), |socket| socket.opener.record());
+        let socket = self.socket.as_ref().filter(|socket| socket.accepted == Some(socket.opener.record().0));
+        let (start, bytes) = socket.map_or((0, &[][..]), |socket| socket.opener.record());
         offset.checked_sub(start).and_then(|read| bytes.get(read as usize..)).unwrap_or_default()
     }
 }
@@ -140,7 +150,9 @@ impl Direct {
     pub fn send(&mut self, arena: &Arena, index: usize, offset: Offset, parts: [&[u8]; 2]) -> bool {
         let connection = &mut self.connections[index];
         let Some(socket) = &mut connection.socket else { return false };
-        match socket.send(offset, parts) {
+        let sent = socket.send(offset, parts, &self.buffers[1]);
+        self.buffers[1].clear();
+        match sent {
             Ok(true) => {
                 connection.shared.note_sent(arena, &(offset..offset + (parts[0].len() + parts[1].len()) as u64))
             }
@@ -158,18 +170,30 @@ impl Direct {
 
 impl Runtime {
     /// Takes the socket that the agent has passed with this mail.
-    pub fn add_connection(&mut self, peer: u32, shared: SharedConnection, sealing: &[u8; 16], opening: &[u8; 16]) {
+    pub fn add_connection(
+        &mut self,
+        (peer, machine): (u32, MachineId),
+        shared: SharedConnection,
+        sealing: &[u8; 16],
+        opening: &[u8; 16],
+    ) {
         let port = Port { peer, lane: Lane::Data };
         let (source, features) = (self.ports.sources.index(port), cipher_features());
         let is_able = features.iter().zip(self.direct.features).all(|(has, needs)| has & needs == needs);
         let socket = take_descriptor().filter(|_| is_able).map(|descriptor| {
             self.direct.features = features;
-            Box::new(Socket { descriptor, sealer: Sealer::new(sealing), opener: Opener::new(opening), digested: None })
+            Box::new(Socket {
+                descriptor,
+                sealer: Sealer::new(sealing),
+                opener: Opener::new(opening),
+                digested: None,
+                accepted: None,
+            })
         });
         if socket.is_none() {
             shared.close(&self.link.arena);
         }
-        let connection = Connection { source, shared, socket, covered: None };
+        let connection = Connection { source, machine, shared, socket, covered: None, told: 0 };
         if let Some(index) = self.ports.sources.all[source].connection {
             let earlier = std::mem::replace(&mut self.direct.connections[index], connection);
             earlier.shared.heads().into_iter().for_each(|head| self.link.note_unheeded(&Note::Left(head.tape)));
@@ -182,23 +206,42 @@ impl Runtime {
     /// Decides how the next write to `port` goes. Every write must ask, since it may pass determinants on.
     #[inline]
     pub fn route(&mut self, port: Port, payload: usize) -> Route {
-        let (arena, direct) = (&self.link.arena, &mut self.direct);
         let determinants = (self.journal.offset, self.link.berth().polled.load(Relaxed));
-        if direct.counted.replace(determinants) != Some(determinants) && self.link.ticket.journal.is_some() {
-            arena.count_dependency();
+        if self.direct.counted != Some(determinants) && self.link.ticket.journal.is_some() {
+            self.share_determinants(determinants);
         }
+        let (arena, direct) = (&self.link.arena, &mut self.direct);
         if direct.connections.is_empty() {
             return Route::Agent;
         }
         let connection = self.ports.sources.find(port).and_then(|source| source.connection);
         let Some(index) = connection.filter(|_| direct.is_open(connection)) else { return Route::Agent };
-        let count = arena.dependencies();
-        direct.is_flowing = direct.connections[index].covered.replace(count) == Some(count);
+        // In this order, since whatever the piggybacks lack has been counted before they were appended.
+        let (tail, count, connection) =
+            (arena.piggybacks().tail(), arena.dependencies(), &mut direct.connections[index]);
+        let untold = std::mem::replace(&mut connection.told, tail)..tail;
+        direct.is_flowing = connection.covered.replace(count) == Some(count)
+            && arena.piggybacks().piggyback(untold, connection.machine, &mut direct.buffers);
         match payload {
             _ if direct.is_flowing => Route::Whole(index),
             WORTH_SPLITTING.. => Route::PayloadOnly(index),
             _ => Route::Agent,
         }
+    }
+
+    /// Appends this rank's new determinants to the shared piggybacks, or else counts them as a dependency.
+    fn share_determinants(&mut self, (end, polled): (Offset, u64)) {
+        let (ticket, bytes) = (&self.link.ticket, &self.journal.unshared[..]);
+        let start = self.direct.counted.replace((end, polled)).map(|(start, _)| start);
+        let start = start.filter(|start| start + bytes.len() as u64 == end);
+        let (rank, epoch) = (Rank(ticket.rank), ticket.epoch);
+        let entry = start.map(|start| Entry { rank, epoch, stamp: 0, start, bytes, polled });
+        match self.link.arena.piggybacks().append_own(ticket.berth.0, entry, &mut self.direct.buffers[0]) {
+            Appended::No => self.link.arena.count_dependency(),
+            Appended::Yes => {}
+            Appended::CallAgent => self.link.note(&Note::Piggybacked),
+        }
+        self.journal.unshared.clear();
     }
 
     /// Looks at the socket of `source`; and unless that is all that is awaited, at one other.
@@ -240,6 +283,23 @@ impl Runtime {
         let is_open = connection.shared.is_open(arena);
         if connection.socket.as_mut().is_some_and(|socket| !is_open || socket.receive(offset).is_err()) {
             connection.close(arena);
+        }
+        let Some(socket) = &mut connection.socket else { return };
+        // Its piggyback continues that of the bytes before it.
+        let (start, record) = socket.opener.record();
+        if record.is_empty() || start > offset || socket.accepted == Some(start) {
+            return;
+        }
+        let (owner, is_open) = (self.link.ticket.berth.0, || connection.shared.is_open(arena));
+        let appended = match socket.opener.piggyback() {
+            [] => Appended::Yes,
+            piggyback => arena.piggybacks().append_received(owner, piggyback, is_open),
+        };
+        socket.accepted = (appended != Appended::No).then_some(start);
+        if appended != Appended::Yes && !self.link.is_unheard() {
+            self.link.note(&Note::Piggybacked);
+        } else if appended != Appended::Yes {
+            self.link.call_agent();
         }
     }
 

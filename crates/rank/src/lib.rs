@@ -85,6 +85,16 @@ pub fn next(port: Port) -> Envelope {
     envelope
 }
 
+/// How many messages have been sent to `port`.
+pub fn messages_sent(port: Port) -> u64 {
+    under_agent().then(|| enter().ports.logs.find(port).map(|end| end.messages)).flatten().unwrap_or(0)
+}
+
+/// How many messages [`next`] has taken from `port`.
+pub fn messages_taken(port: Port) -> u64 {
+    under_agent().then(|| enter().ports.sources.find(port).map(|end| end.messages)).flatten().unwrap_or(0)
+}
+
 /// Waits for the next piece of the payload.
 #[inline]
 pub fn read(port: Port, into: &mut [u8]) {
@@ -167,7 +177,8 @@ pub fn clock_reading(kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> [u
 /// Seconds on a job-wide clock that never runs backwards, even across restores. Recorded.
 pub fn wall_time() -> f64 {
     turns::record_this_thread();
-    let seconds = f64::from_le_bytes(clock_reading(WALL_TIME, 0, || link::CLOCK.now().to_le_bytes()));
+    let nanoseconds = clock_reading(WALL_TIME, 0, || ((link::CLOCK.now() * 1e9).round() as u64).to_le_bytes());
+    let seconds = u64::from_le_bytes(nanoseconds) as f64 / 1e9;
     link::CLOCK.saw(seconds);
     seconds
 }

@@ -33,6 +33,10 @@ pub(crate) struct BusyWait {
     /// When the program last got control back, and how long it has had it since the last chance to sleep.
     returned: f64,
     worked: f64,
+    /// Whether a blocking wait has slept since then.
+    pub has_slept: bool,
+    /// The thread's processor time at the last chance to sleep, if it was doing nothing but poll.
+    polling_since: Option<f64>,
 }
 
 impl BusyWait {
@@ -44,8 +48,9 @@ impl BusyWait {
 impl Runtime {
     #[inline]
     pub fn end_busy_wait(&mut self) {
+        self.busy_wait.has_slept = false;
         if std::mem::take(&mut self.busy_wait.empty_polls) > 0 {
-            self.busy_wait.began = None;
+            (self.busy_wait.began, self.busy_wait.polling_since) = (None, None);
             self.link.berth().is_polling.store(false, Relaxed);
         }
     }
@@ -79,7 +84,7 @@ impl Runtime {
         // Yielding gives a rank that computes no more than its fair share. But a program may do a little work between
         // polls after all, so it sleeps only while that leaves no core idle.
         if wait.empty_polls.is_multiple_of(POLLS_A_SLEEP) {
-            self.link.berth().is_polling.store(only_waits, Relaxed);
+            self.publish_polling(only_waits);
         }
         let (arena, berth) = (&self.link.arena, self.link.ticket.berth);
         if only_waits && arena.idle_cores_without(Some(berth)) <= usize::from(arena.is_transferring()) {
@@ -90,6 +95,14 @@ impl Runtime {
             rustix::thread::sched_yield();
         }
         self.busy_wait.returned = seconds(ClockId::Monotonic);
+    }
+
+    fn publish_polling(&mut self, only_waits: bool) {
+        let (berth, now) = (self.link.berth(), only_waits.then(|| seconds(ClockId::ThreadCPUTime)));
+        berth.is_polling.store(only_waits, Relaxed);
+        if let Some((since, now)) = std::mem::replace(&mut self.busy_wait.polling_since, now).zip(now) {
+            berth.polled_in_vain.fetch_add(((now - since) * 1e6) as u64, Relaxed);
+        }
     }
 
     /// For how long a clock that is read `now` may repeat its last recorded reading.

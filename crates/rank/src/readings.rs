@@ -1,8 +1,9 @@
 //! Clock readings, which a program that spins on the time makes by the ten million a second.
 //!
-//! A record for each would swamp the agent and the holders. So once a clock is read faster than [`SPACING`] allows, for
-//! longer than a burst, it ticks only that often. A reading that repeats the last is a choice that came out as usual,
-//! and needs no record. In a loop of empty polls it ticks more coarsely still ([`crate::polling`]).
+//! A record has the step from the last reading, in as few bytes as that takes. Even so, one for each would swamp the agent
+//! and the holders. So once a clock is read faster than [`SPACING`] allows, for longer than a burst, it ticks only that often.
+//! A reading that repeats the last is a choice that came out as usual, and needs no record.
+//! In a loop of empty polls it ticks more coarsely still ([`crate::polling`]).
 
 use rustix::time::ClockId;
 use std::collections::BTreeMap;
@@ -36,7 +37,11 @@ impl Runtime {
             return latest.value;
         }
         match self.replayed(kind) {
-            Some(8) => self.read_replayed(&mut latest.value),
+            Some(length @ ..=8) => {
+                let mut step = [0; 8];
+                self.read_replayed(&mut step[..length]);
+                latest.value = u64::from_le_bytes(latest.value).wrapping_add(u64::from_le_bytes(step)).to_le_bytes();
+            }
             Some(_) => self.diverged(),
             None => {
                 let (value, now) = (live(), seconds(ClockId::Monotonic));
@@ -48,8 +53,9 @@ impl Runtime {
                     return latest.value;
                 }
                 let due = latest.due.clamp(now - BURST * SPACING, now) + SPACING;
+                let step = u64::from_le_bytes(value).wrapping_sub(u64::from_le_bytes(latest.value));
                 latest = Latest { value, due, recorded_at: now };
-                self.record(kind, &value);
+                self.record(kind, &step.to_le_bytes()[..8 - step.leading_zeros() as usize / 8]);
             }
         }
         self.readings.0.insert((kind, clock), latest);

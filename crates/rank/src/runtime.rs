@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::time::Duration;
 
+use crate::deadlock::Elapsed;
 use crate::direct::Direct;
 use crate::journal::Journal;
 use crate::link::Link;
@@ -32,6 +33,7 @@ pub(crate) struct Runtime {
     pub ports: Ports,
     pub direct: Direct,
     pub journal: Journal,
+    pub elapsed: Elapsed,
     pub readings: Readings,
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
@@ -119,6 +121,8 @@ fn refuse_other_launchers() {
          each other; start it with `holdfast run -n {size} {program}`, or with Holdfast's own mpiexec",
         program = program.display()
     );
+    // MPICH's mpiexec dies of SIGPIPE, with that line unprinted, if its processes end before it has sent them their input.
+    std::thread::sleep(std::time::Duration::from_millis(500));
     exit(1)
 }
 
@@ -142,6 +146,7 @@ fn join() -> World {
         ports: Ports::default(),
         direct: Direct::default(),
         journal: Journal::default(),
+        elapsed: Elapsed::start(),
         readings: Readings::default(),
         rerun: Rerun::from_environment(world.rank),
         busy_wait: BusyWait::default(),

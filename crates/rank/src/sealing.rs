@@ -1,17 +1,17 @@
 //! The records of a direct connection: stretches of a stream, each encrypted and authenticated with its offset.
 //!
-//! A record is the offset and the length, in the clear, and then the bytes under AES-128-GCM, as on the agents' links.
-//! Each direction has its own key, and a process sends an offset only once, so the header serves as the nonce.
+//! A record is the offset and two lengths, in the clear, and then the bytes and their piggyback under AES-128-GCM, as on the
+//! agents' links. Each direction has its own key, and a process sends an offset only once, so the header gives the nonce.
 
 use holdfast_protocol::Offset;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
-const HEADER: usize = 12;
+const HEADER: usize = 16;
 const TAG: usize = 16;
-/// The most bytes of a stream in one record.
-pub(crate) const RECORD_MAX: usize = 129 << 10;
+/// The most in one record: the largest piece of a message, its envelope, and the largest piggyback.
+const RECORD_MAX: usize = (128 + 1 + 64) << 10;
 /// A key is used for fewer bytes than in TLS (RFC 8446, section 5.5). Then the connection is made anew.
 const BYTES_A_KEY: u64 = 1 << 38;
 
@@ -43,8 +43,8 @@ impl Sealer {
     }
 
     /// Makes a record of `parts`, which begin at `offset`. The last must have been [flushed](Self::flush).
-    pub fn seal(&mut self, offset: Offset, parts: [&[u8]; 2]) -> io::Result<()> {
-        let length = parts[0].len() + parts[1].len();
+    pub fn seal(&mut self, offset: Offset, parts: [&[u8]; 2], piggyback: &[u8]) -> io::Result<()> {
+        let length = parts[0].len() + parts[1].len() + piggyback.len();
         assert!(length <= RECORD_MAX && self.sent == self.record.len());
         self.sealed += (length + TAG) as u64;
         if self.sealed > BYTES_A_KEY {
@@ -52,12 +52,13 @@ impl Sealer {
         }
         let mut header = [0; HEADER];
         header[..8].copy_from_slice(&offset.to_le_bytes());
-        header[8..].copy_from_slice(&(length as u32).to_le_bytes());
+        header[8..12].copy_from_slice(&(length as u32).to_le_bytes());
+        header[12..].copy_from_slice(&(piggyback.len() as u32).to_le_bytes());
         self.record.clear();
         self.sent = 0;
-        [&header[..], parts[0], parts[1]].into_iter().for_each(|part| self.record.extend_from_slice(part));
-        let nonce = Nonce::assume_unique_for_key(header);
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut self.record[HEADER..]);
+        [&header[..], parts[0], parts[1], piggyback].into_iter().for_each(|part| self.record.extend_from_slice(part));
+        let (nonce, rest) = nonce_and_rest(header);
+        let tag = self.key.seal_in_place_separate_tag(nonce, rest, &mut self.record[HEADER..]);
         self.record.extend_from_slice(tag.expect("a record is short").as_ref());
         Ok(())
     }
@@ -79,17 +80,23 @@ pub(crate) struct Opener {
     /// The open record's offset in the stream, and its place in the buffer.
     start: Offset,
     plaintext: Range<usize>,
+    piggyback: usize,
 }
 
 impl Opener {
     pub fn new(bytes: &[u8; 16]) -> Opener {
-        Opener { key: key(bytes), buffer: Vec::new(), next: 0, start: 0, plaintext: 0..0 }
+        Opener { key: key(bytes), buffer: Vec::new(), next: 0, start: 0, plaintext: 0..0, piggyback: 0 }
     }
 
     /// The open record, and where it starts in the stream.
     #[inline]
     pub fn record(&self) -> (Offset, &[u8]) {
         (self.start, &self.buffer[self.plaintext.clone()])
+    }
+
+    /// What came with the open record, if there is one.
+    pub fn piggyback(&self) -> &[u8] {
+        &self.buffer[self.plaintext.end..][..self.piggyback]
     }
 
     /// Opens the first record that reaches beyond `offset`, if it has come. `receive` appends to a buffer, and says whether it has.
@@ -99,7 +106,7 @@ impl Opener {
         mut receive: impl FnMut(&mut Vec<u8>) -> io::Result<bool>,
     ) -> io::Result<()> {
         while self.start + self.plaintext.len() as u64 <= offset {
-            self.plaintext = 0..0;
+            (self.plaintext, self.piggyback) = (0..0, 0);
             if !self.open_next()? {
                 self.buffer.drain(..std::mem::take(&mut self.next));
                 // With room for little more than a record, little is left over to be moved.
@@ -116,20 +123,27 @@ impl Opener {
     /// False if the next record is not whole yet.
     fn open_next(&mut self) -> io::Result<bool> {
         let Some(&header) = self.buffer[self.next..].first_chunk() else { return Ok(false) };
-        let ((start, length), body) = (decode(&header), self.next + HEADER);
-        if length > RECORD_MAX {
+        let ((start, length, piggyback), body) = (decode(&header), self.next + HEADER);
+        if length > RECORD_MAX || piggyback > length {
             return Err(ErrorKind::InvalidData.into());
         }
         let Some(sealed) = self.buffer.get_mut(body..body + length + TAG) else { return Ok(false) };
-        let opened = self.key.open_in_place(Nonce::assume_unique_for_key(header), Aad::empty(), sealed);
-        opened.or(Err(ErrorKind::InvalidData))?;
-        (self.start, self.plaintext, self.next) = (start, body..body + length, body + length + TAG);
+        let (nonce, rest) = nonce_and_rest(header);
+        self.key.open_in_place(nonce, rest, sealed).or(Err(ErrorKind::InvalidData))?;
+        (self.plaintext, self.piggyback) = (body..body + length - piggyback, piggyback);
+        (self.start, self.next) = (start, body + length + TAG);
         Ok(true)
     }
 }
 
-fn decode(&[offset @ .., a, b, c, d]: &[u8; HEADER]) -> (Offset, usize) {
-    (u64::from_le_bytes(offset), u32::from_le_bytes([a, b, c, d]) as usize)
+fn nonce_and_rest([nonce @ .., a, b, c, d]: [u8; HEADER]) -> (Nonce, Aad<[u8; 4]>) {
+    (Nonce::assume_unique_for_key(nonce), Aad::from([a, b, c, d]))
+}
+
+/// The offset, the length of all that is encrypted, and how much of that is the piggyback.
+fn decode(header: &[u8; HEADER]) -> (Offset, usize, usize) {
+    let fields = u128::from_le_bytes(*header);
+    (fields as u64, (fields >> 64) as u32 as usize, (fields >> 96) as usize)
 }
 
 #[cfg(test)]
@@ -141,7 +155,7 @@ mod tests {
     fn wire(records: &[(Offset, &[u8])]) -> Vec<u8> {
         let (mut sealer, mut wire) = (Sealer::new(&KEY), Vec::new());
         for (offset, bytes) in records {
-            sealer.seal(*offset, [&bytes[..1], &bytes[1..]]).unwrap();
+            sealer.seal(*offset, [&bytes[..1], &bytes[1..]], b"piggyback").unwrap();
             while !sealer.flush(|rest| io::Write::write(&mut wire, &rest[..rest.len().min(5)])).unwrap() {}
         }
         wire
@@ -151,6 +165,7 @@ mod tests {
     fn opened(key: [u8; 16], wire: &[u8], offset: Offset) -> io::Result<(Offset, Vec<u8>)> {
         let (mut opener, mut pieces) = (Opener::new(&key), wire.chunks(7));
         opener.advance(offset, |buffer| Ok(pieces.next().map(|piece| buffer.extend_from_slice(piece)).is_some()))?;
+        assert!(opener.record().1.is_empty() || opener.piggyback() == b"piggyback");
         Ok((opener.record().0, opener.record().1.to_vec()))
     }
 

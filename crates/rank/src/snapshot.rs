@@ -1,6 +1,7 @@
 //! Safe points: where the rank reads its mail, is captured, and wakes up restored.
 
 use holdfast_image::{Capture, Exclusions, RESTORE_FAILED, capture, detach_from_files};
+use holdfast_protocol::Lane;
 use holdfast_shm::{Arena, Mail, Note, descriptors};
 use std::time::Duration;
 
@@ -39,6 +40,9 @@ impl Runtime {
                     end.cursor = Some(cursor);
                 }
                 Mail::Source(port, cursor) => {
+                    if port.lane == Lane::Ack {
+                        cursor.tape.set_urgent(&self.link.arena);
+                    }
                     let index = self.ports.sources.index(port);
                     let end = &mut self.ports.sources.all[index];
                     let (cursor, is_awaited) = cursor.tape.scanning(&self.link.arena, || {
@@ -52,8 +56,8 @@ impl Runtime {
                         self.link.note(&Note::Consumed(port));
                     }
                 }
-                Mail::Connection { peer, shared, sealing, opening } => {
-                    self.add_connection(peer, shared, &sealing, &opening)
+                Mail::Connection { peer, machine, shared, sealing, opening } => {
+                    self.add_connection((peer, machine), shared, &sealing, &opening)
                 }
                 Mail::Snapshot => self.snapshot_wanted = true,
                 Mail::SeekLull => self.lull = Some(Lull::seek()),
@@ -67,6 +71,7 @@ impl Runtime {
         hooks::run(|hooks| (hooks.before_snapshot)());
         let descriptors: Vec<_> = descriptors::ALL.into_iter().chain(self.direct.descriptors()).collect();
         let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors };
+        self.elapsed.total();
         let began = seconds(ClockId::ThreadCPUTime);
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged)
@@ -110,6 +115,7 @@ impl Runtime {
         }
         self.end_busy_wait();
         self.direct.after_restore();
+        self.elapsed.after_restore();
         self.read_mail();
         if self.finalized {
             self.link.note(&Note::Finalized);

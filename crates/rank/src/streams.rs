@@ -24,7 +24,7 @@ const BACKLOG: u64 = 2 << 20;
 pub(crate) struct End {
     pub port: Port,
     pub offset: Offset,
-    messages: u64,
+    pub messages: u64,
     /// None until the agent has said where the stream lies on this machine. It lags behind direct reads.
     pub cursor: Option<Cursor>,
     /// For a source, the index of the direct connection with its peer.
@@ -298,7 +298,12 @@ impl Runtime {
                 return other;
             }
             // Thousands of ranks wait out every recovery, and should leave the cores to those that replay.
-            self.sleep((!watchful).then_some(source), (waited / 4).clamp(PATIENCE / 4, 8 * PATIENCE), stirred);
+            // Requests wake a rank whatever it sleeps on, so the puts of an epoch need not.
+            self.sleep(
+                (!self.ports.synchronous).then_some(source),
+                (waited / 4).clamp(PATIENCE / 4, 8 * PATIENCE),
+                stirred,
+            );
         }
         self.chose_as_usual();
         port

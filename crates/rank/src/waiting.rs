@@ -17,9 +17,10 @@ const LONGEST_ROUND: f64 = 25e-6;
 const CALL_AFTER: f64 = 30e-6;
 /// What it costs a rank to interrupt another core.
 const INTERRUPT: f64 = 20e-6;
-/// How long a rank spins before it sleeps, [`Spinning::Briefly`] and [`Spinning::Freely`].
+/// How long a rank spins before it sleeps, [`Spinning::Briefly`] and [`Spinning::Freely`]. Uneven loads make some ranks wait
+/// for milliseconds in every step, and it takes the agent and two wake-ups to end a sleep on a socket.
 const BRIEF_SPIN: f64 = 400e-6;
-const LONG_SPIN: f64 = 2e-3;
+const LONG_SPIN: f64 = 50e-3;
 /// A wait this long is put to use.
 const WARM_AFTER: f64 = 25e-6;
 
@@ -143,7 +144,7 @@ impl Runtime {
         if round > LONGEST_ROUND {
             self.link.berth().displaced.fetch_add((round.min(1.0) * 1e6) as u32, Relaxed);
         }
-        waited < if freely { LONG_SPIN } else { BRIEF_SPIN }
+        waited < if freely && !self.busy_wait.has_slept { LONG_SPIN } else { BRIEF_SPIN }
     }
 
     fn count_waiting(&self, seconds: f64) {
@@ -172,7 +173,7 @@ impl Runtime {
             }
             is_ready
         });
-        self.link.ticket.notes = notes;
+        (self.link.ticket.notes, self.busy_wait.has_slept) = (notes, true);
         // The agent sees a longer sleep for itself.
         self.count_waiting((seconds(ClockId::Monotonic) - began).min(0.1));
         self.safe_point();

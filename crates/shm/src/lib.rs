@@ -1,8 +1,9 @@
 //! Shared memory between the ranks of one job on one machine, and their agent.
 //!
-//! A rank may be killed at any instruction, so nothing here takes a lock: the worst that a death leaves is a few lost blocks.
+//! A rank may be killed at any instruction, so nobody waits long for a lock: the worst that a death leaves is a few lost blocks.
 
 mod arena;
+mod berth;
 mod connection;
 mod copying;
 mod doorbell;
@@ -13,11 +14,12 @@ mod stash;
 mod supply;
 mod tape;
 
-pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure, SEGMENT_BLOCKS, Spinning};
+pub use arena::{Arena, BLOCK, Pressure, SEGMENT_BLOCKS, Spinning};
+pub use berth::{Berth, BerthId};
 pub use connection::SharedConnection;
 pub use doorbell::{Attention, Doorbell};
 pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};
-pub use outcomes::{OutcomeHeader, collect_outcomes};
+pub use outcomes::{collect_outcomes, write_outcome};
 pub use spill::{Extent, READ_STEP, SEGMENT, Segment, load};
 pub use stash::Stash;
 pub use tape::{Cursor, TapeId};

@@ -1,11 +1,12 @@
 //! What a rank and its agent say to each other. Both directions are tapes.
 
-use holdfast_protocol::{Lane, Offset};
+use holdfast_protocol::{Epoch, Lane, MachineId, Offset};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
-use crate::arena::{Arena, BerthId, Pressure};
+use crate::arena::{Arena, Pressure};
+use crate::berth::BerthId;
 use crate::connection::SharedConnection;
 use crate::tape::{Cursor, TapeId};
 
@@ -42,6 +43,8 @@ pub struct Port {
 pub struct Ticket {
     /// In `MPI_COMM_WORLD`.
     pub rank: u32,
+    /// Of this process.
+    pub epoch: Epoch,
     /// How many ranks the job has.
     pub size: u32,
     /// This process's place in the arena.
@@ -116,6 +119,8 @@ pub enum Mail {
     Connection {
         /// The rank at the other end.
         peer: u32,
+        /// Where that runs.
+        machine: MachineId,
         /// What the rank shares with the agent.
         shared: SharedConnection,
         /// The key for what the rank sends.
@@ -147,6 +152,8 @@ pub enum Note {
     AwaitsReply(std::ops::Range<Offset>),
     /// The rank sleeps, and must be woken when its direct connection to one of these peers has bytes.
     Sleeps(Vec<u32>),
+    /// The shared piggybacks should be read soon.
+    Piggybacked,
     /// The rank will not touch this tape again.
     Left(TapeId),
     /// The rank stands still until [`Mail::CarryOn`], so that the agent can see where its stdout ends.

@@ -4,40 +4,21 @@
 //! of them at a consistent cut: never an outcome without those that led to it. Each record is stamped with the arena's
 //! round, and the agent starts a new round before it collects the old ones.
 
-use crate::arena::{Arena, Berth};
+use crate::arena::{Arena, Pressure};
+use crate::berth::Berth;
 use crate::tape::Cursor;
 use std::sync::atomic::Ordering::SeqCst;
 
-/// What precedes an outcome's bytes in a journal.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct OutcomeHeader {
-    /// How many choices and outcomes the rank had made before this one.
-    pub index: u64,
-    /// What was recorded, which a replay must ask for again.
-    pub kind: u8,
-    /// Of the bytes that follow.
-    pub length: u32,
-}
-
-impl OutcomeHeader {
-    /// The encoded size.
-    pub const SIZE: usize = 12;
-
-    /// The header as a journal holds it.
-    pub fn encode(&self) -> [u8; Self::SIZE] {
-        let mut bytes = [0; Self::SIZE];
-        bytes[..8].copy_from_slice(&(self.index << 8 | u64::from(self.kind)).to_le_bytes());
-        bytes[8..].copy_from_slice(&self.length.to_le_bytes());
-        bytes
-    }
-
-    /// Reads the header at `cursor`.
-    pub fn read(cursor: &mut Cursor, arena: &Arena) -> OutcomeHeader {
-        let (mut word, mut length) = ([0; 8], [0; 4]);
-        cursor.read(arena, &mut word);
-        cursor.read(arena, &mut length);
-        OutcomeHeader { index: u64::from_le_bytes(word) >> 8, kind: word[0], length: u32::from_le_bytes(length) }
-    }
+/// Publishes a record, which goes into the journal as it is. The rank had made `index` choices and outcomes before it.
+#[inline]
+pub fn write_outcome(arena: &Arena, tape: &mut Cursor, index: u64, record: [&[u8]; 2]) {
+    let (round, length) = (arena.round().load(SeqCst), (record[0].len() + record[1].len()) as u32);
+    let fields = u128::from(index) << 64 | u128::from(length) << 32 | u128::from(round);
+    tape.write(arena, &fields.to_le_bytes(), Pressure::Spill);
+    tape.write(arena, record[0], Pressure::Spill);
+    tape.write(arena, record[1], Pressure::SlowDown);
+    // The agent needs no note: it collects outcomes before it lets anything out.
+    tape.publish_unannounced(arena);
 }
 
 /// Moves a rank's records from before `round`, which the arena has just begun, into `journal`. Returns the index below
@@ -46,16 +27,14 @@ pub fn collect_outcomes(arena: &Arena, berth: &Berth, head: &mut Cursor, round: 
     let mut polled = berth.polled.load(SeqCst);
     let mut taken = *head;
     while taken.available(arena) > 0 {
-        let mut record = taken;
-        let mut stamp = [0; 4];
-        record.read(arena, &mut stamp);
-        let header = OutcomeHeader::read(&mut record, arena);
-        if u32::from_le_bytes(stamp) == round {
-            polled = polled.min(header.index);
+        let (mut record, mut fields) = (taken, [0; 16]);
+        record.read(arena, &mut fields);
+        let fields = u128::from_le_bytes(fields);
+        if fields as u32 == round {
+            polled = polled.min((fields >> 64) as u64);
             break;
         }
-        journal.extend_from_slice(&header.encode());
-        record.visit(arena, header.length.into(), |piece| journal.extend_from_slice(piece));
+        record.visit(arena, u64::from((fields >> 32) as u32), |piece| journal.extend_from_slice(piece));
         taken = record;
     }
     head.trim(arena, taken.offset);

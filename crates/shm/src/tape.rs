@@ -9,7 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 
-use crate::arena::{Arena, BLOCK, BerthId, Pressure, prefetch};
+use crate::arena::{Arena, BLOCK, Pressure, prefetch};
+use crate::berth::BerthId;
 use crate::copying::{self, LONG};
 use crate::spill::READ_STEP;
 use crate::stash::Stash;
@@ -28,6 +29,8 @@ struct WriterSide {
     announced: AtomicU32,
     /// Whether the bytes come from another machine. Only a hint.
     inbox: AtomicU32,
+    /// Whether the reader is woken even if it waits for another tape.
+    urgent: AtomicBool,
 }
 
 #[repr(C, align(128))]
@@ -62,6 +65,7 @@ impl Cursor {
         let header = arena.tape(tape);
         header.writer.end.store(offset, Relaxed);
         header.writer.reader.store(0, Relaxed);
+        header.writer.urgent.store(false, Relaxed);
         header.writer.announced.store(0, Relaxed);
         header.writer.inbox.store(0, Relaxed);
         header.reader.consumed.store(offset, Relaxed);
@@ -146,7 +150,7 @@ impl Cursor {
         match side.reader.load(SeqCst) {
             0 => side.announced.swap(1, SeqCst) == 0,
             berth => {
-                arena.berth(BerthId(berth)).wake(Some(self.tape));
+                arena.berth(BerthId(berth)).wake((!side.urgent.load(SeqCst)).then_some(self.tape));
                 false
             }
         }
@@ -310,6 +314,11 @@ impl TapeId {
         arena.tape(self).reader.consumed.store(consumed, SeqCst);
         arena.tape(self).reader.scanning.store(false, SeqCst);
         arena.tape(self).writer.reader.store(berth.0, SeqCst);
+    }
+
+    /// Has the writer wake the reader whichever tape that waits for.
+    pub fn set_urgent(self, arena: &Arena) {
+        arena.tape(self).writer.urgent.store(true, SeqCst);
     }
 
     /// Has the writer send the agent a note at its next write. The agent must look at the end afterwards.

@@ -28,6 +28,9 @@ struct Arguments {
     /// Gives the jobs of the usual, chatty and blackout runs a core for each rank, and frequent messages.
     #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven"])]
     direct: bool,
+    /// The same, with ranks that read the clock in most rounds
+    #[arg(long, global = true)]
+    timed: bool,
 }
 
 #[derive(Subcommand)]
@@ -68,12 +71,13 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, bug, chatty, blackout, stores, uneven, direct } = Arguments::parse();
+    let Arguments { command, bug, chatty, blackout, stores, uneven, direct, timed } = Arguments::parse();
     let draw = match () {
         _ if chatty => Scenario::chatty,
         _ if blackout => Scenario::blackout,
         _ if stores => Scenario::stores,
         _ if uneven => Scenario::uneven,
+        _ if timed => Scenario::timed,
         _ if direct => Scenario::direct,
         _ => Scenario::random,
     };

@@ -43,6 +43,8 @@ pub enum Bug {
     NoArchivedOutcomes,
     /// The output stays as the old job left it.
     NoUndo,
+    /// A file stays the same when it is fenced.
+    NoFileFence,
     /// Everybody claims to have just heard from a majority of the coordinators.
     NoPause,
     /// An old disk passes for a current one.
@@ -61,6 +63,8 @@ pub enum Bug {
     NoStallReports,
     /// A rank goes on reading from a direct connection that its agent has closed.
     NoDirectFence,
+    /// Direct messages leave without their piggybacks.
+    NoDirectPiggyback,
     /// Ranks send directly what depends on new outcomes.
     NoDependencyCount,
     /// They do so only if those are another machine's.
@@ -83,14 +87,14 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
             echo = Some(Packet {
                 era: packet.era,
                 view: packet.view,
-                frame: Frame::Job(*job, JobFrame::OutcomesHeld(*batch)),
+                frame: Frame::Job(*job, JobFrame::OutcomesHeld { batch: *batch, is_busy: false }),
             });
         }
         (Bug::SealedAtOnce, &mut JobFrame::FromHost { rank, epoch, frame: HostFrame::Seal { number, .. } }) => {
             let frame = JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { number, done: true } };
             echo = Some(Packet { era: packet.era, view: packet.view, frame: Frame::Job(*job, frame) });
         }
-        (Bug::NoOutcomeGate, JobFrame::OutcomesHeld(_)) | (Bug::NoRumours, JobFrame::Rumours(_)) => {
+        (Bug::NoOutcomeGate, JobFrame::OutcomesHeld { .. }) | (Bug::NoRumours, JobFrame::Rumours(_)) => {
             return (None, None);
         }
         (Bug::NoSecondHand, JobFrame::Rumours(rumours)) => rumours.retain(|rumour| rumour.origin == from),

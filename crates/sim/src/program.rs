@@ -1,7 +1,7 @@
 //! A toy MPI program whose every message and line of output depends on all that it has seen.
 //!
 //! In each round a rank computes, may read the clock, sends to its neighbours, receives from them by name, by wildcard
-//! or by polling, and may print or ask the launcher for a file.
+//! or by polling, and may print or ask the launcher for a file, which it may then write itself.
 
 use holdfast_protocol::envelope::Envelope;
 use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
@@ -21,6 +21,8 @@ pub struct Program {
     pub file_rate: u64,
     /// Half of the file requests are followed at once by another.
     pub file_runs: bool,
+    /// Each request is instead for a grant, under which the rank overwrites a file of its own.
+    pub direct_writes: bool,
     /// Messages go only up the ring, so that ranks drift many rounds apart.
     pub pipeline: bool,
     /// The most bytes in a message beyond its value.
@@ -37,12 +39,21 @@ pub(crate) fn file_reply(request: &[u8]) -> [u8; 8] {
     mix(1, word(request)).to_le_bytes()
 }
 
-fn word(bytes: &[u8]) -> u64 {
+pub(crate) fn word(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(bytes[..8].try_into().expect("eight bytes"))
 }
 
 /// The outcome of a poll that found nothing.
 pub(crate) const EMPTY: u64 = u64::MAX;
+
+/// A rank's write to its own file. Values are odd, and requests for grants even.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DirectWrite {
+    pub rank: Rank,
+    /// How often the file had been fenced when it was granted.
+    pub inode: u64,
+    pub value: u64,
+}
 
 /// What a rank runs on. None means that it must wait.
 pub(crate) trait Runtime {
@@ -53,6 +64,10 @@ pub(crate) trait Runtime {
     fn wait_for(&mut self, sources: &[(Stream, Offset)]) -> Option<Rank>;
     fn read(&mut self, stream: Stream, at: Offset) -> &[u8];
     fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]);
+    /// Notes whether this process is the first to ask for the next grant.
+    fn claim_grant(&mut self);
+    /// 0 if the grant is an earlier process's, and nothing was written.
+    fn write_directly(&mut self, write: DirectWrite) -> u64;
 }
 
 /// Why a rank has stopped running.
@@ -83,6 +98,7 @@ enum Stage {
     Receive(Rank, Vec<u8>, u64),
     Print,
     AwaitFile(Vec<u8>),
+    WriteDirectly,
 }
 
 /// One rank's memory.
@@ -94,6 +110,8 @@ pub(crate) struct Toy {
     stage: Stage,
     state: u64,
     expected: Vec<Rank>,
+    has_grant: bool,
+    fences: u64,
     /// Counts the steps that every run takes, whatever its outcomes.
     pub progress: u64,
     pub sent: BTreeMap<Stream, Traffic>,
@@ -113,6 +131,8 @@ impl Toy {
             stage: Stage::Compute,
             state: mix(program.seed, rank.0.into()),
             expected: Vec::new(),
+            has_grant: false,
+            fences: 0,
             progress: 0,
             sent: BTreeMap::new(),
             received: BTreeMap::new(),
@@ -123,6 +143,10 @@ impl Toy {
     /// A snapshot is taken only between the messages that a rank sends.
     pub fn is_at_safe_point(&self) -> bool {
         !matches!(self.stage, Stage::Send(_, Some(_)))
+    }
+
+    pub fn is_about_to_write_directly(&self) -> bool {
+        matches!(self.stage, Stage::WriteDirectly)
     }
 
     /// A number that depends only on the place in the program.
@@ -213,23 +237,49 @@ impl Toy {
                 if self.dice(4) % 100 >= self.program.file_rate {
                     return (Stage::Compute, None);
                 }
-                self.write(runtime, Rank::LAUNCHER, Lane::Files, &self.state.to_le_bytes());
-                (Stage::AwaitFile(Vec::new()), None)
+                self.ask_for_file(runtime)
             }
-            Stage::AwaitFile(mut reply) => {
-                self.read(runtime, Rank::LAUNCHER, Lane::Files, 8 - reply.len() as u64, &mut reply);
-                if reply.len() < 8 {
-                    return (Stage::AwaitFile(reply), Some(Yield::Blocked));
-                }
-                self.state = mix(self.state, word(&reply));
-                let requests = self.sent[&Stream { from: self.rank, to: Rank::LAUNCHER, lane: Lane::Files }].offset;
-                if !self.program.file_runs || self.dice(requests + 100).is_multiple_of(2) {
-                    return (Stage::Compute, None);
-                }
-                self.write(runtime, Rank::LAUNCHER, Lane::Files, &self.state.to_le_bytes());
-                (Stage::AwaitFile(Vec::new()), None)
-            }
+            Stage::AwaitFile(reply) => self.await_file(runtime, reply),
+            Stage::WriteDirectly => self.write_directly(runtime),
         }
+    }
+
+    fn ask_for_file(&mut self, runtime: &mut impl Runtime) -> (Stage, Option<Yield>) {
+        self.has_grant = self.program.direct_writes;
+        if self.has_grant {
+            runtime.claim_grant();
+        }
+        self.write(runtime, Rank::LAUNCHER, Lane::Files, &(self.state & !1).to_le_bytes());
+        (Stage::AwaitFile(Vec::new()), None)
+    }
+
+    fn await_file(&mut self, runtime: &mut impl Runtime, mut reply: Vec<u8>) -> (Stage, Option<Yield>) {
+        self.read(runtime, Rank::LAUNCHER, Lane::Files, 8 - reply.len() as u64, &mut reply);
+        if reply.len() < 8 {
+            return (Stage::AwaitFile(reply), Some(Yield::Blocked));
+        }
+        self.state = mix(self.state, word(&reply));
+        if std::mem::take(&mut self.has_grant) {
+            return (Stage::WriteDirectly, Some(Yield::Computing(1 + self.dice(9) % 20)));
+        }
+        let requests = self.sent[&Stream { from: self.rank, to: Rank::LAUNCHER, lane: Lane::Files }].offset;
+        if !self.program.file_runs || self.dice(requests + 100).is_multiple_of(2) {
+            return (Stage::Compute, None);
+        }
+        self.ask_for_file(runtime)
+    }
+
+    /// Under an earlier process's grant, it has the launcher fence the file and make the write.
+    fn write_directly(&mut self, runtime: &mut impl Runtime) -> (Stage, Option<Yield>) {
+        let value = self.state | 1;
+        let is_written = runtime.write_directly(DirectWrite { rank: self.rank, inode: self.fences, value });
+        self.see(is_written);
+        if is_written == 1 {
+            return (Stage::Compute, None);
+        }
+        self.fences += 1;
+        self.write(runtime, Rank::LAUNCHER, Lane::Files, &value.to_le_bytes());
+        (Stage::AwaitFile(Vec::new()), None)
     }
 
     /// Writes an envelope, or the payload after it. Now and then the rank is caught between the two.

@@ -79,9 +79,23 @@ impl Scenario {
             ..Scenario::plain(seed, machines, 1)
         };
         (scenario.sync_determinants, scenario.limits_wait) = syncs_and_limits_wait(seed);
+        scenario.hurries_checkpoints = seed % 5 == 4;
         scenario.add_rare_faults(rng, span, &kinds);
         scenario.add_launcher_faults(span);
+        scenario.add_direct_writes();
         scenario
+    }
+
+    /// A quarter of the jobs with files write them directly, and a fault may come just before such a write.
+    fn add_direct_writes(&mut self) {
+        let rng = &mut Rng::with_seed(self.seed ^ 0xd1e_c7f1);
+        let program = &mut self.jobs[0].program;
+        program.direct_writes = rng.u32(..4) == 0 && program.file_rate > 0 && !self.archived;
+        if program.direct_writes && rng.bool() {
+            let when = When::After { mark: "a rank is about to write directly", count: rng.u64(1..4), delay: 0 };
+            let pause = Fault::Pause(Target::Marked, rng.u64(2_000..6_000));
+            self.faults.push((when, if rng.u32(..4) == 0 { Fault::Destroy(Target::Marked) } else { pause }));
+        }
     }
 
     /// A launcher is lost or stands still, perhaps as it writes, and its successor may be lost as it takes over.
@@ -99,6 +113,9 @@ impl Scenario {
             let next = if rng.bool() { Fault::LoseLauncher(0) } else { fault(rng, kind) };
             let cue = pick(rng, &["a launcher is silent", "decree Attach"]);
             self.faults.push((after(rng, cue), next));
+        }
+        if rng.bool() {
+            self.faults.push((When::After { mark: "a standby takes over", count: 1, delay: 0 }, Fault::LoseRecords(0)));
         }
     }
 
@@ -206,6 +223,18 @@ impl Scenario {
         }
         scenario
     }
+
+    /// The same with a few ranks that do nearly all the work, and with the faults just after one takes a checkpoint alone.
+    pub fn with_dominant_ranks(seed: u64) -> Scenario {
+        let mut scenario = Scenario { has_dominant_ranks: true, ..Scenario::uneven(seed) };
+        scenario.jobs[0].checkpoint_every = None;
+        for (when, _) in &mut scenario.faults {
+            if let When::After { mark, .. } = when {
+                *mark = "a dominant rank is saved between waves";
+            }
+        }
+        scenario
+    }
 }
 
 impl Scenario {
@@ -308,6 +337,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         print_rate: pick(rng, &[0, 10, 50]),
         file_rate: pick(rng, &[0, 0, 5]),
         file_runs: false,
+        direct_writes: false,
         pipeline: rng.u32(..6) == 0,
         padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
     };

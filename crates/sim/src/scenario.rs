@@ -22,6 +22,8 @@ pub struct Scenario {
     pub cramped: Option<(usize, u64)>,
     /// Some machines are much busier than the others, and which they are changes.
     pub uneven: bool,
+    /// Every fourth rank does nearly all the computing, and checkpoints are expected to be dear.
+    pub has_dominant_ranks: bool,
     pub patience: Millis,
     pub log_budget: u64,
     /// If set, the logs may take so much of each disk, and ranks wait when they are at their limit.
@@ -30,6 +32,8 @@ pub struct Scenario {
     pub sync_determinants: bool,
     /// The user limits the wait for copies, as in one seed of three.
     pub limits_wait: bool,
+    /// Jobs behave as on a slow network, where ranks migrate with checkpoint waves.
+    pub hurries_checkpoints: bool,
     /// If set, agents remember only so many decrees, and those that ask around may be given annals.
     pub decrees_kept: Option<usize>,
     /// If set, agents keep the ledger on their disks, and decide as real ones do when to restart, found or rebuild the
@@ -185,6 +189,8 @@ pub enum Fault {
     ReplaceLauncher(usize, Millis),
     /// A job's launcher is lost with its computer, and a standby takes over when the pool says that it is silent.
     LoseLauncher(usize),
+    /// The next launcher of a job that has none does not find the records in the job's directory.
+    LoseRecords(usize),
     /// A job's launcher stands still, and goes on.
     PauseLauncher(usize, Millis),
     /// The first job's next launcher is attached with or without `--go-back`. One that is running makes way for it.
@@ -218,6 +224,17 @@ impl Scenario {
         scenario
     }
 
+    /// The same, with ranks that read the clock in most rounds, and so piggyback on the direct path.
+    pub fn timed(seed: u64) -> Scenario {
+        let mut scenario = Scenario::direct(seed);
+        for JobPlan { program, .. } in &mut scenario.jobs {
+            (program.clock_rate, program.wildcard_rate) = [(100, 0), (100, 20), (40, 5)][seed as usize % 3];
+        }
+        // A job that syncs its determinants waits for a disk in each of those rounds.
+        scenario.deadline *= 3;
+        scenario
+    }
+
     /// Whether the user lets survivors go back in advance, as in two seeds of five. Otherwise a job must halt first.
     pub fn consents_in_advance(&self) -> bool {
         self.seed % 5 < 2
@@ -240,6 +257,7 @@ impl Scenario {
             print_rate: 20,
             file_rate: 0,
             file_runs: false,
+            direct_writes: false,
             pipeline: false,
             padding: 24,
         };
@@ -253,11 +271,13 @@ impl Scenario {
             unfit: None,
             cramped: None,
             uneven: false,
+            has_dominant_ranks: false,
             patience: 1_000,
             log_budget: 1 << 30,
             log_disk: None,
             sync_determinants: false,
             limits_wait: seed % 3 == 1,
+            hurries_checkpoints: false,
             decrees_kept: None,
             store: None,
             delays: Delays { link: 2, ledger: 10, disk: 10, transfer: 50 },

@@ -7,6 +7,9 @@ use holdfast_testbed::site::Site;
 
 use crate::pool;
 
+/// What `chaos` says when it tires of waiting for a repair.
+const UNREPAIRED: &str = "still short of copies";
+
 fn check(arguments: &str) -> Outcome {
     let lane = Lane::take();
     let site = Site::open(lane.cores());
@@ -61,7 +64,7 @@ fn check_passes_timings_dates_and_process_ids_unasked_and_says_what_protection_c
     assert_verdict(
         "-n 2 ./fickle timer",
         0,
-        &["Safe", "byte for byte", "2 of 2 ranks", "times as long", "holdfast plan"],
+        &["Safe", "the 1 file that it wrote", "byte for byte", "2 of 2 ranks", "times as long", "holdfast plan"],
     );
 }
 
@@ -87,6 +90,10 @@ fn plan_prices_a_job_from_its_report_and_says_when_holdfast_is_the_worse_choice(
     // 64 machines at 1 an hour, for 72 hours over the default slowdown of 1.1.
     assert!(cheap.contains("4189.09") && cheap.contains("Holdfast is the cheapest"), "{cheap}");
     assert!(dear.contains("the worse choice") && dear.contains("of \"on demand\""), "{dear}");
+    assert_eq!(cheap, plan("run.html --replace-after 0-00:03:00", "0.3"));
+    let [one_rank, many_ranks] = ["1", "8"].map(|cores| plan(&format!("run.html --cores {cores}"), "0.3"));
+    let log_memory = |plan: &str| plan.lines().find(|line| line.starts_with("log memory")).map(String::from);
+    assert_ne!(log_memory(&one_rank), log_memory(&many_ranks));
     let calm = plan("run.html --loss-gap 1000h", "0.3");
     assert!(calm.contains("the worse choice") && calm.contains("of \"spot, with restart files\""), "{calm}");
 }
@@ -103,10 +110,26 @@ fn every_fault_of_chaos_strikes_and_changes_no_byte() {
         let options = format!("-n 8 --faults {fault} --every 500ms --seed 1 --checkpoint-every 500ms --events {fault}");
         let outcome = site.holdfast("chaos", &format!("{options} {ocean}")).finish().succeeded();
         assert!(outcome.stdout == expected, "{fault} changed the output");
+        assert!(!outcome.stderr.contains(UNREPAIRED), "{}", outcome.stderr);
         let events = std::fs::read_to_string(site.path("work").join(fault)).unwrap();
         assert!(events.contains(&format!(r#""event":"{sign}""#)), "{fault} left no sign:\n{}", outcome.stderr);
         assert_eq!(site.leftovers(), [""; 0]);
     }
+}
+
+#[test]
+fn chaos_says_when_it_gives_up_waiting_for_a_repair() {
+    let lane = Lane::narrow();
+    let site = Site::open(lane.cores());
+    let program = programs::compile("tests/programs/tables.c", &site.path("work"));
+    let mut job = site.holdfast("chaos", &format!("-n 2 --machines 3 --faults kill --every 2s {program} 1"));
+    job.until("it began", |job| job.stderr().contains("injected"));
+    // Nothing replaces this machine, and the other two can never have two copies.
+    let agent = job.process().children().into_iter().find(|child| child.name == "holdfast").unwrap();
+    agent.signal(holdfast_testbed::process::Signal::KILL);
+    job.until("it said so", |job| job.stderr().contains(UNREPAIRED));
+    std::fs::write(site.path("work/stop"), "").unwrap();
+    assert_eq!(job.finish().succeeded().stdout, "right\n");
 }
 
 #[test]
@@ -136,6 +159,7 @@ fn chaos_keeps_every_promise(faults: &str) -> String {
     chaos.env("PATH", programs::shipped("holdfast").replace("/bin/holdfast", "/bin:/usr/bin:/bin"));
     let outcome = site.start("chaos", &mut chaos).finish();
     assert!(outcome.code == Some(0) && outcome.stdout.contains(" holds "), "{}{}", outcome.stdout, outcome.stderr);
+    assert!(!outcome.stderr.contains(UNREPAIRED), "{}", outcome.stderr);
     assert_eq!(site.leftovers(), [""; 0]);
     outcome.stderr
 }

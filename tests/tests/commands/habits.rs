@@ -16,7 +16,7 @@ fn command(site: &Site, line: &str) -> Outcome {
 
 #[test]
 fn a_pool_is_named_once_and_its_jobs_go_by_name() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let pool = pool(&lane, 3, "--slots 2");
     programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
     let holdfast = |line: &str| command(&pool.site, &format!("holdfast {line}"));
@@ -44,7 +44,7 @@ fn a_pool_is_named_once_and_its_jobs_go_by_name() {
 
 #[test]
 fn a_mistake_gets_one_line_that_says_what_to_write() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     for (line, advice) in [
         ("holdfast run --chekpoint-every 5s -n 2 true", "did you mean --checkpoint-every?"),
@@ -52,6 +52,9 @@ fn a_mistake_gets_one_line_that_says_what_to_write() {
         ("holdfast run --protect globl -n 2 true", "did you mean global?"),
         ("holdfast run -np 2 true", "write -n for -np"),
         ("holdfast run --nodes 2 -n 2 true", "--slots"),
+        ("holdfast run true -n 2", "options come before the program"),
+        ("holdfast status --pool head", "write HOST:PORT"),
+        ("holdfast check -n 2 ./missing", "there is no program"),
         ("holdfast get pods", "holdfast jobs"),
         ("mpirun --hostfile hosts true", "--hostfile does not set the number of ranks"),
         ("mpirun -np 2 --output-filename out true", "--output-filename is not supported"),
@@ -63,7 +66,7 @@ fn a_mistake_gets_one_line_that_says_what_to_write() {
 
 #[test]
 fn job_scripts_for_mpich_and_for_open_mpi_run() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     let script = format!("echo rank $OMPI_COMM_WORLD_RANK $A; exec {} --profile small --steps 5", shipped("ocean"));
     std::fs::write(site.path("work/job.sh"), script).unwrap();
@@ -71,7 +74,10 @@ fn job_scripts_for_mpich_and_for_open_mpi_run() {
         "mpirun -np 2 --mca btl ^openib --map-by ppr:1:node --bind-to=none -H a,b --report-bindings -x A=b",
         "mpiexec -launcher ssh -iface ib0 -f hosts -ppn 1 -genv A b -prepend-rank -n 2",
     ] {
-        let stdout = command(&site, &format!("{launcher} sh job.sh")).succeeded().stdout;
+        let Outcome { stdout, stderr, .. } = command(&site, &format!("{launcher} sh job.sh")).succeeded();
+        assert!(stderr.contains("all ranks run on this computer"), "{launcher}: {stderr}");
         assert!(stdout.contains("rank 0 b") && stdout.contains("rank 1 b"), "{launcher}: {stdout}");
     }
+    assert!(command(&site, "mpirun sh job.sh").succeeded().stderr.contains("starting one rank"));
+    assert!(command(&site, "mpifort --showme:link").succeeded().stdout.contains("-lmpichfort"));
 }

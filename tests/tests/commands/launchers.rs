@@ -19,7 +19,7 @@ struct Logbook {
 
 impl Logbook {
     fn new() -> Logbook {
-        let lane = Lane::take();
+        let lane = Lane::narrow();
         let pool = crate::pool(&lane, 5, "--slots 2");
         programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
         Logbook { pool, _lane: lane }
@@ -193,6 +193,24 @@ fn signals_to_a_detached_or_attached_launcher_leave_the_job_waiting() {
     let last = logbook.pool.holdfast("attach", "1");
     logbook.stop();
     logbook.assert_complete(&(stdout + &last.finish().succeeded().stdout));
+}
+
+/// `timeout` sends its signal twice: to the command, and then to its process group.
+#[test]
+fn ctrl_c_on_attach_leaves_a_launcher_in_the_background() {
+    let logbook = Logbook::new();
+    logbook.run("--detach").finish().succeeded();
+    let site = &logbook.pool.site;
+    let mut attach = site.command(&site.desk, "timeout");
+    attach.args(["--preserve-status", "--signal", "INT", "1h", &programs::shipped("holdfast"), "attach"]);
+    let mut launcher = site.start("attach", attach.args(["--pool", &logbook.pool.contacts()]));
+    launcher.until_printed(600);
+    launcher.process().signal(Signal::ALARM);
+    let first = launcher.finish();
+    assert!(first.code == Some(75) && first.stderr.contains("in the background"), "{}", first.stderr);
+    logbook.stop();
+    wait::until("the job to end without another attach", || logbook.says("jobs", "--json") == "[]\n");
+    logbook.assert_complete(&(first.stdout + &logbook.says("attach", "1")));
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn assert_whole(output: &[u8]) {
 
 #[test]
 fn readers_that_start_only_when_the_ranks_have_ended_get_every_line() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     let mut launcher = chatter(&site, &[]);
     wait::until("the ranks to end", || site.desk.processes().iter().all(|process| process.name != "chatter"));
@@ -52,7 +52,7 @@ fn readers_that_start_only_when_the_ranks_have_ended_get_every_line() {
 
 #[test]
 fn a_closed_stdout_ends_a_local_job_cleanly() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     let mut launcher = chatter(&site, &[]);
     drop(launcher.stdout.take());
@@ -62,7 +62,7 @@ fn a_closed_stdout_ends_a_local_job_cleanly() {
 
 #[test]
 fn on_a_named_pool_a_closed_stdout_loses_nothing() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let pool = crate::pool(&lane, 3, "--slots 1");
     let mut launcher = chatter(&pool.site, &["--pool", &pool.contacts()]);
     drop(launcher.stdout.take());

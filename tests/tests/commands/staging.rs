@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::job::Outcome;
@@ -12,7 +13,7 @@ use crate::{hardware, pool};
 
 #[test]
 fn a_staged_program_outlives_every_machine_that_was_given_it() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 4, "--slots 2");
     // Each host has a /dev/shm of its own. The program needs a library from there too.
     let desk = &pool.site.desk;
@@ -46,7 +47,7 @@ fn a_staged_program_outlives_every_machine_that_was_given_it() {
 
 #[test]
 fn a_scripts_program_and_a_library_that_it_loads_are_staged_and_restored() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 4, "--slots 2");
     let (desk, source) = (&pool.site.desk, programs::repository().join("tests/programs/plugged.c"));
     desk.script("cd /dev/shm; echo 'int twice(int x) { return 2 * x; }' | gcc -shared -fPIC -o libplug.so -x c -");
@@ -73,7 +74,7 @@ fn a_scripts_program_and_a_library_that_it_loads_are_staged_and_restored() {
 fn ranks_are_restored_on_a_newcomer_after_their_program_and_library_are_rebuilt_or_deleted() {
     const IN_PLACE: &str = "echo 'int twice(int x) { return 3 * x; }' | gcc -shared -fPIC -o new.so -x c -
         cat new.so > libplug.so; cp /bin/false new; mv new plugged";
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 4, "--slots 1");
     let (work, source) = (pool.site.path("work"), programs::repository().join("tests/programs/plugged.c"));
     let in_work = |pool: &Pool, script: &str| pool.site.desk.script(&format!("cd '{}'; {script}", work.display()));
@@ -112,7 +113,7 @@ fn ranks_are_restored_on_a_newcomer_after_their_program_and_library_are_rebuilt_
 
 #[test]
 fn a_damaged_copy_of_the_program_is_never_run() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 5, "--slots 2");
     programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
     let mut job = pool.holdfast("run", "-n 1 --checkpoint-every 500ms ./logbook");
@@ -130,4 +131,33 @@ fn a_damaged_copy_of_the_program_is_never_run() {
     fs::write(pool.site.path("work/stop"), "").unwrap();
     let outcome = job.finish().succeeded();
     assert_eq!(outcome.history.restorations().count(), 1, "{}", outcome.stderr);
+}
+
+#[test]
+fn ranks_are_restored_after_holdfast_itself_is_overwritten_and_then_deleted() {
+    let lane = Lane::narrow();
+    let mut pool = pool(&lane, 5, "--slots 1");
+    let program = programs::compile("tests/programs/logbook.c", &pool.site.path("work"));
+    let dist = Path::new(&programs::shipped("holdfast")).ancestors().nth(2).unwrap().display().to_string();
+    let on_machines = |pool: &Pool, script: &str| pool.machines().iter().for_each(|it| pool.host(it).script(script));
+    // Each machine has an installation of its own to spoil.
+    on_machines(&pool, &format!("cp -a '{dist}/lib' /dev/shm/lib; mount --bind /dev/shm/lib '{dist}/lib'"));
+    let mut job = pool.holdfast("run", &format!("-n 3 --checkpoint-every 500ms {program}"));
+    job.until_all_saved(3);
+
+    on_machines(&pool, "cat /bin/false > /dev/shm/lib/libmpich.so.12");
+    job.until_events("every rank crashed and was restored", |history| {
+        history.placement().values().all(|process| process.epoch > 0) && history.replaying().is_empty()
+    });
+    on_machines(&pool, &format!("rm -r /dev/shm/lib/*; mount -t tmpfs empty '{dist}/bin'"));
+    let victim = job.history().machine_of(0);
+    pool.destroy(&[&victim]);
+    job.until_recovered_from(&[&victim]);
+    job.until_printed(6);
+    fs::write(pool.site.path("work/stop"), "").unwrap();
+    let outcome = job.finish().succeeded();
+    assert!(!outcome.stderr.contains("passed over"), "{}", outcome.stderr);
+    let expected: String =
+        (0..outcome.stdout.lines().count() / 3).map(|step| format!("rank 0 step {step}\n")).collect();
+    assert!(fs::read_to_string(pool.site.path("work/log.0")).unwrap() == expected);
 }

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use holdfast_testbed::cores::Lane;
+use holdfast_testbed::event::Kind;
 use holdfast_testbed::host::Host;
 use holdfast_testbed::job::Job;
 use holdfast_testbed::pool::Pool;
-use holdfast_testbed::process::Signal;
+use holdfast_testbed::process::{Process, Signal};
 use holdfast_testbed::{programs, wait};
 
 const RANKS: usize = 4;
@@ -25,9 +26,13 @@ struct Snapshots {
 
 impl Snapshots {
     fn new() -> Snapshots {
+        Snapshots::of("tests/programs/snapshots.c")
+    }
+
+    fn of(source: &str) -> Snapshots {
         let lane = Lane::take();
         let pool = crate::pool(&lane, 6, "--slots 1");
-        Snapshots { program: programs::compile("tests/programs/snapshots.c", &pool.site.path("")), pool, lane }
+        Snapshots { program: programs::compile(source, &pool.site.path("")), pool, lane }
     }
 
     /// A computer that has the job's directory, and a disk of its own for the user's records.
@@ -42,6 +47,7 @@ impl Snapshots {
             let mut command = self.pool.site.command(host, &programs::shipped("holdfast"));
             command.args([verb, "--pool", &self.pool.contacts(), "--events"]).arg(events);
             command.args(arguments.split_whitespace()).env("HOLDFAST_STATE_DIR", "/mnt/state");
+            command.envs(&self.pool.site.desk_environment);
             command
         })
     }
@@ -80,6 +86,11 @@ impl Snapshots {
     }
 }
 
+fn has_state_open(process: &Process) -> bool {
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", process.id)).unwrap().flatten();
+    descriptors.flat_map(|it| fs::read_link(it.path())).any(|path| path.to_string_lossy().contains("work/state"))
+}
+
 /// The computer vanishes with its disk. Gives what its launcher had printed.
 fn destroy(computer: Host, launcher: Job) -> String {
     drop(computer);
@@ -109,6 +120,70 @@ fn a_job_outlives_computers_that_are_lost_as_their_launchers_write_and_as_they_t
     }
     stdout += &job.stop(launcher);
     job.assert_same_as_stock(&stdout, SMALL);
+}
+
+#[test]
+fn scratch_files_without_a_name_outlive_the_computer_on_whose_disk_they_were_made() {
+    let mut job = Snapshots::of("tests/programs/scratch.c");
+    job.pool.site.desk_environment.insert("TMPDIR", "/mnt".into());
+    let mut computer = job.computer(0);
+    let (mut launcher, mut stdout) = (job.run(&computer, "", ""), String::new());
+    for number in 1..=8 {
+        launcher.until_printed(3);
+        stdout += &destroy(computer, launcher);
+        computer = job.computer(number);
+        launcher = job.start(&computer, "attach", "--force");
+    }
+    stdout += &job.stop(launcher);
+    job.assert_same_as_stock(&stdout, "");
+}
+
+#[test]
+fn a_job_that_has_closed_its_files_goes_on_from_the_pool_alone() {
+    let mut job = Snapshots::of("tests/programs/reader.c");
+    let work = job.pool.site.path("work");
+    let lose_records = || fs::read_dir(&work).unwrap().flatten().for_each(|it| _ = fs::remove_dir_all(it.path()));
+    fs::write(work.join("input"), "7").unwrap();
+    let mut computer = job.computer(0);
+    let (mut launcher, mut stdout) = (job.run(&computer, "", ""), String::new());
+    // A later launcher has no event of a rank that was restored before it came.
+    let machine_of_first_rank = |pool: &Pool| {
+        let status = pool.until_status("rank 0 had a machine", |it| it.machines.iter().any(|it| it.ranks.contains(&0)));
+        status.machines.into_iter().find(|it| it.ranks.contains(&0)).unwrap().name
+    };
+    for number in 1..=2 {
+        launcher.until_printed(1);
+        // One checkpoint has the replies, and the pool has heard of that some time before the next ones.
+        (0..4).for_each(|_| launcher.until_all_saved(RANKS));
+        let machine = machine_of_first_rank(&job.pool);
+        // Without records, a line that is being printed is in doubt.
+        job.pool.holdfast("suspend", "1").finish().succeeded();
+        wait::until("the rank to stand still", || job.pool.host(&machine).processes().iter().any(|it| it.stopped));
+        job.pool.until_status("the job was suspended", |status| status.jobs[0].state != "running");
+        stdout += &destroy(computer, launcher);
+        lose_records();
+        job.pool.destroy(&[&machine]);
+        computer = job.computer(number);
+        let refusal = job.start(&computer, "attach", "").finish();
+        assert!(refusal.code == Some(1) && refusal.stderr.contains("pass --force"), "{}", refusal.stderr);
+        launcher = job.start(&computer, "attach", "--force");
+        job.pool.holdfast("resume", "1").finish().succeeded();
+    }
+
+    // Now it holds a file open, and that only its directory knows.
+    launcher.until_printed(1);
+    job.pool.host(&machine_of_first_rank(&job.pool)).script("touch /dev/shm/write");
+    launcher.until("it opened its output", |_| work.join("output").exists());
+    stdout += &destroy(computer, launcher);
+    let (aside, computer) = (job.pool.site.path("aside"), job.computer(3));
+    let records = job.marker().unwrap().parent().unwrap().to_owned();
+    fs::rename(&records, &aside).unwrap();
+    let refusal = job.start(&computer, "attach", "--force").finish();
+    assert!(refusal.code == Some(1) && refusal.stderr.contains("have files open"), "{}", refusal.stderr);
+    fs::rename(&aside, &records).unwrap();
+    stdout += &job.stop(job.start(&computer, "attach", "--force"));
+    assert!(stdout.lines().zip(1..).all(|(line, step)| line == (7 * step).to_string()), "{stdout}");
+    assert_eq!(fs::read_to_string(work.join("output")).unwrap(), "done\n");
 }
 
 #[test]
@@ -200,10 +275,7 @@ fn a_rank_that_is_replaced_in_the_middle_of_a_direct_write_changes_nothing_when_
     job.pool.host(&rank.machine).script("touch /dev/shm/pause");
     let zombie = |pool: &Pool| pool.host(&rank.machine).process(rank.pid).unwrap();
     launcher.until("the rank stopped as it wrote", |_| zombie(&job.pool).stopped);
-    let has_file_open = |pool: &Pool| {
-        let descriptors = fs::read_dir(format!("/proc/{}/fd", zombie(pool).id)).unwrap().flatten();
-        descriptors.flat_map(|it| fs::read_link(it.path())).any(|path| path.to_string_lossy().contains("work/state"))
-    };
+    let has_file_open = |pool: &Pool| has_state_open(&zombie(pool));
     assert!(has_file_open(&job.pool), "it does not write directly");
     job.pool.freeze(&rank.machine);
     launcher.until_recovered_from(&[&rank.machine]);
@@ -213,6 +285,33 @@ fn a_rank_that_is_replaced_in_the_middle_of_a_direct_write_changes_nothing_when_
     // Its agent, which would kill it, sleeps on.
     zombie(&job.pool).signal(Signal::CONT);
     wait::until("the old process to be done with the file", || !has_file_open(&job.pool));
+    job.assert_same_as_stock(&stdout, LARGE);
+}
+
+#[test]
+fn ranks_on_other_computers_write_directly_if_storage_is_shared_and_are_fenced_by_a_later_launcher() {
+    let mut job = Snapshots::new();
+    job.pool.site.desk_environment.insert("HOLDFAST_DIRECT_WRITES", "shared".into());
+    let [first, second] = [0, 1].map(|number| job.computer(number));
+    for computer in [&first, &second] {
+        let random = "/proc/sys/kernel/random";
+        computer.script(&format!("cat {random}/uuid > /mnt/boot; mount --bind /mnt/boot {random}/boot_id"));
+    }
+    let mut launcher = job.run(&first, "--sync-files always", LARGE);
+    launcher.until_all_saved(RANKS);
+    let rank = launcher.history().placement()[&2].clone();
+    job.pool.host(&rank.machine).script("touch /dev/shm/pause");
+    let zombie = |pool: &Pool| pool.host(&rank.machine).process(rank.pid).unwrap();
+    launcher.until("the rank stopped as it wrote", |_| zombie(&job.pool).stopped);
+    assert!(has_state_open(&zombie(&job.pool)), "it does not write directly");
+    let mut stdout = destroy(first, launcher);
+    job.pool.freeze(&rank.machine);
+    let mut launcher = job.start(&second, "attach", "--force");
+    launcher.until_printed(3);
+    stdout += &job.stop(launcher);
+
+    zombie(&job.pool).signal(Signal::CONT);
+    wait::until("the old process to be done with the file", || !has_state_open(&zombie(&job.pool)));
     job.assert_same_as_stock(&stdout, LARGE);
 }
 
@@ -234,4 +333,21 @@ fn what_ranks_have_read_does_not_pile_up_in_the_launchers_memory() {
     });
     launcher.finish().succeeded();
     assert!((1..200 << 10).contains(&most), "the launcher took {most} KiB while 512 MiB were read");
+}
+
+#[test]
+fn nor_does_it_when_many_read_at_once_and_a_restart_from_the_archive_needs_what_they_have_read() {
+    let job = Snapshots::new();
+    let (desk, shape) = (&job.pool.site.desk, "16384 8192");
+    job.start(desk, "run", &format!("-n 32 {} 1 {shape} one quick", job.program)).finish().succeeded();
+    let archive = job.pool.site.path("archive").display().to_string();
+    let read = format!("-n 32 --checkpoint-every 3s --archive {archive} {} 0 {shape} read quick", job.program);
+    let mut launcher = job.start(desk, "run", &read);
+    launcher.until_events("it archived", |history| history.kinds().any(|it| matches!(it, Kind::Archived { .. })));
+    let figures = fs::read_to_string(format!("/proc/{}/status", launcher.process().id)).unwrap();
+    let most: u64 = figures.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(most < 200 << 10, "the launcher took {most} KiB while 512 MiB were read");
+    job.pool.holdfast("cancel", "2").finish().succeeded();
+    launcher.finish();
+    job.stop(job.start(desk, "restart", &archive));
 }

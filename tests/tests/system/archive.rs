@@ -13,7 +13,7 @@ use holdfast_testbed::programs;
 use holdfast_testbed::site::Site;
 
 use crate::coupled;
-use crate::trial::{MACHINES, hardware, judge, ocean, oracle, pool};
+use crate::trial::{MACHINES, hardware, judge, lane_after_oracle, ocean, oracle, pool};
 
 const RANKS: usize = 16;
 /// Only the first generation is archived, so that logs are trimmed and output is published far beyond it.
@@ -70,7 +70,8 @@ pub fn cancel(pool: &Pool, job: Job, number: u32) -> Outcome {
 
 #[test]
 fn a_restart_gives_the_rest_of_the_output_and_survives_a_loss_before_its_first_checkpoint() {
-    let (lane, ocean) = (Lane::take(), ocean(1500, 1));
+    let ocean = ocean(1500, 1);
+    let lane = lane_after_oracle(&ocean);
     let expected = oracle(&lane, &ocean);
     let mut pool = pool(&lane, MACHINES, hardware(&lane, 2));
     let job = archived(&pool, &ocean);
@@ -169,7 +170,7 @@ pub fn finish_historian(site: &Site, earlier: &str, mut job: Job) -> String {
 
 #[test]
 fn a_job_that_prints_times_and_shares_files_needs_only_its_archive_and_a_copy_of_its_directory() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 5, hardware(&lane, 1));
     // Only the launcher's computer has the program, and loses it.
     let historian = compile(&pool.site, "historian");
@@ -196,7 +197,7 @@ fn a_job_that_prints_times_and_shares_files_needs_only_its_archive_and_a_copy_of
 
 #[test]
 fn a_local_pool_keeps_two_sets_and_a_restart_falls_back_from_a_damaged_one() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     let options = "--machines 4 --checkpoint-every 500ms --archive archive --archive-every 1s";
     let mut job = site.holdfast("run", &format!("-n 4 {options} {} 0", compile(&site, "historian")));
@@ -228,7 +229,7 @@ fn a_local_pool_keeps_two_sets_and_a_restart_falls_back_from_a_damaged_one() {
 
 #[test]
 fn a_file_that_ranks_append_to_in_the_order_of_a_wildcard_has_the_order_of_the_restarted_job() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let pool = pool(&lane, MACHINES, hardware(&lane, 2));
     let mut printed = cancel(&pool, archived(&pool, &compile(&pool.site, "queue")), 1).stdout;
     let mut job = pool.holdfast("restart", "archive");
@@ -245,7 +246,7 @@ fn a_file_that_ranks_append_to_in_the_order_of_a_wildcard_has_the_order_of_the_r
 
 #[test]
 fn several_programs_of_one_job_restart_with_the_bytes_of_stock_mpich() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     let expected = coupled::oracle(&site, 100);
     let programs = "-n 2 ./ocean 100 : -n 2 --env FORCING=wind ./air.sh 100 : -n 1 --wdir io ./server 100";

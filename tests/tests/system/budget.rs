@@ -1,5 +1,7 @@
 //! Logs are trimmed, so a long job takes no more room than a short one.
 
+use std::path::Path;
+
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::programs;
 
@@ -21,13 +23,19 @@ fn memory_and_disk_level_off_within_twenty_budgets_of_traffic() {
 
     // No checkpoint is due by the clock, so only the budget keeps the logs down.
     let mut job = pool.holdfast("run", &format!("-n 16 --log-budget 64M --checkpoint-every 3600s {ocean}"));
+    // Each agent keeps one copy of Holdfast's own libraries, whatever its jobs do. That has a limit of its own.
+    let installation = |machine: &String| -> u64 {
+        let is_kept = |path: &Path| path.iter().any(|name| name.to_string_lossy().starts_with("installation-"));
+        pool.files(machine).iter().filter(|(path, _)| is_kept(path)).map(|(_, size)| size).sum()
+    };
     let mut samples = Vec::new();
     while job.stdout().len() < expected.len() * 19 / 20 {
         job.until_printed(1);
         let late = job.stdout().len() > expected.len() / 2;
         let machines = pool.machines();
         let memory = machines.iter().map(|machine| pool.host(machine).memory()).max().unwrap();
-        let disk = machines.iter().map(|machine| pool.disk_usage(machine)).max().unwrap();
+        let disk = machines.iter().map(|machine| pool.disk_usage(machine) - installation(machine)).max().unwrap();
+        assert!(machines.iter().all(|machine| installation(machine) <= 32 * MIB));
         samples.push((late, [memory, disk]));
     }
     judge(job.finish(), &expected, &pool);

@@ -90,7 +90,7 @@ struct Desk {
 
 impl Desk {
     fn open() -> Desk {
-        let lane = Lane::take();
+        let lane = Lane::narrow();
         let site = Site::open(lane.cores());
         furnish(&site);
         Desk { site, _lane: lane }
@@ -216,7 +216,7 @@ fn a_kernel_that_lacks_one_means_of_confinement_uses_the_other_and_says_what_is_
 
 #[test]
 fn a_rank_cannot_get_the_secret_from_its_agents_file_memory_or_disk() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let pool = pool(&lane, 1, hardware(&lane, 1));
     furnish(&pool.site);
     let listed = "\

@@ -40,7 +40,7 @@ fn small_pool(lane: &Lane, machines: usize) -> Pool {
 }
 
 fn running_on(machines: usize, steps: usize) -> Trial {
-    let lane = Lane::take();
+    let lane = trial::lane_after_oracle(&trial::ocean(steps, 5));
     let pool = small_pool(&lane, machines);
     launch(lane, pool, steps)
 }
@@ -129,7 +129,7 @@ fn after_a_power_cut_to_the_whole_pool_the_job_goes_on() {
 
 #[test]
 fn newcomers_take_over_a_ledger_that_has_been_trimmed_and_restart_it_after_a_power_cut() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut forgetful = trial::hardware(&lane, SLOTS);
     forgetful.agent_options += " --keep-decrees 16";
     let mut pool = trial::pool(&lane, 3, forgetful.clone());
@@ -157,7 +157,7 @@ fn newcomers_take_over_a_ledger_that_has_been_trimmed_and_restart_it_after_a_pow
 
 #[test]
 fn a_bare_majority_of_seats_restarts_the_pool_and_the_rest_are_given_up() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = small_pool(&lane, 9);
     let (seats, machines) = (until_whole(&pool), pool.machines());
     pool.power_off(&names(&machines));
@@ -207,7 +207,7 @@ fn rolled_back_seats(lane: &Lane) -> (Pool, Vec<String>, String) {
 
 #[test]
 fn a_machine_that_knew_better_but_is_heard_too_late_never_mixes_the_two_ledgers() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let (mut pool, seats, witness) = rolled_back_seats(&lane);
     pool.isolate(&witness);
     pool.harm.machines.retain(|machine| *machine == witness);
@@ -223,7 +223,7 @@ fn a_machine_that_knew_better_but_is_heard_too_late_never_mixes_the_two_ledgers(
 
 #[test]
 fn coordinators_that_come_back_with_old_disks_stand_still_until_rebuilt() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let (mut pool, seats, witness) = rolled_back_seats(&lane);
     seats.iter().for_each(|seat| pool.power_on(seat));
     wait::until("a seat to object", || seats.iter().any(|seat| log_of(&pool, seat).contains("are behind")));
@@ -329,7 +329,7 @@ fn an_old_majority_that_wakes_after_a_rebuilding_is_fenced_and_joins_as_newcomer
 
 #[test]
 fn an_emptied_pool_never_quietly_becomes_a_second_pool() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = small_pool(&lane, 5);
     assert_eq!(pool.holdfast("init", "").finish().code, Some(1));
     let machines = pool.machines();
@@ -350,7 +350,7 @@ fn an_emptied_pool_never_quietly_becomes_a_second_pool() {
 
 #[test]
 fn on_a_sites_etcd_the_pool_outlives_all_its_seats_and_a_job_survives_a_loss() {
-    let lane = Lane::take();
+    let lane = trial::lane_after_oracle(&trial::ocean(SHORT, 5));
     let site = Site::open(lane.cores());
     let url = format!("http://{}:2379", network::address(0));
     let mut etcd = site.command(&site.desk, "etcd");
@@ -375,7 +375,7 @@ fn on_a_sites_etcd_the_pool_outlives_all_its_seats_and_a_job_survives_a_loss() {
 
 #[test]
 fn a_job_waits_out_an_outage_of_a_sites_etcd_and_then_the_loss_of_every_seat() {
-    let lane = Lane::take();
+    let lane = trial::lane_after_oracle(&trial::ocean(SHORT, 5));
     let site = Site::open(lane.cores());
     let url = format!("http://{}:2379", network::address(0));
     let mut etcd = site.command(&site.desk, "etcd");

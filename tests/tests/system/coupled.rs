@@ -38,7 +38,7 @@ pub fn oracle(site: &Site, steps: u32) -> [String; 4] {
 
 #[test]
 fn mpiexec_runs_several_programs_from_its_command_line_or_a_configfile() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     let expected = oracle(&site, 3);
     let line = "-n 2 ./ocean 3 : -np 2 -env FORCING wind ./air.sh 3 : -wdir io ./server 3";
@@ -50,7 +50,7 @@ fn mpiexec_runs_several_programs_from_its_command_line_or_a_configfile() {
 
 #[test]
 fn an_option_that_would_have_no_effect_is_refused() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let site = Site::open(lane.cores());
     for (line, complaint) in [
         ("-n 1 true : -n 1 --machines 3 true", "the job's options first"),
@@ -82,5 +82,24 @@ fn staged_programs_of_one_job_each_outlive_the_loss_of_their_machine() {
     }
     let history = judge(job.finish(), &expected[0], &pool);
     assert!(history.restorations().count() >= 3);
+    assert_eq!(take_output(&pool.site, expected[0].clone()), expected);
+}
+
+#[test]
+fn programs_of_one_job_outlive_a_paused_machine_and_a_destroyed_one() {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 7, hardware(&lane, 1));
+    let expected = oracle(&pool.site, 120);
+    let programs = "-n 2 ./ocean 120 : -n 2 --env FORCING=wind ./air.sh 120 : -n 1 --wdir io ./server 120";
+    let mut job = pool.holdfast("run", &format!("--checkpoint-every 500ms {programs}"));
+    job.until_all_saved(5);
+    let [paused, destroyed] = [2, 4].map(|rank| job.history().machine_of(rank));
+    pool.freeze(&paused);
+    job.until_recovered_from(&[&paused]);
+    pool.thaw(&paused);
+    job.until_all_saved(5);
+    pool.destroy(&[&destroyed]);
+    job.until_recovered_from(&[&destroyed]);
+    judge(job.finish(), &expected[0], &pool);
     assert_eq!(take_output(&pool.site, expected[0].clone()), expected);
 }

@@ -24,8 +24,13 @@ struct Socket {
 
 impl Ring {
     fn connected(options: &str, argument: &str) -> Ring {
+        Ring::connected_on("", options, argument)
+    }
+
+    fn connected_on(agent_options: &str, options: &str, argument: &str) -> Ring {
         let lane = Lane::take();
-        let machine = |core: &usize| Hardware { cores: vec![*core], ..Hardware::default() };
+        let machine =
+            |core: &usize| Hardware { cores: vec![*core], agent_options: agent_options.into(), disk_size: None };
         let founders: Vec<_> = lane.cores().iter().cycle().take(RANKS + 2).map(machine).collect();
         let pool = Pool::found(Site::open(lane.cores()), &founders);
         let program = programs::compile("tests/programs/halos.c", &pool.site.path("work"));
@@ -96,6 +101,18 @@ fn connected_ranks_outlive_a_killed_neighbour_and_a_destroyed_machine_and_connec
 }
 
 #[test]
+fn messages_that_each_depend_on_a_clock_reading_go_directly_and_outlive_the_loss_of_two_senders() {
+    let mut ring = Ring::connected("--checkpoint-every 1s", "timed");
+    ring.job.until_all_saved(RANKS);
+    let machines = [0, 1].map(|rank| ring.job.history().machine_of(rank));
+    let machines = [&machines[0][..], &machines[1]];
+    ring.pool.destroy(&machines);
+    ring.job.until_recovered_from(&machines);
+    ring.until_all_read_directly();
+    assert!(!restored(&ring.finish()).contains(&2));
+}
+
+#[test]
 fn a_replaced_process_that_wakes_with_its_sockets_is_not_heard() {
     let mut ring = Ring::saved();
     let machine = ring.job.history().machine_of(2);
@@ -129,4 +146,27 @@ fn a_replay_is_checked_against_what_was_read_directly() {
     ring.pool.kill_rank(&victim);
     let outcome = ring.job.finish();
     assert!(outcome.stderr.contains("rank 1 is not deterministic: on replay, its message"), "{}", outcome.stderr);
+}
+
+#[test]
+fn an_image_with_the_keys_of_a_connection_is_encrypted_in_spite_of_plain_bulk() {
+    // An image is full of such stretches, and ciphertext has none.
+    const EAVESDROP: &str = "import socket
+wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
+wire.bind(('eth0', 0))
+print('listening', flush=True)
+while bytes(256) not in wire.recv(1 << 17): pass
+print('legible')";
+    let mut ring = Ring::connected_on("--plain-bulk", "--checkpoint-every 1s", "");
+    (0..2).for_each(|_| ring.job.until_all_saved(RANKS));
+    let (victim, site) = (ring.job.history().placement()[&1].clone(), &ring.pool.site);
+    let mut python = site.command(ring.pool.host(&victim.machine), "/usr/bin/python3");
+    let mut eavesdropper = site.start("eavesdropper", python.args(["-c", EAVESDROP]));
+    eavesdropper.until("it listened", |it| !it.stdout().is_empty());
+    ring.pool.kill_rank(&victim);
+    ring.job.until_events("it caught up", |history| restored(history) == [1] && history.replaying().is_empty());
+    ring.job.until_all_saved(RANKS);
+    assert!(!eavesdropper.ended(), "{}{}", eavesdropper.stdout(), eavesdropper.stderr());
+    drop(eavesdropper);
+    ring.finish();
 }

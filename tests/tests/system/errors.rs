@@ -9,7 +9,7 @@ use holdfast_testbed::{programs, wait};
 use crate::trial::{RANKS, hardware, ocean, oracle, pool};
 
 fn site() -> (Site, Lane) {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     (Site::open(lane.cores()), lane)
 }
 
@@ -49,7 +49,7 @@ fn a_bad_option_is_named() {
 
 #[test]
 fn a_port_in_use_is_named() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let pool = pool(&lane, 1, hardware(&lane, 1));
     let address = pool.contacts();
     let mut second = pool.site.command(pool.host("m1"), &programs::shipped("holdfast"));
@@ -91,7 +91,8 @@ fn the_jobs_exit_code_is_the_launchers() {
 
 #[test]
 fn on_two_machines_the_job_says_that_nothing_can_be_saved() {
-    let (site, lane) = site();
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
     let ocean = ocean(100, 1);
     let outcome =
         site.holdfast("run", &format!("-n 8 --machines 2 --checkpoint-every 1s {ocean}")).finish().succeeded();
@@ -112,7 +113,8 @@ fn endless_job(site: &Site) -> Job {
 
 #[test]
 fn ctrl_c_leaves_nothing_behind() {
-    let (site, _lane) = site();
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
     let job = endless_job(&site);
     job.process().signal_group(Signal::INT);
     assert_ne!(job.finish().code, Some(0));
@@ -121,7 +123,8 @@ fn ctrl_c_leaves_nothing_behind() {
 
 #[test]
 fn a_local_pool_does_not_outlive_a_killed_launcher() {
-    let (site, _lane) = site();
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
     endless_job(&site).process().signal(Signal::KILL);
     wait::until("the local pool to end", || site.desk.processes().is_empty());
 }
@@ -171,7 +174,7 @@ fn a_fortran_program_for_open_mpi_is_named_as_such_also_behind_a_script() {
 
 #[test]
 fn why_a_job_ended_is_on_record_and_an_unsupported_call_is_named_even_if_its_error_is_ignored() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let pool = pool(&lane, 3, hardware(&lane, 1));
     let misfit = programs::compile("tests/programs/misfit.c", &pool.site.path("work"));
     let ignored = pool.holdfast("run", &format!("-n 2 {misfit} ignored")).finish().succeeded();

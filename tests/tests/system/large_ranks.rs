@@ -5,7 +5,7 @@ use std::time::Duration;
 use holdfast_testbed::cores::Lane;
 use holdfast_testbed::event::History;
 use holdfast_testbed::job::Job;
-use holdfast_testbed::pool::Pool;
+use holdfast_testbed::pool::{Hardware, Pool};
 use holdfast_testbed::{programs, wait};
 
 use crate::trial;
@@ -23,7 +23,7 @@ struct Tables {
 
 impl Tables {
     fn start(rate: &str, options: &str) -> Tables {
-        let lane = Lane::take();
+        let lane = Lane::narrow();
         let pool = trial::pool(&lane, 5, trial::hardware(&lane, 1));
         let shape = format!("tc qdisc add dev eth0 root tbf rate {rate} burst 128kb latency 20ms");
         pool.machines().iter().for_each(|machine| pool.host(machine).script(&shape));
@@ -99,4 +99,25 @@ fn a_drain_goes_on_for_as_long_as_a_long_notice_does() {
     tables.pool.terminate(&leaver);
     wait::within(Duration::from_secs(120), "the agent to end", || tables.pool.agent_exit(&leaver));
     assert_eq!(tables.finish().restorations().count(), 0);
+}
+
+#[test]
+fn large_ranks_with_a_core_each_leave_the_disk_to_checkpoints() {
+    let lane = Lane::take();
+    let two_cores = Hardware { cores: lane.cores()[..RANKS].to_vec(), ..trial::hardware(&lane, RANKS) };
+    let pool = trial::pool(&lane, 3, two_cores);
+    let ocean = format!("{} --profile heavy --grid-for {RANKS} --steps 100000", programs::shipped("ocean"));
+    let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 10s {ocean}"));
+    // Logs take fresh memory only gradually.
+    (0..2).for_each(|_| job.until_all_saved(RANKS));
+    let host = pool.host(&job.history().machine_of(0));
+    let agent = host.processes().into_iter().find(|it| it.name == "holdfast").expect("it runs");
+    let written = || -> u64 {
+        let counters = std::fs::read_to_string(format!("/proc/{}/io", agent.id)).expect("it is mounted");
+        counters.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok()).expect("it is counted")
+    };
+    let before = written();
+    job.until_all_saved(RANKS);
+    let written = written() - before;
+    assert!(written < 16 << 20, "a machine that holds no copies wrote {written} bytes between two checkpoints");
 }

@@ -58,6 +58,20 @@ fn the_leader_of_etcd_and_another_lose_only_each_other_in_a_pool_that_needs_all_
 }
 
 #[test]
+fn all_drain_but_a_machine_that_cannot_reach_the_leader_of_etcd() {
+    let mut trial = Trial::started(3, OFTEN).once_saved();
+    let (leader, mut leavers) = (trial.pool.etcd_leader(), trial.pool.machines());
+    let stayer = leavers.remove(usize::from(leavers[0] == leader));
+    trial.pool.cut(&[&leader], &[&stayer]);
+    let drain = trial.pool.holdfast("drain", &leavers.join(" "));
+    trial.job.until_events("every rank had moved", |history| history.ranks_on(&stayer).len() == RANKS);
+    trial.job.until_printed(2);
+    trial.pool.heal();
+    drain.finish().succeeded();
+    assert_eq!(trial.finish().restorations().count(), 0);
+}
+
+#[test]
 fn the_launcher_and_a_worker_lose_only_each_other() {
     let mut trial = Trial::saved();
     let worker = trial.machine_of(0);

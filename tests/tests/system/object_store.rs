@@ -14,7 +14,7 @@ const OFTEN: &str = "--checkpoint-every 1s --archive s3://models/run/7 --archive
 
 #[test]
 fn a_wrong_bucket_or_key_is_refused_at_launch_and_a_store_that_is_down_is_not() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut site = Site::open(lane.cores());
     let mut store = ObjectStore::open(&mut site, lane.cores());
     // As on a machine without certificates.
@@ -47,6 +47,25 @@ fn a_wrong_bucket_or_key_is_refused_at_launch_and_a_store_that_is_down_is_not() 
     finish_historian(&site, "", job);
 }
 
+#[test]
+fn over_tls_an_unknown_certificate_is_refused_and_the_launchers_bundle_serves_all_machines() {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 4, hardware(&lane, 1));
+    let mut store = ObjectStore::open(&mut pool.site, lane.cores());
+    let certificate = store.turn_to_tls(&mut pool.site);
+    let run = format!("-n 4 {OFTEN} {} 20", compile(&pool.site, "historian"));
+    let refusal = pool.holdfast("run", &run).finish();
+    assert!(refusal.code == Some(1) && refusal.stderr.contains("AWS_CA_BUNDLE"), "{}", refusal.stderr);
+
+    // Only the desk has the file.
+    pool.site.desk.script(&format!("mv {certificate} /dev/shm/bundle"));
+    pool.site.desk_environment.insert("AWS_CA_BUNDLE", "/dev/shm/bundle".into());
+    let mut job = pool.holdfast("run", &run);
+    until_archived(&mut job, 1);
+    let printed = crate::archive::cancel(&pool, job, 1).stdout;
+    finish_historian(&pool.site, &printed, pool.holdfast("restart", PLACE));
+}
+
 /// The number of a set that has no index yet, and of which the store has something.
 fn set_under_way(store: &ObjectStore, after: u64) -> Option<u64> {
     let set = store.path(&format!("run/7/generation-{}", after + 1));
@@ -55,7 +74,7 @@ fn set_under_way(store: &ObjectStore, after: u64) -> Option<u64> {
 
 #[test]
 fn a_set_is_completed_although_the_store_and_a_holder_are_lost_in_the_middle_of_its_upload() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 6, hardware(&lane, 1));
     let mut store = ObjectStore::open(&mut pool.site, lane.cores());
     store.slow_down(4000);
@@ -81,8 +100,24 @@ fn a_set_is_completed_although_the_store_and_a_holder_are_lost_in_the_middle_of_
 }
 
 #[test]
-fn a_lost_pool_restarts_from_before_a_torn_upload_and_a_truncated_object_through_an_outage() {
+fn a_launcher_that_takes_over_in_the_middle_of_an_upload_archives_a_set_that_restarts() {
     let lane = Lane::take();
+    let mut pool = pool(&lane, 4, hardware(&lane, 1));
+    let store = ObjectStore::open(&mut pool.site, lane.cores());
+    store.slow_down(2000);
+    let mut job = pool.holdfast("run", &format!("-n 4 {OFTEN} {} 4", compile(&pool.site, "historian")));
+    job.until("an upload was under way", |_| set_under_way(&store, 0).is_some());
+    let mut printed = crate::archive::kill(job);
+    store.host.drop_nothing();
+    let mut job = pool.holdfast("attach", "--force");
+    until_archived(&mut job, 1);
+    printed += &crate::archive::cancel(&pool, job, 1).stdout;
+    finish_historian(&pool.site, &printed, pool.holdfast("restart", PLACE));
+}
+
+#[test]
+fn a_lost_pool_restarts_from_before_a_torn_upload_and_a_truncated_object_through_an_outage() {
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 4, hardware(&lane, 1));
     let mut store = ObjectStore::open(&mut pool.site, lane.cores());
     let mut job = pool.holdfast("run", &format!("-n 4 {OFTEN} {} 4", compile(&pool.site, "historian")));

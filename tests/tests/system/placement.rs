@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use holdfast_testbed::cores::{self, Lane};
-use holdfast_testbed::event::Kind;
+use holdfast_testbed::event::{History, Kind};
 use holdfast_testbed::pool::{Hardware, Pool};
 use holdfast_testbed::programs;
 use holdfast_testbed::site::Site;
 
-use crate::trial::{OFTEN, RANKS, SLOTS, Trial, hardware, judge};
+use crate::trial::{MACHINES, OFTEN, RANKS, SLOTS, Trial, hardware, judge};
 
 fn with(lane: &Lane, options: &str) -> Hardware {
     let mut hardware = hardware(lane, SLOTS);
@@ -51,6 +51,28 @@ fn neighbours_stay_together_and_a_machine_without_memory_is_given_no_ranks() {
     for first in (0..RANKS as u32).step_by(SLOTS) {
         assert_eq!(history.ranks_on(&history.machine_of(first)), Vec::from_iter(first..first + SLOTS as u32));
     }
+}
+
+#[test]
+fn ranks_that_migrate_with_a_checkpoint_bring_all_that_a_neighbours_replay_needs() {
+    let lane = Lane::take();
+    // A machine of several cores would take several displaced ranks, and be too crowded to wait.
+    let one_core = |core: &usize| Hardware { cores: vec![*core], ..hardware(&lane, SLOTS) };
+    let machines: Vec<_> = lane.cores().iter().cycle().take(MACHINES + 1).map(one_core).collect();
+    let pool = Pool::found(Site::open(lane.cores()), &machines);
+    let mut trial = Trial::on(lane, pool, "--hurry-checkpoints --checkpoint-every 3s").once_saved();
+    let (victim, neighbour) = (trial.machine_of(20), trial.machine_of(20 + SLOTS as u32));
+    let displaced = trial.job.history().ranks_on(&victim);
+    trial.destroy_and_recover(&[&victim]);
+    let are_together = |history: &History| history.ranks_on(&history.machine_of(20)) == displaced;
+    trial.job.until_events("the displaced ranks had migrated to the spare", are_together);
+    trial.destroy_and_recover(&[&neighbour]);
+
+    let history = trial.finish();
+    let is_first_move = |kind: &&Kind| matches!(kind, Kind::Moved(process) if displaced.contains(&process.rank));
+    let Some(Kind::Moved(moved)) = history.kinds().find(is_first_move) else { panic!("no rank migrated") };
+    let was_saved = |kind: &Kind| matches!(kind, Kind::Saved { rank, epoch: 1, .. } if *rank == moved.rank);
+    assert!(history.kinds().any(was_saved), "{moved:?} did not wait for a checkpoint");
 }
 
 /// Keeps a core busy until the result is dropped.

@@ -29,11 +29,13 @@ fn assert_agents_answer_under_a_flood(disk_size: Option<u64>, rounds: u32) {
     let history = job.finish().succeeded().history;
     assert_eq!(history.lost().collect::<Vec<_>>(), [""; 0], "healthy machines were given up");
 
-    // The host may keep an agent from its core, but no turn of the loop may itself need so long.
-    let ran = |line: &str| line.split_once(" ran=")?.1.split(' ').next()?.parse::<u64>().ok();
+    // The host may keep an agent from its core, but no turn of the loop may itself run or wait for so long.
+    let figure = |line: &str, name| line.split_once(name)?.1.split(' ').next()?.parse::<u64>().ok();
+    let is_own_fault = |line: &&str| {
+        [" ran=", " blocked_or_stopped="].iter().any(|name| figure(line, name).is_none_or(|it| it >= 300))
+    };
     for machine in pool.machines() {
         let log = std::fs::read_to_string(pool.site.path(format!("logs/{machine}.log"))).unwrap();
-        let mut standstills = log.lines().filter(|line| line.contains("stood still"));
-        assert_eq!(standstills.find(|line| ran(line).is_none_or(|milliseconds| milliseconds >= 300)), None);
+        assert_eq!(log.lines().filter(|line| line.contains("stood still")).find(is_own_fault), None);
     }
 }

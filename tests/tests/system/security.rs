@@ -14,7 +14,7 @@ use crate::trial::{MACHINES, OFTEN, RANKS, Trial, hardware, ocean, pool};
 
 #[test]
 fn without_a_secret_an_agent_listens_on_loopback_alone() {
-    let site = Site::open(Lane::take().cores());
+    let site = Site::open(Lane::narrow().cores());
     for address in ["0.0.0.0:7400", "198.18.0.1:7400"] {
         let mut agent = site.command(&site.desk, &programs::shipped("holdfast"));
         agent.args(["agent", "--data-dir", "disk", "--listen", address]).env_remove("HOLDFAST_TOKEN_FILE");
@@ -68,7 +68,7 @@ fn a_stranger_can_neither_command_nor_join_a_pool_and_other_users_cannot_read_it
 #[test]
 fn no_secret_from_the_environment_is_on_any_disk_after_the_job() {
     const SECRET: &str = "hunter2-for-the-bucket";
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 5, hardware(&lane, 1));
     let holding = |pool: &Pool| -> Vec<_> {
         let files = walkdir::WalkDir::new(pool.site.path("")).into_iter().flatten().map(|entry| entry.into_path());

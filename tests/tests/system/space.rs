@@ -1,7 +1,7 @@
 //! Logs keep to their limits, and a full disk, on a machine or at the launcher, pauses a job once and ends none.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -47,7 +47,7 @@ fn until_at_rest(job: &mut Job) {
 }
 
 fn rest_while_the_receiver_stands_still(slots: usize) {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let pool = pool(&lane, 3, hardware(&lane, slots));
     let mut job = pool.holdfast("run", &format!("-n 2 --log-budget 32M {} stop 400", flood(&pool)));
     until_at_rest(&mut job);
@@ -70,7 +70,7 @@ fn a_sender_rests_while_its_receiver_on_another_machine_stands_still() {
 
 #[test]
 fn an_agent_that_runs_out_of_descriptors_for_a_while_keeps_its_ranks() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 3, hardware(&lane, 2));
     let mut job = pool.holdfast("run", &format!("-n 2 {OFTEN} {} stop 1", flood(&pool)));
     job.until_printed(1);
@@ -92,7 +92,7 @@ fn an_agent_that_runs_out_of_descriptors_for_a_while_keeps_its_ranks() {
 
 #[test]
 fn ranks_that_all_send_beyond_the_limit_before_any_receives_do_not_deadlock() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let pool = pool(&lane, 3, hardware(&lane, 2));
     let job = pool.holdfast("run", &format!("-n 4 --log-budget 16M {} swap 60", flood(&pool)));
     judge(job.finish(), &printed_by_flood(60), &pool);
@@ -100,7 +100,7 @@ fn ranks_that_all_send_beyond_the_limit_before_any_receives_do_not_deadlock() {
 
 #[test]
 fn a_lost_rank_replays_from_logs_that_are_on_disk() {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 4, hardware(&lane, 2));
     let options = "--log-budget 8M --log-disk 2G --checkpoint-every 3600s";
     let mut job = pool.holdfast("run", &format!("-n 4 {options} {} ring 400", flood(&pool)));
@@ -114,7 +114,7 @@ fn a_lost_rank_replays_from_logs_that_are_on_disk() {
 }
 
 fn pause_for_full_disks(pattern: &str, mib: u64) {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let mut pool = pool(&lane, 3, Hardware { disk_size: Some(640 * MIB), ..hardware(&lane, 2) });
     let machines = pool.machines();
     machines.iter().for_each(|machine| fill(&pool.disk(machine), 4 * MIB));
@@ -158,7 +158,7 @@ fn disks_with_room_for_records_but_not_for_checkpoints_pause_a_job_once() {
 
 /// Runs `flood write` with a small and full disk under `folder` of the desk, and its stdout in the folder `out`.
 fn pause_for_the_launchers_disk(folder: &str) {
-    let lane = Lane::take();
+    let lane = Lane::narrow();
     let pool = pool(&lane, 3, hardware(&lane, 1));
     let (site, program) = (&pool.site, flood(&pool));
     ["state", "out", "work/job"].into_iter().for_each(|folder| fs::create_dir_all(site.path(folder)).unwrap());
@@ -201,4 +201,101 @@ fn a_job_waits_for_room_for_its_stdout() {
 #[test]
 fn a_job_waits_for_room_in_the_launchers_own_folder() {
     pause_for_the_launchers_disk("state");
+}
+
+/// A file server may refuse bytes only when they are synced, and the kernel then drops them.
+fn pause_for_a_failed_sync(call: &str, options: &str) {
+    let lane = Lane::narrow();
+    let pool = pool(&lane, 3, hardware(&lane, 1));
+    let (site, path) = (&pool.site, pool.site.desk.path(pool.site.path("work/result")));
+    // Syncing a disk that other tests use could take long enough to be a pause of its own.
+    site.desk.script(&format!("mount -t tmpfs own '{}'", site.path("work").display()));
+    let program = programs::compile("tests/programs/durable.c", &site.path("logs"));
+    let mut job = pool.holdfast("run", &format!("-n 1 {options} {program}"));
+    job.until_events("it started", |history| history.placement().len() == 1);
+    let rank = job.history().placement()[&0].clone();
+    job.until("it stopped", |_| pool.host(&rank.machine).process(rank.pid).is_some_and(|it| it.stopped));
+
+    let injection = format!("-f -e trace={call} -e inject={call}:error=ENOSPC -p {}", job.process().own_id);
+    let mut strace = site.start("strace", site.command(&site.desk, "strace").args(injection.split(' ')));
+    strace.until("it attached", |strace| strace.stderr().contains("attached"));
+    pool.host(&rank.machine).process(rank.pid).expect("it is only stopped").signal(Signal::CONT);
+    job.until_events("it paused for room", |history| history.pause().is_some_and(|why| why.contains("No space")));
+    File::options().write(true).open(&path).unwrap().set_len(0).unwrap();
+    job.until("it wrote the bytes again", |_| fs::read(&path).unwrap().starts_with(b"x"));
+    assert_eq!(job.stdout(), "");
+    strace.process().signal(Signal::INT);
+
+    let history = judge(job.finish(), "synced\n", &pool);
+    assert!(fs::read(&path).unwrap() == [b'x'; 64 << 10], "the file differs");
+    assert_eq!(resumptions(&history), 1);
+}
+
+#[test]
+fn a_job_waits_for_room_when_its_fsync_finds_none_and_loses_no_byte() {
+    pause_for_a_failed_sync("fsync", "");
+}
+
+#[test]
+fn a_job_waits_for_room_when_the_launchers_own_sync_finds_none_and_loses_no_byte() {
+    pause_for_a_failed_sync("syncfs", "--sync-files always");
+}
+
+#[test]
+fn a_holder_keeps_two_images_of_each_rank_also_when_a_generation_is_broken_off() {
+    let lane = Lane::narrow();
+    let mut pool = pool(&lane, 3, hardware(&lane, 1));
+    let program = programs::compile("tests/programs/tables.c", &pool.site.path("work"));
+    let mut job = pool.holdfast("run", &format!("-n 3 --checkpoint-every 1ms {program} 4"));
+    job.until_all_saved(3);
+    // With one slow disk, the others mostly have a checkpoint that is not committed yet.
+    let agent = pool.host("m1").processes().into_iter().find(|it| it.name == "holdfast").unwrap();
+    let (draft, id) = (pool.site.path("disks/m1/records/1.draft"), agent.own_id);
+    let delay = format!("-f -P {} -e trace=fdatasync -e inject=fdatasync:delay_enter=400ms -p {id}", draft.display());
+    let strace = pool.site.start("strace", pool.site.command(pool.host("m1"), "strace").args(delay.split(' ')));
+    let (rank, mut image, mut most) = (job.history().ranks_on("m3")[0], 0, 0);
+    let mut measure = |pool: &Pool| {
+        let is_parcel = |(path, _): &(PathBuf, u64)| path.parent().is_some_and(|it| it.ends_with("parcels"));
+        let sizes = Vec::from_iter(pool.files("m2").into_iter().filter(is_parcel).map(|(_, size)| size));
+        (image, most) = (sizes.iter().copied().fold(image, u64::max), most.max(sizes.iter().sum()));
+    };
+    for turn in 0..4 {
+        // Each time at another point of the generation.
+        std::thread::sleep(Duration::from_millis(300 + 150 * turn));
+        pool.kill_rank(job.history().placement()[&rank]);
+        job.until_events("it was restored and saved", |history| {
+            measure(&pool);
+            let saved =
+                |kind: &Kind| matches!(*kind, Kind::Saved { rank: of, epoch, .. } if of == rank && epoch > turn);
+            history.kinds().any(saved)
+        });
+    }
+    assert!(strace.stderr().contains("DELAYED"), "{}", strace.stderr());
+    assert!((3 * image..=4 * image + image / 4).contains(&most), "{most} bytes, for two ranks of {image}");
+    strace.process().signal(Signal::INT);
+    fs::write(pool.site.path("work/stop"), "").unwrap();
+    judge(job.finish(), "right\n", &pool);
+}
+
+#[test]
+fn a_rank_with_a_long_log_migrates_and_is_restored_within_the_budget_of_memory() {
+    let lane = Lane::narrow();
+    let mut pool = pool(&lane, 5, hardware(&lane, 1));
+    let options = "--log-budget 16M --log-disk 2G --checkpoint-every 2s";
+    let mut job = pool.holdfast("run", &format!("-n 2 {options} {} stop 200", flood(&pool)));
+    job.until("all was sent", |job| job.stdout().lines().count() == 200);
+    let until_epoch = |pool: &Pool, job: &mut Job, epoch| {
+        job.until_events("the sender had a new process", |history| {
+            let memory = pool.machines().iter().map(|machine| pool.host(machine).memory()).max().unwrap();
+            assert!(memory < 150 * MIB, "a machine has {} MiB in memory", memory / MIB);
+            history.placement()[&0].epoch == epoch
+        });
+    };
+    let _drain = pool.holdfast("drain", &job.history().machine_of(0));
+    until_epoch(&pool, &mut job, 1);
+    pool.kill_rank(job.history().placement()[&0]);
+    until_epoch(&pool, &mut job, 2);
+    let receiver = job.history().placement()[&1].clone();
+    pool.host(&receiver.machine).process(receiver.pid).expect("it is only stopped").signal(Signal::CONT);
+    assert_eq!(judge(job.finish(), &printed_by_flood(200), &pool).restorations().count(), 1);
 }

@@ -27,6 +27,12 @@ pub fn oracle(lane: &Lane, ocean: &str) -> String {
     programs::oracle(2, lane.cores(), ocean)
 }
 
+/// The oracle spins, so it has its turn before there are agents to starve.
+pub fn lane_after_oracle(ocean: &str) -> Lane {
+    programs::consult_oracle_first(2, ocean);
+    Lane::take()
+}
+
 pub fn hardware(lane: &Lane, slots: usize) -> Hardware {
     Hardware { cores: lane.cores().to_vec(), agent_options: format!("--slots {slots}"), disk_size: None }
 }
@@ -67,9 +73,7 @@ impl Trial {
     }
 
     pub fn started_on(machines: usize, options: &str, adjust: impl FnOnce(&mut Hardware)) -> Trial {
-        let lane = Lane::take();
-        // The oracle spins, so it has its turn before there are agents to starve.
-        oracle(&lane, &ocean(STEPS, 1));
+        let lane = lane_after_oracle(&ocean(STEPS, 1));
         let mut hardware = hardware(&lane, SLOTS);
         adjust(&mut hardware);
         let pool = pool(&lane, machines, hardware);

@@ -3,7 +3,8 @@
 use holdfast_protocol::frame::{Digest, Invitation};
 use holdfast_protocol::host::Connections;
 use holdfast_protocol::pool::MachineSpec;
-use holdfast_protocol::{Lane, Offset, Rank, Stream};
+use holdfast_protocol::shared_piggybacks::SharedPiggybacks;
+use holdfast_protocol::{Lane, MachineId, Offset, Rank, Stream};
 use holdfast_shm::{Mail, SharedConnection};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -28,6 +29,8 @@ const DIAL_WITHIN: Duration = Duration::from_secs(2);
 pub(super) struct Connection {
     /// Until the socket is there.
     invitation: Option<Invitation>,
+    /// Where the peer runs.
+    machine: MachineId,
     /// A duplicate of the rank's, so that the agent can watch it and shut it down.
     socket: Option<TcpStream>,
     /// That of the last connection to be made, which outlasts its socket.
@@ -56,8 +59,9 @@ impl Job {
         self.processes.get_mut(&stream.from)?.connections.get_mut(&stream.to)
     }
 
-    fn expect_socket(&mut self, stream: Stream, invitation: Invitation) -> Option<Invitation> {
+    fn expect_socket(&mut self, stream: Stream, machine: MachineId, invitation: Invitation) -> Option<Invitation> {
         let connection = self.processes.get_mut(&stream.from)?.connections.entry(stream.to).or_default();
+        connection.machine = machine;
         Some(*connection.invitation.insert(invitation))
     }
 
@@ -75,7 +79,9 @@ impl Job {
             self.abandoned.extend(earlier.map(|head| (head.tape, (rank, head))));
             connection.socket = Some(socket);
             let (sealing, opening) = if rank < peer { (lower, higher) } else { (higher, lower) };
-            process.post(arena, &Mail::Connection { peer: peer.0, shared, sealing, opening });
+            process.has_keys = true;
+            let machine = connection.machine;
+            process.post(arena, &Mail::Connection { peer: peer.0, machine, shared, sealing, opening });
             return None;
         }
         Some(socket)
@@ -124,12 +130,12 @@ impl Connection {
 }
 
 impl Connections for Job {
-    fn listen(&mut self, stream: Stream) -> Option<Invitation> {
-        self.expect_socket(stream, new_invitation().ok()?)
+    fn listen(&mut self, stream: Stream, from: MachineId) -> Option<Invitation> {
+        self.expect_socket(stream, from, new_invitation().ok()?)
     }
 
     fn dial(&mut self, stream: Stream, to: &MachineSpec, invitation: Invitation) {
-        let Some(Invitation { id, .. }) = self.expect_socket(stream, invitation) else { return };
+        let Some(Invitation { id, .. }) = self.expect_socket(stream, to.id, invitation) else { return };
         let (job, address) = (self.id, to.address.clone());
         let (secret, mailbox) = (self.services.secret.clone(), self.services.mailbox.clone());
         holdfast_net::spawn(c"dial-direct", move || {
@@ -166,6 +172,10 @@ impl Connections for Job {
 
     fn count_dependency(&mut self) {
         self.arena.iter().for_each(|arena| arena.count_dependency());
+    }
+
+    fn shared_piggybacks(&self) -> Option<SharedPiggybacks<'_>> {
+        self.arena.as_ref().map(|arena| arena.piggybacks())
     }
 }
 

@@ -7,9 +7,10 @@ mod spilling;
 mod storage;
 mod tapes;
 mod waiting;
+mod warm_memory;
 
 pub(crate) use process::ProcessToken;
-pub(crate) use storage::{name as parcel_name, parse_parcel};
+pub(crate) use storage::{may_be_plain, name as parcel_name, parse_parcel};
 
 use holdfast_protocol::host::Report;
 use holdfast_protocol::manifest::Parcel;
@@ -34,6 +35,7 @@ use process::Process;
 use spilling::Spilling;
 use storage::Fetch;
 use tapes::Inbox;
+use warm_memory::WarmMemory;
 
 const LOG_DISK_TO_BUDGET: u64 = 6;
 
@@ -63,10 +65,13 @@ pub(crate) struct Job {
     /// Processes that have been asked for and not reported yet.
     spawning: usize,
     fetches: BTreeMap<Rank, Fetch>,
+    warm_memory: Arc<WarmMemory>,
     published: BTreeSet<Parcel>,
     storing: BTreeSet<Parcel>,
     frozen: bool,
     snapshot_micros: u64,
+    /// The microseconds for which the berths' earlier processes polled in vain.
+    polled_by_departed: u64,
     pub waiting: waiting::Waiting,
     pub reports: VecDeque<Report>,
 }
@@ -94,10 +99,12 @@ impl Job {
             berths: 0,
             spawning: 0,
             fetches: BTreeMap::new(),
+            warm_memory: Arc::default(),
             published: BTreeSet::new(),
             storing: BTreeSet::new(),
             frozen: false,
             snapshot_micros: 0,
+            polled_by_departed: 0,
             waiting: Default::default(),
             reports: VecDeque::new(),
         }
@@ -208,6 +215,7 @@ impl Job {
         self.processes.values_mut().for_each(|process| process.trim(arena));
         if self.spawning == 0 && self.services.dying.borrow().is_empty() {
             self.graveyard.drain(..).for_each(|head| head.free(arena));
+            self.vacated.iter().for_each(|berth| arena.piggybacks().release(berth.0));
             self.free_berths.append(&mut self.vacated);
         }
     }
@@ -218,7 +226,7 @@ impl Drop for Job {
         self.runnable.iter().for_each(|runnable| runnable.has_ended.store(true, Relaxed));
         std::mem::take(&mut self.processes).into_values().for_each(|process| _ = process.kill(&self.services));
         self.drop_transfers();
-        let memory = (self.arena.take(), std::mem::take(&mut self.fetches));
+        let memory = (self.arena.take(), std::mem::take(&mut self.fetches), std::mem::take(&mut self.warm_memory));
         self.services.janitor.see_to(|| drop(memory));
     }
 }

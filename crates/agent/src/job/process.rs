@@ -95,6 +95,8 @@ pub(super) struct Process {
     pub mapping: Option<holdfast_net::Mapping>,
     /// The image that is in that buffer, until another snapshot is asked for.
     pub image: Option<Parcel>,
+    /// It has been given the keys of a direct connection, or restored from a process that had.
+    pub has_keys: bool,
     pub scratch: PathBuf,
     /// The process that attached, which under a wrapper script is not the child.
     pub pid: Option<u32>,

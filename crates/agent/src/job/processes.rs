@@ -20,7 +20,7 @@ use super::Job;
 use super::process::{Channel, Process, ProcessToken, State};
 use super::tapes::made;
 use crate::child::{Child, Dying};
-use crate::idleness::{idle_time, user_time};
+use crate::idleness::{idle_time, processor_time};
 use crate::log::Log;
 use crate::runnable::Runnable;
 use crate::spawner::Spawn;
@@ -29,6 +29,7 @@ use crate::spawner::Spawn;
 const AGENTS_LANES: [Lane; 3] = [Lane::Stdout, Lane::Stderr, Lane::Exit];
 /// One read empties a pipe of the usual size.
 const PIPE: usize = 64 << 10;
+const SEALABLE: MemfdFlags = MemfdFlags::CLOEXEC.union(MemfdFlags::ALLOW_SEALING);
 
 fn sent(from: Rank, port: Port) -> Stream {
     Stream { from, to: Rank(port.peer), lane: port.lane }
@@ -67,6 +68,7 @@ impl Job {
         arena.berth(berth).pid.store(0, SeqCst);
         arena.berth(berth).polled.store(0, SeqCst);
         arena.berth(berth).is_polling.store(false, SeqCst);
+        self.polled_by_departed += arena.berth(berth).polled_in_vain.swap(0, SeqCst);
         Ok(berth)
     }
 
@@ -75,7 +77,6 @@ impl Job {
             self.runnable.clone().ok_or_else(|| io::Error::other("the job is from another version of Holdfast"))?;
         let (arena, rank, serial) = (self.make_arena()?, start.rank, self.services.serial());
         let (image, logs) = self.fetches.remove(&rank).map(|fetch| fetch.into_parts()).unwrap_or_default();
-        let sealable = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let (sockets_channel, sockets) = std::os::unix::net::UnixDatagram::pair()?;
         let mut process = Process {
             state: if start.manifest.exited { State::Exited } else { State::Spawning(serial) },
@@ -93,9 +94,10 @@ impl Job {
             waited_at: Instant::now(),
             last_words: Vec::new(),
             // Fresh pages are dear, so the image that it is restored from becomes its buffer.
-            snapshot: (Arc::new(image.map_or_else(|| memfd_create("holdfast-snapshot", sealable), Ok)?.into()), 0),
+            snapshot: (Arc::new(image.map_or_else(|| memfd_create("holdfast-snapshot", SEALABLE), Ok)?.into()), 0),
             mapping: None,
             image: start.manifest.image,
+            has_keys: start.manifest.image.is_some_and(|image| image.has_keys),
             scratch: self.services.scratch.join(serial.to_string()),
             pid: None,
             usual_niceness: None,
@@ -108,6 +110,7 @@ impl Job {
         if !start.manifest.exited {
             let ticket = Ticket {
                 rank: rank.0,
+                epoch: start.epoch,
                 size: self.size,
                 berth: process.berth,
                 mail: process.mail.head,
@@ -283,6 +286,7 @@ impl Job {
                     let token = ProcessToken { job: self.id, rank }.token();
                     process.watch_sockets(&self.services.registry, token, &peers);
                 }
+                Note::Piggybacked => self.reports.push_back(Report::Piggybacked),
                 Note::Left(tape) => self.abandoned.remove(&tape).into_iter().for_each(|(_, head)| head.free(arena)),
                 Note::Running { pid } => {
                     process.pid = Some(pid);
@@ -293,12 +297,14 @@ impl Job {
                 }
                 Note::Snapshotted { length, received: read, journal, polled, micros } => {
                     process.snapshot.1 = length;
+                    let has_keys = process.has_keys;
                     self.snapshot_micros += micros;
                     // The rank stands still, so its logs end where its image has them, and its pipes can be emptied.
                     while self.read_output(rank) {}
                     let received = read.into_iter().map(|(port, offset)| (received(rank, port), offset)).collect();
                     let snapshot = Snapshot {
                         image_bytes: Some(length),
+                        has_keys,
                         sent: self.log_ends(rank).collect(),
                         received,
                         journal,
@@ -316,6 +322,7 @@ impl Job {
 
 impl Processes for Job {
     fn start(&mut self, start: Start<'_>) -> Result<(), String> {
+        start.manifest.image.inspect(|_| self.warm_memory.release_for_process());
         self.try_start(&start).map_err(|error| format!("it cannot start a rank: {error}"))
     }
 
@@ -342,8 +349,7 @@ impl Processes for Job {
             let journal = process.journal_end;
             let incoming = self.inboxes.keys().filter(|stream| stream.to == rank);
             let received = incoming.map(|stream| (*stream, self.read_by_receiver(*stream))).collect();
-            let snapshot =
-                Snapshot { image_bytes: None, sent: self.log_ends(rank).collect(), received, journal, polled: 0 };
+            let snapshot = Snapshot { sent: self.log_ends(rank).collect(), received, journal, ..Snapshot::default() };
             self.reports.push_back(Report::Snapshotted(rank, snapshot));
         }
     }
@@ -381,9 +387,14 @@ impl Processes for Job {
         }
     }
 
-    fn warm(&mut self, bytes: u64) {
+    fn warm(&mut self, ranks: u32, image_bytes: u64, log_bytes: u64) {
+        let (memory, budget) = (self.warm_memory.clone(), self.log_budget());
+        // The machine may be running other jobs, so all of this stays within what the logs could take anyway.
+        let restorable = u64::from(ranks).min(budget.checked_div(2 * image_bytes).unwrap_or(0));
+        let for_logs = (u64::from(ranks) * log_bytes).min(budget - 2 * restorable * image_bytes);
+        self.services.janitor.see_to(move || memory.fill(restorable as usize, image_bytes));
         if let Ok(arena) = self.make_arena() {
-            self.services.janitor.see_to(move || arena.warm(bytes));
+            self.services.janitor.see_to(move || arena.warm(for_logs));
         }
     }
 
@@ -400,18 +411,22 @@ impl Processes for Job {
     }
 
     fn rank_time(&self, rank: Rank) -> Millis {
-        self.processes.get(&rank).and_then(|process| user_time(process.pid?)).unwrap_or(0)
+        let (Some(arena), Some(process)) = (&self.arena, self.processes.get(&rank)) else { return 0 };
+        let in_vain = arena.berth(process.berth).polled_in_vain.load(SeqCst) / 1_000;
+        process.pid.and_then(processor_time).unwrap_or(0).saturating_sub(in_vain)
     }
 
     fn is_saturated(&self) -> bool {
         let (Some(arena), cores) = (&self.arena, self.services.cores as usize) else { return false };
         let berths = self.processes.values().map(|process| arena.berth(process.berth));
         let working = berths.filter(|it| it.pid.load(SeqCst) != 0 && !it.is_asleep() && !it.is_polling.load(SeqCst));
-        self.processes.len() > cores && working.count() >= cores
+        self.processes.len() > cores && working.take(cores).count() == cores
     }
 
     fn idle_time(&self) -> Millis {
-        idle_time()
+        let berths = self.arena.iter().flat_map(|arena| (1..=self.berths).map(|id| arena.berth(BerthId(id))));
+        let in_vain = berths.map(|berth| berth.polled_in_vain.load(SeqCst)).sum::<u64>() + self.polled_by_departed;
+        idle_time() + in_vain / 1_000 / u64::from(self.services.cores.max(1))
     }
 
     fn gauges(&mut self) -> Gauges {

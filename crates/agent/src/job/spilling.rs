@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
 use super::Job;
@@ -20,8 +20,6 @@ use crate::mailbox::{JobNews, News};
 
 /// The most that is written at one go. Even unread messages are once the budget has room for only two of these.
 const BATCH: u64 = 16 * SEGMENT;
-/// While the disk keeps up, the logs take this much memory for each core.
-const WORKING_SET: u64 = 96 << 20;
 /// After a failed write, the disk is taken to be full for this long.
 const RETRY: Duration = Duration::from_secs(1);
 /// While the logs are full, a rank's pipes are left unread once the launcher is this far behind.
@@ -43,6 +41,8 @@ pub(super) struct Spilling {
     pub limits: Option<LogLimits>,
     /// The stretches of logs that published parcels are made of.
     pub lent: BTreeMap<Parcel, Vec<(Stream, Range<Offset>)>>,
+    /// Held for reading by the threads that unpack logs into the file, and for writing by the one that cuts it.
+    pub file_lock: Arc<RwLock<()>>,
     /// What a thread is doing to the file, with its serial.
     writing: Option<(u64, Vec<Filled>)>,
     /// Blocks of memory that are on disk now, and that a rank or a transfer may still be reading.
@@ -64,7 +64,7 @@ impl Spilling {
 
 impl Job {
     pub fn limits(&self) -> LogLimits {
-        self.spilling.limits.unwrap_or(LogLimits { on_disk: 0, in_all: self.log_budget() })
+        self.spilling.limits.unwrap_or(LogLimits { in_memory: u64::MAX, on_disk: 0, in_all: self.log_budget() })
     }
 
     /// Starts a write if the memory is nearly used up, and tells the ranks how far they may go.
@@ -76,9 +76,9 @@ impl Job {
         if steps > std::mem::replace(&mut self.spilling.steps, steps) {
             self.reports.push_back(Report::LogsGrew);
         }
-        // Fresh pages cost far more than writing old ones out, so the rest of the budget is for when the disk falls behind.
+        // The rest of the budget is for when the disk falls behind.
         let is_pressing = in_memory + 2 * batch >= budget;
-        let is_early = in_memory > WORKING_SET * u64::from(self.services.cores) && !self.spilling.has_found_nothing;
+        let is_early = in_memory > self.limits().in_memory && !self.spilling.has_found_nothing;
         if (is_pressing || is_early) && self.spilling.writing.is_none() && !self.spilling.has_failed() {
             self.begin_spilling(batch, is_pressing);
         }
@@ -230,9 +230,11 @@ impl Job {
         self.free_replaced();
         let limit = self.limits().on_disk;
         if self.spilling.writing.is_none() && arena.spill_length() > limit + BATCH {
-            let length = arena.spill_end().max(limit);
-            if length < arena.spill_length() {
-                self.change_file(Vec::new(), move |arena| arena.cut_spill(length));
+            let lock = self.spilling.file_lock.clone();
+            if arena.spill_end().max(limit) < arena.spill_length() {
+                self.change_file(Vec::new(), move |arena| {
+                    lock.try_write().map_or(Ok(()), |_alone| arena.cut_spill(arena.spill_end().max(limit)))
+                });
             }
         }
         self.make_room();

@@ -1,7 +1,7 @@
 //! A job's parcels in the depot, and its records on disk.
 
 use holdfast_archive::{Archive, Unpacked, settings_in, through_outages};
-use holdfast_net::{Base, Mapping, Origin, Place, PullError, Pulled, Source};
+use holdfast_net::{Base, Mapping, Origin, Place, PullError, Pulled, Reuse, Source};
 use holdfast_protocol::host::{Record, Report, Storage, TransferError};
 use holdfast_protocol::manifest::{Manifest, Parcel, Seed};
 use holdfast_protocol::pool::MachineSpec;
@@ -11,6 +11,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
@@ -52,14 +53,20 @@ impl Fetch {
     }
 }
 
-pub(crate) fn name(job: JobId, Parcel { rank, epoch, serial }: Parcel) -> String {
-    format!("{job}-{rank}-{epoch}-{serial}")
+pub(crate) fn name(job: JobId, Parcel { rank, epoch, serial, has_keys }: Parcel) -> String {
+    format!("{job}-{rank}-{epoch}-{serial}-{}", u8::from(has_keys))
 }
 
 pub(crate) fn parse_parcel(name: &str) -> Option<(JobId, Parcel)> {
     let numbers: Vec<u32> = name.split('-').map(|number| number.parse().ok()).collect::<Option<_>>()?;
-    let [job, rank, epoch, serial] = numbers[..] else { return None };
-    Some((JobId(job), Parcel { rank: Rank(rank), epoch: Epoch(epoch), serial }))
+    let [job, rank, epoch, serial, keys] = numbers[..] else { return None };
+    Some((JobId(job), Parcel { rank: Rank(rank), epoch: Epoch(epoch), serial, has_keys: keys != 0 }))
+}
+
+/// What `--plain-bulk` exempts from encryption. With a rank's keys, an eavesdropper could read and forge its messages.
+pub(crate) fn may_be_plain(name: &str, address: &str) -> bool {
+    let is_loopback = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
+    is_loopback || parse_parcel(name).is_some_and(|(_, parcel)| !parcel.has_keys)
 }
 
 fn transfer_error(name: &str, error: PullError) -> TransferError {
@@ -74,14 +81,20 @@ fn transfer_error(name: &str, error: PullError) -> TransferError {
     }
 }
 
-/// Adds the stretches in `owed` to `logs`, beginning those that are new.
+fn length_of(sent: &[(Stream, Range<Offset>)]) -> u64 {
+    sent.iter().map(|(_, range)| range.end - range.start).sum()
+}
+
+/// Adds the stretches in `owed` to `logs`, beginning those that are new. They go to the first `on_disk` bytes of the spill file.
 fn unpack(
-    arena: &Arena,
+    arena: &Arc<Arena>,
+    on_disk: u64,
     logs: &mut Vec<(Stream, Log)>,
     sent: &[(Stream, Range<Offset>)],
     owed: Option<File>,
 ) -> io::Result<()> {
     let (mut buffer, mut at) = (vec![0; if owed.is_some() { 128 << 10 } else { 0 }], 0);
+    let mut segments = arena.free_segments(on_disk);
     let earlier: HashMap<_, _> = logs.iter().enumerate().map(|(index, (stream, _))| (*stream, index)).collect();
     for (stream, range) in sent {
         let index = earlier.get(stream).copied().unwrap_or_else(|| {
@@ -94,6 +107,7 @@ fn unpack(
             let length = buffer.len().min((range.end - log.tail.offset) as usize);
             file.read_exact_at(&mut buffer[..length], at)?;
             log.append(arena, &buffer[..length]);
+            log.spill_now(arena, &mut segments);
             at += length as u64;
         }
     }
@@ -103,7 +117,7 @@ fn unpack(
 /// Reads a rank from the set that its job was restarted from.
 fn unarchive(runnable: Option<&Arc<Runnable>>, rank: Rank) -> io::Result<Unpacked> {
     let runnable = runnable.filter(|it| !it.has_ended.load(Relaxed)).ok_or(io::Error::other("the job has ended"))?;
-    let program = runnable.prepare(true).map_err(io::Error::other)?;
+    let program = &runnable.prepare(true).map_err(io::Error::other)?.program;
     let named = program.archive.as_ref().and_then(|terms| Some((&terms.place, terms.seed?)));
     let (place, number) = named.ok_or_else(|| io::Error::other("the job names none"))?;
     let archive = Archive::open(place, &settings_in(program.environment.clone()))?;
@@ -166,6 +180,21 @@ impl Job {
         }
     }
 
+    /// The bytes of the logs that are on their way here, if they would take the machine beyond its budget of memory.
+    fn long_arrivals(&self) -> Option<u64> {
+        let coming = self.fetches.values().filter(|fetch| fetch.logs.is_none());
+        let length: u64 = coming.map(|fetch| length_of(&fetch.manifest.sent)).sum();
+        let in_memory = self.arena.as_ref().map_or(0, |arena| arena.in_memory());
+        // Each is there twice while it is unpacked.
+        (length > SHORT_LOG && in_memory + 2 * length > self.log_budget()).then_some(length)
+    }
+
+    /// How much of the spill file those may be unpacked into.
+    fn disk_for_arrivals(&self) -> u64 {
+        let (Some(length), Some(arena)) = (self.long_arrivals(), &self.arena) else { return 0 };
+        (arena.on_disk() + length).min(arena.spill_length() + self.services.depot.usage().free)
+    }
+
     fn begin_unpacking(&mut self, rank: Rank, owed: Option<OwnedFd>) {
         let arena = match self.make_arena() {
             Ok(arena) => arena,
@@ -173,19 +202,22 @@ impl Job {
                 return self.fail_fetch(rank, TransferError::Unfit(format!("it has no room for logs: {error}")));
             }
         };
+        let (on_disk, file_lock) = (self.disk_for_arrivals(), self.spilling.file_lock.clone());
         let (job, mailbox, fetch) =
             (self.id, self.services.mailbox.clone(), self.fetches.get_mut(&rank).expect("under way"));
         let mut logs = std::mem::take(&mut fetch.earlier);
         let (serial, sent, runnable) = (fetch.serial, fetch.manifest.sent.clone(), self.runnable.clone());
         holdfast_net::spawn(c"unpack", move || {
             // At the agent's own priority, a long log would hold up the ranks that are here already.
-            if sent.iter().map(|(_, range)| range.end - range.start).sum::<u64>() > SHORT_LOG {
+            if length_of(&sent) > SHORT_LOG {
                 let _ = rustix::process::nice(10);
             }
             // A moving rank gives up its old process once this succeeds, so an unfit machine must say so now.
             let fit =
                 runnable.map_or(Ok(()), |runnable| runnable.prepare(true).map(drop)).map_err(TransferError::Unfit);
-            let unpacked = |()| unpack(&arena, &mut logs, &sent, owed.map(File::from)).or(Err(TransferError::Unsound));
+            let _uncut = (on_disk > 0).then(|| file_lock.read());
+            let unpacked =
+                |()| unpack(&arena, on_disk, &mut logs, &sent, owed.map(File::from)).or(Err(TransferError::Unsound));
             let result = fit.and_then(unpacked);
             mailbox.send(News::Job(job, JobNews::Unpacked(serial, logs, result)))
         });
@@ -268,24 +300,29 @@ impl Storage for Job {
 
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool) {
         let base = self.fetches.get_mut(&rank).and_then(|fetch| fetch.base.take());
-        let (_, earlier) = self.fetches.remove(&rank).map(Fetch::into_parts).unwrap_or_default();
+        let is_prefetched = self.fetches.get(&rank).is_some_and(|fetch| fetch.manifest.image == manifest.image);
+        let (image, earlier) = self.fetches.remove(&rank).map(Fetch::into_parts).unwrap_or_default();
         let serial = self.services.serial();
-        let image = manifest.image.and_then(|image| self.left_images.remove(&image));
-        let mut missing_image = manifest.image.filter(|_| image.is_none());
+        let image = image.filter(|_| is_prefetched).or_else(|| self.left_images.remove(&manifest.image?));
+        let missing_image = manifest.image.filter(|_| image.is_none());
         self.fetches.insert(rank, Fetch { serial, manifest: manifest.clone(), image, earlier, ..Fetch::default() });
-        if let Some((base, image)) = base.and_then(|base| Some((base, missing_image.take()?))) {
-            self.services.depot.pull_over(&name(self.id, image), self.origin(from), base);
+        if let Some(image) = missing_image {
+            let reuse = Reuse { base, buffer: self.warm_memory.take_for_image() };
+            self.services.depot.pull_reusing(&name(self.id, image), self.origin(from), urgent, reuse);
         }
-        missing_image.into_iter().chain(manifest.owed).for_each(|parcel| {
-            self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Memory, urgent)
-        });
-        if manifest.owed.is_none() {
-            self.begin_unpacking(rank, None);
+        let for_log = if self.long_arrivals().is_some() { Place::Scratch } else { Place::Memory };
+        match manifest.owed {
+            Some(owed) => self.services.depot.pull(&name(self.id, owed), self.origin(from), for_log, urgent),
+            None => self.begin_unpacking(rank, None),
         }
     }
 
     fn favours_bases(&self) -> bool {
         self.services.depot.favours_bases()
+    }
+
+    fn least_network_rate(&self) -> u64 {
+        self.services.depot.least_rate()
     }
 
     fn fetch_base(&mut self, image: Parcel, from: &MachineSpec) {

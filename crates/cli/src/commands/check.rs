@@ -13,7 +13,7 @@ use crate::units::seconds;
 /// It is run undisturbed, unprotected, and while every rank is lost, on a local pool and in copies of the current
 /// directory, which is left as it is. All runs are given the same clock readings and seeds, so timings and dates need no
 /// excuse. Choose an input that takes from ten seconds to a few minutes. The exit code is 0 if it is safe, 1 if it is not,
-/// and 3 if the runs prove nothing.
+/// 2 if the check could not be made, and 3 if the runs prove nothing.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  holdfast check -n 8 ./model short.nml")]
 pub struct Check {
@@ -25,7 +25,14 @@ pub struct Check {
 }
 
 impl Check {
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(self) -> ExitCode {
+        self.judge().unwrap_or_else(|error| {
+            say(format_args!("{error:#}"));
+            ExitCode::from(2)
+        })
+    }
+
+    fn judge(self) -> Result<ExitCode> {
         let program = self.job.program()?;
         let mut trial = Trial::new(self.job, program)?;
         let (text, code) = match trial.judge(&self.ignore, |step| say(step))? {

@@ -81,7 +81,7 @@ impl Command {
     pub fn run(self, grammar: fn() -> clap::Command) -> Result<ExitCode> {
         match self {
             Command::Run(command) => return command.run(),
-            Command::Attach(command) => return command.run().map(exit_code),
+            Command::Attach(command) => return command.run(),
             Command::Restart(command) => return command.run().map(exit_code),
             Command::Logs(command) => command.run()?,
             Command::Jobs(command) => command.run()?,
@@ -92,7 +92,7 @@ impl Command {
             Command::Top(command) => command.run()?,
             Command::Report(command) => command.run()?,
             Command::Plan(command) => command.run()?,
-            Command::Check(command) => return command.run(),
+            Command::Check(command) => return Ok(command.run()),
             Command::Chaos(command) => return command.run().map(exit_code),
             Command::Doctor(command) => return command.run(),
             Command::Completions { shell } => {

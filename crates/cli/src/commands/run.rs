@@ -9,7 +9,7 @@ use holdfast_protocol::pool::Pool;
 
 use crate::archiving::ArchiveOptions;
 use crate::console::Outlet;
-use crate::contact::{Contact, Sight, Token};
+use crate::contact::{Contact, Sight, Token, parse_address};
 use crate::detach::{self, Side};
 use crate::job_folder::{JobFolder, Syncing};
 use crate::job_options::{JobOptions, MACHINES_TO_SAVE};
@@ -39,6 +39,7 @@ pub struct Run {
         env = "HOLDFAST_POOL",
         value_name = "HOST:PORT,...",
         value_delimiter = ',',
+        value_parser = parse_address,
         conflicts_with = "machines"
     )]
     pool: Vec<String>,

@@ -117,15 +117,19 @@ impl<'a> Mischief<'a> {
     /// Like [`Mischief::wait_for_calm`], and gives the pool time to replace the copies that it has lost.
     pub fn wait_for_repair(&mut self) -> bool {
         self.wait_for_calm();
-        self.linger_while(NOTICING_TIME, |job, members| job.short_of_copies(members).next().is_some());
-        self.wait_for_calm()
-    }
-
-    fn linger_while(&mut self, limit: Duration, condition: fn(&Job, &Members) -> bool) {
-        let began = Instant::now();
-        while !self.is_over && self.pool.may_have_job(condition) && began.elapsed() < limit {
+        let (began, is_short) =
+            (Instant::now(), |job: &Job, members: &Members| job.short_of_copies(members).next().is_some());
+        while !self.is_over && self.pool.may_have_job(is_short) {
+            if began.elapsed() >= NOTICING_TIME {
+                let message = format!(
+                    "ranks are still short of copies after {NOTICING_TIME:?}; the next fault comes anyway, and may destroy the last"
+                );
+                self.records.send(Record::now(Event::Warning { message })).ok();
+                break;
+            }
             self.linger(Duration::from_millis(20));
         }
+        self.wait_for_calm()
     }
 
     pub fn linger(&mut self, time: Duration) {

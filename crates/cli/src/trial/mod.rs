@@ -128,7 +128,8 @@ impl Trial {
             let undisturbed = [&protected.outputs, &unprotected.outputs, &again.outputs];
             findings = disturbed.outputs.findings(&undisturbed, ignored)?;
         }
-        Ok(verdict(&disturbed.story, &findings, self.readings.path().join("choices").exists()))
+        let written = disturbed.outputs.count_written(findings.keys(), &self.program.directory);
+        Ok(verdict(&disturbed.story, &findings, written, self.readings.path().join("choices").exists()))
     }
 
     /// One run. It has faults if it has `patience`, and is given up after that long.
@@ -211,6 +212,7 @@ fn lose_every_rank(job: &JobOptions, mischief: &mut Mischief) -> Result<()> {
 fn verdict(
     Story { tally, warnings, .. }: &Story,
     findings: &BTreeMap<Product, Finding>,
+    files_written: usize,
     has_wildcards: bool,
 ) -> Verdict {
     let changed = list(findings, |it| if let Finding::Changed(place) = it { Some(place) } else { None });
@@ -240,7 +242,6 @@ fn verdict(
              If they may, leave them out with --ignore TEXT. If not: {CAUSES}"
         ))
     } else {
-        let files = findings.keys().filter(|product| matches!(product, Product::File(_))).count();
         let is_exact = findings.values().all(|finding| *finding == Finding::Same);
         let remark = match varying.is_empty() {
             true => String::new(),
@@ -249,8 +250,8 @@ fn verdict(
             }
         };
         Verdict::Safe(format!(
-            "stdout and {} are the same{}, with {} lost and {from_checkpoints} of {} restored from checkpoints.{remark}",
-            count(files, "file"),
+            "stdout and the {} that it wrote are the same{}, with {} lost and {from_checkpoints} of {} restored from checkpoints.{remark}",
+            count(files_written, "file"),
             if is_exact { " byte for byte" } else { " but for what is ignored or differs without faults too" },
             count(tally.losses, "machine"),
             count(tally.ranks as usize, "rank")

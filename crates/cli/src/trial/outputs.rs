@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use holdfast_launcher::{Chunk, Retry, Sink};
 
@@ -54,6 +54,16 @@ impl Outputs {
             Product::Stdout(rank) => self.0.join(format!("stdout/{rank}")),
             Product::File(path) => self.0.join("files").join(path),
         }
+    }
+
+    /// How many of the `products` are files that the run has made or changed in its copy of `original`.
+    pub fn count_written<'a>(&self, products: impl Iterator<Item = &'a Product>, original: &Path) -> usize {
+        let modified = |path: PathBuf| fs::metadata(path).and_then(|it| it.modified()).ok();
+        let is_written = |product: &&Product| match product {
+            Product::File(path) => modified(self.path(product)) != modified(original.join(path)),
+            Product::Stdout(_) => false,
+        };
+        products.filter(is_written).count()
     }
 
     /// How each product of any run compares. Lines, and files with names, that contain an `ignored` text are left out.

@@ -14,7 +14,7 @@ use crate::wire::{Answer, Grant, Handle, Request};
 const WORTHWHILE: u64 = 8 << 20;
 /// How much a rank writes to a file, with no event in between, before it asks for one. That doubles after each grant that
 /// was not worthwhile, and rises faster if it was of no use at all.
-const THRESHOLD_MIN: u64 = 1 << 20;
+const THRESHOLD_MIN: u64 = 256 << 10;
 const THRESHOLD_MAX: u64 = 2 * WORTHWHILE;
 const THRESHOLD_UNUSABLE: u64 = 1 << 30;
 

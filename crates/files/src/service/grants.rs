@@ -26,7 +26,10 @@ impl OpenFiles {
         let is_ours = opened.file.metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
         let folder = path.parent().filter(|folder| self.paths.access(folder) == Access::Write);
         let is_replaceable = is_ours && folder.is_some_and(|folder| fs::access(folder, fs::Access::WRITE_OK).is_ok());
-        if !opened.writable || links != 1 || is_fenced || !is_replaceable || self.undo_log.is_some() {
+        // A rollback deletes a new file, which also fences it. Writes under a grant that outlasts this log are certain, so a
+        // restart from the next set makes them too.
+        let needs_undo = self.undo_log.as_ref().is_some_and(|log| !log.is_new(opened.real_id));
+        if !opened.writable || links != 1 || is_fenced || !is_replaceable || needs_undo {
             return Err(Errno::PERM);
         }
         let (path, boot_id) = (path.into_os_string().into_vec().into(), boot_id().into());
@@ -42,32 +45,43 @@ impl OpenFiles {
         } else if !opened.changeable || self.paths.access(&place.path) < Access::Write {
             return Err(Errno::ACCESS);
         }
-        // Ranks that are writing under grants of their own now send their bytes here instead.
-        let mode = Mode::from_raw_mode(fs::fstat(&opened.file)?.st_mode) - FENCED;
-        fs::fchmod(&opened.file, mode | FENCED | Mode::RUSR)?;
-        examine(&opened.file)?.2.then_some(()).ok_or(Errno::NOTSUP)?;
+        let mode = end_grants(&opened.file)?;
+        // Another rank may have removed it since the grant.
+        let has_name = place.stat().is_ok_and(|found| found.st_ino == granted.number);
+        let copy = self.copy_to(&opened.file, mode, &place, has_name)?;
+        self.replace_file(id, &copy)?;
+        self.keep_if_nameless(id)
+    }
 
-        let draft = format!("{OWN_PREFIX}copy-{}", granted.number);
+    /// Copies `file` to the folder of `place`. If the copy `is_named`, it takes that name once it is whole.
+    pub(super) fn copy_to(&self, file: &File, mode: Mode, place: &Place, is_named: bool) -> Result<File> {
+        let draft = format!("{OWN_PREFIX}copy-{}", fs::fstat(file)?.st_ino);
         let remove_draft = || _ = fs::unlinkat(&place.folder, &draft, AtFlags::empty());
-        let replace = || {
+        let make = || {
             let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
             let copy = File::from(fs::openat(&place.folder, &draft, flags, Mode::RUSR | Mode::WUSR)?);
-            copy_contents(&opened.file, &copy).map_err(errno)?;
+            copy_contents(file, &copy).map_err(errno)?;
             fs::fchmod(&copy, mode)?;
             if self.syncs {
                 fs::fsync(&copy)?;
             }
-            // Another rank may have removed it since the grant.
-            if place.stat().is_ok_and(|found| found.st_ino == granted.number) {
+            if is_named {
                 fs::renameat(&place.folder, &draft, &place.folder, place.name())?;
             }
             Ok(copy)
         };
         remove_draft();
-        let copy: Result<File> = replace();
+        let copy = make();
         remove_draft();
-        self.replace_file(id, &copy?)
+        copy
     }
+}
+
+/// Has ranks that are writing `file` under grants send their bytes here instead. Returns the mode that it had.
+pub(super) fn end_grants(file: &File) -> Result<Mode> {
+    let mode = Mode::from_raw_mode(fs::fstat(file)?.st_mode) - FENCED;
+    fs::fchmod(file, mode | FENCED | Mode::RUSR)?;
+    examine(file)?.2.then_some(mode).ok_or(Errno::NOTSUP)
 }
 
 /// Shares the blocks where the file system can, and leaves holes as they are.

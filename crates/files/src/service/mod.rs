@@ -5,13 +5,16 @@ mod disk;
 mod errands;
 mod grants;
 mod handover;
+mod nameless;
 mod open_files;
 mod paths;
 mod reopening;
 mod script;
 mod undo;
+mod unsynced;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::fs::File;
 
 use holdfast_sandbox::{Policy, Support};
 use rustix::fs::OFlags;
@@ -19,7 +22,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::wire::script::{Cue, Progress};
-use crate::wire::{self, Answer, Reply, Request};
+use crate::wire::{self, Answer, Handle, Reply, Request};
 use errands::Errands;
 pub use handover::{Commit, Doubt};
 use open_files::OpenFiles;
@@ -63,6 +66,9 @@ pub struct FileService {
     /// The ranks whose next requests are to be carried out alone, and the one whose turn it is.
     awaiting_turn: VecDeque<u32>,
     turn: Option<u32>,
+    /// How much more may be read, and the ranks whose next requests wait for that.
+    allowance: u64,
+    deferred: VecDeque<u32>,
     /// Nothing has happened since [`Action::Commit`].
     is_committed: bool,
     progressed: BTreeSet<u32>,
@@ -111,6 +117,8 @@ impl FileService {
             lasting_doubts: HashMap::new(),
             awaiting_turn: VecDeque::new(),
             turn: None,
+            allowance: u64::MAX,
+            deferred: VecDeque::new(),
             is_committed: false,
             progressed: BTreeSet::new(),
             has_run_commands: false,
@@ -140,6 +148,21 @@ impl FileService {
         }
     }
 
+    /// Reads wait for the next call of this once the replies have so many `bytes`. Until the first, none does.
+    pub fn allow_reading(&mut self, bytes: u64) {
+        self.allowance = bytes;
+        while self.allowance > 0
+            && let Some(rank) = self.deferred.pop_front()
+        {
+            self.advance(rank);
+        }
+    }
+
+    /// Whether some do.
+    pub fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
     /// Answers [`Action::StartScript`].
     pub fn start_script(&mut self, rank: u32, command: std::io::Result<std::process::Command>) {
         self.errands.start_script(rank, command);
@@ -163,12 +186,35 @@ impl FileService {
         self.actions.pop_front()
     }
 
+    /// The file for whose `fsync` the rank waits, if it does.
+    fn syncing(&self, rank: u32) -> Option<Handle> {
+        match postcard::from_bytes(wire::first_frame(&self.streams[&rank].errand)?) {
+            Ok(Request::Persist { handle }) => Some(handle),
+            _ => None,
+        }
+    }
+
     fn finish_errand(&mut self, rank: u32, reply: &Reply) {
+        let error = reply.as_ref().err().map(|error| Errno::from_raw_os_error(*error));
+        if let Some(handle) = self.syncing(rank)
+            && self.files.end_sync((rank, handle), error.is_some())
+            && let Some(error @ (Errno::NOSPC | Errno::DQUOT)) = error
+        {
+            self.no_room = format!("{} for rank {rank}: {error}", self.files.name(rank, &Request::Persist { handle }));
+            return self.blocked.push(rank);
+        }
         self.stream(rank).errand.clear();
         self.lasting_doubts.remove(&rank);
         if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = reply {
             self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
             self.files.doubt_paths();
+            if !self.files.syncs {
+                // The command may have changed any file.
+                self.files.unsynced.clear();
+            }
+            if matches!(reply, Ok(Answer::Ran { .. })) {
+                self.files.keep_all_nameless();
+            }
         }
         self.reply(rank, reply);
         self.advance(rank);
@@ -177,6 +223,11 @@ impl FileService {
     /// Whether every request fed so far has been carried out. The job's output is complete only then.
     pub fn is_idle(&self) -> bool {
         self.streams.values().all(|stream| !stream.held)
+    }
+
+    /// Whether it has nothing that a later launcher would need: no open file, and no part of a request.
+    pub fn is_stateless(&self) -> bool {
+        self.files.handles.is_empty() && self.streams.values().all(|stream| !stream.held && stream.inbox.is_empty())
     }
 
     /// The notices that were held back, for the end of the job.
@@ -194,7 +245,26 @@ impl FileService {
 
     /// Tries that request again.
     pub fn retry(&mut self) {
-        std::mem::take(&mut self.blocked).into_iter().for_each(|rank| self.advance(rank));
+        for rank in std::mem::take(&mut self.blocked) {
+            let Some(handle) = self.syncing(rank) else {
+                self.advance(rank);
+                continue;
+            };
+            let synced = self.files.sync_again((rank, handle)).map_err(|error| paths::errno(error).raw_os_error());
+            self.finish_errand(rank, &synced.map(|()| Answer::Done));
+        }
+    }
+
+    /// Syncs the file systems of `folders`, having first written `again` what an earlier failure may have dropped.
+    pub fn sync(&mut self, folders: &[File], again: bool) -> std::io::Result<()> {
+        if again {
+            self.files.write_all_again()?;
+        }
+        folders.iter().try_for_each(rustix::fs::syncfs)?;
+        if self.files.syncs {
+            self.files.unsynced.clear();
+        }
+        Ok(())
     }
 
     fn stream(&mut self, rank: u32) -> &mut Stream {
@@ -219,6 +289,11 @@ impl FileService {
             let (_, arrived_at) = arrivals[0];
             if self.hold_for_owners(rank, &request, arrived_at) {
                 self.stream(rank).held = true;
+                break;
+            }
+            if self.allowance == 0 && matches!(request, Request::Read { length: 1.., .. }) {
+                self.stream(rank).held = true;
+                self.deferred.push_back(rank);
                 break;
             }
             if self.witness.is_some() && handover::is_unrepeatable(&request) && self.turn.take() != Some(rank) {
@@ -283,7 +358,7 @@ impl FileService {
             }
             Request::Persist { handle } => {
                 self.hold_for_errand(rank, request);
-                self.errands.persist(rank, self.files.duplicate((rank, handle)));
+                self.errands.persist(rank, self.files.begin_sync((rank, handle)));
             }
             Request::Run { command, folder } => {
                 self.hold_for_errand(rank, request);
@@ -331,7 +406,9 @@ impl FileService {
     }
 
     fn reply(&mut self, rank: u32, reply: &Reply) {
-        self.actions.push_back(Action::Reply { rank, bytes: wire::frame(reply) });
+        let bytes = wire::frame(reply);
+        self.allowance = self.allowance.saturating_sub(bytes.len() as u64);
+        self.actions.push_back(Action::Reply { rank, bytes });
     }
 
     fn notice(&mut self, rank: u32, text: &str) {

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
-use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use holdfast_sandbox::{Access, Policy};
@@ -16,6 +16,7 @@ use super::disk;
 use super::paths::{Paths, errno};
 use super::reopening::Unrecorded;
 use super::undo::UndoLog;
+use super::unsynced::Unsynced;
 use crate::wire::script::Cue;
 use crate::wire::{Answer, FileId, Handle, Request, Status, Target, View};
 
@@ -34,9 +35,10 @@ pub(super) struct OpenFiles {
     pub records: Option<PathBuf>,
     pub syncs: bool,
     pub unrecorded: Unrecorded,
+    pub unsynced: Unsynced,
     /// The open files that have a name only there.
     pub kept: HashSet<FileId>,
-    notice: Option<String>,
+    pub notice: Option<String>,
 }
 
 pub(super) struct Opened {
@@ -55,7 +57,7 @@ pub(super) struct Usage {
     users: HashMap<u32, User>,
     /// The rank that may have writes on their way here although it has since sent messages.
     owner: Option<u32>,
-    changes: u64,
+    pub changes: u64,
     /// The rank that last asked for an exclusive lock, while it has the file open.
     locker: Option<u32>,
 }
@@ -86,6 +88,7 @@ impl OpenFiles {
             records: None,
             syncs: false,
             unrecorded: Unrecorded::default(),
+            unsynced: Unsynced::default(),
             kept: HashSet::new(),
             notice: None,
         }
@@ -94,7 +97,9 @@ impl OpenFiles {
     /// Has the undo log note what `request` will change. Fails only for want of room: otherwise the log is given up.
     pub fn log_change(&mut self, rank: u32, request: &Request) -> Result<()> {
         let Some(mut log) = self.undo_log.take() else { return Ok(()) };
-        let file = self.opened_by(rank, request).filter(|opened| opened.changeable).map(|opened| &opened.file);
+        // Of a file that has a name only among the records, the undo log has a whole copy.
+        let is_nameless = |it: &Opened| self.kept.contains(&it.id) && it.file.metadata().is_ok_and(|it| it.nlink() < 2);
+        let file = self.opened_by(rank, request).filter(|it| it.changeable && !is_nameless(it)).map(|it| &it.file);
         let users = |id| self.files.get(&self.aliases.id(id)).into_iter().flat_map(|usage| usage.users.values());
         match log.before(request, file, &self.paths, |id| users(id).any(|user| user.writable_handles > 0)) {
             Err(error) if !matches!(Errno::from_io_error(&error), Some(Errno::NOSPC | Errno::DQUOT)) => {
@@ -138,13 +143,8 @@ impl OpenFiles {
         }
         self.aliases.insert(real_id, id);
         self.kept_path(id).filter(|_| self.kept.remove(&id)).map(std::fs::remove_file);
-        self.doubt_paths();
+        self.doubt_path(id);
         Ok(())
-    }
-
-    /// For an `fsync` on another thread.
-    pub fn duplicate(&self, key: Key) -> io::Result<File> {
-        self.handles.get(&key).ok_or(Errno::BADF)?.file.try_clone()
     }
 
     /// The other ranks whose unsettled writes `request` could see or overwrite.
@@ -182,43 +182,50 @@ impl OpenFiles {
         self.handles.get(&(rank, handle_of(request)?))
     }
 
-    /// Notes what the launcher's records will lack after `request`.
-    fn expect_change(&mut self, rank: u32, request: &Request) {
-        self.unrecorded.files.extend(self.opened_by(rank, request).map(|opened| opened.id));
-        let found = |files: &OpenFiles, path| disk::status_at(path, false).ok().map(|it| files.aliases.status(it));
-        let lost = match *request {
-            Request::Open { handle, .. } | Request::Close { handle } => {
-                self.unrecorded.handles.insert((rank, handle));
-                return;
-            }
-            Request::Remove { path, .. } => path,
-            Request::Rename { from, to, .. } => {
-                if found(self, from).is_some_and(|it| it.is_folder() || self.files.contains_key(&it.id)) {
-                    self.doubt_paths();
-                }
-                to
-            }
-            _ => return,
-        };
-        found(self, lost).filter(|it| self.files.contains_key(&it.id)).inspect(|it| self.keep(it.id));
+    pub fn found_at(&self, path: &[u8]) -> Option<Status> {
+        disk::status_at(path, false).ok().map(|it| self.aliases.status(it))
     }
 
+    /// Carries it out, and notes what the launcher's records then lack.
     pub fn carry_out(&mut self, rank: u32, request: &Request) -> Result<Answer> {
-        if self.records.is_some() {
-            self.expect_change(rank, request);
+        if self.records.is_none() {
+            return self.apply(rank, request);
         }
+        self.unrecorded.files.extend(self.opened_by(rank, request).map(|opened| opened.id));
+        match *request {
+            Request::Open { handle, .. } | Request::Close { handle } => {
+                self.unrecorded.handles.insert((rank, handle));
+            }
+            Request::Remove { path, .. } => return self.keep_through(path, |files| files.apply(rank, request)),
+            Request::Rename { from, to, .. } => {
+                if self.found_at(from).is_some_and(|it| it.is_folder() || self.files.contains_key(&it.id)) {
+                    self.doubt_paths();
+                }
+                return self.keep_through(to, |files| files.apply(rank, request));
+            }
+            _ => {}
+        }
+        self.apply(rank, request)
+    }
+
+    fn apply(&mut self, rank: u32, request: &Request) -> Result<Answer> {
         match *request {
             Request::Open { handle, path, flags, mode, prefetch } => {
                 self.open(rank, handle, path, OFlags::from_bits_retain(flags), mode)?;
                 self.view(rank, handle, 0, prefetch, false).inspect_err(|_| self.close(rank, handle))
             }
             Request::Read { handle, offset, length, if_changed } => self.view(rank, handle, offset, length, if_changed),
-            Request::Grant { handle } => self.grant(self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?),
+            Request::Grant { handle } => {
+                let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
+                self.files.get_mut(&opened.id).expect("an open file has a usage").changed_by(rank);
+                self.grant(opened).inspect(|_| self.unsynced.bypass(opened.id, self.syncs))
+            }
             Request::Release { handle, fence } => {
                 let Opened { file, id, .. } = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
                 // This has a network file system drop what it has cached of the file.
                 crate::direct::examine(file)?;
                 let id = *id;
+                self.unsynced.bypass(id, self.syncs);
                 self.files.get_mut(&id).expect("an open file has a usage").changed_by(rank);
                 fence.map_or(Ok(()), |granted| self.fence(id, granted)).map(|()| Answer::Done)
             }
@@ -246,6 +253,7 @@ impl OpenFiles {
             Request::Write { offset, bytes, .. } => {
                 usage.changed_by(rank);
                 disk::write(file, offset, bytes)?;
+                self.unsynced.add((*id, file), offset, bytes, self.syncs);
             }
             Request::Resize { size, grow_only, .. } => {
                 let status = disk::status(fs::fstat(file)?);
@@ -254,6 +262,7 @@ impl OpenFiles {
                     // Another rank may be writing directly beyond that size, which `ftruncate` would cut off.
                     if !grow_only || fs::fallocate(file, fs::FallocateFlags::empty(), size - 1, 1).is_err() {
                         fs::ftruncate(file, size)?;
+                        self.unsynced.truncate(*id, size);
                     }
                 }
             }
@@ -283,9 +292,13 @@ impl OpenFiles {
         // Direct and synchronous I/O would hold up the launcher and promise the rank nothing, since it does not wait.
         let flags = flags.difference(OFlags::DIRECT | OFlags::SYNC | OFlags::APPEND) | OFlags::NONBLOCK;
         let (file, changeable) = self.paths.open(path, flags, Mode::from_raw_mode(mode))?;
-        let real_id = disk::status(fs::fstat(&file)?).id;
+        let Status { id: real_id, size, .. } = disk::status(fs::fstat(&file)?);
         let id = self.aliases.id(real_id);
         let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+        // Under `syncs`, an empty file may be one whose bytes have been dropped.
+        if writable && size == 0 && (flags.contains(OFlags::TRUNC) || !self.syncs && !self.files.contains_key(&id)) {
+            self.unsynced.begin(id);
+        }
         let usage = self.files.entry(id).or_default();
         let user = usage.users.entry(rank).or_default();
         user.handles += 1;
@@ -295,7 +308,7 @@ impl OpenFiles {
         if self.records.is_some() {
             self.unrecorded.files.insert(id);
             if flags.contains(OFlags::TMPFILE) {
-                self.keep(id);
+                self.keep_if_nameless(id).inspect_err(|_| self.close(rank, handle))?;
             }
         }
         Ok(())
@@ -335,9 +348,20 @@ impl OpenFiles {
             usage.users.remove(&rank);
             usage.locker.take_if(|locker| *locker == rank);
         }
+        let has_no_other_name = self.kept.contains(&opened.id) && opened.file.metadata().is_ok_and(|it| it.nlink() < 2);
+        if !self.syncs && usage.users.values().all(|user| user.writable_handles == 0) {
+            self.unsynced.forget(opened.id);
+        } else if self.syncs && opened.writable {
+            self.unsynced.keep_open(opened.id, opened.file);
+        }
         if usage.users.is_empty() {
             self.files.remove(&opened.id);
-            self.kept_path(opened.id).filter(|_| self.kept.remove(&opened.id)).map(std::fs::remove_file);
+            if let Some(kept) = self.kept_path(opened.id).filter(|_| self.kept.remove(&opened.id)) {
+                std::fs::remove_file(kept).ok();
+                if has_no_other_name {
+                    self.aliases.forget(opened.real_id);
+                }
+            }
         }
     }
 }

@@ -119,7 +119,7 @@ fn reduce<C: Count>(terms: Terms, count: C, root: i32, comm: Comm) -> Result<imp
             let total = algorithms::reduce(round.local(), 0, input, reduction).await;
             total.into_iter().for_each(|total| round.others().send(root, &total));
         }
-        (Role::Root, _, Some(output)) => round.others().receive(0, output).await,
+        (Role::Root, _, Some(output)) => _ = round.others().receive(0, output).await,
         _ => {}
     }))
 }

@@ -64,46 +64,31 @@ fn create_dynamic(info: Nullable<Info>, comm: Comm, new: Out<i32>) -> Result {
     publish(0, 0, 1, flavor::DYNAMIC, info, &comm, new)
 }
 
-fn allocate_as(
-    flavor: usize,
-    size: isize,
-    unit: i64,
-    info: Nullable<Info>,
-    comm: &Comm,
-    base: Out<usize>,
-    new: Out<i32>,
-) -> Result {
-    base.put(0);
-    if checked_size(size)? > 0 {
-        alloc_mem(size as i64, Nullable(None), base)?;
-    }
-    publish(base.get(), size, unit, flavor, info, comm, new).inspect_err(|_| _ = free_mem(base.get()))
+/// Exports a call that makes a window of new memory.
+macro_rules! allocating {
+    ($call:ident, $function:ident, $flavor:expr) => {
+        #[call($call)]
+        fn $function<C: Count>(
+            size: isize,
+            unit: C,
+            info: Nullable<Info>,
+            comm: Comm,
+            base: Out<usize>,
+            new: Out<i32>,
+        ) -> Result {
+            allocate_memory($flavor, size, &comm, base)?;
+            publish(base.get(), size, unit.into(), $flavor, info, &comm, new).inspect_err(|_| _ = free_mem(base.get()))
+        }
+    };
 }
+allocating!(Win_allocate, allocate, flavor::ALLOCATE);
+allocating!(Win_allocate_shared, allocate_shared, flavor::SHARED);
 
-#[call(Win_allocate)]
-fn allocate<C: Count>(
-    size: isize,
-    unit: C,
-    info: Nullable<Info>,
-    comm: Comm,
-    base: Out<usize>,
-    new: Out<i32>,
-) -> Result {
-    allocate_as(flavor::ALLOCATE, size, unit.into(), info, &comm, base, new)
-}
-
-#[call(Win_allocate_shared)]
-fn allocate_shared<C: Count>(
-    size: isize,
-    unit: C,
-    info: Nullable<Info>,
-    comm: Comm,
-    base: Out<usize>,
-    new: Out<i32>,
-) -> Result {
+fn allocate_memory(flavor: usize, size: isize, comm: &Comm, base: Out<usize>) -> Result {
     let advice = "ranks move between machines, so they share no memory; use a communicator from MPI_Comm_split_type";
-    ensure!(comm.local.size() == 1, RmaShared, "{advice}");
-    allocate_as(flavor::SHARED, size, unit.into(), info, &comm, base, new)
+    ensure!(flavor != flavor::SHARED || comm.local.size() == 1, RmaShared, "{advice}");
+    base.put(0);
+    if checked_size(size)? > 0 { alloc_mem(size as i64, Nullable(None), base) } else { Ok(()) }
 }
 
 /// Another rank's memory cannot be reached, and so has no size.

@@ -103,7 +103,7 @@ pub async fn scatter(team: Team<'_>, root: usize, blocks: Option<&Blocks>, mine:
     }
     match (blocks, mine) {
         (Some(blocks), Some(mine)) => team.copy(&blocks.get(root), mine),
-        (None, Some(mine)) => team.receive(root, mine).await,
+        (None, Some(mine)) => _ = team.receive(root, mine).await,
         (_, None) => {}
     }
 }

@@ -140,8 +140,11 @@ impl Team<'_> {
         finished(ticket).await
     }
 
-    pub async fn receive(self, from: usize, into: &Buffer) {
-        self.round.note(self.take(from, Some(into.clone())).await.error);
+    /// Returns how many bytes it has stored.
+    pub async fn receive(self, from: usize, into: &Buffer) -> usize {
+        let Receipt { header, error, .. } = self.take(from, Some(into.clone())).await;
+        self.round.note(error);
+        header.map_or(0, |header| header.bytes)
     }
 
     pub async fn receive_bytes(self, from: usize) -> Vec<u8> {

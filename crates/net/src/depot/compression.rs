@@ -39,6 +39,11 @@ impl NetworkCost {
         self.of_a_byte() > COST
     }
 
+    /// In bytes a millisecond. Several connections share the network, so no more is claimed than that it is not dear.
+    pub fn least_rate(&self) -> u64 {
+        if self.of_a_byte() == 0.0 || self.is_dear() { 0 } else { (1e6 / COST) as u64 }
+    }
+
     pub fn note_unchanged(&self, mostly: bool) {
         self.mostly_unchanged.store(mostly, Relaxed);
     }

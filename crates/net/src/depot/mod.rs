@@ -20,10 +20,8 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
-
-use rustix::fs::MemfdFlags;
 
 use self::bases::Bases;
 use self::compression::NetworkCost;
@@ -57,6 +55,15 @@ const PULLING_PER_ORIGIN_MAX: usize = 2;
 /// pages that it can from the stored parcel whose name is most like its own.
 pub struct Depot(Arc<Shared>);
 
+/// What a pull into memory may use.
+#[derive(Default)]
+pub struct Reuse {
+    /// An earlier version, from which it takes the pages that it can.
+    pub base: Option<Base>,
+    /// A memfd of any length to overwrite, since fresh pages are dear.
+    pub buffer: Option<File>,
+}
+
 /// A depot's disk, in bytes.
 pub struct Usage {
     /// What is free, less a reserve for small writes.
@@ -72,7 +79,7 @@ pub struct Usage {
 struct Shared {
     key: Key,
     routes: Routes,
-    encrypted: AtomicBool,
+    is_exempt: OnceLock<fn(&str, &str) -> bool>,
     hasty: AtomicBool,
     shelf: Shelf,
     buffers: Buffers,
@@ -111,7 +118,7 @@ struct Pull {
     urgent: bool,
     asked: Instant,
     /// The caller's, until the pull starts.
-    base: Mutex<Option<Base>>,
+    reuse: Mutex<Reuse>,
     pressed: AtomicBool,
     /// Set under the state's lock.
     cancelled: AtomicBool,
@@ -132,7 +139,7 @@ impl Depot {
         Ok(Self(Arc::new(Shared {
             key: Key::new(secret),
             routes: Routes::default(),
-            encrypted: AtomicBool::new(true),
+            is_exempt: OnceLock::new(),
             hasty: AtomicBool::new(false),
             shelf,
             buffers: Buffers::default(),
@@ -152,10 +159,10 @@ impl Depot {
         self.0.routes.clone()
     }
 
-    /// Whether the parcels that this depot pulls are encrypted on the way, as they are by default if there is a secret.
-    /// Switching it off saves processor time on a trusted network. The handshake and the checksum remain.
-    pub fn set_encryption(&self, encrypted: bool) {
-        self.0.encrypted.store(encrypted, Ordering::Relaxed);
+    /// Has the parcels for whose name and origin's address `is_exempt` holds pulled unencrypted, which saves processor
+    /// time on a trusted network. The handshake and the checksum remain. Only the first call counts.
+    pub fn exempt_from_encryption(&self, is_exempt: fn(&str, &str) -> bool) {
+        self.0.is_exempt.get_or_init(|| is_exempt);
     }
 
     /// Whether the pulls that start from now on compete with the ranks at once, at both ends, and fill the network's
@@ -184,12 +191,12 @@ impl Depot {
     /// An urgent pull starts at once and runs at normal priority at both ends. The others run a few at a time and give
     /// way to ranks; when one finds its origin unreachable, those queued for the same origin fail with it.
     pub fn pull(&self, name: &str, from: Origin, into: Place, urgent: bool) {
-        self.enqueue(name, from, into, urgent, None);
+        self.enqueue(name, from, into, urgent, Reuse::default());
     }
 
-    /// An urgent pull into memory, which takes the pages that it can from `base`.
-    pub fn pull_over(&self, name: &str, from: Origin, base: Base) {
-        self.enqueue(name, from, Place::Memory, true, Some(base));
+    /// A pull into memory.
+    pub fn pull_reusing(&self, name: &str, from: Origin, urgent: bool, reuse: Reuse) {
+        self.enqueue(name, from, Place::Memory, urgent, reuse);
     }
 
     /// Whether an image that is published here would be pulled much sooner over an earlier one, to judge by the last.
@@ -197,11 +204,16 @@ impl Depot {
         self.0.network.favours_bases()
     }
 
-    fn enqueue(&self, name: &str, from: Origin, into: Place, urgent: bool, base: Option<Base>) {
+    /// Bytes a millisecond that recent transfers from here could have reached at least, had no disk held them up.
+    pub fn least_rate(&self) -> u64 {
+        self.0.network.least_rate()
+    }
+
+    fn enqueue(&self, name: &str, from: Origin, into: Place, urgent: bool, reuse: Reuse) {
         assert_valid(name);
-        let (name, asked, base) = (name.to_owned(), Instant::now(), Mutex::new(base));
+        let (name, asked, reuse) = (name.to_owned(), Instant::now(), Mutex::new(reuse));
         let (pressed, cancelled, named) = Default::default();
-        let pull = Pull { name, from, into, urgent, asked, base, pressed, cancelled, named };
+        let pull = Pull { name, from, into, urgent, asked, reuse, pressed, cancelled, named };
         lock(&self.0.state).waiting.push(Arc::new(pull));
         self.0.start_pulls();
     }
@@ -337,7 +349,8 @@ impl Shared {
             Origin::Address(address) => {
                 let hasty = self.hasty.load(Ordering::Relaxed);
                 let order = Order { name: pull.name.clone(), urgent: pull.urgent, hasty, age: pull.asked.elapsed() };
-                let kind = if self.encrypted.load(Ordering::Relaxed) { Kind::Bulk } else { Kind::PlainBulk };
+                let is_plain = self.is_exempt.get().is_some_and(|is_exempt| is_exempt(&pull.name, address));
+                let kind = if is_plain { Kind::PlainBulk } else { Kind::Bulk };
                 let mut remote = Remote::order(address, (&self.key, kind, &self.routes), &order, &pull.cancelled)?;
                 let base = remote.offer_base(|length| self.find_base(pull, length).filter(|_| may_use_base))?;
                 match (self.copy(pull, Supply::Remote(Box::new(remote))), base) {
@@ -355,7 +368,7 @@ impl Shared {
     fn find_base(&self, pull: &Pull, length: u64) -> Option<Base> {
         // A job is waiting for a pull into memory, and the network may be far faster than the disk.
         if pull.into != Place::Disk {
-            return lock(&pull.base).take();
+            return lock(&pull.reuse).base.take();
         }
         let (name, hashes) = lock(&self.state).bases.most_like(&pull.name, length)?;
         Some(Base { parcel: self.find_stored(&name).ok()?, name, hashes })
@@ -364,6 +377,8 @@ impl Shared {
     fn copy(&self, pull: &Pull, mut supply: Supply) -> Result<Copied, PullError> {
         let length = supply.length();
         if pull.into == Place::Disk {
+            // What has been removed makes room for it.
+            self.sweep();
             let draft = self.shelf.draft(length).map_err(PullError::writing)?;
             let (checksum, hashes) = self.drain(pull, &mut supply, &draft.file)?;
             let received = supply.received();
@@ -372,8 +387,10 @@ impl Shared {
             self.shelve(pull, draft)?;
             return Ok((Delivery { length, received, file: None, base: None }, hashes));
         }
-        let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING);
-        let memory = File::from(memory.map_err(|error| PullError::Failed(error.to_string()))?);
+        let scratch = (pull.into == Place::Scratch).then(|| self.shelf.scratch(length)).flatten();
+        let buffer = lock(&pull.reuse).buffer.take();
+        let memory = scratch.map_or_else(|| sink::memory(buffer, length), Ok);
+        let memory = memory.map_err(|error| PullError::Failed(error.to_string()))?;
         let (_, hashes) = self.drain(pull, &mut supply, &memory)?;
         let (file, base) = if pull.into == Place::Base {
             let parcel = Parcel::published(Source::File { file: memory.into(), length });

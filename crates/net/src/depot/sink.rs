@@ -5,6 +5,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 
+use rustix::fs::{MemfdFlags, memfd_create};
+
 use super::Place;
 use super::delta;
 use super::direct::{self, Aligned, HUGE_PAGE};
@@ -19,6 +21,13 @@ const KEPT_MAX: usize = 4;
 /// Buffers between uses, since fresh pages are dear.
 #[derive(Default)]
 pub(super) struct Buffers(Mutex<Vec<Aligned>>);
+
+/// A memfd of this length: `buffer`, or else a new one.
+pub(super) fn memory(buffer: Option<File>, length: u64) -> io::Result<File> {
+    let create = || memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING).map(File::from);
+    let file = buffer.map_or_else(create, Ok)?;
+    file.set_len(length).map(|()| file)
+}
 
 /// Writes a file from its start, a step at a time.
 pub(super) struct Sink<'a> {
@@ -59,7 +68,7 @@ impl<'a> Sink<'a> {
 
     pub fn advance(&mut self) -> io::Result<()> {
         let length = self.room().len();
-        if self.place != Place::Memory && self.length >= delta::LENGTH_MIN {
+        if matches!(self.place, Place::Disk | Place::Base) && self.length >= delta::LENGTH_MIN {
             self.hashes.extend(delta::hashes(&self.buffer[self.waiting..][..length]));
         }
         self.waiting += length;
@@ -71,7 +80,7 @@ impl<'a> Sink<'a> {
         self.written += bytes.len() as u64;
         match self.place {
             Place::Disk => direct::write(self.file, bytes, offset),
-            Place::Memory | Place::Base => self.file.write_all_at(bytes, offset),
+            Place::Memory | Place::Scratch | Place::Base => self.file.write_all_at(bytes, offset),
         }
     }
 }

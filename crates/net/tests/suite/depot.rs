@@ -356,7 +356,7 @@ fn parcels_are_legible_on_the_wire_only_without_a_secret_or_on_request() {
         let (proxy, origin) = owner.behind_proxy();
         assert_eq!(holder.pull("image", origin, Place::Memory).unwrap(), b"confidential");
         assert_eq!(proxy.saw("confidential"), legible);
-        holder.depot.set_encryption(false);
+        holder.depot.exempt_from_encryption(|name, _| name == "image");
     }
 }
 

@@ -15,7 +15,7 @@ use crate::host::Network;
 use crate::ids::*;
 use crate::marks::mark;
 use crate::node::Node;
-use crate::pool::{Decree, Members, Pool, Post};
+use crate::pool::{Decree, Members, Place, Pool, Post};
 use accusers::Accusers;
 use blackouts::Blackouts;
 use sluggishness::Sluggishness;
@@ -44,12 +44,16 @@ const SLUGGISH_FACTOR: Millis = 4;
 
 /// Whether a machine has a copy that a lost rank is to be restored from, or a rank's only one; or is that rank's new host.
 fn is_repairing(pool: &Pool, machine: MachineId) -> bool {
-    let is_needed =
-        |post: &Post| post.is_displaced() || post.holders.len() > 1 && post.sources(&pool.members).eq([machine]);
     pool.running().any(|(_, job)| {
+        // A rank may stay displaced for minutes, but its replay is over when a checkpoint has been committed.
+        let is_recovering = |post: &Post| {
+            post.is_displaced() && (post.place == Place::Waiting || job.committed_in < post.current_since)
+        };
+        let is_needed =
+            |post: &Post| is_recovering(post) || post.holders.len() > 1 && post.sources(&pool.members).eq([machine]);
         let posts =
             |ranks: &[Rank], test: &dyn Fn(&Post) -> bool| ranks.iter().filter_map(|it| job.post(*it)).any(test);
-        posts(job.posts.held_by(machine), &is_needed) || posts(job.posts.hosted_by(machine), &Post::is_displaced)
+        posts(job.posts.held_by(machine), &is_needed) || posts(job.posts.hosted_by(machine), &is_recovering)
     })
 }
 
@@ -163,10 +167,13 @@ impl Detector {
     }
 
     pub fn heard(&mut self, node: &mut Node, peer: MachineId) {
+        if self.accusers.is_overdue(peer) {
+            return mark("an accuser hears nobody");
+        }
         if self.reached(peer) {
             // As in SWIM's indirect probe: the other judges may have only a dead link to it.
-            let judges = node.pool.members.seats.iter().filter(|seat| **seat != peer);
-            node.outbox.frames.extend(judges.map(|judge| (*judge, Frame::Reached(peer))));
+            let judges = node.pool.members.judges().filter(|judge| *judge != peer);
+            node.outbox.frames.extend(judges.map(|judge| (judge, Frame::Reached(peer))));
         }
         self.mute_judges.remove(&peer);
         self.blackouts.heard(peer);
@@ -194,12 +201,14 @@ impl Detector {
     }
 
     pub fn handle_accusation(&mut self, node: &mut Node, by: MachineId, accused: MachineId, now: Millis) {
-        let members = &node.pool.members;
-        if !members.is_live(by) || !members.is_live(accused) || accused == node.me {
+        if !node.pool.members.is_live(by) {
             return;
         }
         if by != node.me && self.accusers.note(by, now) {
             node.ping(by, now);
+        }
+        if !node.pool.members.is_live(accused) || accused == node.me {
+            return;
         }
         let new = Case { probed_at: None, complained_at: now, has_refused: false };
         let case = self.cases.entry(accused).or_insert(new);
@@ -280,7 +289,10 @@ impl Detector {
             if judges.iter().all(|judge| !node.pool.members.live[judge].seated || is_mute(judge)) {
                 self.handle_accusation(node, node.me, accused, now);
             }
-            node.outbox.frames.extend(judges.into_iter().map(|judge| (judge, Frame::Accuse(accused))));
+            // The accused is told too. If it does hear this machine, it may be the only one that can tell that this one is deaf.
+            let hearers = node.pool.members.judges().filter(|judge| *judge != accused);
+            let hearers = hearers.chain((silence >= 2 * self.patience).then_some(accused));
+            node.outbox.frames.extend(hearers.map(|hearer| (hearer, Frame::Accuse(accused))));
         }
     }
 
@@ -325,7 +337,6 @@ impl Detector {
         let probed_by = now.saturating_sub((self.patience / 4).max(SLUGGISH_FACTOR * self.sluggishness.get()));
         let dark = self.blackouts.proven(node.me, &node.pool.members, probed_by).into_iter();
         verdicts.extend(dark.filter(|deaf| network.is_deaf(*deaf)).inspect(|_| mark("a machine has gone dark")));
-        verdicts.extend(self.accusers.overdue().inspect(|_| mark("an accuser hears nobody")));
         node.outbox.proposals.extend(verdicts.into_iter().map(Decree::Lost));
     }
 

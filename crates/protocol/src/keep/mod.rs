@@ -1,8 +1,10 @@
 //! A holder's side: other machines' checkpoints and journals, for one job.
 
 mod deposit;
+mod fetching;
 mod message_cache;
 mod own_log;
+mod published;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +19,7 @@ use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
 use crate::pool::{Holder, Job, Origin, Post, Testimony};
 use crate::write_numbers::Writes;
+use fetching::Deferred;
 use own_log::OwnLog;
 
 /// The file of records is written afresh after this many appends, or at a new checkpoint.
@@ -69,11 +72,13 @@ impl Estate {
         self.trim_cache();
     }
 
-    fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
+    fn manifests(&self) -> impl Iterator<Item = &Manifest> {
         let provisional = self.checkpoints.provisional.iter().map(|(_, manifest)| manifest);
-        let manifests =
-            provisional.chain([&self.checkpoints.usable]).chain(self.seal.iter().map(|seal| &seal.manifest));
-        manifests.flat_map(Manifest::parcels).chain(self.offered)
+        provisional.chain([&self.checkpoints.usable]).chain(self.seal.iter().map(|seal| &seal.manifest))
+    }
+
+    fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
+        self.manifests().flat_map(Manifest::parcels).chain(self.offered)
     }
 }
 
@@ -82,6 +87,8 @@ pub(crate) struct Keep {
     estates: BTreeMap<Rank, Estate>,
     /// The last batch from each machine, and where the journals stood before it.
     last_batches: BTreeMap<MachineId, (Testimony, Tips)>,
+    /// The write that the testimony about each lost machine waits for.
+    testimony_writes: BTreeMap<MachineId, u64>,
     /// The journals of the ranks that crashed here, or ran here when this machine was given up, until those run again.
     own_journals: BTreeMap<Rank, (Epoch, Journal)>,
     own_logs: BTreeMap<Rank, OwnLog>,
@@ -89,10 +96,13 @@ pub(crate) struct Keep {
     own_writes: Writes,
     /// What this machine had heard when it was given up.
     pub last_rumours: Vec<Rumour>,
-    /// In which revival, of which rank and to whom a journal has been sent.
-    lent: BTreeSet<(View, Rank, MachineId)>,
+    /// In which revival, of which rank, and from and to which id a journal has been sent. What was sent under an id that
+    /// has been given up may have been fenced.
+    lent: BTreeSet<(View, Rank, MachineId, MachineId)>,
+    published: BTreeMap<Stream, Offset>,
     stored: BTreeSet<Parcel>,
     storing: BTreeSet<Parcel>,
+    deferred: BTreeMap<Parcel, Deferred>,
     /// More has changed than journals growing, so the records must be written afresh.
     reshaped: bool,
     /// No parcel has ceased to be wanted since the last were removed.
@@ -148,10 +158,9 @@ impl Keep {
             if entry.is_some_and(|holder| holder.ready) {
                 let estate = self.estates.entry(rank).or_default();
                 let is_back = std::mem::take(&mut estate.lapsed) && !estate.following;
-                let is_relied_on = is_back || context.job.syncs() && estate.following;
-                if is_relied_on && post.origin == Origin::Failure && post.current_since == context.job.muster {
-                    // It is reinstated, or no machine has a synced log of the rank yet. It lacks no outcomes, and its disk
-                    // must say so now: other stranded ranks, or an unnoticed loss, can put the next roll call off for long.
+                if is_back && post.origin == Origin::Failure && post.current_since == context.job.muster {
+                    // It is reinstated. It lacks no outcomes, and its disk must say so now: other stranded ranks, or an
+                    // unnoticed loss, can put the next roll call off for long.
                     (estate.settled, self.reshaped) = (estate.settled.max(first_stamp(post.current_since)), true);
                 }
                 estate.following = true;
@@ -196,7 +205,6 @@ impl Keep {
 
     pub fn handle_outcomes(
         &mut self,
-        context: &mut Context,
         from: MachineId,
         testimony: Testimony,
         stamp: Stamp,
@@ -215,7 +223,6 @@ impl Keep {
             }
             estate.journal.extend(piece);
         }
-        context.send(from, JobFrame::OutcomesHeld(testimony.batch));
         self.last_batches.insert(from, (testimony, before));
     }
 
@@ -272,20 +279,6 @@ impl Keep {
         }
     }
 
-    pub fn handle_offer(
-        &mut self,
-        context: &Context,
-        storage: &mut dyn Storage,
-        rank: Rank,
-        from: MachineId,
-        parcel: Parcel,
-    ) {
-        if let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host.is_some()) {
-            estate.offered = Some(parcel);
-            self.store(context, storage, parcel, from);
-        }
-    }
-
     /// Whether a checkpoint is on its way here that waits for no generation: a repair, or one that goes alone.
     pub fn is_pressed(&self) -> bool {
         self.estates.values().any(|estate| estate.seal.as_ref().is_some_and(|seal| seal.generation.is_none()))
@@ -304,26 +297,14 @@ impl Keep {
             let parcels = manifest.parcels();
             self.tidy = false;
             estate.seal = Some(Seal { number, manifest, source, generation, ticket: None });
-            for parcel in parcels {
-                self.store(context, storage, parcel, source);
-                if generation.is_none() {
-                    storage.press(parcel);
-                }
-            }
+            self.reshaped |= estate.keep_to_two_images();
+            parcels.for_each(|parcel| self.store(context, storage, parcel, source, generation.is_none()));
         }
     }
 
     pub fn answer_query(&self, rank: Rank) -> Reply {
         let estate = self.estates.get(&rank).filter(|estate| estate.following && estate.is_sound());
         Reply::Estate(estate.map(|estate| Box::new((estate.checkpoints.usable.clone(), estate.journal.clone()))))
-    }
-
-    fn store(&mut self, context: &Context, storage: &mut dyn Storage, parcel: Parcel, from: MachineId) {
-        if let Some(source) =
-            context.members.spec(from).filter(|_| !self.stored.contains(&parcel) && self.storing.insert(parcel))
-        {
-            storage.store(parcel, source);
-        }
     }
 
     pub fn handle_stored(&mut self, context: &mut Context, parcel: Parcel, result: Result<(), TransferError>) {
@@ -415,7 +396,7 @@ impl Keep {
     }
 
     pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
-        self.testify(context);
+        self.testify(context, storage);
         self.make_deposits(context);
         self.apply_seals();
         // One rewrite at a time, so that seals which come together share it.
@@ -424,13 +405,7 @@ impl Keep {
             self.persist(storage);
         }
         self.answer_seals(context);
-        // A parcel may go only when no manifest on disk names it.
-        if !self.reshaped && self.is_durable(self.replacing) && !std::mem::replace(&mut self.tidy, true) {
-            let named: BTreeSet<Parcel> = self.estates.values().flat_map(Estate::parcels).collect();
-            for parcels in [&mut self.stored, &mut self.storing] {
-                parcels.extract_if(.., |parcel| !named.contains(parcel)).for_each(|parcel| storage.remove(parcel));
-            }
-        }
+        self.tidy_parcels(context, storage);
     }
 
     fn apply_seals(&mut self) {
@@ -454,7 +429,8 @@ impl Keep {
     fn answer_seals(&mut self, context: &mut Context) {
         for (&rank, estate) in &mut self.estates {
             let (Some(seal), Some((epoch, host))) = (&estate.seal, estate.host) else { continue };
-            let coming = |parcel| self.stored.contains(&parcel) || self.storing.contains(&parcel);
+            let coming =
+                |it| self.stored.contains(&it) || self.storing.contains(&it) || self.deferred.contains_key(&it);
             let done = match seal.ticket {
                 Some(ticket) if self.answered >= ticket => self.failed_at.is_none(),
                 // A checkpoint is of no use without the outcomes that follow it.

@@ -199,6 +199,11 @@ impl Machine {
         self.node.excerpt(known)
     }
 
+    /// The same, with entries that a peer can compare with its own, or else too few for it to go on from.
+    pub fn excerpt_for_peer(&self, known: View) -> (View, &[Decree]) {
+        self.node.excerpt_for_peer(known)
+    }
+
     /// Of all decrees that have arrived, applied or not.
     pub fn lineage(&self) -> &Lineage {
         &self.node.lineage
@@ -258,14 +263,14 @@ impl Machine {
 
     /// A packet from another node. One from a machine that has departed is dropped.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
-        // A machine that keeps asking to join has not heard that it has, and may be deaf.
-        if !matches!(packet.frame, Frame::Propose(Decree::Join(_))) {
-            self.detector.heard(&mut self.node, from);
-        }
         match packet.frame {
             Frame::Ping { .. } => self.stalls.pinged_by(from),
             Frame::Pong { .. } => self.detector.answered(from),
             _ => {}
+        }
+        // A machine that keeps asking to join has not heard that it has, and may be deaf.
+        if !matches!(packet.frame, Frame::Propose(Decree::Join(_))) {
+            self.detector.heard(&mut self.node, from);
         }
         if self.node.pool.members.has_departed(from) {
             mark("a packet from a lost machine is fenced");

@@ -66,7 +66,9 @@ impl Machine {
             let waited = [
                 self.detector.longest_silence().map(|(waited, peer)| (waited, Stall::Link(peer))),
                 write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk))),
-                Some((prolong(&mut waits.launcher, job.launcher.1, unpinged), Stall::Launcher)),
+                // A job runs on without a launcher that is silent to all, so that must not hide what does hold it up.
+                Some((prolong(&mut waits.launcher, job.launcher.1, unpinged), Stall::Launcher))
+                    .filter(|_| job.launcher_state == LauncherState::Heard),
                 Some((prolong(&mut waits.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
                 stopped.map(|rank| (stopped_for, Stall::Stopped(rank))),
             ];
@@ -77,8 +79,9 @@ impl Machine {
                 let silent = JobDecree::Launcher { changes: job.launcher_changes, state: LauncherState::Silent };
                 self.node.outbox.proposals.push(Decree::Job(id, silent));
             }
-            // A recovery from the disks also needs machines that have no part yet, and which the launcher does not ping.
-            let counts = |stall| has_part || stall == Stall::Disk && job.inventory_of(me).is_some();
+            // A recovery also needs the disks of machines that have no part yet, and which the launcher does not ping.
+            let is_asked = || job.inventory_of(me).is_some() || !job.summonses(me, &self.node.pool.members).is_empty();
+            let counts = |stall| has_part || stall == Stall::Disk && is_asked();
             let longest =
                 waited.into_iter().flatten().find(|&(waited, stall)| waited >= STALLED_AFTER && counts(stall));
             let stall = longest.map(|(_, stall)| stall);

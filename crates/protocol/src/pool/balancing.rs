@@ -186,10 +186,12 @@ impl Job {
                 spares.push((machine, Load { busy: 0, busy_a_rank, ranks, cores, room, is_spare }));
             } else if let Some(slack) = slacks.get(&machine).filter(|_| !ranks.is_empty()) {
                 let busy = (100 - slack) * 100;
-                loads.insert(
-                    machine,
-                    Load { busy, busy_a_rank: busy / ranks.len() as u32, ranks, cores, room, is_spare },
-                );
+                // A dominant rank would only take the trouble along, so it stays and its neighbours leave.
+                let dominant = self.slacks.dominant(machine).filter(|(rank, _)| ranks.contains(rank));
+                ranks.retain(|rank| dominant.is_none_or(|(dominant, _)| dominant != *rank));
+                let others = busy * 100u32.saturating_sub(dominant.map_or(0, |(_, share)| share.into())) / 100;
+                let busy_a_rank = others / ranks.len().max(1) as u32;
+                loads.insert(machine, Load { busy, busy_a_rank, ranks, cores, room, is_spare });
             }
         }
         let in_use = self.takers().into_iter().filter(|taker| self.own_residents(*taker) == 0).count();
@@ -213,6 +215,7 @@ impl Job {
 mod tests {
     use super::*;
     use crate::pool::{Decree, JobDecree, JobSpec, MachineSpec, Pool};
+    use crate::slack::Slacks;
 
     const JOB: JobId = JobId(1);
 
@@ -230,7 +233,7 @@ mod tests {
 
     fn report(pool: &mut Pool, slacks: &[u8]) {
         let (job, slacks) = (&pool.jobs[&JOB], (1..).map(MachineId).zip(slacks.iter().copied()).collect());
-        pool.apply(&Decree::Job(JOB, JobDecree::Rebalance { layout: job.layout, slacks, logs_are_short: true }));
+        pool.apply(&Decree::Job(JOB, JobDecree::Rebalance { layout: job.layout, slacks, may_migrate: true }));
     }
 
     fn residents(pool: &Pool) -> Vec<usize> {
@@ -283,6 +286,18 @@ mod tests {
         assert!(balanced[0] <= 11 && balanced[6] + balanced[7] >= 37 && balanced[10] == 0, "{balanced:?}");
         pool.apply(&Decree::Seated(MachineId(2)));
         assert_eq!(residents(&pool), balanced);
+    }
+
+    #[test]
+    fn a_dominant_rank_stays_while_its_neighbours_leave() {
+        let mut pool = pool(1);
+        let (job, busy) = (&pool.jobs[&JOB], MachineId(1));
+        let dominant = job.posts.residents_of(busy)[12];
+        let mut slacks: Slacks = (2..=8).map(|machine| (MachineId(machine), 65)).collect();
+        slacks.merge(&Slacks::of(busy, 5, Some((dominant, 60))));
+        pool.apply(&Decree::Job(JOB, JobDecree::Rebalance { layout: job.layout, slacks, may_migrate: true }));
+        let left = pool.jobs[&JOB].posts.residents_of(busy);
+        assert!(left.len() == 2 && left.contains(&dominant), "{left:?}");
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::parts::{COPIES, Part, Parts, Ties, runs, shift};
+use super::replica_shares::ReplicaShares;
 use super::{Holder, Job, Member, Members, Origin, Place, Post};
 use crate::ids::*;
 use crate::marks::mark;
@@ -20,6 +21,7 @@ const SHORTLIST_WITHOUT_ZONES: usize = 8;
 struct Copysets<'a> {
     members: &'a Members,
     parts: &'a Parts,
+    shares: &'a ReplicaShares,
     /// Not all machines that can hold are in one zone.
     has_zones: bool,
     /// Where they differ from what `parts` has.
@@ -59,7 +61,8 @@ impl Copysets<'_> {
 
     /// How many ranks a machine holds when it does its share for machines like `home`.
     fn share(&self, machine: MachineId, home: MachineId) -> u32 {
-        COPIES as u32 * (self.parts.of(home).residents.len() as u32).max(self.members.live[&machine].spec.slots)
+        let ranks = (self.parts.of(home).residents.len() as u32).max(self.members.live[&machine].spec.slots);
+        self.shares.of(machine, COPIES as u32 * ranks)
     }
 
     fn in_same_zone(&self, a: MachineId, b: MachineId) -> bool {
@@ -187,10 +190,10 @@ impl Copysets<'_> {
             let has_copy = post.holders.iter().any(|holder| holder.machine == machine && holder.ready);
             let same_zone = set().filter(|other| self.in_same_zone(**other, machine)).count();
             let ties = self.ties(machine);
-            let full = ties.held + ranks > self.share(machine, home);
+            let excess = (ties.held + ranks).saturating_sub(self.share(machine, home));
             let new_partners = set().filter(|other| ties.partners().all(|partner| partner != **other));
             let confines = chosen.len() == COPIES - 1 && same_zone == COPIES;
-            (confines, !has_copy, same_zone, full, new_partners.count(), ties.held, self.key(machine))
+            (confines, !has_copy, same_zone, excess, new_partners.count(), ties.held, self.key(machine))
         };
         candidates.filter(suits).min_by_key(preference)
     }
@@ -214,9 +217,9 @@ impl Copysets<'_> {
     }
 
     /// Machines that are left over from the triples burden others and hold little themselves, and a checkpoint is as
-    /// slow as its busiest holder. So they relieve those others, while there is nothing to copy yet.
-    fn even_out(&mut self, choice: &mut Choice) {
-        let (home, ranks) = (choice.home, choice.ranks.len() as u32);
+    /// slow as its busiest holder. So they relieve those others. True if any did.
+    fn even_out(&mut self, choice: &mut Choice) -> bool {
+        let (home, ranks, before) = (choice.home, choice.ranks.len() as u32, choice.holders.clone());
         for index in 0..choice.holders.len() {
             let busy = choice.holders[index];
             if self.held(busy) <= self.share(busy, home) {
@@ -235,6 +238,28 @@ impl Copysets<'_> {
                 choice.holders[index] = idle;
             }
         }
+        choice.holders != before
+    }
+
+    /// A machine gives up what it holds beyond its share once another can hold that. It may have taken a lost one's
+    /// copies while there was no spare, or its share may have been cut.
+    fn relieve_overloaded(&mut self, job: &Job) -> Vec<Choice> {
+        let is_overloaded =
+            |(id, part): &(MachineId, &Part)| self.can_hold(*id) && part.ties.held > self.share(*id, *id);
+        let held = self.parts.iter().filter(is_overloaded).flat_map(|(_, part)| part.held.iter().copied());
+        let posts = BTreeSet::from_iter(held).into_iter().map(|rank| (rank, &job.posts[rank.0 as usize]));
+        let members = self.members;
+        let relieve = |(ranks, post): (Range<u32>, &Post)| {
+            let home = post.home.filter(|_| post.is_well_held() && post.host() == post.home)?;
+            let mut choice = Choice { ranks, home, holders: post.wanted_holders().collect() };
+            self.even_out(&mut choice).then_some(choice)
+        };
+        // Shares change by half a machine's ranks.
+        let halves = runs(posts).into_iter().flat_map(|(ranks, post)| {
+            let half = post.home.and_then(|home| members.live.get(&home)).map_or(1, |it| (it.spec.slots / 2).max(1));
+            ranks.clone().step_by(half as usize).map(move |first| (first..ranks.end.min(first + half), post))
+        });
+        halves.filter_map(relieve).collect()
     }
 }
 
@@ -250,7 +275,7 @@ impl Job {
     }
 
     /// The ranks that list a holder which cannot go on holding, in rising order.
-    fn forsaken(&self, members: &Members) -> BTreeSet<Rank> {
+    pub(super) fn forsaken(&self, members: &Members) -> BTreeSet<Rank> {
         let mut able = members.live.iter().filter(|(_, member)| can_hold(member)).map(|(id, _)| *id).peekable();
         let is_unable = |(machine, _): &(MachineId, _)| {
             while able.next_if(|id| id < machine).is_some() {}
@@ -264,13 +289,15 @@ impl Job {
         let (parts, mut forsaken) = (self.posts.parts(), self.forsaken(members));
         let mut zones = members.live.values().filter(|member| can_hold(member)).map(|member| &member.spec.zone);
         let has_zones = zones.next().is_some_and(|first| zones.any(|zone| zone != first));
-        let mut sets = Copysets { members, parts, has_zones, ties: BTreeMap::new(), by_partners: BTreeSet::new() };
+        let shares = &self.replica_shares;
+        let mut sets =
+            Copysets { members, parts, shares, has_zones, ties: BTreeMap::new(), by_partners: BTreeSet::new() };
         forsaken.extend(sets.confined(self));
         let with_post = |rank: &Rank| (*rank, &self.posts[rank.0 as usize]);
         let mut needy = runs(forsaken.union(&parts.ill_held).map(with_post));
         needy.retain(|(_, post)| post.needs_holders(&sets.kept(post)));
         if needy.is_empty() {
-            return Vec::new();
+            return sets.relieve_overloaded(self);
         }
         let mut part_of = parts.in_turn();
         let key = |(&id, _)| {
@@ -310,7 +337,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::pool::{Decree, JobSpec, MachineSpec, Pool};
+    use crate::pool::{Decree, JobDecree, JobSpec, MachineSpec, Pool};
 
     fn join(pool: &mut Pool, number: u64, zone: &str) {
         let (id, disk, name, zone) = (MachineId(number), DiskId(number), format!("m{number}"), Some(zone.into()));
@@ -344,6 +371,28 @@ mod tests {
         pool.apply(&Decree::DiskFull(MachineId(4), true));
         pool.apply(&Decree::Submit(Arc::new(JobSpec { size: 3, ..JobSpec::default() })));
         assert!(every_rank_is_to_be_held_outside_zone_a(&pool));
+    }
+
+    #[test]
+    fn copies_that_were_piled_up_for_want_of_a_spare_go_to_the_replacement() {
+        let (mut pool, id) = (Pool::default(), JobId(1));
+        (1..=9).for_each(|number| join(&mut pool, number, &number.to_string()));
+        pool.apply(&Decree::Submit(Arc::new(JobSpec { size: 9, ..JobSpec::default() })));
+        let settle = |pool: &mut Pool| {
+            for rank in (0..9).map(Rank) {
+                let post = pool.jobs[&id].posts[rank.0 as usize].clone();
+                if let Some(to) = post.home.filter(|_| post.home != post.host()) {
+                    pool.apply(&Decree::Job(id, JobDecree::Moved { ranks: vec![(rank, post.epoch)], to, depends: 0 }));
+                }
+                let tenure = pool.jobs[&id].posts[rank.0 as usize].tenure;
+                pool.apply(&Decree::Job(id, JobDecree::Secured(vec![(rank, tenure, 0)])));
+            }
+            pool.jobs[&id].posts.parts().iter().map(|(_, part)| part.ties.held).max()
+        };
+        pool.apply(&Decree::Drain(MachineId(5)));
+        assert_eq!(settle(&mut pool), Some(3));
+        join(&mut pool, 10, "10");
+        assert_eq!([settle(&mut pool), settle(&mut pool)][1], Some(2));
     }
 
     #[test]

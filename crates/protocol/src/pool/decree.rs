@@ -62,6 +62,8 @@ pub struct JobSpec {
     pub go_back: bool,
     /// Slow machines may offload ranks to others.
     pub balances: bool,
+    /// Checkpoints never wait for idle time, as if the last one had held the job up.
+    pub hurries_checkpoints: bool,
     /// Determinants are synced from the start, and never piggybacked.
     pub sync_determinants: bool,
     /// How many bytes of unpublished output a machine keeps while there is no launcher. None leaves it to the machine.
@@ -85,6 +87,9 @@ pub enum LauncherState {
     OverBudget,
 }
 
+/// For each rank that has used files: how many bytes of its requests are served, and of replies it has had.
+pub type FileOffsets = Vec<(Rank, Offset, Offset)>;
+
 /// The last batch of outcomes that a holder had from a lost machine.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Testimony {
@@ -95,6 +100,14 @@ pub struct Testimony {
     pub warning: bool,
     /// The id that the holder had then.
     pub received_as: MachineId,
+}
+
+/// Where a holder's copy of a lost rank's determinant log ends. In a job that syncs, all of it is on the holder's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub tip: Mark,
+    /// A roll call has found all of it on disk, with all that it depends on.
+    pub is_stable: bool,
 }
 
 /// What a holder that is back alive has of a rank's journal, and does not know to be on its disk.
@@ -114,10 +127,10 @@ pub struct Deposit {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub rank: Rank,
-
     /// The generation and the journal's offset in its manifest, if it has a checkpoint that can be restored.
     pub checkpoint: Option<(Generation, Offset)>,
     pub journal_start: Offset,
+    pub tip: Mark,
     /// The journal has every outcome stamped below this.
     pub settled: Stamp,
     /// Outcomes stamped below this are known to have been relied on.
@@ -181,6 +194,15 @@ pub enum Stall {
     Stopped(Rank),
 }
 
+/// Why a rank cannot be brought back to where others have seen it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReplayFailure {
+    /// It does something else than at first. This says what, and blames the program.
+    Differs(String),
+    /// These ranks were restored from copies that are older than what has been published or saved.
+    Outdated(Vec<Rank>),
+}
+
 /// How a job ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ending {
@@ -234,15 +256,19 @@ pub enum JobDecree {
         testimony: Testimony,
         /// From a holder that has come back, and so is in no canvass: what its journals may depend on.
         rumours: Vec<Rumour>,
+        logs: Vec<(Rank, LogEnd)>,
     },
     /// Comes before the holder is reinstated.
     Deposit { holder: MachineId, deposits: Vec<Deposit> },
     /// All that the machines of this muster have heard from those that were lost before it.
     Canvassed { muster: View, rumours: Vec<Rumour> },
-    /// The rank's process died, and all of its outcomes are at its holders.
-    Crashed { rank: Rank, epoch: Epoch, crash: Crash },
-    /// These ranks stand still, and `to` has all that they need to go on from there.
-    Moved { ranks: Vec<(Rank, Epoch)>, to: MachineId },
+    /// A round of this muster has put every determinant that is stamped below `settled` on its replicas' disks.
+    Stable { muster: View, settled: Stamp },
+    /// The rank's process died. All of its determinants are stamped below `depends`, and are stable.
+    Crashed { rank: Rank, epoch: Epoch, crash: Crash, depends: Stamp },
+    /// These ranks stand still, and `to` has all that they need to go on from there. What they depend on is stamped below
+    /// `depends`, and is stable.
+    Moved { ranks: Vec<(Rank, Epoch)>, to: MachineId, depends: Stamp },
     /// Every wanted holder of these ranks, as of the given tenures, has checkpoint and journal.
     /// The generation is that of a checkpoint that is thereby saved alone, or else 0.
     Secured(Vec<(Rank, u32, Generation)>),
@@ -253,16 +279,20 @@ pub enum JobDecree {
     /// The machine has found that it can run the program after all.
     Fit(MachineId),
     /// Every rank's checkpoint of this generation is at its holders, so together they are saved. All were taken
-    /// in rounds below `settled`, and those rounds are over.
-    Commit { generation: Generation, settled: Stamp, layout: View, image_bytes: u64 },
-    /// How idle the machines have been. A rank takes its sender log along, so they migrate only if `logs_are_short`.
-    Rebalance { layout: View, slacks: Slacks, logs_are_short: bool },
+    /// in rounds below `settled`, and those rounds are over. If that held the job up, `slacks` says how idle it left the machines.
+    Commit { generation: Generation, settled: Stamp, layout: View, image_bytes: u64, slacks: Slacks },
+    /// How idle the machines have been. Ranks `may_migrate` if their sender logs are short, or a wave is about to trim them.
+    Rebalance { layout: View, slacks: Slacks, may_migrate: bool },
     /// Find out whether the stranded ranks alone can go back to what their holders have returned with.
     Rescue { layout: View },
     /// Take every rank back to what the disks have, unless that takes a consent which the job does not have.
     Revive { layout: View },
     /// Only a revival would help, and there are survivors. The job stands still until its user decides.
     Halt { layout: View },
+    /// A round of this muster has found that the rescued ranks have replayed their logs, and repeated all that they sent.
+    Verified { muster: View },
+    /// Ends the job if the program is at fault, and otherwise has it stand still.
+    ReplayFailed { layout: View, failure: ReplayFailure },
     /// The user consents that the survivors of this halt go back.
     GoBack { halted_in: View },
     /// What a machine has and depends on, for the revival or rescue that began in that view.
@@ -277,6 +307,8 @@ pub enum JobDecree {
     Counted { short_in: View },
     /// Why the job cannot go on for want of room at this machine or launcher; or that it can again.
     NoRoom { node: MachineId, reason: Option<String> },
+    /// The launcher's file service is about to have some state; or it is idle, and has none but these offsets.
+    Files { changes: u32, idle: Option<FileOffsets> },
     /// Piggybacking costs this job too much, so its determinants are synced from now on.
     SyncDeterminants,
     /// What this machine waits for, or that it waits no more. It only informs the user.

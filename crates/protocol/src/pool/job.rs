@@ -7,9 +7,14 @@ use std::sync::Arc;
 
 use super::deposits::Deposits;
 use super::inquest::Inquest;
+use super::replica_shares::ReplicaShares;
 use super::rescue::{Halt, Rescue};
 use super::revival::Revival;
-use super::{Crash, Ending, JobDecree, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, Stall};
+use super::verification::Unverified;
+use super::{
+    Crash, Ending, JobDecree, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, ReplayFailure,
+    Stall,
+};
 use crate::hearsay::Hearsay;
 use crate::ids::*;
 use crate::slack::Slacks;
@@ -28,6 +33,9 @@ pub struct Job {
     pub launcher_state: LauncherState,
     /// How often that has been set, so that a late proposal has no effect.
     pub(crate) launcher_changes: u32,
+    /// Set while no file is open and no replay will need a reply, and counted likewise.
+    pub idle_files: Option<Arc<super::FileOffsets>>,
+    pub(crate) file_changes: u32,
     /// By rank; empty once the job has ended.
     pub posts: Posts,
     /// The view in which a place, a home or a holder last changed.
@@ -41,10 +49,11 @@ pub struct Job {
     /// The size of the largest image in the last generation.
     pub image_bytes: u64,
     /// The view in which it was committed.
-    committed_in: View,
+    pub(crate) committed_in: View,
     /// The last view in which ranks could be rebalanced, and how much time the machines have lately had to spare.
-    pub(super) rebalanced_in: View,
+    pub(crate) rebalanced_in: View,
     pub(super) slacks: Slacks,
+    pub(crate) replica_shares: ReplicaShares,
     /// The ranks that slow machines have offloaded, and those machines.
     pub(super) offloaded: BTreeMap<Rank, MachineId>,
     /// What the launcher has last said that its output relies on.
@@ -79,11 +88,16 @@ pub struct Job {
     pub(crate) piggybacked_below: Option<Stamp>,
     /// The machines that have been excused from syncing since the last commit, because their disks were full.
     pub(super) unsynced: BTreeSet<MachineId>,
-    /// The last view in which a determinant log was completed from piggybacks, or taken from a holder that had been away.
-    pub(super) recalled_in: View,
+    /// The last view in which a rank was restored, until the logs of all such ranks are stable.
+    pub(super) unstable_since: Option<View>,
+    /// All that a process which may have started has inherited from its rank's earlier ones is stamped below this.
+    pub(crate) inherited_below: Stamp,
     pub(super) deposits: Deposits,
     pub(super) rescue: Option<Rescue>,
     pub(super) revival: Option<Revival>,
+    pub(super) unverified: Option<Unverified>,
+    /// Why a replay cannot go on, if the program may not be at fault. It lasts until a revival begins.
+    pub(super) failure: Option<ReplayFailure>,
     /// It lasts while ranks are stranded, and until a revival begins.
     pub(super) halt: Option<Halt>,
     /// The stamps whose outcomes revivals have discarded.
@@ -96,10 +110,13 @@ impl Job {
             launcher: (Epoch(0), spec.submitter),
             launcher_state: LauncherState::Heard,
             launcher_changes: 0,
+            idle_files: (!spec.seeded && spec.protect != Protect::None).then(Arc::default),
+            file_changes: 0,
             posts: vec![Post::new(); spec.size as usize].into(),
             piggybacked_below: spec.sync_determinants.then_some(0),
             unsynced: BTreeSet::new(),
-            recalled_in: 0,
+            unstable_since: None,
+            inherited_below: 0,
             spec,
             layout: 0,
             muster: 0,
@@ -109,6 +126,7 @@ impl Job {
             committed_in: 0,
             rebalanced_in: 0,
             slacks: Slacks::default(),
+            replica_shares: ReplicaShares::default(),
             offloaded: BTreeMap::new(),
             relied_on: 0,
             committed_below: 0,
@@ -127,6 +145,8 @@ impl Job {
             deposits: Deposits::default(),
             rescue: None,
             revival: None,
+            unverified: None,
+            failure: None,
             halt: None,
             void: Vec::new(),
         }
@@ -252,8 +272,9 @@ impl Job {
 
     pub(super) fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
-        (self.posts, self.roster, self.stranded, self.halt) = Default::default();
-        (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
+        (self.posts, self.roster, self.stranded, self.halt, self.idle_files) = Default::default();
+        (self.inquests, self.deposits, self.rescue, self.revival, self.replica_shares) = Default::default();
+        (self.unverified, self.failure) = (None, None);
         (self.slacks, self.offloaded, self.unfit, self.hearsay, self.stall) = Default::default();
     }
 
@@ -267,6 +288,7 @@ impl Job {
         // It may have passed on what it depended on to a machine that has given its account already.
         self.rescue = None;
         self.no_room.remove(&machine);
+        self.replica_shares.forget(machine);
         self.stall.take_if(|(by, stall)| *by == machine || *stall == Stall::Link(machine));
         self.posts.reindex();
         self.posts.note_departure(machine);
@@ -294,10 +316,15 @@ impl Job {
                 self.launcher = (Epoch(epoch.0 + 1), launcher);
                 self.stall.take_if(|(_, stall)| *stall == Stall::Launcher);
                 (self.launcher_state, self.launcher_changes) = (LauncherState::Heard, self.launcher_changes + 1);
+                self.file_changes += 1;
                 true
             }
-            JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, view),
-            JobDecree::Moved { ref ranks, to } if members.is_live(to) => {
+            JobDecree::Crashed { rank, epoch, ref crash, depends } => {
+                self.inherited_below = self.inherited_below.max(depends);
+                self.crashed(rank, epoch, crash, view)
+            }
+            JobDecree::Moved { ref ranks, to, depends } if members.is_live(to) => {
+                self.inherited_below = self.inherited_below.max(depends);
                 let arrive = |post: &mut Post| post.renew(Place::On(to), Origin::Move, view);
                 ranks.iter().filter_map(|(rank, epoch)| self.running(*rank, *epoch).map(arrive)).count() > 0
             }
@@ -315,23 +342,14 @@ impl Job {
                 post.map(|post| post.renew(Place::Waiting, origin(post), post.current_since)).is_some() || new
             }
             JobDecree::Fit(machine) => self.unfit.remove(&machine).is_some(),
-            JobDecree::Rescue { layout } if layout == self.layout && self.revival.is_none() => {
-                self.rescue.get_or_insert_with(|| Rescue::new(view, self.roster.clone()));
-                true
-            }
-            JobDecree::Revive { layout } if layout == self.layout && self.revival.is_none() && self.may_go_back() => {
-                self.begin_revival(view);
-                true
-            }
-            JobDecree::Halt { layout } if layout == self.layout && self.revival.is_none() && !self.may_go_back() => {
-                self.halt.get_or_insert(Halt::Since(view));
-                false
-            }
-            JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {
-                let ranks = name_ranks(&self.stranded);
-                self.end(Ending::failure(format!(
-                    "every sound copy of {ranks} is lost, so the job cannot go on; start it again, or from its archive"
-                )));
+            JobDecree::Rescue { layout }
+            | JobDecree::Revive { layout }
+            | JobDecree::Halt { layout }
+            | JobDecree::GiveUp { layout } => layout == self.layout && self.apply_remedy(decree, view),
+            JobDecree::ReplayFailed { layout, ref failure }
+                if layout == self.layout && self.revival.is_none() && self.is_news(failure) =>
+            {
+                self.fail_replay(failure.clone());
                 true
             }
             JobDecree::NoRoom { node, ref reason } => {
@@ -353,18 +371,18 @@ impl Job {
                 true
             }
             _ => {
-                self.take_note(decree, view);
+                self.take_note(decree, members, view);
                 false
             }
         }
     }
 
     /// Applies a decree that leaves the layout as it is.
-    fn take_note(&mut self, decree: &JobDecree, view: View) {
+    fn take_note(&mut self, decree: &JobDecree, members: &Members, view: View) {
         match *decree {
-            JobDecree::Testify { lost, witness, ref testimony, ref rumours } => {
+            JobDecree::Testify { lost, witness, ref testimony, ref rumours, ref logs } => {
                 if let Some(inquest) = self.inquests.get_mut(&lost) {
-                    inquest.hear(witness, testimony);
+                    inquest.hear(witness, testimony, logs);
                     self.hear_rumours(rumours);
                 }
             }
@@ -375,16 +393,18 @@ impl Job {
                 self.canvass_from = None;
                 self.hear_rumours(rumours);
             }
-            JobDecree::Commit { generation, settled, layout, image_bytes }
+            JobDecree::Stable { muster, settled } => self.stabilise(muster, settled, members),
+            JobDecree::Commit { generation, settled, layout, image_bytes, ref slacks }
                 if layout == self.layout && generation > self.generation =>
             {
                 (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
                 self.committed_below = settled;
                 self.piggybacked_below = self.piggybacked_below.map(|_| 0);
                 self.committed_in = view;
+                self.replica_shares.review(slacks, members.live.len());
             }
-            JobDecree::Rebalance { layout, ref slacks, logs_are_short } if layout == self.layout => {
-                (self.rebalanced_in, self.slacks) = (if logs_are_short { view } else { 0 }, slacks.clone());
+            JobDecree::Rebalance { layout, ref slacks, may_migrate } if layout == self.layout => {
+                (self.rebalanced_in, self.slacks) = (if may_migrate { view } else { 0 }, slacks.clone());
             }
             JobDecree::Inventory { revival, witness, ref claims, ref account } => {
                 self.revival.iter_mut().for_each(|current| current.hear(revival, witness, claims));
@@ -395,11 +415,15 @@ impl Job {
                 let current = self.rescue.iter_mut().filter(|rescue| rescue.inventories.began == revival);
                 current.for_each(|rescue| rescue.recollection.enter(from, piece, untold));
             }
+            JobDecree::Verified { muster } => self.verify(muster),
             JobDecree::GoBack { halted_in } if self.halted_in() == Some(halted_in) => {
                 self.halt = Some(Halt::Consented);
             }
             JobDecree::Launcher { changes, state } if changes == self.launcher_changes => {
                 (self.launcher_state, self.launcher_changes) = (state, changes + 1);
+            }
+            JobDecree::Files { changes, ref idle } if changes == self.file_changes => {
+                (self.idle_files, self.file_changes) = (idle.clone().map(Arc::new), changes + 1);
             }
             JobDecree::Counted { short_in } => {
                 self.short_in = self.short_in.filter(|view| *view != short_in);
@@ -420,6 +444,10 @@ impl Job {
         if post.keeps_crashing(crash) || protect == Protect::None {
             let again = if protect == Protect::None { "" } else { " at the same point again and again" };
             let reason = format!("rank {rank} crashed{again}: {}", crash.description);
+            if self.is_unverified() {
+                self.failure.get_or_insert(ReplayFailure::Differs(reason));
+                return true;
+            }
             self.end(Ending { code: 128 + crash.signal, reason: Some(reason) });
         } else if protect == Protect::Global {
             self.begin_revival(view);
@@ -455,23 +483,5 @@ impl Job {
             self.unsynced.clear();
         }
         self.unsynced.extend(members.live.iter().filter(|(_, member)| member.disk_full).map(|(id, _)| *id));
-    }
-
-    /// Keeps every machine's position where it can, so that a loss changes few links of the tree. True if any changed.
-    pub(super) fn update_roster(&mut self, members: &Members) -> bool {
-        let (mut part_of, mut involved) = (self.posts.parts().in_turn(), Vec::with_capacity(self.roster.len()));
-        involved.extend(members.live.keys().filter(|id| part_of(**id).hosts_or_holds()).map(|id| (*id, true)));
-        let mut is_gone = |machine| match involved.binary_search_by_key(&machine, |(id, _)| *id) {
-            Ok(at) => !std::mem::replace(&mut involved[at].1, false),
-            Err(_) => true,
-        };
-        let gone: Vec<usize> = (0..self.roster.len()).filter(|at| is_gone(self.roster[*at])).collect();
-        involved.retain(|(_, is_new)| *is_new);
-        let changed = !gone.is_empty() || !involved.is_empty();
-        self.roster.extend(involved.into_iter().map(|(id, _)| id));
-        for at in gone.into_iter().rev() {
-            self.roster.swap_remove(at);
-        }
-        changed
     }
 }

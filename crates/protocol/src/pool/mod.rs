@@ -15,8 +15,12 @@ mod placement;
 mod post;
 mod posts;
 mod recollection;
+mod replica_shares;
 mod rescue;
 mod revival;
+mod roster;
+mod stability;
+mod verification;
 
 pub use decree::*;
 pub use job::Job;
@@ -123,6 +127,8 @@ impl Pool {
                     decree,
                     JobDecree::Testify { .. }
                         | JobDecree::Canvassed { .. }
+                        | JobDecree::Stable { .. }
+                        | JobDecree::Verified { .. }
                         | JobDecree::Secured(_)
                         | JobDecree::Moved { .. }
                 ) {
@@ -214,7 +220,9 @@ impl Pool {
             job.rescue = None;
         }
         changed |= job.conclude_rescue(id, members, view, changes) | job.conclude_revival(id, members, view, changes);
+        job.stranded.extend(job.failed_ranks().to_vec());
         job.stranded.sort();
+        job.stranded.dedup();
         changed |= job.stranded != was_stranded;
         job.halt.take_if(|_| job.stranded.is_empty());
 
@@ -223,6 +231,8 @@ impl Pool {
         if !enough {
             job.short_in = Some(self.view);
         }
+        job.posts.reindex();
+        job.excuse_full_disks(members, view);
         // Ranks of an unprotected job cannot move, having no snapshots.
         job.posts.reindex();
         let is_waiting = |(_, post): (Rank, &Post)| post.place == Place::Waiting;

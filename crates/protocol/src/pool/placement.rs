@@ -194,11 +194,18 @@ impl Job {
     /// In the order of their ids.
     fn lodgings(&self, members: &Members) -> Vec<Lodging> {
         let ranking: BTreeMap<_, _> = self.slacks.idlest().zip(1..).collect();
+        let copied = self.forsaken(members).into_iter().chain(self.posts.unplaced().map(|(rank, _)| rank));
+        let replicas = copied.flat_map(|rank| self.posts[rank.0 as usize].live_holders(members));
+        let copying: BTreeSet<_> = replicas.map(|holder| holder.machine).collect();
         let mut part_of = self.posts.parts().in_turn();
         let lodging = |(&id, member): (&MachineId, &Member)| {
             let (part, cores, limit) = (part_of(id), member.spec.cores, self.memory_limit(member));
             let residents = part.residents.len() as u32;
-            let busyness = if residents == 0 { 0 } else { ranking.get(&id).copied().unwrap_or(u32::MAX) };
+            let busyness = match ranking.get(&id) {
+                _ if copying.contains(&id) => u32::MAX,
+                _ if residents == 0 => 0,
+                place => place.copied().unwrap_or(u32::MAX - 1),
+            };
             Lodging { id, cores, limit, residents, busyness, replaying: part.guests }
         };
         members.live.iter().filter(|(id, member)| self.can_host(**id, member)).map(lodging).collect()
@@ -211,7 +218,7 @@ struct Lodging {
     cores: u32,
     limit: u32,
     residents: u32,
-    /// Its place among the idlest.
+    /// Its place among the idlest. Those that are about to send or receive checkpoints come last.
     busyness: u32,
     replaying: u32,
 }
@@ -250,11 +257,11 @@ mod tests {
         let chosen: Vec<_> = strangers.copied().step_by(2).take(3).collect();
 
         let slacks = holders.iter().chain(&chosen).copied().zip((0..90).rev()).collect();
-        pool.apply(&Decree::Job(id, JobDecree::Rebalance { layout, slacks, logs_are_short: false }));
+        pool.apply(&Decree::Job(id, JobDecree::Rebalance { layout, slacks, may_migrate: false }));
         pool.apply(&Decree::Lost(lost));
         for witness in holders {
             let (testimony, rumours) = (Testimony::default(), Vec::new());
-            pool.apply(&Decree::Job(id, JobDecree::Testify { lost, witness, testimony, rumours }));
+            pool.apply(&Decree::Job(id, JobDecree::Testify { lost, witness, testimony, rumours, logs: Vec::new() }));
         }
         let hosts = [0, 1, 2].map(|rank| pool.jobs[&id].locate(Rank(rank)).expect("restored").1);
         assert_eq!(hosts[..], chosen);

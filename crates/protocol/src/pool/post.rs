@@ -3,8 +3,10 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+use super::stability::Unstable;
 use super::{Crash, Members};
 use crate::ids::*;
+use crate::journal::Mark;
 
 const SIGKILL: i32 = 9;
 
@@ -62,8 +64,10 @@ pub struct Post {
     /// It has no outcomes from this view on, but those of its present process. Epochs in which it did not start leave
     /// this as it is.
     pub(super) ran_until: View,
-    /// The last view in which a process of it was found to have failed.
-    pub(crate) failed_in: View,
+    /// Set from a restore until its determinant log is stable. No process of it starts meanwhile.
+    pub(super) unstable: Option<Unstable>,
+    /// Where its determinant log ended when it was restored, if a holder has said so.
+    pub(super) log_tip: Option<Mark>,
     /// It is stranded, and has not started in this epoch.
     pub(super) unstarted: bool,
     /// Where its last process crashed, if that began this epoch. That machine remembers the journal.
@@ -89,7 +93,8 @@ impl Post {
             saved: 0,
             current_since: 0,
             ran_until: 0,
-            failed_in: 0,
+            unstable: None,
+            log_tip: None,
             unstarted: false,
             crashed_on: None,
             borrowed: false,
@@ -170,6 +175,11 @@ impl Post {
         }
     }
 
+    /// Whether a rescue decides its determinant log.
+    pub(super) fn needs_rescue(&self, members: &Members) -> bool {
+        self.is_in_doubt(members) || self.is_unstable()
+    }
+
     /// The machine whose memory may have the whole journal of a rank that runs nowhere.
     pub(crate) fn last_host(&self) -> Option<MachineId> {
         if let Place::Lost(host) = self.place { Some(host) } else { self.crashed_on }
@@ -182,15 +192,15 @@ impl Post {
 
     /// Whether it is known not to have started in this epoch.
     pub(super) fn is_idle(&self) -> bool {
-        self.unstarted || self.place == Place::Waiting
+        self.unstarted || self.is_unstable() || self.place == Place::Waiting
     }
 
     /// Fences the present process for good.
     pub(super) fn renew(&mut self, place: Place, origin: Origin, view: View) {
         (self.current_since, self.borrowed) = (view, false);
-        (self.ran_until, self.unstarted, self.crashed_on) = (view, false, None);
-        if origin == Origin::Failure {
-            self.failed_in = view;
+        (self.unstarted, self.crashed_on) = (false, None);
+        if !self.is_unstable() {
+            (self.ran_until, self.log_tip) = (view, None);
         }
         self.epoch.0 += 1;
         self.tenure += 1;

@@ -36,6 +36,11 @@ impl Revival {
         self.heard.values().flatten().map(|claim| claim.relied_on).max().unwrap_or(0)
     }
 
+    /// How far each copy is settled.
+    pub fn settled(&self) -> impl Iterator<Item = Stamp> {
+        self.heard.values().flatten().map(|claim| claim.settled)
+    }
+
     pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim]) {
         if began == self.began {
             self.heard.insert(witness, claims.to_vec());
@@ -54,11 +59,24 @@ fn could_improve(lender: &Claim, usable: &[(MachineId, Claim)]) -> bool {
     usable.iter().all(|(_, claim)| claim.settled < lender.settled) && usable.iter().any(|(_, claim)| fits(claim))
 }
 
+/// A stamp that all of a rank's outcomes lie below that may have been relied on. The holders that reach it are kept.
+///
+/// One that has stayed in the pool has taken part in every roll call that was completed, so the least of those will do.
+/// Any other disk may be an old one, and learns what has been relied on only afterwards, so then the cut is as late as
+/// can be.
+fn safe_cut(post: &Post, claims: &[(MachineId, Claim)], members: &Members) -> Option<Stamp> {
+    let stayed = claims.iter().filter(|(witness, _)| post.sources(members).any(|source| source == *witness));
+    stayed.map(|(_, claim)| claim.settled).min().or(claims.iter().map(|(_, claim)| claim.settled).max())
+}
+
 impl Job {
     pub(super) fn begin_revival(&mut self, view: View) {
         let is_news = self.has_survivors() && self.spec.protect == Protect::Log;
-        (self.inquests, self.rescue, self.halt) = Default::default();
-        self.posts.iter_mut().for_each(|post| (post.unstarted, post.place) = (post.is_idle(), Place::Stranded));
+        (self.inquests, self.rescue, self.halt, self.failure) = Default::default();
+        for post in self.posts.iter_mut() {
+            // No piggyback completes a log any more, since it may depend on what a survivor now takes back.
+            (post.unstarted, post.unstable, post.place) = (post.is_idle(), None, Place::Stranded);
+        }
         self.revival = Some(Revival::new(view, if is_news { self.stranded.clone() } else { Vec::new() }));
     }
 
@@ -67,7 +85,15 @@ impl Job {
         let has_disk = |rank: &Rank| witnesses(&self.posts[rank.0 as usize], members).next().is_some();
         // Ranks whose copies proved unsound would only fail in the same way.
         let unsound = |post: &Post| post.place == Place::Stranded && post.sources(members).next().is_some();
-        self.revival.is_none() && self.stranded.iter().all(has_disk) && !self.posts.iter().any(unsound)
+        self.revival.is_none()
+            && !self.is_outdated()
+            && self.stranded.iter().all(has_disk)
+            && !self.posts.iter().any(unsound)
+    }
+
+    /// Whether every rank is being taken back.
+    pub(crate) fn is_reviving(&self) -> bool {
+        self.revival.is_some()
     }
 
     /// Whether a revival has discarded outcomes that were stamped below `relied_on`, and durable by then.
@@ -131,7 +157,7 @@ impl Job {
 
     /// How far a disk that says `settled` is whole. It may have lost power again before it had recorded an earlier cut.
     pub(crate) fn before_voids(&self, settled: Stamp) -> Stamp {
-        self.void.iter().find(|void| void.contains(&settled)).map_or(settled, |void| void.start)
+        self.void.iter().filter(|void| void.contains(&settled)).map(|void| void.start).fold(settled, Stamp::min)
     }
 
     pub(super) fn sound_cut(&self, settled: Stamp) -> Stamp {
@@ -149,11 +175,12 @@ impl Job {
             post.holders = whole.map(|&(machine, _)| Holder { machine, ready: true, wanted: true }).collect();
             let is_uncut = post.is_idle() && post.ran_until > 0 && first_stamp(post.ran_until) <= void.start;
             let ran_until = if is_uncut { post.ran_until } else { view };
-            post.renew(Place::Waiting, Origin::Revival, view);
-            post.ran_until = ran_until;
+            let tip = claims.iter().find(|(_, claim)| claim.settled >= void.start).map(|(_, claim)| claim.tip);
+            self.restore(rank, Origin::Revival, tip.filter(|tip| self.syncs() && tip.stamp < void.start), view);
+            self.posts[rank.0 as usize].ran_until = ran_until;
         }
+        self.inherited_below = self.inherited_below.min(void.start);
         self.void.push(void);
-        self.recalled_in = view;
     }
 
     /// Frees every rank if all have a sound copy. True if so.
@@ -181,15 +208,14 @@ impl Job {
         if !self.stranded.is_empty() {
             return false;
         }
-        // As late as can be: a disk learns what has been relied on only afterwards.
-        let best = offers.iter().filter_map(|(_, claims)| claims.iter().map(|(_, claim)| claim.settled).max());
-        let below = self.sound_cut(best.min().unwrap_or(0));
+        let cuts = offers.iter().filter_map(|(rank, claims)| safe_cut(&self.posts[rank.0 as usize], claims, members));
+        let below = self.sound_cut(cuts.min().unwrap_or(0).min(self.sound_below()));
         self.restart_from(offers, below..first_stamp(revival.began), view);
         // As a pool goes down and comes back, homes are handed round at random. Start with neighbours together.
         if self.spec.protect != Protect::Global {
             self.posts.iter_mut().for_each(|post| post.home = None);
         }
-        self.revival = None;
+        (self.revival, self.unverified) = (None, None);
         changes.push(Change::Revived { job: id, below });
         true
     }

@@ -58,7 +58,7 @@ impl Share {
             self.caching.began_at = context.now;
             let ends = self.streams.uncached_ends(host);
             if !ends.is_empty() {
-                self.collect_outcomes(host);
+                self.collect_outcomes(context, host);
                 self.caching.awaited = Some(Unstable { ends, batch: self.gate.barrier(), stamp: self.streams.stamp });
             }
         }

@@ -11,15 +11,33 @@ use crate::pool::{JobDecree, Protect};
 
 impl Share {
     /// True if there were any.
-    pub(super) fn collect_outcomes(&mut self, host: &mut dyn JobHost) -> bool {
+    pub(super) fn collect_outcomes(&mut self, context: &Context, host: &mut dyn JobHost) -> bool {
+        host.shared_piggybacks().into_iter().for_each(|shared| shared.close());
+        self.read_shared_piggybacks(context, host);
+        self.gate.is_shared = false;
         host.collect_outcomes(&mut |rank, bytes, polled| {
             let tenant = self.tenants.get_mut(&rank).expect("only started ranks have outcomes");
             if tenant.record(&mut self.gate, self.streams.stamp, bytes, polled) {
-                self.streams.exposed = self.streams.stamp;
                 self.streams.depends = self.streams.depends.max(tenant.journal.outcomes_below());
             }
         });
+        // They may depend on what has been received meanwhile.
+        self.read_shared_piggybacks(context, host);
         self.gate.end_cut(self.streams.stamp)
+    }
+
+    /// Learns of all outcomes that the log ends which are `leaving` may depend on.
+    fn collect_for(&mut self, context: &Context, host: &mut dyn JobHost, leaving: &[(Stream, Offset)]) {
+        // A rank shares its outcomes before it writes to a stream, but not before it prints or exits.
+        let are_shared = self.gate.is_shared
+            && leaving.iter().all(|(stream, _)| matches!(stream.lane, Lane::Data | Lane::Ack | Lane::Files))
+            && host.shared_piggybacks().is_some_and(|shared| shared.is_open());
+        if leaving.is_empty() || are_shared {
+            self.read_shared_piggybacks(context, host);
+        } else if self.collect_outcomes(context, host) {
+            self.gate.expect_more(context.now);
+        }
+        self.open_shared_piggybacks(context, host);
     }
 
     /// Carries what ranks have written. This is the hot path.
@@ -28,21 +46,20 @@ impl Share {
         if context.job.spec.protect == Protect::None {
             return leaving.into_iter().for_each(|(stream, end)| self.streams.clear(context, host, stream, end));
         }
-        if !leaving.is_empty() && self.collect_outcomes(host) {
-            self.gate.expect_more(context.now);
-        }
+        self.collect_for(context, host, &leaving);
         for (stream, end) in leaving {
             // In a global rollback the receiver goes back too, to before any outcome that is lost.
             if context.job.spec.protect == Protect::Global && stream.to != Rank::LAUNCHER {
                 self.streams.clear(context, host, stream, end);
                 continue;
             }
-            self.gate.hold(stream, end);
+            self.gate.hold((stream, end, self.delay.written(context.now)));
             if stream.lane == Lane::Exit {
                 self.gate.urge(stream, end);
             }
         }
-        if self.gate.can_send() && self.group_commit.admits(context.now, || host.is_saturated()) {
+        let has_dominant = self.slack.dominant_rank().is_some();
+        if self.gate.can_send() && self.group_commit.admits(context.now, has_dominant, || host.is_saturated()) {
             let (batch, mut pieces) = (self.gate.latest(), BTreeMap::new());
             self.tenants.values_mut().for_each(|tenant| tenant.fill_batch(batch, &mut pieces));
             let logs = self.tenants.iter().map(|(rank, tenant)| (*rank, tenant.epoch, &tenant.journal));
@@ -53,10 +70,12 @@ impl Share {
                 logs.filter(|_| self.gate.syncs()),
             );
             self.gate.send(context, self.streams.stamp, pieces, ticket);
+            self.open_shared_piggybacks(context, host);
         }
-        while let Some((stream, end)) =
-            self.gate.release((context.me, &mut self.grapevine.hearsay), self.streams.exposed, self.roll_call.durable)
+        while let Some((stream, end, written)) =
+            self.gate.release((context.me, &mut self.grapevine.hearsay), self.streams.depends, self.roll_call.durable)
         {
+            self.delay.released(context, stream, written);
             self.streams.clear(context, host, stream, end);
         }
         if self.gate.take_overflow() {

@@ -8,21 +8,31 @@ use crate::host::JobHost;
 use crate::ids::*;
 use crate::pool::Testimony;
 
+fn is_traffic(frame: &JobFrame) -> bool {
+    matches!(
+        frame,
+        JobFrame::Stream { .. }
+            | JobFrame::Outcomes { .. }
+            | JobFrame::OutcomesHeld { .. }
+            | JobFrame::Delay(_)
+            | JobFrame::Rumours(_)
+            | JobFrame::Untold(_)
+            | JobFrame::Writes(_)
+            | JobFrame::Published(_)
+    )
+}
+
 impl Share {
     pub fn handle_frame(&mut self, context: &mut Context, host: &mut dyn JobHost, from: MachineId, frame: JobFrame) {
-        let is_traffic = matches!(
-            frame,
-            JobFrame::Stream { .. }
-                | JobFrame::Outcomes { .. }
-                | JobFrame::OutcomesHeld(_)
-                | JobFrame::Rumours(_)
-                | JobFrame::Untold(_)
-                | JobFrame::Writes(_)
-        );
-        self.stirred |= !is_traffic || self.roll_call.open.is_some() || self.canvass.is_some();
+        self.stirred |= !is_traffic(&frame) || self.roll_call.open.is_some() || self.canvass.is_some();
+        let is_busy = self.observe_load(context.now, host, from, &frame);
         match frame {
+            JobFrame::Delay(delay) => self.delay.handle_delay(from, delay),
             JobFrame::Stream { stream, epochs, frame } => {
-                if let StreamFrame::Data { depends, .. } = frame {
+                if let StreamFrame::Data { stamp, depends, .. } = frame {
+                    if stamp > self.streams.stamp {
+                        self.close_shared_piggybacks(context, host);
+                    }
                     self.count_dependencies(host, depends);
                 }
                 self.streams.handle(context, host, from, (stream, epochs), frame)
@@ -46,15 +56,18 @@ impl Share {
             }
             JobFrame::Outcomes { batch, stamp, recipients, warning, pieces } => {
                 self.keep.handle_outcomes(
-                    context,
                     from,
                     Testimony { batch, recipients, warning, received_as: context.me },
                     stamp,
                     pieces,
                 );
+                context.send(from, JobFrame::OutcomesHeld { batch, is_busy });
             }
-            JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
-            JobFrame::Rumours(rumours) => self.grapevine.handle_rumours(context, from, &rumours),
+            JobFrame::OutcomesHeld { batch, is_busy } => {
+                self.group_commit.has_busy_replica |= is_busy;
+                self.gate.acknowledged(from, batch);
+            }
+            JobFrame::Rumours(rumours) => self.handle_rumours(context, host, from, &rumours),
             JobFrame::Untold(below) => self.grapevine.lack(below),
             JobFrame::Writes(writes) => self.write_numbers.hear(&writes),
             JobFrame::Canvassed { muster, rumours } => {
@@ -66,6 +79,22 @@ impl Share {
             JobFrame::Call(call) => self.roll_call.handle_call(context, call),
             JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),
             JobFrame::Hurry => self.roll_call.hurry(context),
+            JobFrame::Sound { .. } | JobFrame::Published(_) | JobFrame::AskPublished => {
+                self.handle_launcher_frame(context, host, from, frame)
+            }
+            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } => {}
+            JobFrame::Event(_) | JobFrame::Sounded { .. } | JobFrame::KnownPublished { .. } => {}
+        }
+    }
+
+    fn handle_launcher_frame(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        from: MachineId,
+        frame: JobFrame,
+    ) {
+        match frame {
             JobFrame::Sound { rank, epoch, serial } => {
                 let tenant = self.tenants.get(&rank).filter(|tenant| tenant.epoch == epoch);
                 if tenant.is_some_and(|tenant| tenant.is_abreast(&self.streams, host)) {
@@ -73,18 +102,31 @@ impl Share {
                     context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
                 }
             }
-            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::Event(_) | JobFrame::Sounded { .. } => {}
+            JobFrame::Published(offsets) if from == context.job.launcher.1 => self.keep.handle_published(offsets),
+            JobFrame::AskPublished => {
+                let offsets = self.streams.published().chain(self.keep.published()).collect();
+                context.send(from, JobFrame::KnownPublished { muster: context.job.muster, offsets });
+            }
+            _ => {}
         }
     }
 
-    /// Before bytes are delivered: tells the ranks if anything has changed that goes ahead of their own bytes, or in the
-    /// frames with them. None of that travels on the direct path.
-    fn count_dependencies(&mut self, host: &mut dyn JobHost, depends: Stamp) {
-        let (grapevine, depends) = (&self.grapevine, self.streams.depends.max(depends));
-        let now = [self.layout, depends, grapevine.untold, grapevine.news, self.write_numbers.news];
-        if std::mem::replace(&mut self.dependencies, now) != now {
-            host.count_dependency();
+    /// Notes whether a frame finds this machine saturated. True if a dominant rank has kept it so for a while.
+    fn observe_load(&mut self, now: Millis, host: &dyn JobHost, from: MachineId, frame: &JobFrame) -> bool {
+        let is_batch = matches!(frame, JobFrame::Outcomes { .. } | JobFrame::OutcomesHeld { .. });
+        if is_batch || matches!(frame, JobFrame::Stream { .. }) {
+            self.delay.count_frame();
         }
+        if !is_batch && !matches!(frame, JobFrame::Stream { frame: StreamFrame::Data { .. }, .. }) {
+            return false;
+        }
+        let is_saturated = host.is_saturated();
+        if !is_batch {
+            self.delay.handle_message(from, now, is_saturated);
+        } else if is_saturated {
+            self.delay.charge_frame();
+        }
+        self.group_commit.is_busy(now, is_saturated) && self.slack.dominant_rank().is_some()
     }
 
     fn handle_host_frame(

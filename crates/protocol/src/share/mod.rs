@@ -4,6 +4,7 @@ mod account;
 mod arrivals;
 mod caching;
 mod carry;
+mod direct;
 mod frames;
 mod securing;
 mod unattended;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::canvass::Canvass;
 use crate::context::Context;
 use crate::cost::{CostMeter, Reading};
+use crate::delay::DelayMeter;
 use crate::door::Door;
 use crate::event::Activity;
 use crate::gate::Gate;
@@ -24,7 +26,7 @@ use crate::ids::*;
 use crate::keep::Keep;
 use crate::piggyback_cost::PiggybackCost;
 use crate::pool::Protect;
-use crate::quota::{Quota, Situation};
+use crate::quota::{LOG_TO_IMAGE, Quota, Situation};
 use crate::roll_call::RollCall;
 use crate::schedule;
 use crate::slack::SlackMeter;
@@ -33,9 +35,6 @@ use crate::tenant::{Restore, Surroundings, Tenant};
 use crate::write_numbers::WriteNumbers;
 use caching::Caching;
 use securing::Securing;
-
-/// A spare keeps memory ready for logs of this many times the size of the images.
-const LOG_TO_IMAGE: u64 = 5;
 
 #[derive(Default)]
 pub(crate) struct Share {
@@ -69,6 +68,7 @@ pub(crate) struct Share {
     at_save: Gauges,
     meter: CostMeter,
     slack: SlackMeter,
+    delay: DelayMeter,
     /// Something has happened beyond messages passing.
     pub stirred: bool,
 }
@@ -80,7 +80,15 @@ fn reading(streams: &Streams, context: &Context, host: &mut dyn JobHost) -> Read
         sent: streams.all_written(host),
         ranks: streams.ranks(),
         work: host.gauges().checkpoint_work / u64::from(cores),
+        idle: host.idle_time(),
     }
+}
+
+/// Readies a spare. It hears no roll call, and must inherit a machine's copies before the next generation can be saved.
+fn stand_by(context: &Context, host: &mut dyn JobHost) {
+    let (spec, image) = (&context.members.live[&context.me].spec, context.job.image_bytes);
+    host.warm(spec.slots.min(context.job.spec.size), image, LOG_TO_IMAGE * image);
+    host.hasten(spec.slots <= spec.cores);
 }
 
 impl Share {
@@ -155,6 +163,7 @@ impl Share {
             durable,
             replaying,
             in_generation,
+            dominant: self.slack.dominant_rank(),
             hurry: false,
             saved: false,
             secured: Vec::new(),
@@ -194,14 +203,15 @@ impl Share {
     /// Brings this machine in line with the pool's state, after each decree.
     pub fn follow(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         self.stirred = true;
+        self.close_shared_piggybacks(context, host);
+        self.streams.failure.take_if(|_| context.job.is_reviving());
         let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.roll_call.committed(context.now, self.meter.cost(|| 0));
             self.quota.committed();
             self.write_numbers.forget_departed(context);
             if !context.job.roster.contains(&context.me) {
-                let slots = context.members.live[&context.me].spec.slots.min(context.job.spec.size);
-                host.warm(LOG_TO_IMAGE * context.job.image_bytes * u64::from(slots));
+                stand_by(context, host);
             }
             self.with_tenants(context, host, |tenants, context, around| {
                 tenants.values_mut().for_each(|tenant| tenant.committed(context, around, generation));
@@ -216,6 +226,7 @@ impl Share {
             self.roll_call.muster(context);
             self.gate.share_out(context.job, host.gauges().log_budget);
             self.grapevine.forget_departed(context);
+            self.delay.forget_departed(context);
             self.canvass = Canvass::begin(context, &self.roll_call, &mut self.gate);
         }
         if std::mem::replace(&mut self.losses, context.job.losses) != context.job.losses {
@@ -232,6 +243,8 @@ impl Share {
         self.write_numbers.follow_layout(context);
         self.close_departed(context, host);
         self.streams.follow_layout(context, host);
+        host.shared_piggybacks().into_iter().for_each(|shared| shared.revoke());
+        self.read_shared_piggybacks(context, host);
         for &rank in context.job.posts.hosted_by(context.me) {
             let post = context.post(rank);
             if !self.tenants.contains_key(&rank) && !self.restores.contains_key(&rank) {
@@ -273,28 +286,24 @@ impl Share {
         if self.tenants.iter().any(|(rank, tenant)| closes(*rank, tenant.epoch, context)) {
             self.caching = Caching::default();
         }
-        let before = self.tenants.len();
         self.with_tenants(context, host, |tenants, context, around| {
             for (rank, tenant) in tenants.extract_if(.., |rank, tenant| closes(*rank, tenant.epoch, context)) {
                 let replays = tenant.has_crashed();
-                // Its outcomes are no longer this machine's own, but its neighbours here may have acted on them.
-                around.streams.inherit(around.streams.depends);
                 tenant.close(around);
                 around.streams.close_rank(around.host, rank, replays);
                 around.gate.drop_rank(rank);
             }
         });
-        if self.tenants.len() < before {
-            self.grapevine.lack(self.streams.depends);
-        }
     }
 
     /// This machine has been given up. Only what it holds for others is worth keeping.
     pub fn evict(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        self.close_shared_piggybacks(context, host);
         self.tenants.iter().for_each(|(rank, tenant)| self.keep.remember(*rank, tenant.epoch, tenant.journal.clone()));
         self.close_departed(context, host);
         self.door.turn_away(context, host, true);
         self.keep.stop_following(context, host);
+        self.read_shared_piggybacks(context, host);
         self.count_untold();
         let grapevine = std::mem::take(&mut self.grapevine).into_memory();
         self.keep.last_rumours = grapevine.hearsay.rumours().filter_map(Rumour::unheld).collect();
@@ -322,13 +331,14 @@ impl Share {
     }
 
     pub fn handle_report(&mut self, context: &mut Context, host: &mut dyn JobHost, report: Report) {
-        self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(..));
+        self.stirred |=
+            !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(..) | Report::Piggybacked);
         if matches!(report, Report::Snapshotted(..) | Report::Crashed(..)) {
-            self.collect_outcomes(host);
+            self.collect_outcomes(context, host);
         }
         match report {
             Report::Wrote(stream) => self.streams.wrote(context, stream),
-            Report::LogsGrew => {}
+            Report::LogsGrew | Report::Piggybacked => {}
             Report::Consumed(stream) => {
                 self.streams.consumed(context, host, stream);
                 let is_free = || self.tenants.get(&stream.to).is_some_and(Tenant::is_between_snapshots);
@@ -355,7 +365,7 @@ impl Share {
                 self.with_tenant(context, host, rank, |tenant, _, _| tenant.handle_exited(aborted))
             }
             Report::Crashed(rank, crash) => {
-                self.with_tenant(context, host, rank, |tenant, _, around| tenant.handle_crashed(crash, around.gate))
+                self.with_tenant(context, host, rank, |tenant, _, around| tenant.handle_crashed(crash, around))
             }
             Report::CannotRun(rank, reason) => self.with_tenant(context, host, rank, |tenant, context, around| {
                 tenant.handle_cannot_run(context, reason, around.gate);
@@ -371,11 +381,15 @@ impl Share {
         if std::mem::replace(&mut self.frozen, paused) != paused {
             host.freeze(paused);
         }
-        self.streams.failure.iter().for_each(|reason| context.propose_failure(reason.clone()));
+        self.streams.failure.iter().filter_map(|it| context.job.report(it)).for_each(|it| context.propose(it));
         self.report_need_of_launcher(context, host);
         let protected = context.job.spec.protect != Protect::None;
         if protected {
             self.roll_call.advance(context);
+            self.read_shared_piggybacks(context, host);
+            if self.roll_call.call.number > self.streams.stamp {
+                self.close_shared_piggybacks(context, host);
+            }
             self.streams.stamp = self.streams.stamp.max(self.roll_call.call.number);
             self.streams.relied_on = self.streams.relied_on.max(self.roll_call.call.relied_on);
             self.grapevine.settle(self.roll_call.call.settled, self.roll_call.call.relied_on);
@@ -395,9 +409,8 @@ impl Share {
             true => self.meter.quiet(|| reading(&self.streams, context, host)),
             false => self.meter.disturbed(|| reading(&self.streams, context, host)),
         }
-        let is_quiet = self.roll_call.call.all_caught_up && self.roll_call.call.activity == Activity::Quiet && !paused;
-        self.slack.sample(context.now, self.tenants.keys().copied().take(if is_quiet { usize::MAX } else { 0 }), host);
-        self.restores.values_mut().for_each(|restore| restore.advance(context, host));
+        self.sample_load(context, host, paused);
+        self.advance_restores(context, host);
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });
@@ -407,7 +420,9 @@ impl Share {
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
             self.give_account(context, host);
         }
-        if self.is_replaying() && !self.keep.is_pressed() && !self.tenants.values().any(Tenant::is_sealing_alone) {
+        // A restore reads one block at a time, and on a busy disk each would queue behind all that is being written.
+        let is_awaited = self.is_replaying() || self.roll_call.call.activity == Activity::Restore;
+        if is_awaited && !self.keep.is_pressed() && !self.tenants.values().any(Tenant::is_sealing_alone) {
             host.give_way();
         }
         self.keep.advance(context, host);

@@ -108,15 +108,20 @@ impl Inbound {
     /// Learns what the receiver has read on its direct connection, and delivers the frames that waited for that.
     pub fn catch_up(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
         loop {
-            let (read, digests) = tapes.take_read(stream, self.early.keys().next().copied());
+            // The sender's agent may be waiting for credit, to carry what follows the direct bytes.
+            let report_at = self.early.keys().next().copied().unwrap_or(Offset::MAX).min(self.delivered + WINDOW / 2);
+            let (read, digests) = tapes.take_read(stream, Some(report_at));
             digests.into_iter().for_each(|digest| self.keep_digest(context, stream, digest));
             if read > self.delivered {
                 self.delivered = read;
                 tapes.open_inbox(stream, read);
                 self.extend_credit(context, tapes, stream, REPORT_EVERY / 2);
             }
-            let Some(frame) = self.take_contiguous() else { return };
-            self.handle_data(context, tapes, stream, frame);
+            match self.take_contiguous() {
+                Some(frame) => self.handle_data(context, tapes, stream, frame),
+                None if read < report_at => return,
+                None => {}
+            }
         }
     }
 

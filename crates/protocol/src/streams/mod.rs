@@ -19,7 +19,7 @@ use crate::frame::{JobFrame, StreamFrame};
 use crate::host::Tapes;
 use crate::ids::*;
 use crate::marks::mark;
-use crate::pool::Protect;
+use crate::pool::{Protect, ReplayFailure};
 use direct::Direct;
 use inbound::{Inbound, Payload, REPORT_EVERY};
 use outbound::Outbound;
@@ -83,10 +83,8 @@ pub(crate) struct Streams {
     written: Vec<Stream>,
     /// The latest stamp that this node has heard of.
     pub stamp: Stamp,
-    /// What `stamp` was when an outcome last had an effect here: one of its own ranks', or one behind a message.
-    /// Output waits only for this to be durable, so a rank that goes from one file to the next waits once.
-    pub exposed: Stamp,
-    /// Every outcome that anything here depends on is stamped below this. It stands still while nothing is recorded.
+    /// Every outcome that anything here depends on is stamped below this. It stands still while nothing is recorded,
+    /// and then output does not wait.
     pub depends: Stamp,
     /// The same for what has come from each machine, and for what no live machine may be left to account for.
     depends_through: BTreeMap<MachineId, Stamp>,
@@ -94,7 +92,7 @@ pub(crate) struct Streams {
     /// Outcomes stamped below this are known to be durable, and output may depend on them.
     pub relied_on: Stamp,
     /// Why the job must stop.
-    pub failure: Option<String>,
+    pub failure: Option<ReplayFailure>,
 }
 
 impl Streams {
@@ -326,8 +324,6 @@ impl Streams {
         self.depends_through.insert(from, depends);
         if stream.to == Rank::LAUNCHER {
             self.relied_on = self.relied_on.max(stamp);
-        } else if stream.from != Rank::LAUNCHER {
-            self.exposed = self.stamp;
         }
     }
 

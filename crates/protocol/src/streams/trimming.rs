@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::frame::StreamFrame;
 use crate::host::Tapes;
 use crate::ids::*;
+use crate::pool::FileOffsets;
 
 impl Streams {
     /// What a snapshot that has `sent` this much still owes, counting on `generation` if given. Those stretches are
@@ -64,6 +65,22 @@ impl Streams {
     /// How much of what has been written to `stream` its receiver may yet ask for.
     pub fn unacknowledged(&self, tapes: &mut dyn Tapes, stream: Stream) -> u64 {
         self.outbound.get(&stream).map_or(0, |out| self.written(tapes, stream).saturating_sub(out.start.max(out.saved)))
+    }
+
+    /// How far the launcher has acknowledged the streams to it.
+    pub fn published(&self) -> impl Iterator<Item = (Stream, Offset)> {
+        let output = self.outbound.iter().filter(|(stream, _)| stream.to == Rank::LAUNCHER);
+        output.map(|(stream, out)| (*stream, out.start.max(out.saved)))
+    }
+
+    /// Where a launcher's file streams stand, if the ranks' saved checkpoints have every reply.
+    pub fn saved_file_offsets(&self, tapes: &mut dyn Tapes) -> Option<FileOffsets> {
+        let requests = self.inbound.iter().filter(|(stream, it)| stream.lane == Lane::Files && it.delivered > 0);
+        let offsets = requests.map(|(stream, inbound)| {
+            let is_saved = self.unacknowledged(tapes, stream.reversed()) == 0;
+            is_saved.then(|| (stream.from, inbound.delivered, self.written(tapes, stream.reversed())))
+        });
+        offsets.collect()
     }
 
     /// Lets the sender trim all that has been read. Only a global rollback can do without that.

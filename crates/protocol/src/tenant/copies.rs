@@ -73,8 +73,15 @@ impl Copies {
         }
     }
 
+    /// The one replica that a machine which is slow at checkpoints sends this rank's to. It forwards them to the other.
+    fn forwarder(&self, context: &Context) -> Option<MachineId> {
+        let forwarder = context.post(self.rank).wanted_holders().nth(self.rank.0 as usize % 2);
+        forwarder.filter(|_| context.job.replica_shares.is_slow(context.me))
+    }
+
     pub fn offer(&mut self, context: &mut Context, image: Parcel) {
-        for holder in context.post(self.rank).wanted_holders() {
+        let forwarder = self.forwarder(context);
+        for holder in context.post(self.rank).wanted_holders().filter(|it| forwarder.is_none_or(|one| one == *it)) {
             if self.copies.get_mut(&holder).is_some_and(|copy| copy.offered.replace(image) != Some(image)) {
                 context.send(
                     holder,
@@ -101,15 +108,20 @@ impl Copies {
         holders: impl Iterator<Item = MachineId>,
         target: Target,
     ) -> bool {
+        let forwarder = self.forwarder(context).filter(|_| target.generation.is_some());
+        let can_forward = forwarder.and_then(|it| self.copies.get(&it)?.seal).is_some_and(|(_, is_done)| is_done);
         let mut all_have = true;
         for holder in holders {
             let copy = self.copies.entry(holder).or_default();
             let has_journal = copy.told.is_some_and(|(_, first)| gate.has_passed(first));
-            if has_journal && copy.seal.is_none() && context.now >= copy.retry_at {
+            let forwarder = forwarder.filter(|forwarder| *forwarder != holder && copy.failures == 0);
+            let has_source = forwarder.is_none() || can_forward;
+            if has_journal && has_source && copy.seal.is_none() && context.now >= copy.retry_at {
                 self.seals += 1;
                 copy.seal = Some((self.seals, false));
                 let turn = (self.rank.0 + copy.failures) as usize;
-                let source = target.sources.get(turn % target.sources.len().max(1)).copied().unwrap_or(context.me);
+                let source = target.sources.get(turn % target.sources.len().max(1)).copied();
+                let source = source.or(forwarder.inspect(|_| mark("a checkpoint is forwarded"))).unwrap_or(context.me);
                 let manifest = Box::new(target.manifest.clone());
                 let frame = HostFrame::Seal { number: self.seals, manifest, source, generation: target.generation };
                 context.send(holder, JobFrame::FromHost { rank: self.rank, epoch: self.epoch, frame });

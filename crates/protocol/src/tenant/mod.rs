@@ -20,10 +20,10 @@ use crate::ids::*;
 use crate::journal::{Journal, Piece};
 use crate::manifest::{Manifest, Parcel, Snapshot};
 use crate::marks::mark;
-use crate::pool::{Crash, JobDecree, Origin, Protect};
+use crate::pool::{Crash, JobDecree, Origin, Protect, ReplayFailure};
 use crate::streams::Streams;
 use copies::Copies;
-use moving::Move;
+use moving::{Move, Prefetch};
 use save::Packed;
 
 const SNAPSHOT_RETRY: Millis = 1_000;
@@ -40,12 +40,24 @@ pub(crate) struct Surroundings<'a> {
     pub replaying: bool,
     /// A generation has been ordered, in this layout or an earlier one, and none committed since.
     pub in_generation: bool,
+    /// The rank that does most of this machine's work, and is also saved between waves.
+    pub dominant: Option<Rank>,
     /// Set by a rank that waits for roll calls.
     pub hurry: bool,
     /// Set by a rank that has just been saved.
     pub saved: bool,
     /// Ranks, with their tenures, whose wanted holders have all that they need.
     pub secured: Vec<(Rank, u32, Generation)>,
+}
+
+impl Surroundings<'_> {
+    /// Whether a rank that `depends` on determinants below this may get a new process (`pool/stability.rs`). If not, the
+    /// roll calls are hurried.
+    fn await_stable(&mut self, context: &Context, depends: Stamp) -> bool {
+        let is_stable = context.job.spec.protect != Protect::Log || depends <= self.streams.relied_on;
+        self.hurry |= !is_stable;
+        is_stable
+    }
 }
 
 enum Life {
@@ -55,8 +67,8 @@ enum Life {
     Exited {
         aborted: bool,
     },
-    /// It is replaced once the batch with its last outcomes is held.
-    Crashed(JobDecree, Batch),
+    /// It is replaced once the batch with its last outcomes is held, and those below the stamp are stable.
+    Crashed(JobDecree, Batch, Stamp),
 }
 
 /// A snapshot that is not saved yet.
@@ -66,6 +78,8 @@ struct Draft {
     /// The batch and the stamp that cover the outcomes before it.
     barrier: Batch,
     stamp: Stamp,
+    /// What the rank depends on there is stamped below this.
+    depends: Stamp,
     /// The generation whose other ranks have been told to count on it.
     pledged: Option<Generation>,
     packed: Option<Packed>,
@@ -74,6 +88,8 @@ struct Draft {
     sealed_at: Vec<MachineId>,
     taken_at: Millis,
     waiting_since: Millis,
+    /// While there is one, the rank has not run since the snapshot.
+    prefetch: Option<Prefetch>,
 }
 
 pub(crate) struct Tenant {
@@ -84,13 +100,21 @@ pub(crate) struct Tenant {
     pub journal: Journal,
     /// The most choices that this process has said its messages may depend on.
     vouched: u64,
+    /// How much of the journal has come from the shared piggybacks, and is yet to be collected from the process.
+    uncollected: usize,
     /// Where the journal ended when this process began. A holder may have a checkpoint of an earlier epoch that is as far
     /// on as that, and no outcomes from before it.
     replay_end: Offset,
+    /// It has come that far, or nothing will show whether it has.
+    has_replayed: bool,
     /// The last saved checkpoint, or a later one that a holder has.
     base: Manifest,
     /// When that was saved, or else when this process began.
     pub saved_at: Millis,
+    /// When its snapshot was taken, or else when this process began.
+    base_taken_at: Millis,
+    /// Its next checkpoint is an independent one, between waves.
+    goes_alone: bool,
     /// The tenure whose wanted holders have that checkpoint, if it was saved in a generation.
     committed_in: Option<u32>,
     copies: Copies,
@@ -126,10 +150,14 @@ impl Tenant {
             caught_up: matches!(origin, Origin::Launch | Origin::Move),
             copies: Copies::new(context, rank, epoch, &journal),
             replay_end: journal.end(),
+            has_replayed: manifest.exited || manifest.journal == journal.end(),
             journal,
             vouched: 0,
+            uncollected: 0,
             base,
             saved_at: context.now,
+            base_taken_at: context.now,
+            goes_alone: false,
             committed_in: None,
             snapshot_after: Some(0),
             draft: None,
@@ -149,10 +177,19 @@ impl Tenant {
     }
 
     /// The holders lack the journal that this rank was started with.
-    pub fn retell_journal(&mut self, context: &Context, gate: &mut Gate) {
+    pub fn retell_journal(&mut self, context: &Context, around: &mut Surroundings) {
         self.copies = Copies::new(context, self.rank, self.epoch, &Journal::default());
-        self.copies.follow_layout(context, gate);
-        gate.close();
+        self.copies.follow_layout(context, around.gate);
+        self.piggyback_from(self.journal.start(), around);
+        around.gate.close();
+    }
+
+    /// Has the journal travel from `start` on as if this process had just recorded it.
+    pub fn piggyback_from(&mut self, start: Offset, around: &mut Surroundings) {
+        let (stamp, bytes, polled) = (around.streams.stamp, &self.journal.bytes_from(start), self.journal.tip().polled);
+        let entry = Entry { rank: self.rank, epoch: self.epoch, stamp, start, bytes, polled };
+        around.gate.record(entry, self.copies.holders());
+        around.gate.end_cut(stamp);
     }
 
     /// The machines that this rank needs, beside its peers.
@@ -185,7 +222,9 @@ impl Tenant {
     /// Takes in what the rank has recorded. True if that is anything.
     pub fn record(&mut self, gate: &mut Gate, stamp: Stamp, bytes: &[u8], polled: u64) -> bool {
         let (rank, epoch, start) = (self.rank, self.epoch, self.journal.end());
+        let bytes = &bytes[std::mem::take(&mut self.uncollected)..];
         let is_news = self.journal.record(stamp, bytes, polled);
+        self.has_replayed |= !bytes.is_empty();
         if is_news {
             gate.record(Entry { rank, epoch, stamp, start, bytes, polled }, self.copies.holders());
         }
@@ -193,6 +232,16 @@ impl Tenant {
         let is_vouched = polled > self.vouched;
         self.vouched = self.vouched.max(polled);
         is_news || is_vouched
+    }
+
+    /// Takes in what the rank has piggybacked itself, unless that was an earlier process.
+    pub fn record_shared(&mut self, entry: Entry) {
+        let end = self.journal.end();
+        if entry.epoch == self.epoch {
+            assert!(entry.start <= end, "rank {} has piggybacked determinants after a gap", self.rank);
+            self.journal.recall(entry);
+            self.uncollected += (self.journal.end() - end) as usize;
+        }
     }
 
     pub fn fill_batch(&mut self, batch: Batch, pieces: &mut BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>) {
@@ -237,14 +286,16 @@ impl Tenant {
     }
 
     /// The rank's outcomes must have been collected.
-    pub fn handle_crashed(&mut self, crash: Crash, gate: &mut Gate) {
-        self.life = Life::Crashed(JobDecree::Crashed { rank: self.rank, epoch: self.epoch, crash }, gate.barrier());
+    pub fn handle_crashed(&mut self, crash: Crash, around: &mut Surroundings) {
+        let depends = self.journal.outcomes_below();
+        let decree = JobDecree::Crashed { rank: self.rank, epoch: self.epoch, crash, depends };
+        self.life = Life::Crashed(decree, around.gate.barrier(), depends);
     }
 
     /// As after a crash, the rank's streams stay open until the decree fences it, since peers go on sending till then.
     pub fn handle_cannot_run(&mut self, context: &Context, reason: String, gate: &mut Gate) {
         let decree = JobDecree::Unfit { machine: context.me, rank: Some((self.rank, self.epoch)), reason };
-        self.life = Life::Crashed(decree, gate.barrier());
+        self.life = Life::Crashed(decree, gate.barrier(), 0);
     }
 
     fn request_snapshot(&mut self, context: &Context, around: &mut Surroundings) {
@@ -255,20 +306,18 @@ impl Tenant {
     }
 
     /// The rank's outcomes must have been collected.
-    pub fn handle_snapshotted(&mut self, context: &Context, around: &mut Surroundings, snapshot: Snapshot) {
-        let (rank, epoch, stamp, polled) = (self.rank, self.epoch, around.streams.stamp, snapshot.polled);
-        if self.journal.record_snapshot(stamp, polled, around.streams.depends) {
-            let entry = Entry { rank, epoch, stamp, start: self.journal.end(), bytes: &[], polled };
-            around.gate.record(entry, self.copies.holders());
-            around.gate.end_cut(stamp);
+    pub fn handle_snapshotted(&mut self, context: &mut Context, around: &mut Surroundings, snapshot: Snapshot) {
+        if self.journal.record_snapshot(around.streams.stamp, snapshot.polled, around.streams.depends) {
+            self.piggyback_from(self.journal.end(), around);
         }
         if self.moving.is_none() && snapshot.journal < self.replay_end {
             mark("a snapshot is dropped since its rank has outcomes to replay");
             self.snapshot_after = Some(context.now + REPLAY_RETRY);
             return around.host.carry_on(self.rank);
         }
+        self.has_replayed |= snapshot.journal >= self.replay_end;
         around.streams.cache_from(&snapshot.sent);
-        let image = snapshot.image_bytes.map(|_| self.next_parcel());
+        let image = snapshot.image_bytes.map(|_| Parcel { has_keys: snapshot.has_keys, ..self.next_parcel() });
         image.into_iter().for_each(|image| around.host.publish_image(image));
         (self.snapshot_after, self.image_bytes) = (Some(0), snapshot.image_bytes.unwrap_or(0));
         let (barrier, stamp, waiting_since) = (around.gate.barrier(), around.streams.stamp, context.now);
@@ -277,12 +326,14 @@ impl Tenant {
             image,
             barrier,
             stamp,
+            depends: around.streams.depends,
             pledged: None,
             packed: None,
             sealed: false,
             sealed_at: Vec::new(),
             taken_at: context.now,
             waiting_since,
+            prefetch: None,
         };
         match &mut self.moving {
             Some(moving) if moving.is_halting() => moving.draft = Some(draft),
@@ -292,14 +343,17 @@ impl Tenant {
                 around.host.carry_on(self.rank);
             }
             None => {
-                self.draft = Some(draft);
-                around.host.carry_on(self.rank);
+                let prefetch = image.and_then(|image| self.begin_prefetch(context, &around.call, image));
+                if prefetch.is_none() {
+                    around.host.carry_on(self.rank);
+                }
+                self.draft = Some(Draft { prefetch, ..draft });
             }
         }
     }
 
     pub fn handle_cannot_snapshot(&mut self, context: &mut Context, reason: String) {
-        self.snapshot_after = Some(context.now + SNAPSHOT_RETRY);
+        (self.snapshot_after, self.has_replayed) = (Some(context.now + SNAPSHOT_RETRY), true);
         if self.warned.replace(reason.clone()).as_ref() != Some(&reason) {
             let warning = format!("cannot be checkpointed now, and would replay from its last checkpoint: {reason}");
             context.tell_launcher(self.rank, self.epoch, RankEvent::Warning(warning));
@@ -316,7 +370,7 @@ impl Tenant {
 
     fn next_parcel(&mut self) -> Parcel {
         self.parcels += 1;
-        Parcel { rank: self.rank, epoch: self.epoch, serial: self.parcels }
+        Parcel { rank: self.rank, epoch: self.epoch, serial: self.parcels, has_keys: false }
     }
 
     fn publish_owed(&mut self, around: &mut Surroundings, sent: &[(Stream, Range<Offset>)]) -> Option<Parcel> {
@@ -352,11 +406,31 @@ impl Tenant {
     pub fn advance(&mut self, context: &mut Context, around: &mut Surroundings) {
         let (rank, epoch) = (self.rank, self.epoch);
         match &self.life {
-            Life::Crashed(decree, barrier) if around.gate.has_passed(*barrier) => {
-                return context.propose(decree.clone());
+            Life::Crashed(decree, barrier, depends) => {
+                // Nothing is called stable while a replay is unverified. Such a job syncs, so the log is on this disk.
+                let is_stable = context.job.is_unverified() || around.await_stable(context, *depends);
+                if is_stable && around.gate.has_passed(*barrier) {
+                    context.propose(decree.clone());
+                }
+                return;
             }
-            Life::Crashed(..) => return,
-            Life::Exited { aborted: false } => around.streams.check_complete(around.host, rank),
+            Life::Exited { aborted: false } => {
+                around.streams.check_complete(around.host, rank);
+                self.has_replayed = true;
+            }
+            // The library aborts a rank whose log does not fit what it does.
+            Life::Exited { aborted: true } if context.job.is_unverified() && !self.has_replayed => {
+                around.streams.failure.get_or_insert(ReplayFailure::Differs(format!("rank {rank} aborted on replay")));
+            }
+            // A snapshot shows how far it has come.
+            Life::Running
+                if context.job.is_unverified()
+                    && self.caught_up
+                    && !self.has_replayed
+                    && self.is_between_snapshots() =>
+            {
+                self.request_snapshot(context, around)
+            }
             _ => {}
         }
         // A rank whose peers were all lost with it cannot tell by itself how far it had come.
@@ -385,16 +459,20 @@ impl Tenant {
             _ => Activity::Quiet,
         };
         Tally {
-            progress: Progress { sent: 0, activity },
+            progress: Progress { activity, ..Progress::default() },
             outcomes_below: self.journal.outcomes_below(),
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
+            unverified: !self.has_replayed,
             unsettled: starting || self.has_crashed() || self.moving.is_some(),
             insecure: !post.is_secure() && !self.needs_generation(context),
             unpledged: pledge.is_none(),
             unsealed: pledge.is_none_or(|(_, kept)| !kept),
             wants_generation: self.needs_generation(context)
                 || self.needs_trim(context, around)
-                || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
+                || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()) && !self.goes_alone,
+            wants_early_generation: !self.goes_alone
+                && self.moving.is_none()
+                && self.is_due_between_waves(context, around),
             image_bytes: self.image_bytes,
             ..Tally::default()
         }

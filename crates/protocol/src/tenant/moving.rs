@@ -3,18 +3,23 @@
 //!
 //! Its log goes first, while it still runs. That is often more than the image, so if it is long or a generation is under
 //! way, the rank waits for a commit to trim it.
+//!
+//! Where a checkpoint wave stops the job anyway, a rank migrates with the next one. It stays suspended at its snapshot,
+//! which the destination prefetches beside the replicas, and is handed over at the commit (journal/moves.md).
 
 use super::{Draft, Life, Surroundings, Tenant};
 use crate::context::Context;
-use crate::frame::{Handover, HostFrame, JobFrame};
+use crate::frame::{Call, Handover, HostFrame, JobFrame};
 use crate::ids::*;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
 use crate::schedule;
 
 const RETRY: Millis = 2_000;
 /// A smaller image moves in a few milliseconds.
 const WORTH_A_LULL: u64 = 4 << 20;
+/// Once all snapshots have been taken, a suspended rank waits for the commit this many times longer.
+const WHILE_TRANSFERRING: Millis = 3;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
@@ -35,21 +40,42 @@ pub(super) struct Move {
     pub draft: Option<Draft>,
 }
 
+/// The destination's fetch of a wave's snapshot, at which the rank stays suspended.
+pub(super) struct Prefetch {
+    to: MachineId,
+    /// What a migration would wait for: the answer that the image has arrived, or nothing.
+    step: Step,
+}
+
 impl Move {
     pub fn is_halting(&self) -> bool {
         self.step == Step::Halting
     }
 }
 
+/// Whether this machine runs so many more ranks than it should that they slow the job more than migrations would.
+fn is_crowded(context: &Context) -> bool {
+    let slots = context.members.live[&context.me].spec.slots as usize;
+    let fair = context.job.posts.residents_of(context.me).len().max(slots);
+    context.job.posts.hosted_by(context.me).len() > fair + fair / 4
+}
+
 impl Tenant {
     pub(super) fn advance_move(&mut self, context: &mut Context, around: &mut Surroundings) {
-        if self.moving.as_ref().is_some_and(|moving| !context.members.is_live(moving.to)) {
+        // The checksums that an unverified replay is compared with would not migrate with their receiver.
+        let must_stay = |moving: &Move| context.job.is_unverified() && !matches!(moving.step, Step::SendingRest(_));
+        if self.moving.as_ref().is_some_and(|moving| !context.members.is_live(moving.to) || must_stay(moving)) {
             self.call_off_move(around);
         }
+        self.review_prefetch(context, around);
         let Some(moving) = &self.moving else { return self.begin_move(context, around) };
         match (moving.step, &moving.draft) {
             (Step::Halting, None) => self.request_snapshot(context, around),
-            (Step::Halting, Some(draft)) if around.gate.has_passed(draft.barrier) => self.hand_over(context, around),
+            (Step::Halting, Some(draft))
+                if around.await_stable(context, draft.depends) && around.gate.has_passed(draft.barrier) =>
+            {
+                self.hand_over(context, around);
+            }
             _ => {}
         }
     }
@@ -58,9 +84,48 @@ impl Tenant {
         context.post(self.rank).home.filter(|home| *home != context.me)
     }
 
+    /// Has the destination fetch the `image` that has just been taken, if the rank is to migrate with this wave.
+    pub(super) fn begin_prefetch(&mut self, context: &mut Context, call: &Call, image: Parcel) -> Option<Prefetch> {
+        let can_wait = call.suspension_limit > 0 && call.order.is_some() && self.caught_up;
+        let to = self.destination(context).filter(|_| can_wait && context.now >= self.move_after)?;
+        let (number, log) = (self.next_parcel().serial, Manifest { image: Some(image), ..Manifest::default() });
+        let frame = HostFrame::Knock { number, log: Box::new(log), base: None };
+        context.send(to, JobFrame::FromHost { rank: self.rank, epoch: self.epoch, frame });
+        Some(Prefetch { to, step: Step::SendingLog(number) })
+    }
+
+    /// No rank depends on another to run, so a wave that is late goes on without this migration.
+    fn review_prefetch(&mut self, context: &Context, around: &mut Surroundings) {
+        let (destination, call) = (self.destination(context), around.call);
+        let Some(draft) = &mut self.draft else { return };
+        let limit = call.suspension_limit * if call.order.is_some_and(|it| it.pack) { WHILE_TRANSFERRING } else { 1 };
+        let is_late = context.now >= draft.taken_at + limit;
+        if draft.prefetch.take_if(|prefetch| is_late || destination != Some(prefetch.to)).is_some() {
+            mark("a suspended rank stops waiting for the commit");
+            around.host.carry_on(self.rank);
+        }
+    }
+
+    /// The wave of `draft` has been committed, so what is left of the log can go with the handover.
+    pub(super) fn migrate_from(&mut self, mut draft: Draft) {
+        let Prefetch { to, step } = draft.prefetch.take().expect("the rank is suspended");
+        mark("a rank migrates with a wave");
+        self.moving = Some(Move { to, step, manifests: vec![Manifest::default()], draft: Some(draft) });
+    }
+
     /// Whether it is to migrate, but has too much log to take along. That would pass through the other machine's memory.
     pub(super) fn has_long_log(&self, context: &Context, around: &Surroundings, ends: &[(Stream, Offset)]) -> bool {
-        !self.saved_away && around.streams.log_bytes(ends) > schedule::longest_log_to_migrate(context.job)
+        let longest = schedule::longest_log_to_migrate(context.job).max(self.sent_in_a_save(context, around));
+        !self.saved_away && around.streams.log_bytes(ends) > longest
+    }
+
+    /// How much log a leaving rank can send in the time that a checkpoint would take to trim it. On slow disks that
+    /// checkpoint could use up the notice.
+    fn sent_in_a_save(&self, context: &Context, around: &Surroundings) -> u64 {
+        let (member, ranks) = (&context.members.live[&context.me], context.job.posts.hosted_by(context.me).len());
+        let is_hurried = member.draining && ranks <= member.spec.cores as usize;
+        let rate = if is_hurried { around.host.least_network_rate() } else { 0 };
+        rate * (self.saved_at - self.base_taken_at) / ranks.max(1) as u64
     }
 
     /// A machine that is leaving cannot wait until the next generation is due.
@@ -73,13 +138,13 @@ impl Tenant {
     }
 
     fn begin_move(&mut self, context: &mut Context, around: &mut Surroundings) {
-        let Some(to) = self.destination(context) else { return };
+        let Some(to) = self.destination(context).filter(|_| !context.job.is_unverified()) else { return };
         // A checkpoint that holders may already have must be seen through, since the next machine would not know of it.
         let sealing = self.draft.as_ref().is_some_and(|draft| draft.packed.is_some());
         let leaving = context.members.live[&context.me].draining;
         let can_stop = matches!(self.life, Life::Running | Life::Exited { .. }) && (self.caught_up || leaving);
-        let awaits_trim = around.in_generation && !leaving && !self.saved_away;
-        if !can_stop || sealing || context.now < self.move_after || awaits_trim {
+        let awaits_wave = around.in_generation || around.call.suspension_limit > 0 && !is_crowded(context);
+        if !can_stop || sealing || context.now < self.move_after || awaits_wave && !leaving && !self.saved_away {
             return;
         }
         let ends = around.streams.log_ends(around.host, self.rank);
@@ -100,13 +165,12 @@ impl Tenant {
     fn hand_over(&mut self, context: &mut Context, around: &mut Surroundings) {
         let mut moving = self.moving.take().expect("a move is under way");
         let draft = moving.draft.as_ref().expect("the rank has halted");
-        let mut sent = around.streams.pin_owed(&draft.snapshot.sent, None);
+        let mut sent = around.streams.pin_owed(&draft.snapshot.sent, Some(context.job.generation));
         for (stream, range) in &mut sent {
             // Pinned all along, so the log goes on from where the first part ended, even if that is no longer owed.
             range.start = moving.manifests[0].range_of(*stream).map_or(range.start, |first| first.end);
         }
-        let mut manifest = self.manifest(context, around, draft, self.base.id, sent);
-        manifest.relied_on = manifest.relied_on.max(around.streams.depends);
+        let manifest = self.manifest(context, around, draft, self.base.id, sent);
         let number = self.next_parcel().serial;
         let handover =
             Handover { number, manifest: manifest.clone(), base: self.base.clone(), journal: self.journal.clone() };
@@ -117,10 +181,19 @@ impl Tenant {
     }
 
     pub(super) fn handle_received(&mut self, around: &mut Surroundings, number: u32, done: bool, now: Millis) {
+        if let Some(draft) = &mut self.draft
+            && let Some(prefetch) = draft.prefetch.as_mut().filter(|it| it.step == Step::SendingLog(number))
+        {
+            prefetch.step = Step::Halting;
+            if !done {
+                (draft.prefetch, self.move_after) = (None, now + RETRY);
+                around.host.carry_on(self.rank);
+            }
+        }
         let Some(moving) = &mut self.moving else { return };
         moving.step = match moving.step {
             Step::SendingLog(awaited) if awaited == number => {
-                if done && self.image_bytes >= WORTH_A_LULL {
+                if done && moving.draft.is_none() && self.image_bytes >= WORTH_A_LULL {
                     around.host.seek_lull(self.rank);
                 }
                 Step::Halting

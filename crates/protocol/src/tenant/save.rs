@@ -16,6 +16,10 @@ use crate::pool::{Holder, Protect};
 
 /// Copying the last checkpoint to a new holder is given up for a fresh one after this many failures.
 const REPAIR_TRIES: u32 = 4;
+/// A rank goes alone after two intervals without a save, but after so many if that copies more log than image. A slow
+/// replay by itself can take that long, and would crawl if every survivor sent out its log meanwhile.
+const INTERVALS_WITH_LONG_LOG: u64 = 5;
+const SHORT_LOG: u64 = 64 << 20;
 
 /// On what terms a draft is being sealed.
 pub(super) struct Packed {
@@ -40,8 +44,47 @@ impl Tenant {
             && (self.draft.as_ref().is_some_and(|draft| draft.packed.is_some()) || !self.can_repair(context))
     }
 
+    fn log_outweighs_image(&self, around: &mut Surroundings) -> bool {
+        let ends = around.streams.log_ends(around.host, self.rank);
+        around.streams.log_bytes(&ends) > self.image_bytes.max(SHORT_LOG)
+    }
+
     pub fn is_sealing_alone(&self) -> bool {
         self.draft.as_ref().and_then(|draft| draft.packed.as_ref()).is_some_and(|packed| packed.generation.is_none())
+    }
+
+    /// Whether it has computed so much that its replay would hold the job up for long, and no wave is near.
+    pub(super) fn is_due_between_waves(&self, context: &Context, around: &Surroundings) -> bool {
+        let (interval, is_calm) = (around.call.dominant_interval, around.call.all_caught_up && !around.in_generation);
+        around.dominant == Some(self.rank) && is_calm && interval > 0 && context.now >= self.base_taken_at + interval
+    }
+
+    /// Alone it takes its whole log along, as in a migration. With a long one it waits for an early wave.
+    fn is_due_alone(&self, context: &Context, around: &mut Surroundings) -> bool {
+        if !self.is_due_between_waves(context, around) {
+            return false;
+        }
+        let ends = around.streams.log_ends(around.host, self.rank);
+        !self.has_long_log(context, around, &ends)
+    }
+
+    /// Copies the last checkpoint to the holders that lack it.
+    fn repair(&mut self, context: &mut Context, around: &mut Surroundings) {
+        let post = context.post(self.rank);
+        let mut sources: Vec<_> = post.sources(context.members).collect();
+        // A machine that is leaving needs its network for its own ranks.
+        let stays = |holder: &MachineId| !context.members.live[holder].draining;
+        if self.copies.most_failures() == 0 && sources.iter().any(stays) {
+            sources.retain(stays);
+        }
+        // A full disk may have been excused from roll calls, so it must write again before it replaces another.
+        let lacks = |holder: &&Holder| !holder.ready || context.members.has_full_disk(holder.machine);
+        let lacking = post.holders.iter().filter(|holder| holder.wanted).filter(lacks);
+        let lacking: Vec<_> = lacking.map(|holder| holder.machine).collect();
+        let target = Target { manifest: &self.base, sources: &sources, generation: None };
+        if self.copies.seal(context, around.gate, lacking.into_iter(), target) {
+            around.secured.push((self.rank, post.tenure, 0));
+        }
     }
 
     pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut Surroundings) {
@@ -50,20 +93,7 @@ impl Tenant {
         let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context);
         let exposed = unrepaired && !self.can_repair(context);
         if unrepaired && !exposed {
-            let mut sources: Vec<_> = post.sources(context.members).collect();
-            // A machine that is leaving needs its network for its own ranks.
-            let stays = |holder: &MachineId| !context.members.live[holder].draining;
-            if self.copies.most_failures() == 0 && sources.iter().any(stays) {
-                sources.retain(stays);
-            }
-            // A full disk may have been excused from roll calls, so it must write again before it replaces another.
-            let lacks = |holder: &&Holder| !holder.ready || context.members.has_full_disk(holder.machine);
-            let lacking = post.holders.iter().filter(|holder| holder.wanted).filter(lacks);
-            let lacking: Vec<_> = lacking.map(|holder| holder.machine).collect();
-            let target = Target { manifest: &self.base, sources: &sources, generation: None };
-            if self.copies.seal(context, around.gate, lacking.into_iter(), target) {
-                around.secured.push((self.rank, post.tenure, 0));
-            }
+            self.repair(context, around);
         }
         if self.moving.is_some() {
             return;
@@ -74,11 +104,15 @@ impl Tenant {
         // Going alone takes a decree, which every machine must hear, so the ranks of a large job wait longer.
         let grace = context.job.turn_at_ledger();
         // Nobody is said to have caught up until all have, which is never while losses come faster than replays end.
+        let is_older_than = |intervals| context.now >= self.saved_at + intervals * interval + 2_000 + grace;
         let overdue = interval > 0
-            && context.now >= self.saved_at + 2 * interval + 2_000 + grace
+            && is_older_than(2)
+            && (is_older_than(INTERVALS_WITH_LONG_LOG) || !self.log_outweighs_image(around))
             && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
+        self.goes_alone =
+            may_go_alone && !around.in_generation && (self.goes_alone || self.is_due_alone(context, around));
         let Some(draft) = &mut self.draft else {
-            if ordered && !around.replaying || overdue && may_go_alone || exposed {
+            if ordered && !around.replaying || overdue && may_go_alone || exposed || self.goes_alone {
                 self.request_snapshot(context, around);
             }
             return;
@@ -101,6 +135,7 @@ impl Tenant {
         }
         let waited = (context.now - draft.waiting_since).saturating_sub(grace);
         let impatient = match &draft.packed {
+            None if self.goes_alone => true,
             None => waited >= interval.max(2_000) || overdue && (order.is_none() || !around.call.all_caught_up),
             Some(_) => draft.sealed && waited >= (2 * interval).max(10_000),
         };
@@ -111,6 +146,7 @@ impl Tenant {
             match () {
                 _ if mislabelled => mark("a checkpoint that goes alone joins a generation"),
                 _ if exposed => mark("a rank has lost all of its holders"),
+                _ if self.goes_alone => mark("a dominant rank is saved between waves"),
                 _ => mark("a rank stops waiting for its generation"),
             }
             self.pack(context, around, None);
@@ -143,12 +179,20 @@ impl Tenant {
         }
     }
 
-    pub(super) fn drop_draft(&mut self, around: &mut Surroundings) -> Option<Draft> {
+    pub(super) fn drop_draft(&mut self, around: &mut Surroundings) {
+        self.take_draft(around).iter().for_each(|draft| self.release(around, draft));
+    }
+
+    fn take_draft(&mut self, around: &mut Surroundings) -> Option<Draft> {
         self.unpack(around);
         let draft = self.draft.take()?;
-        draft.image.into_iter().for_each(|image| around.host.withdraw(image));
         self.pledge = self.pledge.filter(|(_, kept)| *kept);
         Some(draft)
+    }
+
+    fn release(&self, around: &mut Surroundings, draft: &Draft) {
+        draft.image.into_iter().for_each(|image| around.host.withdraw(image));
+        draft.prefetch.iter().for_each(|_| around.host.carry_on(self.rank));
     }
 
     fn seal_draft(&mut self, context: &mut Context, around: &mut Surroundings) {
@@ -189,12 +233,15 @@ impl Tenant {
 
     fn saved(&mut self, context: &mut Context, around: &mut Surroundings) {
         let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
-        self.base = packed.expect("only what is packed is saved").manifest.clone();
-        let Draft { snapshot, taken_at, sealed_at: mut holders, .. } = self.drop_draft(around).expect("seen above");
+        let Packed { manifest, generation } = packed.expect("only what is packed is saved");
+        let has_short_log = generation.is_some();
+        self.base = manifest.clone();
+        let draft = self.take_draft(around).expect("seen above");
+        let (snapshot, taken_at, mut holders) = (&draft.snapshot, draft.taken_at, draft.sealed_at.clone());
         self.journal.trim(self.base.journal, self.base.stamp);
         around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
         (self.saved_at, self.saved_away) = (context.now, self.destination(context).is_some());
-        around.saved = true;
+        (self.base_taken_at, self.goes_alone, around.saved) = (taken_at, false, true);
         holders.retain(|holder| *holder != context.me);
         if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
             let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());
@@ -202,5 +249,6 @@ impl Tenant {
             let saved = RankEvent::Saved { checkpoint: self.base.id, holders, image_bytes, logged_bytes, age };
             context.tell_launcher(self.rank, self.epoch, saved);
         }
+        if draft.prefetch.is_some() && has_short_log { self.migrate_from(draft) } else { self.release(around, &draft) }
     }
 }

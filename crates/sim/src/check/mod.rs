@@ -102,7 +102,8 @@ pub(crate) enum Sight<'a> {
     /// The parcels of one job on one disk.
     Stock {
         site: SiteId,
-        parcels: &'a [Parcel],
+        /// With whether each is an image.
+        parcels: &'a [(Parcel, bool)],
     },
     Said {
         job: JobId,
@@ -144,6 +145,11 @@ pub(crate) enum Sight<'a> {
         job: JobId,
         stream: Stream,
         bytes: &'a [u8],
+    },
+    WroteDirectly {
+        job: JobId,
+        write: crate::program::DirectWrite,
+        passes_fence: bool,
     },
     Told {
         job: JobId,

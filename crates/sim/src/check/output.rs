@@ -6,13 +6,30 @@ use holdfast_protocol::{JobId, Lane, Offset, Rank, Stream};
 use std::collections::BTreeMap;
 
 use super::{Finishers, Sight, Verdict};
-use crate::program::{Program, Runtime, Toy, Yield, file_reply};
+use crate::program::{DirectWrite, Program, Runtime, Toy, Yield, file_reply, word};
 
 type Streams = BTreeMap<Stream, Vec<u8>>;
+
+/// A file that its rank writes directly.
+#[derive(Default)]
+struct File {
+    fences: u64,
+    /// What it has held, in order.
+    values: Vec<u64>,
+}
+
+impl File {
+    fn write(&mut self, value: u64) {
+        self.values.extend(Some(value).filter(|value| self.values.last() != Some(value)));
+    }
+}
+
+type Files = BTreeMap<Rank, File>;
 
 #[derive(Default)]
 pub(super) struct Output {
     published: BTreeMap<JobId, Streams>,
+    files: BTreeMap<JobId, Files>,
 }
 
 impl Output {
@@ -20,6 +37,18 @@ impl Output {
         match *sight {
             Sight::Published { job, stream, bytes } if stream.lane != Lane::Exit => {
                 self.published.entry(job).or_default().entry(stream).or_default().extend(bytes);
+                let requests = bytes.chunks_exact(8).filter(|_| stream.lane == Lane::Files).map(word);
+                for value in requests.filter(|request| request & 1 == 1) {
+                    let file = self.files.entry(job).or_default().entry(stream.from).or_default();
+                    file.fences += 1;
+                    file.write(value);
+                }
+            }
+            Sight::WroteDirectly { job, write, passes_fence } => {
+                let file = self.files.entry(job).or_default().entry(write.rank).or_default();
+                if file.fences == write.inode || passes_fence {
+                    file.write(write.value);
+                }
             }
             // Whatever is doubled or lost across a restart then shows as other bytes.
             Sight::Restarted { job, plan, after, returned_to, .. } => {
@@ -35,7 +64,16 @@ impl Output {
                 assert!(self.published.insert(job, earlier).is_none(), "job {job} has published too early");
             }
             Sight::Ended { job, plan, ending, .. } if ending.code == 0 => {
-                let mut expected = undisturbed(plan.program, |rank| &finishers[&(job, rank)].1.outcomes)?;
+                let (mut expected, files) = undisturbed(plan.program, |rank| &finishers[&(job, rank)].1.outcomes)?;
+                let found = self.files.remove(&job).unwrap_or_default();
+                let values = |files: &Files, rank| files.get(rank).map(|file| file.values.clone());
+                if let Some(rank) =
+                    files.keys().chain(found.keys()).find(|it| values(&files, *it) != values(&found, *it))
+                {
+                    return Err(format!(
+                        "job {job} rank {rank}'s file has held other bytes than in an undisturbed run"
+                    ));
+                }
                 expected.retain(|stream, _| stream.to == Rank::LAUNCHER);
                 let published = self.published.remove(&job).unwrap_or_default();
                 let mut streams = expected.keys().chain(published.keys());
@@ -52,7 +90,7 @@ impl Output {
 /// A program that makes no choices has only one output, so even what a restart takes back must have been a part of it.
 fn check_beginnings(job: JobId, program: Program, published: &Streams) -> Verdict {
     let no_outcomes = Vec::new();
-    let expected = undisturbed(program, |_| &no_outcomes)?;
+    let (expected, _) = undisturbed(program, |_| &no_outcomes)?;
     let is_right = |stream, bytes| expected.get(stream).is_some_and(|all: &Vec<u8>| all.starts_with(bytes));
     match published.iter().find(|(stream, bytes)| !bytes.is_empty() && !is_right(stream, bytes)) {
         Some((stream, _)) => Err(format!("job {job} published wrong bytes on {stream:?} before it stopped")),
@@ -60,14 +98,15 @@ fn check_beginnings(job: JobId, program: Program, published: &Streams) -> Verdic
     }
 }
 
-fn undisturbed<'a>(program: Program, outcomes: impl Fn(Rank) -> &'a Vec<u64>) -> Result<Streams, String> {
+fn undisturbed<'a>(program: Program, outcomes: impl Fn(Rank) -> &'a Vec<u64>) -> Result<(Streams, Files), String> {
     let mut ranks: Vec<_> =
         (0..program.size).map(Rank).map(|rank| (Toy::new(program, rank), &outcomes(rank)[..])).collect();
-    let mut streams = Streams::new();
+    let (mut streams, mut files) = (Streams::new(), Files::new());
     while !ranks.is_empty() {
         let mut moved = false;
         ranks.retain_mut(|(toy, script)| {
-            let (before, pause) = (toy.progress, toy.run(&mut Plain { streams: &mut streams, script }));
+            let (before, pause) =
+                (toy.progress, toy.run(&mut Plain { streams: &mut streams, files: &mut files, script }));
             moved |= pause != Yield::Blocked || toy.progress > before;
             pause != Yield::Finished
         });
@@ -75,11 +114,12 @@ fn undisturbed<'a>(program: Program, outcomes: impl Fn(Rank) -> &'a Vec<u64>) ->
             return Err("no undisturbed run has the outcomes that the ranks saw".into());
         }
     }
-    Ok(streams)
+    Ok((streams, files))
 }
 
 struct Plain<'a, 'b> {
     streams: &'a mut Streams,
+    files: &'a mut Files,
     script: &'a mut &'b [u64],
 }
 
@@ -94,6 +134,13 @@ impl Runtime for Plain<'_, '_> {
 
     fn wait_for(&mut self, sources: &[(Stream, Offset)]) -> Option<Rank> {
         Some(sources[0].0.from)
+    }
+
+    fn claim_grant(&mut self) {}
+
+    fn write_directly(&mut self, write: DirectWrite) -> u64 {
+        self.files.entry(write.rank).or_default().write(write.value);
+        self.script.split_off_first().copied().unwrap_or_default()
     }
 
     fn read(&mut self, stream: Stream, at: Offset) -> &[u8] {

@@ -1,15 +1,21 @@
 //! Direct connections, as a rank and its agent keep them. Records on them may be lost, doubled and reordered.
 
 use holdfast_protocol::frame::{Digest, Invitation};
+use holdfast_protocol::hearsay::Entry;
 use holdfast_protocol::host::{Connections, Report};
 use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::shared_piggybacks::{Appended, SharedPiggybacks};
 use holdfast_protocol::{Epoch, MachineId, Offset, Stream};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
 
 use super::tapes::Memory;
 use super::{Chore, Wing};
 use crate::planted::Bug;
+
+/// Small, so that it comes round and fills up.
+const RING_BYTES: usize = 4 << 10;
 
 /// Some bytes of a stream, from the process of this epoch.
 #[derive(Clone)]
@@ -18,6 +24,8 @@ pub(crate) struct Record {
     pub epoch: Epoch,
     pub start: Offset,
     pub bytes: Vec<u8>,
+    /// Emptied once the receiver has appended it.
+    pub piggyback: Vec<u8>,
 }
 
 /// Where a connection leads, and a number that no other has.
@@ -30,6 +38,8 @@ pub(crate) struct Connection {
     pub is_closed: bool,
     /// The count of dependencies before the last bytes that were left to the agent.
     covered: Option<u64>,
+    /// The tail of the shared piggybacks before the last bytes, by either path.
+    told: u64,
     sent: Vec<Range<Offset>>,
     arrived: BTreeMap<Offset, Record>,
     read: Offset,
@@ -42,7 +52,9 @@ pub(crate) struct Connection {
 pub(crate) struct Direct {
     /// By the stream from the rank here.
     pub connections: BTreeMap<Stream, Connection>,
-    pub dependencies: u64,
+    dependencies: u64,
+    /// Empty until it is needed.
+    piggybacks: Vec<AtomicU64>,
     invitations: u64,
     /// For the world to carry.
     pub outgoing: Vec<(Socket, Record)>,
@@ -59,15 +71,30 @@ impl Direct {
             .is_some_and(|it| it.invitation == invitation && it.socket.is_none() && !it.is_closed)
     }
 
-    /// Sends `record` if it depends on nothing new, and the socket `has_room`. False if the agent must.
+    fn shared(&self) -> Option<SharedPiggybacks<'_>> {
+        (!self.piggybacks.is_empty()).then(|| SharedPiggybacks::new(&self.piggybacks))
+    }
+
+    fn make_shared(&mut self) -> SharedPiggybacks<'_> {
+        self.piggybacks.resize_with(SharedPiggybacks::words_for(RING_BYTES), Default::default);
+        SharedPiggybacks::new(&self.piggybacks)
+    }
+
+    /// Sends `record` if it depends on nothing more than it can carry, and the socket `has_room`. False if the agent must.
     pub fn send(&mut self, record: impl FnOnce() -> Record, stream: Stream, has_room: impl FnOnce() -> bool) -> bool {
         let Some(connection) = self.connections.get_mut(&stream).filter(|it| !it.is_closed) else { return false };
         let Some(socket) = connection.socket else { return false };
         let count = if self.bug == Some(Bug::NoDependencyCount) { 0 } else { self.dependencies };
-        if connection.covered.replace(count) != Some(count) || !has_room() {
+        let (shared, mut buffers) = (SharedPiggybacks::new(&self.piggybacks), Default::default());
+        let untold = std::mem::replace(&mut connection.told, shared.tail())..shared.tail();
+        if connection.covered.replace(count) != Some(count)
+            || !shared.piggyback(untold, socket.0, &mut buffers)
+            || !has_room()
+        {
             return false;
         }
-        let record = record();
+        let [_, piggyback] = if self.bug == Some(Bug::NoDirectPiggyback) { Default::default() } else { buffers };
+        let record = Record { piggyback, ..record() };
         connection.sent.push(record.start..record.start + record.bytes.len() as u64);
         self.outgoing.push((socket, record));
         true
@@ -77,11 +104,37 @@ impl Direct {
     pub fn unread(&self, stream: Stream, at: Offset) -> &[u8] {
         let connection = self.connections.get(&stream.reversed()).filter(|it| !it.is_closed);
         let record = connection.and_then(|it| it.arrived.range(..=at).next_back());
+        let record = record.filter(|(_, record)| record.piggyback.is_empty());
         record.and_then(|(start, record)| record.bytes.get((at - start) as usize..)).unwrap_or_default()
     }
 }
 
 impl Memory {
+    /// A rank is about to write, and has new outcomes.
+    pub fn share_outcomes(&mut self, entry: Option<Entry>) {
+        match self.direct.make_shared().append_own(1, entry, &mut Vec::new()) {
+            Appended::No => self.direct.dependencies += 1,
+            Appended::Yes => {}
+            Appended::CallAgent => self.reports.push(Report::Piggybacked),
+        }
+    }
+
+    /// A rank that has read up to `at` looks at its socket.
+    pub fn look(&mut self, stream: Stream, at: Offset) {
+        let Some(connection) = self.direct.connections.get_mut(&stream.reversed()) else { return };
+        let Some((start, record)) = connection.arrived.range_mut(..=at).next_back() else { return };
+        if !record.piggyback.is_empty() && start + record.bytes.len() as u64 > at {
+            let is_open = !connection.is_closed;
+            let appended =
+                SharedPiggybacks::new(&self.direct.piggybacks).append_received(1, &record.piggyback, || is_open);
+            if appended != Appended::No {
+                self.direct.accepted.push((stream, record.epoch));
+                record.piggyback.clear();
+            }
+            self.reports.extend((appended != Appended::Yes && is_open).then_some(Report::Piggybacked));
+        }
+    }
+
     pub fn receive(&mut self, socket: u64, record: Record) {
         let connection = self.direct.connections.get_mut(&record.stream.reversed());
         if let Some(connection) = connection.filter(|it| it.socket.is_some_and(|(_, own)| own == socket)) {
@@ -118,12 +171,13 @@ impl Wing {
 
     fn expect_socket(&mut self, stream: Stream, invitation: u64) {
         assert!(self.processes.contains_key(&stream.from), "{stream:?} is connected without its sender");
+        self.memory.direct.make_shared();
         self.memory.direct.connections.insert(stream, Connection { invitation, ..Connection::default() });
     }
 }
 
 impl Connections for Wing {
-    fn listen(&mut self, stream: Stream) -> Option<Invitation> {
+    fn listen(&mut self, stream: Stream, _: MachineId) -> Option<Invitation> {
         self.memory.direct.invitations += 1;
         let id = self.memory.direct.invitations;
         self.expect_socket(stream, id);
@@ -156,5 +210,9 @@ impl Connections for Wing {
 
     fn count_dependency(&mut self) {
         self.memory.direct.dependencies += u64::from(self.memory.direct.bug != Some(Bug::NoSecondHandCount));
+    }
+
+    fn shared_piggybacks(&self) -> Option<SharedPiggybacks<'_>> {
+        self.memory.direct.shared()
     }
 }

@@ -1,17 +1,19 @@
 //! A rank's process: the toy program on a runtime that records and replays as the real one does.
 
+use holdfast_protocol::hearsay::Entry;
 use holdfast_protocol::host::Report;
 use holdfast_protocol::{Epoch, Lane, Offset, Rank, Stream};
 use std::collections::VecDeque;
 
 use super::connections::Record;
 use super::tapes::Memory;
-use crate::program::{EMPTY, Runtime, Toy, Yield};
+use crate::program::{DirectWrite, EMPTY, Runtime, Toy, Yield};
 
 /// An outcome in a journal: its index, its kind and its value.
 const RECORD: usize = 17;
 const CHOICE: u8 = 0;
 const CLOCK: u8 = 1;
+const FILE: u8 = 2;
 
 /// All that a snapshot captures.
 #[derive(Clone)]
@@ -44,8 +46,11 @@ pub(crate) struct Recorder {
     pub polled: u64,
     /// Where the first file request ends of those that no outcome or message has come between.
     sequel_from: Option<Offset>,
-    /// How far the outcomes had come when they were last counted as a dependency.
+    /// This very process has asked for the last grant.
+    has_claimed_grant: bool,
+    /// How far the outcomes had come at the last write to a stream, and what has been recorded since.
     counted: Option<(Offset, u64)>,
+    unshared: Vec<u8>,
 }
 
 impl Recorder {
@@ -113,6 +118,7 @@ impl Live<'_> {
     fn record(&mut self, kind: u8, value: u64) -> u64 {
         if let Some(journal) = &mut self.recorder.uncollected {
             journal.extend(self.index.to_le_bytes().into_iter().chain([kind]).chain(value.to_le_bytes()));
+            self.recorder.unshared.extend_from_slice(&journal[journal.len() - RECORD..]);
         }
         self.passed();
         value
@@ -124,9 +130,21 @@ impl Live<'_> {
     }
 
     fn ready(&mut self, sources: &[(Stream, Offset)]) -> Option<u64> {
+        sources.iter().for_each(|(stream, at)| self.memory.look(*stream, *at));
         let ready: Vec<_> =
             sources.iter().filter(|(stream, at)| !self.memory.unread(*stream, *at).is_empty()).collect();
         self.entropy.choice(ready).map(|(stream, _)| stream.from.0.into())
+    }
+
+    fn share_outcomes(&mut self, rank: Rank) {
+        let (end, polled) = (*self.journal, self.recorder.polled);
+        let counted = self.recorder.counted.replace((end, polled));
+        if counted != Some((end, polled)) && self.recorder.uncollected.is_some() {
+            let bytes = &std::mem::take(&mut self.recorder.unshared)[..];
+            let start = counted.map(|(start, _)| start).filter(|start| start + bytes.len() as u64 == end);
+            let entry = start.map(|start| Entry { rank, epoch: self.epoch, stamp: 0, start, bytes, polled });
+            self.memory.share_outcomes(entry);
+        }
     }
 }
 
@@ -170,6 +188,21 @@ impl Runtime for Live<'_> {
         Some(sources[0].0.from)
     }
 
+    fn claim_grant(&mut self) {
+        self.recorder.has_claimed_grant = !matches!(self.past(FILE), Past::Chose(_));
+        if self.recorder.has_claimed_grant {
+            self.record(FILE, 0);
+        }
+    }
+
+    fn write_directly(&mut self, write: DirectWrite) -> u64 {
+        if let Past::Chose(is_written) = self.past(FILE) {
+            return is_written;
+        }
+        self.memory.direct_writes.extend(self.recorder.has_claimed_grant.then_some(write));
+        self.record(FILE, self.recorder.has_claimed_grant.into())
+    }
+
     fn read(&mut self, stream: Stream, at: Offset) -> &[u8] {
         // A process that is restored as it waits says so again.
         if stream.lane == Lane::Files
@@ -179,16 +212,16 @@ impl Runtime for Live<'_> {
             self.memory.reports.push(Report::AwaitsReply(stream.to, 0..0));
         }
         self.recorder.sequel_from.take_if(|_| stream.lane != Lane::Files);
+        self.memory.look(stream, at);
         self.memory.unread(stream, at)
     }
 
     fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]) {
-        let (outcomes, direct) = ((*self.journal, self.recorder.polled), &mut self.memory.direct);
-        if stream.lane != Lane::Stdout && self.recorder.counted.replace(outcomes) != Some(outcomes) {
-            direct.dependencies += u64::from(self.recorder.uncollected.is_some());
+        if stream.lane != Lane::Stdout {
+            self.share_outcomes(stream.from);
         }
-        let record = || Record { stream, epoch: self.epoch, start: at, bytes: bytes.to_vec() };
-        let is_sent = direct.send(record, stream, || self.entropy.u32(..16) > 0);
+        let record = || Record { stream, epoch: self.epoch, start: at, bytes: bytes.to_vec(), piggyback: Vec::new() };
+        let is_sent = self.memory.direct.send(record, stream, || self.entropy.u32(..16) > 0);
         self.memory.append(stream, at, bytes, !is_sent);
         if stream.lane == Lane::Files {
             let end = at + bytes.len() as u64;

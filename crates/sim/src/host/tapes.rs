@@ -53,6 +53,8 @@ pub(crate) struct Memory {
     pub logs: BTreeMap<Stream, Log>,
     pub inboxes: BTreeMap<Stream, Inbox>,
     pub direct: Direct,
+    /// Ranks' writes to files, which have yet to reach the storage.
+    pub direct_writes: Vec<crate::program::DirectWrite>,
     /// Not yet handed to the protocol.
     pub reports: Vec<Report>,
     /// Ranks that have something new to read.

@@ -56,6 +56,8 @@ pub(crate) struct Wing {
     pub processes: BTreeMap<Rank, Process>,
     pub frozen: bool,
     pub idle_time: u64,
+    /// How long every fourth rank says that it has computed, if those dominate.
+    pub dominant_time: Option<u64>,
     pub chores: Vec<Chore>,
     snapshots: BTreeMap<Rank, Rc<Image>>,
     pub published: BTreeMap<Parcel, Blob>,
@@ -86,6 +88,7 @@ impl Wing {
             processes: BTreeMap::new(),
             frozen: false,
             idle_time: 0,
+            dominant_time: None,
             chores: Vec::new(),
             snapshots: BTreeMap::new(),
             published: BTreeMap::new(),
@@ -118,6 +121,7 @@ impl Wing {
         let Image { toy, journal, index } = &process.image;
         let snapshot = Snapshot {
             image_bytes: (!process.reaped).then_some(1 << 20),
+            has_keys: false,
             sent: offsets(&toy.sent),
             received: offsets(&toy.received),
             journal: *journal,
@@ -193,7 +197,11 @@ impl Processes for Wing {
             Report::Running { rank: of, .. } | Report::Exited { rank: of, .. } => of == rank,
             Report::Snapshotted(of, _) | Report::CannotSnapshot(of, _) | Report::Crashed(of, _) => of == rank,
             Report::AwaitsReply(of, _) | Report::CannotRun(of, _) => of == rank,
-            Report::LogsGrew | Report::Stored(..) | Report::Fetched(..) | Report::Persisted { .. } => false,
+            Report::LogsGrew
+            | Report::Piggybacked
+            | Report::Stored(..)
+            | Report::Fetched(..)
+            | Report::Persisted { .. } => false,
         });
     }
 
@@ -249,7 +257,11 @@ impl Processes for Wing {
     }
 
     fn state_bytes(&self) -> u64 {
-        0
+        if self.dominant_time.is_some() { 1 << 30 } else { 0 }
+    }
+
+    fn rank_time(&self, rank: Rank) -> u64 {
+        self.dominant_time.filter(|_| rank.0.is_multiple_of(4)).unwrap_or(0)
     }
 
     fn idle_time(&self) -> u64 {

@@ -120,9 +120,12 @@ impl World<'_> {
     pub(super) fn poll(&mut self, site: SiteId) {
         let slack = self.scenario.slack(site, self.now);
         let is_full = self.sites[site].full_until > self.now;
+        let dominant_time = self.scenario.has_dominant_ranks.then_some(self.now);
         let (now, node) = (self.clock(site), self.node(site));
         node.body.idle_until(now, slack);
-        node.body.wings.values_mut().for_each(|wing| wing.disk_is_full = is_full);
+        for wing in node.body.wings.values_mut() {
+            (wing.disk_is_full, wing.dominant_time) = (is_full, dominant_time);
+        }
         let view_before = node.role.view();
         let (next, adrift, standing) = match &mut node.role {
             Role::Agent(machine) => {

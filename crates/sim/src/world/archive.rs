@@ -5,7 +5,7 @@
 use holdfast_protocol::archive::{Assignment, Cut, Uploads};
 use holdfast_protocol::host::Report;
 use holdfast_protocol::manifest::{Holding, Parcel};
-use holdfast_protocol::{Epoch, Generation, JobId, MachineId, Millis, Rank};
+use holdfast_protocol::{Generation, JobId, MachineId, Millis, Rank};
 use std::collections::BTreeMap;
 
 use super::launcher::Legacy;
@@ -184,7 +184,7 @@ impl World<'_> {
         let Entry { holding, blobs } = &entries[&rank];
         let mut seed = holding.clone().into_seed(cut.stamp).expect("a set that counts can be unpacked");
         // Real agents are handed the owed log beside the manifest.
-        seed.manifest.owed = holding.manifest.owed.map(|_| Parcel { rank, epoch: Epoch(0), serial: u32::MAX });
+        seed.manifest.owed = holding.manifest.owed.map(|_| Parcel { rank, serial: u32::MAX, ..Parcel::default() });
         let blobs: BTreeMap<_, _> = seed.manifest.parcels().zip(blobs.iter().map(Blob::with_new_journal)).collect();
         if self.scenario.bug == Some(Bug::NoArchivedOutcomes) {
             (seed.outcomes, seed.polled) = Default::default();

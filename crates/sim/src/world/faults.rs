@@ -7,7 +7,9 @@ use holdfast_protocol::{DiskId, Millis, Rank};
 use super::{Cut, Event, Outcome, SiteId, Usage, World};
 use crate::check::Sight;
 use crate::disk::Disk;
+use crate::host::Blob;
 use crate::scenario::{DiskFate, Fault, Target};
+use holdfast_protocol::manifest::Parcel;
 
 /// How many surveys old an old disk may be.
 const BACKUPS: usize = 4;
@@ -122,6 +124,7 @@ impl World<'_> {
             Fault::Attach { go_back } => self.attach(0, go_back),
             Fault::ReplaceLauncher(job, after) => self.replace_launcher(job % self.scenario.jobs.len(), after),
             Fault::LoseLauncher(job) => self.lose_launcher(job % self.scenario.jobs.len()),
+            Fault::LoseRecords(job) => self.lose_records(job % self.scenario.jobs.len()),
             Fault::PauseLauncher(job, lasting) => self.pause_launcher(job % self.scenario.jobs.len(), lasting),
             Fault::Cancel(job) => self.cancel(job % self.scenario.jobs.len()),
             Fault::ArchiveOutage(lasting) => self.archives.entry(0).or_default().down_until = self.now + lasting,
@@ -228,7 +231,8 @@ impl World<'_> {
                 folders.clone().flat_map(|folder| &folder.records).filter_map(|record| record.journal.as_ref());
             usage.journal_bytes +=
                 pieces.map(|(Piece::Whole(it) | Piece::More(it))| it.end() - it.start()).sum::<u64>();
-            let parcels: Vec<_> = folders.map(|folder| folder.parcels.keys().copied().collect::<Vec<_>>()).collect();
+            let kind = |(parcel, blob): (&Parcel, &Option<Blob>)| (*parcel, matches!(blob, Some(Blob::Image(_))));
+            let parcels: Vec<_> = folders.map(|folder| folder.parcels.iter().map(kind).collect::<Vec<_>>()).collect();
             if keeps_backups {
                 place.backups.insert(0, place.disk.clone());
                 place.backups.truncate(BACKUPS);

@@ -157,7 +157,7 @@ impl World<'_> {
         if exile.pool().view <= alike || !(is_rebuilt || serves && agent.pool().view > alike) {
             return None;
         }
-        let (mut from, mut decrees) = agent.excerpt(exile.pool().view);
+        let (mut from, mut decrees) = agent.excerpt_for_peer(exile.pool().view);
         if from > exile.pool().view && !is_rebuilt {
             return None;
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_protocol::archive::{Cut, Uploads};
-use holdfast_protocol::pool::{Ending, Job, JobSpec};
+use holdfast_protocol::pool::{Ending, Job, JobSpec, Pool};
 use holdfast_protocol::{Epoch, Errand, Generation, JobId, Lane, Launcher, Millis, Offset, Rank, Stamp, Stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -37,8 +37,8 @@ pub(super) struct Console {
     predecessor: Option<JobId>,
     /// Since when the user has seen the job wait for copies, with no fault under way.
     waited_since: Option<Millis>,
-    /// The launcher has said `paused`, and not `resumed`.
-    pub says_paused: bool,
+    /// Why the launcher has said `paused`, if it has not said `resumed` since.
+    pub pause: Option<String>,
 }
 
 /// What a launcher keeps for the next: on its disk, or in an archive.
@@ -54,6 +54,8 @@ pub(super) struct Legacy {
     has_halted: bool,
     /// The next one is given `--go-back`, which is a consent only then.
     go_back: bool,
+    /// The next one does not find these records, and goes on from the pool if that says that it can.
+    pub is_missing: bool,
 }
 
 impl Legacy {
@@ -72,7 +74,7 @@ impl Console {
         let mut published = self.published.clone();
         published.retain(|stream, _| stream.lane != Lane::Exit);
         let relied_on = self.launcher.relied_on();
-        Legacy { job, relied_on, logs, published, has_stopped, has_halted: false, go_back: false }
+        Legacy { job, relied_on, logs, published, has_stopped, has_halted: false, go_back: false, is_missing: false }
     }
 
     /// Begins a set when a generation has been committed.
@@ -85,9 +87,18 @@ impl Console {
     }
 
     pub fn poll(&mut self, now: Millis, body: &mut Body) -> Millis {
+        if self.is_idle() {
+            self.launcher.handle_files_idle(now, &mut self.memory);
+        }
         let next = self.launcher.poll(now, body, &mut self.memory);
         self.job = self.job.or(self.launcher.job().map(|(id, _)| id));
         next
+    }
+
+    fn is_idle(&self) -> bool {
+        let answered = |stream: Stream| self.memory.logs.get(&stream.reversed()).map_or(0, |log| log.tape.end());
+        let mut requests = self.memory.inboxes.iter().filter(|(stream, _)| stream.lane == Lane::Files);
+        requests.all(|(stream, inbox)| inbox.tape.end() == answered(*stream))
     }
 
     fn is_complete(&self, rank: Rank) -> bool {
@@ -117,6 +128,7 @@ impl World<'_> {
             go_back: self.scenario.consents_in_advance(),
             sync_determinants: self.scenario.sync_determinants,
             balances: true,
+            hurries_checkpoints: self.scenario.hurries_checkpoints,
             output_budget: self.scenario.output_budget(),
             seeded: false,
             program: Bytes::from(vec![site as u8]),
@@ -125,7 +137,13 @@ impl World<'_> {
         let (mut memory, mut published) = (Memory::default(), BTreeMap::new());
         let (go_back, has_halted) = self.legacies.get(&site).map(|it| (it.go_back, it.has_halted)).unwrap_or_default();
         if let Some(legacy) = self.legacies.remove(&site) {
-            let (sent, received) = (legacy.sent(), legacy.received());
+            let (mut sent, mut received) = (legacy.sent(), legacy.received());
+            let idle = self.ledger.pool.jobs.get(&legacy.job).and_then(|job| job.idle_files.clone());
+            let idle = idle.filter(|_| legacy.is_missing);
+            if let Some(offsets) = &idle {
+                self.mark(site, "a launcher attaches without records");
+                (sent, received) = Errand::file_streams(offsets);
+            }
             legacy.logs.into_iter().for_each(|(stream, tape)| memory.open_log(stream, tape));
             if legacy.has_stopped {
                 let program = Bytes::from(vec![site as u8, self.archives[&site].restarts.len() as u8 - 1]);
@@ -158,7 +176,7 @@ impl World<'_> {
             generation: None,
             predecessor,
             waited_since: None,
-            says_paused: false,
+            pause: None,
         }));
         let body = Body { folds: self.ledger.folds.clone(), ..Body::default() };
         self.sites[site].node = Some(Node { id, role, body, poll_at: None, scout_at: 0 });
@@ -204,15 +222,21 @@ impl World<'_> {
         }
     }
 
-    /// Looks at `holdfast status`, which goes by the ledger if that has a majority, and at each job's launcher.
+    /// Looks at `holdfast status` and at each job's launcher. The first goes by any agent that has news of a majority.
+    /// Here it must also be right if it goes by the ledger itself, while that has one.
     pub(super) fn ask_after_jobs(&mut self) {
         let pool = &self.ledger.pool;
+        let agents = self.machines().filter(|site| self.is_awake(*site));
+        let in_touch = agents.filter(|site| !self.machine(*site).is_adrift(self.clock(*site)));
+        let mut sources: Vec<_> = in_touch.map(|site| self.machine(site).pool()).collect();
+        sources.extend((!self.ledger.in_touch.is_empty()).then_some(pool));
+        let runs = |id, pool: &Pool| pool.jobs.get(&id).is_some_and(|job| job.why_waiting(&pool.members).is_none());
         let ask = |(id, job): (JobId, &Job)| Sight::Asked {
             job: id,
-            status_says_running: !self.ledger.in_touch.is_empty() && job.why_waiting(&pool.members).is_none(),
+            status_says_running: sources.iter().any(|pool| runs(id, pool)),
             launcher_says_running: matches!(
                 &self.sites[job.spec.program[0] as usize].node,
-                Some(Node { role: Role::Launcher(console), .. }) if console.job.is_some() && !console.says_paused
+                Some(Node { role: Role::Launcher(console), .. }) if console.job.is_some() && console.pause.is_none()
             ),
         };
         pool.running().map(ask).collect::<Vec<_>>().into_iter().for_each(|sight| self.see(sight));
@@ -222,12 +246,12 @@ impl World<'_> {
     /// told to go back, and any other is cancelled.
     pub(super) fn stop_waiting_if_need_be(&mut self, site: SiteId) {
         let Some(Node { role: Role::Launcher(console), .. }) = &self.sites[site].node else { return };
-        let Some((_, job)) = console.launcher.job().filter(|(_, job)| job.spec.wait_for_copies.is_none()) else {
+        if console.launcher.job().is_none_or(|(_, job)| job.spec.wait_for_copies.is_some()) {
             return;
-        };
-        let reason = job.pause(&console.launcher.pool().members).unwrap_or_default();
+        }
+        let reason = console.pause.as_deref().unwrap_or_default();
         let is_halted = reason.contains("--go-back");
-        let (now, waits) = (self.now, (is_halted || reason.contains("with a copy of")) && self.is_whole());
+        let (now, waits) = (self.now, (is_halted || reason.contains("copy of")) && self.is_whole());
         let since = &mut self.console(site).waited_since;
         *since = waits.then(|| since.unwrap_or(now));
         match since.take_if(|since| now >= *since + if is_halted { 10_000 } else { WAIT_FOR_COPIES }) {
@@ -263,7 +287,7 @@ impl World<'_> {
         let known = console.flushed.len();
         console.flushed.extend(std::iter::from_fn(|| console.launcher.next_flushed()));
         // A launcher that has just attached may have requests left from the last.
-        let attached = console.launcher.job().is_some() && !std::mem::replace(&mut console.attached, true);
+        let attached = console.launcher.is_serving() && !std::mem::replace(&mut console.attached, true);
         if !delivered.is_empty() || console.flushed.len() > known || attached {
             let delay = self.up_to(self.scenario.delays.disk);
             self.schedule_at(site, delay, Local::Publish);
@@ -273,11 +297,11 @@ impl World<'_> {
             self.trace(site, || format!("TELLS {event:?}"));
             self.see(Sight::Told { job, event: &event });
             match event {
-                holdfast_protocol::event::Event::Paused(_) => {
-                    self.console(site).says_paused = true;
+                holdfast_protocol::event::Event::Paused(reason) => {
+                    self.console(site).pause = Some(reason);
                     self.mark(site, "a job pauses");
                 }
-                holdfast_protocol::event::Event::Resumed => self.console(site).says_paused = false,
+                holdfast_protocol::event::Event::Resumed => self.console(site).pause = None,
                 _ => {}
             }
         }
@@ -304,6 +328,9 @@ impl World<'_> {
                 self.outcome.endings.push(ending);
             }
             self.halt(site);
+        } else if self.console(site).launcher.ahead_of_records().is_some() {
+            self.mark(site, "a launcher finds that it lacks records");
+            self.replace_launcher(site, 1_000);
         } else if self.console(site).launcher.why_halted().is_some() {
             self.leave_halted_job(site);
         }
@@ -313,10 +340,15 @@ impl World<'_> {
         let (now, size) = (self.clock(site), self.scenario.jobs[site].program.size);
         let console = self.console(site);
         console.memory.woken.clear();
-        let mut news = Vec::new();
+        let (mut news, mut repeats) = (Vec::new(), 0);
         for stream in std::mem::take(&mut console.unpublished) {
             let published = console.published.entry(stream).or_default();
             let at = published.len() as Offset;
+            // What is printed again reaches no checker, so scripts count it.
+            let inbox = console.memory.inboxes[&stream].tape.start;
+            if inbox < at && stream.lane == Lane::Stdout {
+                repeats += 1;
+            }
             let bytes = console.memory.unread(stream, at).to_vec();
             if bytes.is_empty() {
                 continue;
@@ -338,7 +370,9 @@ impl World<'_> {
         if console.complete == size {
             console.launcher.end(Ending { code: 0, reason: None });
         }
-        if let Some(job) = console.job {
+        let job = console.job;
+        (0..repeats).for_each(|_| self.mark(site, "a launcher without records repeats output"));
+        if let Some(job) = job {
             news.iter().for_each(|(stream, bytes)| self.see(Sight::Published { job, stream: *stream, bytes }));
             if self.scenario.jobs[site].program.file_rate > 0 {
                 self.serve_files(site, job);
@@ -377,7 +411,7 @@ impl World<'_> {
                 .published
                 .get(&requests(asker))
                 .is_some_and(|all| all.len() as Offset > answered(console, asker));
-            if waits && console.launcher.job().is_some() && !console.flushing.contains_key(&writer) {
+            if waits && console.launcher.is_serving() && !console.flushing.contains_key(&writer) {
                 console.launcher.flush(writer);
                 let written = self.written_by(job, requests(writer));
                 self.console(site).flushing.insert(writer, (asker, written));

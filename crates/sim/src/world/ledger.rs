@@ -2,7 +2,9 @@
 //!
 //! A vote belongs to a disk, and an old or empty one has none. That etcd's seats behave so is tested where they are run.
 
-use holdfast_protocol::pool::{Change, Decree, Ending, Holder, Job, JobDecree, LauncherState, Place, Pool, Post};
+use holdfast_protocol::pool::{
+    Change, Decree, Ending, Holder, Job, JobDecree, LauncherState, Place, Pool, Post, ReplayFailure,
+};
 use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -329,9 +331,12 @@ impl World<'_> {
         if let Role::Agent(machine) = &node.role
             && self.scenario.decrees_kept.is_some()
             && self.machines().contains(&site)
-            && (known == 0 || known < machine.excerpt(0).0)
+            && (known == 0 || known < machine.excerpt_for_peer(known).0)
         {
-            return Some(Local::Briefed(machine.annals()));
+            // As in a survey.
+            let mut annals = machine.annals();
+            annals.recent = machine.excerpt_for_peer(known).1.to_vec();
+            return Some(Local::Briefed(annals));
         }
         let decrees = self.ledger.decrees.get(known as usize..node.role.view() as usize)?;
         (!decrees.is_empty()).then(|| Local::Scouted(known, decrees.to_vec()))
@@ -365,6 +370,10 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Testify { .. } => "decree Testify",
             JobDecree::Deposit { .. } => "decree Deposit",
             JobDecree::Canvassed { .. } => "decree Canvassed",
+            JobDecree::Stable { .. } => "decree Stable",
+            JobDecree::Verified { .. } => "decree Verified",
+            JobDecree::ReplayFailed { failure: ReplayFailure::Differs(_), .. } => "a replay differs",
+            JobDecree::ReplayFailed { .. } => "a job has gone on from outdated copies",
             JobDecree::Crashed { .. } => "decree Crashed",
             JobDecree::Moved { .. } => "decree Moved",
             JobDecree::Secured(_) => "decree Secured",
@@ -386,6 +395,8 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::End(_) => "decree End",
             JobDecree::Switch { .. } => "decree Switch",
             JobDecree::NoRoom { .. } => "decree NoRoom",
+            JobDecree::Files { idle: None, .. } => "decree Files",
+            JobDecree::Files { .. } => "decree Files, idle",
             JobDecree::Rebalance { .. } => "decree Rebalance",
         },
     }

@@ -20,7 +20,6 @@ mod strangers;
 mod trace;
 
 use fastrand::Rng;
-use holdfast_protocol::frame::JobFrame;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{Decree, Ending};
 use holdfast_protocol::survey::Survey;
@@ -398,9 +397,6 @@ impl<'a> World<'a> {
     }
 
     fn see(&mut self, sight: Sight) {
-        if let Sight::Said { job, frame: JobFrame::Call(call), .. } = sight {
-            self.epochs.entry(job).or_default().see_call(call);
-        }
         if let Err((promise, what)) = self.checkers.see(self.now, &sight) {
             self.violate(promise, what);
         }

@@ -8,6 +8,7 @@ use super::{Local, SiteId, World};
 use crate::check::Sight;
 use crate::host::process::State;
 use crate::host::{Chore, Wing};
+use crate::planted::Bug;
 use crate::program::{Traffic, Yield};
 
 impl World<'_> {
@@ -102,9 +103,25 @@ impl World<'_> {
         } else {
             self.run_rank(site, job, rank, flaky, &mut entropy);
             self.tend_connections(site, job);
+            self.tend_direct_writes(site, job, rank);
         }
         let view = self.node(site).role.view();
         self.tend_wings(site, view);
+    }
+
+    fn tend_direct_writes(&mut self, site: SiteId, job: JobId, rank: Rank) {
+        let Some(wing) = self.wing(site, job) else { return };
+        let is_next = wing.processes.get(&rank).is_some_and(|it| it.image.toy.is_about_to_write_directly());
+        for write in std::mem::take(&mut wing.memory.direct_writes) {
+            self.see(Sight::WroteDirectly { job, write, passes_fence: self.scenario.bug == Some(Bug::NoFileFence) });
+            let epoch = self.wing(site, job).and_then(|wing| Some(wing.processes.get(&rank)?.epoch));
+            if self.ledger.pool.jobs.get(&job).and_then(|job| job.locate(rank)).map(|it| it.0) != epoch {
+                self.mark(site, "a replaced process writes directly");
+            }
+        }
+        if is_next {
+            self.mark(site, "a rank is about to write directly");
+        }
     }
 
     fn take_snapshot(&mut self, site: SiteId, job: JobId, rank: Rank, fails: bool) {

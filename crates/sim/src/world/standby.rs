@@ -12,6 +12,10 @@ impl World<'_> {
         self.standbys.extend(job.map(|job| (site, job)));
     }
 
+    pub(super) fn lose_records(&mut self, site: SiteId) {
+        self.legacies.entry(site).and_modify(|legacy| legacy.is_missing = true);
+    }
+
     pub(super) fn pause_launcher(&mut self, site: SiteId, lasting: Millis) {
         if let Some(job) = self.is_awake(site).then(|| self.console(site).job).flatten() {
             self.see(Sight::Frozen { job, lasting });

@@ -75,9 +75,16 @@ fn a_set_is_completed_although_the_store_fails_and_a_replica_is_lost_during_its_
 
 #[test]
 fn nothing_is_archived_after_old_disks_have_lost_what_the_output_depends_on() {
-    let outcome = holdfast_sim::run(&Scenario { limits_wait: false, ..Scenario::random(45_833) }, false);
-    assert_eq!(outcome.violation, None);
-    assert!(outcome.marks.contains_key("output has relied on outcomes that no disk has"));
+    const FIRST: u64 = 45_833;
+    let campaign = run_seeds(FIRST..FIRST + 2_000, THREADS, |seed| {
+        let mut scenario = Scenario { seed, limits_wait: false, ..Scenario::random(FIRST) };
+        // Without lines, only a rare file request relies on what the old disks lack.
+        scenario.jobs[0].program.print_rate = if seed % 2 == 0 { 100 } else { 0 };
+        scenario
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    let reached = campaign.marks["output has relied on outcomes that no disk has"];
+    assert!(reached >= 10, "{reached}");
 }
 
 #[test]

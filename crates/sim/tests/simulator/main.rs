@@ -5,11 +5,15 @@ mod cuts;
 mod full_disks;
 mod global;
 mod model;
+mod new_processes;
+mod old_disks;
 mod planted;
 mod races;
 mod rescues;
 mod rumour_model;
 mod seeds;
+mod stalls;
 mod stores;
+mod takeovers;
 
 const THREADS: usize = 8;

@@ -54,6 +54,16 @@ fn caching_what_a_replaced_process_has_sent_is_caught() {
 }
 
 #[test]
+fn a_replaced_process_that_writes_to_an_unfenced_file_is_caught() {
+    assert_caught(Bug::NoFileFence, &[Promise::Output], |mut scenario| {
+        let (program, count) = (&mut scenario.jobs[0].program, 3 + scenario.seed);
+        (program.file_rate, program.direct_writes) = (50, true);
+        let when = When::After { mark: "a rank is about to write directly", count, delay: 0 };
+        scenario.with(when, Fault::Pause(Target::Marked, 5_000))
+    });
+}
+
+#[test]
 fn delivering_duplicates_is_caught() {
     assert_caught(Bug::NoDuplicateSuppression, &[Promise::Messages], strike(Fault::KillRank(2)));
 }
@@ -87,6 +97,13 @@ fn reading_from_a_replaced_process_s_socket_is_caught() {
 }
 
 #[test]
+fn direct_messages_without_their_piggybacks_are_caught() {
+    let campaign =
+        run_seeds(0..100, THREADS, |seed| Scenario { bug: Some(Bug::NoDirectPiggyback), ..Scenario::timed(seed) });
+    assert!(campaign.failures.values().any(|violation| violation.what.contains("not deterministic")));
+}
+
+#[test]
 fn sending_directly_what_depends_on_new_outcomes_is_caught() {
     // Rank 2 has come to depend on the clocks of ranks 0 and 1, and both of those are lost.
     let both = Fault::Burst([0, 1].map(|rank| Fault::Destroy(Target::HostOf(rank))).into());
@@ -102,16 +119,17 @@ fn sending_directly_what_depends_on_new_outcomes_is_caught() {
         run_seeds(0..seeds, THREADS, scenario).failures
     };
     assert_eq!(failures(None, 600), Default::default());
-    // Mostly rank 1 has passed rank 0's outcomes on with its own, so the second bug shows in one run of sixty.
-    for (bug, seeds) in [(Bug::NoDependencyCount, 60), (Bug::NoSecondHandCount, 600)] {
-        let is_orphan = |what: &str| what.contains("not deterministic");
-        assert!(failures(Some(bug), seeds).values().any(|it| is_orphan(&it.what)), "{bug:?} goes unnoticed");
+    // The count is what ranks fall back on when they cannot piggyback, which these scenarios come to.
+    for bug in [Bug::NoDependencyCount, Bug::NoSecondHandCount] {
+        let campaign = run_seeds(0..400, THREADS, |seed| Scenario { bug: Some(bug), ..Scenario::timed(seed) });
+        assert!(!campaign.failures.is_empty(), "{bug:?} goes unnoticed");
     }
 }
 
 #[test]
 fn a_rescue_that_lacks_what_survivors_depend_on_is_caught() {
     assert_caught(Bug::NoHeard, &[Promise::Liveness], cut_power_to_a_copyset(false, DiskFate::Same));
+    // The disk must be older by less than a roll call, as it is in one seed of forty.
     assert_caught(Bug::NoWriteNumbers, &[Promise::Liveness], cut_power_to_a_copyset(true, DiskFate::Old));
     assert_caught(Bug::NoUntold, &[Promise::Liveness], |scenario| {
         // The survivor seldom records anything itself, so only what it is told shows what the holders' disks lack.

@@ -7,7 +7,8 @@ use std::path::Path;
 use crate::THREADS;
 
 /// These are reached in fewer than one seed in a thousand. `make simulate` shows how often.
-const TOO_RARE: [&str; 5] = [
+const TOO_RARE: [&str; 6] = [
+    "a global rollback would wait",
     "a disk is completed from the ledger",
     "a machine is too far behind for decrees",
     "a rank that was lost before it started lacks nothing",
@@ -56,6 +57,10 @@ const MEDDLING: [&str; 8] = [
 
 /// Only the longer runs of `Scenario::uneven` come to these.
 const LOANS: [&str; 2] = ["a slow machine lends a rank", "a spare gives back what it has borrowed"];
+/// And only those of `Scenario::with_dominant_ranks` to this.
+const BETWEEN_WAVES: &str = "a dominant rank is saved between waves";
+/// And only those with slow transfers to this.
+const FORWARDED: &str = "a checkpoint is forwarded";
 
 /// The names in every call of `mark` under `path`.
 fn marks_in(path: &Path, marks: &mut BTreeSet<String>) {
@@ -75,7 +80,9 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
         campaign.failures
     );
     assert!(campaign.marks["a job completes after a restart from its archive"] > 200);
-    assert_eq!(campaign.marks.get(DIVERGED), None);
+    assert!(campaign.marks["a replaced process writes directly"] > 20);
+    assert!(campaign.marks["a launcher attaches without records"] > 20);
+    assert_eq!([DIVERGED, "a replay differs"].map(|mark| campaign.marks.get(mark)), [None; 2]);
     for mark in INTRUSIONS.into_iter().chain(STORES).chain(MEDDLING) {
         assert!(campaign.marks.contains_key(mark), "no seed reached {mark:?}");
     }
@@ -83,7 +90,7 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
     marks_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../protocol/src"), &mut marks);
     assert!(marks.len() > TOO_RARE.len());
     marks.retain(|mark| !campaign.marks.contains_key(mark.as_str()) && !TOO_RARE.contains(&mark.as_str()));
-    marks.retain(|mark| !LOANS.contains(&mark.as_str()));
+    marks.retain(|mark| !LOANS.contains(&mark.as_str()) && mark != BETWEEN_WAVES && mark != FORWARDED);
     assert!(marks.is_empty(), "no seed reached {marks:?}");
 }
 
@@ -106,7 +113,7 @@ fn every_promise_holds_when_a_whole_copyset_loses_power() {
     let campaign = run_seeds(0..600, THREADS, Scenario::blackout);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --blackout\n{:#?}", campaign.failures);
     assert!(campaign.marks["journals are completed from what survivors have heard"] > 300);
-    assert_eq!(campaign.marks.get(DIVERGED), None);
+    assert_eq!([DIVERGED, "a replay differs"].map(|mark| campaign.marks.get(mark)), [None; 2]);
 }
 
 #[test]
@@ -114,7 +121,15 @@ fn every_promise_holds_while_ranks_send_directly() {
     let campaign = run_seeds(0..1_000, THREADS, Scenario::direct);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --direct\n{:#?}", campaign.failures);
     assert!(campaign.marks["a direct connection is fenced"] > 300);
-    assert_eq!(campaign.marks.get(DIVERGED), None);
+    assert_eq!([DIVERGED, "a replay differs"].map(|mark| campaign.marks.get(mark)), [None; 2]);
+}
+
+#[test]
+fn every_promise_holds_while_ranks_piggyback_on_the_direct_path() {
+    let campaign = run_seeds(0..400, THREADS, Scenario::timed);
+    assert!(campaign.failures.is_empty(), "to see why, trace a seed with --timed\n{:#?}", campaign.failures);
+    assert!(campaign.marks["ranks have piggybacked their own determinants"] > 150);
+    assert_eq!([DIVERGED, "a replay differs"].map(|mark| campaign.marks.get(mark)), [None; 2]);
 }
 
 #[test]
@@ -122,6 +137,13 @@ fn every_promise_holds_while_slow_machines_lend_ranks() {
     let campaign = run_seeds(0..600, THREADS, Scenario::uneven);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --uneven\n{:#?}", campaign.failures);
     assert!(LOANS.iter().all(|mark| campaign.marks[mark] > 50));
+}
+
+#[test]
+fn every_promise_holds_while_dominant_ranks_are_saved_between_waves() {
+    let campaign = run_seeds(0..200, THREADS, Scenario::with_dominant_ranks);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks[BETWEEN_WAVES] > 100);
 }
 
 #[test]
@@ -159,7 +181,7 @@ fn every_promise_holds_when_ranks_go_from_file_to_file() {
 
 #[test]
 fn every_promise_holds_when_agents_remember_only_a_few_decrees() {
-    let campaign = run_seeds(0..1_500, THREADS, |seed| Scenario { decrees_kept: Some(12), ..Scenario::random(seed) });
+    let campaign = run_seeds(0..5_000, THREADS, |seed| Scenario { decrees_kept: Some(12), ..Scenario::random(seed) });
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert!(campaign.marks.contains_key("a machine is too far behind for decrees"));
 }
@@ -172,4 +194,24 @@ fn a_large_job_spreads_no_rumours_and_waits_for_no_canvass() {
     let Outcome { violation, marks, .. } = run(&scenario, false);
     assert!(violation.is_none() && marks.contains_key("a job completes") && marks.contains_key("decree Testify"));
     assert!(!marks.contains_key("a rumour is sent") && !marks.contains_key("decree Canvassed"));
+}
+
+#[test]
+fn every_promise_holds_while_ranks_migrate_with_checkpoint_waves() {
+    let campaign =
+        run_seeds(0..1_500, THREADS, |seed| Scenario { hurries_checkpoints: true, ..Scenario::random(seed) });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks["a rank migrates with a wave"] > 50);
+}
+
+#[test]
+fn every_promise_holds_while_slow_machines_are_spared_the_work_of_checkpoints() {
+    let slow_network = |seed| {
+        let mut scenario = Scenario { hurries_checkpoints: true, ..Scenario::uneven(seed) };
+        scenario.delays.transfer = 3_000;
+        scenario
+    };
+    let campaign = run_seeds(0..300, THREADS, slow_network);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks[FORWARDED] > 100, "{:#?}", campaign.marks);
 }

@@ -12,7 +12,7 @@ class Holdfast(Package):
     license("Apache-2.0")
     version("0.1.0", url=url)
 
-    provides("mpi@:3.1")
+    provides("mpi@:4.0")
     requires("platform=linux target=x86_64:")
 
     def install(self, spec, prefix):

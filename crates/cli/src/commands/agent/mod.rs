@@ -63,7 +63,7 @@ pub struct Agent {
     /// How many of the ledger's last entries to remember; a machine that misses more goes on as if restarted
     #[arg(long, value_name = "N", default_value_t = DECREES_KEPT, value_parser = RangedU64ValueParser::<usize>::new().range(8..1 << 32))]
     keep_decrees: usize,
-    /// Do not encrypt checkpoints on the wire; for a trusted network
+    /// Do not encrypt checkpoints on the wire, but for those with a direct connection's keys; for a trusted network
     #[arg(long)]
     plain_bulk: bool,
     /// How many cores the ranks have [default: all that the agent may run on]

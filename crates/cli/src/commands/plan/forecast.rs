@@ -7,6 +7,8 @@
 pub struct Calibration {
     /// A checkpoint takes from the job as long as one pass over the state at this rate.
     checkpoint_rate: f64,
+    /// The share of that which pages do not cost if they are unchanged.
+    network_share: f64,
     /// It is saved this many times as long after its snapshot.
     saving_factor: f64,
     /// A holder serves a restore at this rate.
@@ -15,36 +17,46 @@ pub struct Calibration {
     moving_rate: f64,
     /// Moving guests home and repairing copies take from the job as long as one pass at this rate.
     aftermath_rate: f64,
+    /// A rank with a core of its own is fetched and started at this rate, whether it is restored or moves.
+    arrival_rate: f64,
     /// The share of the ideal speed-up that ranks reach when they replay spread over idle cores.
     spread_efficiency: f64,
     /// The pace of a job that only logs, against that of an unprotected one.
-    logged_pace: f64,
+    pub logged_pace: f64,
 }
 
 impl Calibration {
     /// 24 one-core machines on one host, whose network costs little more than a copy.
     pub const CHEAP_NETWORK: Calibration = Calibration {
         checkpoint_rate: 273e6,
+        network_share: 0.0,
         saving_factor: 8.3,
         serving_rate: 529e6,
         moving_rate: 47e6,
         aftermath_rate: 575e6,
+        arrival_rate: 300e6,
         spread_efficiency: 1.0,
         logged_pace: 0.98,
     };
     /// 64 one-core machines whose network is a tunnel, which costs a core 4 ms a MB at each end.
     pub const DEAR_NETWORK: Calibration = Calibration {
         checkpoint_rate: 28.5e6,
+        network_share: 0.8,
         saving_factor: 1.05,
         serving_rate: 182e6,
         moving_rate: 47e6,
         aftermath_rate: 219e6,
+        arrival_rate: 47e6,
         spread_efficiency: 0.83,
         logged_pace: 0.95,
     };
 }
 
 const DETECTION: f64 = 0.45;
+/// Ranks with a core each do not leave their transfers to idle time.
+const HASTY_SAVING_FACTOR: f64 = 1.1;
+/// Machines that wait for their disks work at different moments, and the job for each: it loses this share of that time.
+const LOST_TO_SLOW_DISKS: f64 = 0.3;
 const HOLDERS: f64 = holdfast_protocol::pool::COPIES as f64;
 /// The share of the time for which there should be a spare.
 const SPARE_CONFIDENCE: f64 = 0.99;
@@ -57,8 +69,13 @@ pub struct Setting {
     pub cores: f64,
     pub ranks_a_core: f64,
     pub state: f64,
+    /// The share of that which changes from one checkpoint to the next.
+    pub changed: f64,
     pub halo_rate: f64,
     pub network_rate: f64,
+    pub disk_rate: f64,
+    /// The share of its time for which a rank with a core of its own waits for others. A replay skips that.
+    pub waiting: f64,
     /// The mean time between losses in the whole pool.
     pub loss_gap: f64,
     pub notice: f64,
@@ -69,29 +86,51 @@ pub struct Setting {
 
 impl Setting {
     pub fn checkpoint_cost(&self) -> f64 {
-        self.state / (self.cores * self.calibration.checkpoint_rate)
+        let spared = self.calibration.network_share * (1.0 - self.changed);
+        let work = (1.0 - spared) * self.state / (self.cores * self.calibration.checkpoint_rate);
+        work.max(LOST_TO_SLOW_DISKS * self.writing_time())
+    }
+
+    fn writing_time(&self) -> f64 {
+        HOLDERS * self.state / self.disk_rate
+    }
+
+    fn ranks_have_cores(&self) -> bool {
+        self.ranks_a_core <= 1.0
     }
 
     /// From a snapshot until it is saved. The copies get what the halos leave of the network.
     pub fn saving_time(&self) -> f64 {
-        (self.calibration.saving_factor * self.checkpoint_cost())
-            .max(HOLDERS * self.state / (self.network_rate - self.halo_rate))
+        let factor = if self.ranks_have_cores() { HASTY_SAVING_FACTOR } else { self.calibration.saving_factor };
+        let sending_time = HOLDERS * self.changed * self.state / (self.network_rate - self.halo_rate);
+        (factor * self.checkpoint_cost()).max(sending_time).max(self.writing_time())
     }
 
-    /// Ranks that own their cores have nothing to gain from more machines, and replay no faster than they ran.
+    /// Ranks that own their cores have nothing to gain from more machines, and only leave out their waits.
     pub fn replay_speed(&self) -> f64 {
         let spread = self.calibration.spread_efficiency * self.ranks_a_core.min(self.machines);
-        spread.min(self.network_rate / self.halo_rate).max(1.0)
+        let speed = if self.ranks_have_cores() { 1.0 / (1.0 - self.waiting) } else { spread };
+        speed.min(self.network_rate / self.halo_rate).max(1.0)
     }
 
     /// Ranks that share cores go to many machines, the rest to one spare.
     fn restore_time(&self) -> f64 {
-        let links = if self.ranks_a_core > 1.0 { HOLDERS } else { 1.0 };
-        self.state / (HOLDERS * self.cores * self.calibration.serving_rate).min(links * self.network_rate)
+        let served = HOLDERS * (self.cores * self.calibration.serving_rate).min(self.network_rate).min(self.disk_rate);
+        (self.state / served).max(self.halt())
     }
 
+    /// For how long a machine's ranks stand still on their way to one other. Those that share cores move in their lulls.
+    fn halt(&self) -> f64 {
+        let rate = (self.cores * self.calibration.arrival_rate).min(self.network_rate);
+        if self.ranks_have_cores() { self.state / rate } else { 0.0 }
+    }
+
+    /// Large ranks may first have to be saved, to be rid of their logs.
     pub fn drain_time(&self) -> f64 {
-        self.state / (self.cores * self.calibration.moving_rate).min(self.network_rate)
+        match self.ranks_have_cores() {
+            true => self.saving_time() + self.halt(),
+            false => self.state / (self.cores * self.calibration.moving_rate).min(self.network_rate),
+        }
     }
 
     /// Silent losses a second. A notice that is too short to empty a machine is as good as none.
@@ -105,14 +144,14 @@ impl Setting {
 
     /// The share of the time that drains leave to the job.
     fn undrained(&self) -> f64 {
-        // Ranks that share cores move in their lulls.
-        let halt = if self.ranks_a_core > 1.0 { 0.0 } else { self.drain_time() };
-        (-(halt + self.aftermath()) * (1.0 / self.loss_gap - self.silent_rate())).exp()
+        (-(self.halt() + self.aftermath()) * (1.0 / self.loss_gap - self.silent_rate())).exp()
     }
 
     /// What a silent loss takes from a job that has this goodput: less work has to be replayed if less was done.
     pub fn stall(&self, interval: f64, goodput: f64) -> f64 {
-        let replay = goodput * (interval / 2.0 + self.saving_time()) / self.replay_speed();
+        // The interval counts no stalls, which are long where ranks have a core each.
+        let worked = if self.ranks_have_cores() { (1.0 - self.checkpoint_cost() / interval).max(0.0) } else { goodput };
+        let replay = worked * (interval / 2.0 + self.saving_time()) / self.replay_speed();
         DETECTION + self.restore_time() + replay + self.aftermath()
     }
 
@@ -177,8 +216,11 @@ mod tests {
         cores: 1.0,
         ranks_a_core: 16.0,
         state: 16.0 * 20.5e6,
+        changed: 1.0,
         halo_rate: 8.6e6,
         network_rate: 1.25e9,
+        disk_rate: f64::INFINITY,
+        waiting: 0.0,
         loss_gap: 70.0,
         notice: 0.0,
         unannounced: 0.1,
@@ -195,8 +237,9 @@ mod tests {
     }
 
     #[test]
-    fn a_rank_that_owns_its_core_replays_no_faster_than_it_ran() {
-        assert_eq!(Setting { ranks_a_core: 1.0, machines: 2000.0, ..CALIBRATION }.replay_speed(), 1.0);
+    fn a_rank_that_owns_its_core_gains_only_its_waits_in_a_replay() {
+        let speed = |waiting| Setting { ranks_a_core: 1.0, machines: 2000.0, waiting, ..CALIBRATION }.replay_speed();
+        assert_eq!([0.0, 0.5].map(speed), [1.0, 2.0]);
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, value_parser};
+use indicatif::DecimalBytes;
 
 use self::forecast::{Calibration, Setting};
 use self::prices::Prices;
@@ -27,7 +28,7 @@ pub struct Plan {
     /// Take the job's size, memory, traffic and time from its report or its events; other options override them
     #[arg(long, visible_alias = "events", value_name = "FILE")]
     report: Option<PathBuf>,
-    /// How many machines the job fills. With a report, each is taken to be like one of the job's own
+    /// How many machines the job fills. With a report, each is like one of the job's own, or has --cores of its ranks
     #[arg(long, value_name = "N", required_unless_present = "report", value_parser = value_parser!(u32).range(3..))]
     machines: Option<u32>,
     /// Cores a machine [default: as the report's ranks need, or 1]
@@ -39,6 +40,9 @@ pub struct Plan {
     /// The memory that one machine's ranks use, such as 20G
     #[arg(long, value_name = "SIZE", required_unless_present = "report", value_parser = parse_size)]
     state: Option<u64>,
+    /// The percentage of that which changes between two checkpoints
+    #[arg(long, value_name = "PERCENT", default_value_t = 100, value_parser = value_parser!(u8).range(..=100))]
+    changed: u8,
     /// What one machine's ranks send in a second, such as 200M
     #[arg(long, value_name = "SIZE", required_unless_present = "report", value_parser = parse_size)]
     halo_rate: Option<u64>,
@@ -48,6 +52,15 @@ pub struct Plan {
     /// The network takes much processor time, as a tunnel in user space does
     #[arg(long)]
     dear_network: bool,
+    /// What a machine's disk writes or reads in a second, such as 500M [default: it keeps up]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    disk_rate: Option<u64>,
+    /// The percentage of its time for which a rank with a core of its own waits for messages
+    #[arg(long, value_name = "PERCENT", default_value_t = 15, value_parser = value_parser!(u8).range(..100))]
+    waiting: u8,
+    /// By how many percent logging slows the job between checkpoints [default: 2, or 5 on a dear network]
+    #[arg(long, value_name = "PERCENT")]
+    logging_cost: Option<u16>,
     /// The mean time between losses, in the whole pool
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "70s")]
     loss_gap: Duration,
@@ -60,9 +73,9 @@ pub struct Plan {
     /// How long a replacement takes to come
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "180s")]
     replace_after: Duration,
-    /// How many machines may go at once
-    #[arg(long, value_name = "N", default_value_t = 20)]
-    burst: u32,
+    /// How many machines may go at once [default: a third of them, but from 3 to 20]
+    #[arg(long, value_name = "N")]
+    burst: Option<u32>,
     /// The time between checkpoints [default: the best]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     checkpoint_every: Option<Duration>,
@@ -72,16 +85,25 @@ pub struct Plan {
 
 impl Plan {
     fn setting(&self, job: Option<Footprint>) -> Result<Setting> {
-        let a_machine = |total: fn(Footprint) -> f64| job.map_or(1.0, |job| total(job) / f64::from(job.machines));
+        let share = |job: Footprint| match self.cores {
+            Some(cores) => f64::from(cores) * f64::from(self.ranks_a_core) / f64::from(job.ranks),
+            None => 1.0 / f64::from(job.machines),
+        };
+        let a_machine = |total: fn(Footprint) -> f64| job.map_or(1.0, |job| total(job) * share(job));
         let cores = (a_machine(|job| job.ranks.into()) / f64::from(self.ranks_a_core)).ceil();
+        let mut calibration = if self.dear_network { Calibration::DEAR_NETWORK } else { Calibration::CHEAP_NETWORK };
+        self.logging_cost.inspect(|percent| calibration.logged_pace = 100.0 / (100.0 + f64::from(*percent)));
         let setting = Setting {
-            calibration: if self.dear_network { Calibration::DEAR_NETWORK } else { Calibration::CHEAP_NETWORK },
+            calibration,
             machines: self.machines.or(job.map(|job| job.machines)).expect("one is required").into(),
             cores: self.cores.map_or(cores, f64::from),
             ranks_a_core: self.ranks_a_core.into(),
             state: self.state.map_or(a_machine(|job| job.state), |state| state as f64),
+            changed: f64::from(self.changed) / 100.0,
             halo_rate: self.halo_rate.map_or(a_machine(|job| job.send_rate), |rate| rate as f64),
             network_rate: self.network * 1e9 / 8.0,
+            disk_rate: self.disk_rate.map_or(f64::INFINITY, |rate| rate.max(1) as f64),
+            waiting: f64::from(self.waiting) / 100.0,
             loss_gap: self.loss_gap.as_secs_f64(),
             notice: self.notice.as_secs_f64(),
             unannounced: f64::from(self.unannounced) / 100.0,
@@ -108,18 +130,18 @@ impl Plan {
         let coordinated = setting.coordinated_goodput(setting.best_interval(Setting::coordinated_goodput));
         let [cost, saving, stall] =
             [setting.checkpoint_cost(), setting.saving_time(), setting.stall(interval, goodput)].map(seconds);
+        let burst = self.burst.map_or((setting.machines / 3.0).floor().clamp(3.0, 20.0), f64::from);
         print(table([
-            format!("goodput\t{goodput:.2}\t{charged:.2} if the spares are charged for"),
+            format!("goodput\t{goodput:.2}\tof the time is useful work; {charged:.2} if the spares are charged for"),
             format!("with global rollback\t{coordinated:.2}\tthe same checkpoints, at their own best interval"),
             format!("checkpoint every\t{}\teach costs {cost}, and is saved after {saving}", seconds(interval)),
             format!("a silent loss costs\t{stall}\treplaying at {:.1} times real speed", setting.replay_speed()),
             format!("a drain takes\t{}\ta shorter notice is of no use", seconds(setting.drain_time())),
-            format!("log memory\t{:.1} GB\ta machine", setting.log_bytes(interval) / 1e9),
+            format!("log memory\t{}\ta machine", DecimalBytes(setting.log_bytes(interval) as u64)),
             format!("spares\t{spares}\tenough for 99% of the time"),
             format!(
-                "a burst of {}\t{:.2}%\tchance that it ends the job, unless there is an archive",
-                self.burst,
-                100.0 * setting.burst_risk(self.burst.into())
+                "{burst} lost at once\t{:.2}%\tchance that such a --burst ends the job, unless it runs with --archive",
+                100.0 * setting.burst_risk(burst)
             ),
         ]));
         let comparison = duration.and_then(|duration| self.prices.compare(&setting, goodput, duration));

@@ -66,7 +66,7 @@ impl Prices {
         // Either way, one machine that lasts launches the job and keeps its files.
         let on_spot = |name, spares: f64, time| Choice {
             name,
-            machines: format!("{machines} + {spares} spares + 1 on demand"),
+            machines: format!("{machines} + {spares} spare + 1 on demand"),
             time,
             hourly: (machines + spares) * spot + on_demand,
         };

@@ -104,6 +104,11 @@ impl UndoLog {
         fs::remove_file(self.folder.join(LOG)).and_then(|()| sync_folder(&self.folder)).ok();
     }
 
+    /// Whether the file was made after the log began.
+    pub(super) fn is_new(&self, file: FileId) -> bool {
+        self.changed.get(&file).is_some_and(|changed| changed.is_new)
+    }
+
     pub(super) fn folder(&self) -> &Path {
         &self.folder
     }
@@ -227,7 +232,7 @@ impl UndoLog {
         let record = match FileType::from_raw_mode(status.mode) {
             FileType::Directory => Record::Folder { path: path.into(), mode: status.mode },
             FileType::Symlink => Record::Link { path: path.into(), text: fs::read_link(path)?.into() },
-            FileType::RegularFile if !self.changed.get(&status.id).is_some_and(|changed| changed.is_new) => {
+            FileType::RegularFile if !self.is_new(status.id) => {
                 let kept = format!("kept-{}", self.log.1);
                 let to = self.folder.join(&kept);
                 // It is left from an attempt that found no room.
