@@ -48,11 +48,11 @@ deploy-check:
 
 SUITES = $(addprefix suite-,$(filter-out site,$(basename $(notdir $(wildcard tests/tests/*)))))
 AT_ONCE = --no-print-directory --jobs --keep-going --output-sync
-.PHONY: quick-test test-binaries crate-tests suites $(SUITES)
+.PHONY: quick-test test-binaries crate-tests suites bug-tests $(SUITES)
 
 test:
 	$(MAKE) $(AT_ONCE) lint dist test-binaries build/witness build/other-mpis/ready
-	$(MAKE) --no-print-directory --jobs=1 --keep-going crate-tests suites
+	$(MAKE) --no-print-directory --jobs=1 --keep-going crate-tests suites bug-tests
 
 # The unit tests of the protocol and the MPI library, and the tests on real processes that take a few seconds each.
 quick-test: dist
@@ -75,6 +75,9 @@ suites:
 
 $(SUITES): suite-%:
 	MAKEFLAGS= cargo test -p holdfast-testbed --test $*
+
+bug-tests:
+	MAKEFLAGS= tests/bugs/run.py
 
 # As root. It installs Slurm and Prometheus, whose daemons Debian starts, so use a machine that you can spare.
 site-check: tarball build/site/debian

@@ -1,0 +1,30 @@
+#!/usr/bin/env -S python3 -B
+# Bug L10. Expected to fail.
+"""One flipped bit in the length of an undo record passes for a torn end. `restart` ignores the rest, and ends with 0 and doubled lines.
+
+CONTROL=1 flips a bit in the record's body instead, which is found."""
+import os
+import powercut as pc
+
+
+def test(lab):
+    job, archive = ["-n", "3", lab.compile("scribbler.c"), "120", "a"], lab.folder / "archive"
+    expected, _ = lab.undisturbed(*job)
+    lab.start_pool(3, disks=False)
+    lab.run("--checkpoint-every", "1s", "--archive", archive, *job)
+    lab.wait_event("archived")
+    pc.time.sleep(1.5)
+    lab.cut(lab.desk, *lab.machines)  # the job's directory is on no disk of theirs, and loses nothing
+    logs = list(lab.job.glob(".holdfast-undo-*/*/log"))
+    if lab.events("finished") or len(logs) != 1 or logs[0].stat().st_size < 100:
+        raise pc.CannotRun("there is no undo log to damage")
+    damaged = bytearray(logs[0].read_bytes())
+    damaged[20 if os.environ.get("CONTROL") else 2] ^= 1
+    logs[0].write_bytes(damaged)
+    lab.boot(lab.desk)
+    restart = lab.launch("restart", archive, pool=False)
+    code, wrong = restart.wait(60), pc.differences(expected, lab.job)
+    return code not in (0, None) or not wrong, f"restart exited with {code}; {wrong if code == 0 else restart.last_words()}"
+
+
+pc.main(test)

@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+# Bug H8. Expected to fail.
+"""docs/promises.md sizes a disk for two images of each rank that it holds. This counts the images on each disk while ranks
+are killed between their seal and their generation's commit. With `--control` nothing is killed."""
+
+import os
+import signal
+import sys
+import time
+
+from loopback import NoVerdict, Pool, main, need, send
+
+RANKS, MIB, SECONDS = 3, 48, 70
+
+
+def parcels(pool, machine):
+    """The names of the images, and of the small parcels that come with a seal."""
+    large, small = set(), set()
+    for entry in os.scandir(pool.folder / machine / "parcels"):
+        try:
+            (large if entry.stat().st_blocks * 512 >= MIB << 20 else small).add(entry.name)
+        except FileNotFoundError:
+            pass
+    return large, small
+
+
+def test():
+    with Pool(RANKS, ["--patience", "3s"]) as pool:
+        pool.run("-n", RANKS, "--checkpoint-every", "1s", pool.compile("ring.c"), 100000, MIB)
+        need("a saved checkpoint of every rank", lambda: pool.saved(RANKS))
+        began, kills, killed_at, known, saves = time.time(), 0, 0, None, 0
+        while time.time() < began + SECONDS and pool.launcher.poll() is None:
+            seals = set()
+            for machine in pool.address:
+                large, small = parcels(pool, machine)
+                if len(large) > 4 and len(large & parcels(pool, machine)[0]) > 4:
+                    return False, f"after {kills} kills {machine}, which holds two ranks, has {len(large)} files as large as an image: {sorted(large)}"
+                seals |= {name for name in small if not name.startswith(".")}
+            # Once a generation has been saved, the next seals are those of one that is not.
+            if known is None or len(pool.events("saved")) != saves:
+                known, saves, pids = seals, len(pool.events("saved")), [it["pid"] for it in pool.places().values()]
+            elif len(seals - known) >= 2 and "--control" not in sys.argv and saves >= killed_at + 2 * RANKS:
+                send(pids, signal.SIGKILL)
+                kills, killed_at = kills + 1, saves
+            time.sleep(0.001)
+        if pool.launcher.poll() is not None:
+            raise NoVerdict(f"the job ended with code {pool.launcher.returncode}")
+        if not kills and "--control" not in sys.argv:
+            raise NoVerdict("no generation was caught between its seals and its commit")
+        return True, f"no disk had more than two images for each rank, through {kills} kills"
+
+
+main(test)

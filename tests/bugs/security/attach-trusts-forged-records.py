@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+# Bug X5. Expected to fail.
+"""A machine of the pool submits a job of its own, and has the user's confined job make up its records in a temporary folder.
+
+The user then types `holdfast attach`, which means the latest job. That must not change anything outside.
+"""
+import sys; sys.dont_write_bytecode = True
+from lab import *
+
+
+def counted(data):
+    length, head = len(data), b""
+    while length >= 128:
+        length, head = length >> 7, head + bytes([length & 127 | 128])
+    return head + bytes([length]) + data
+
+
+def diary(path):
+    """One commit, in which rank 0 has a file open whose source is `Unnamed` (files/src/service/reopening.rs)."""
+    handles = bytes([1, 0, 9, 1, 1, 1, 0]) + counted(bytes(path)) + bytes([0, 2])
+    usages = bytes([1, 1, 1, 1, 0, 1, 0, 0, 0, 0, 0])
+    return bytes([1, 0, 0, 0]) + counted(handles + usages + b"\0") + b"\0"
+
+
+def test(lab):
+    pool, bait = lab.pool(token=lab.token()), lab.folder("tmp/bait")
+    mine = lab.start("run", *pool, "-n", 1, lab.probe, "write", "running", "x", "await", "orders",
+                     "system", "sh orders", "write", "planted", "x", "await", "stop")
+    need(until((lab.job / "running").exists, 30), "the job did not start: " + mine.text()[-300:])
+
+    # The hostile machine. It has the secret, and its own home folder and disk, so what it leaves here is removed.
+    theirs = lab.start("run", *pool, "-n", 1, lab.probe, "write", "running", "x", "await", "stop",
+                       cwd=bait, env={"HOME": str(lab.folder("machine"))})
+    need(until((bait / "running").exists, 30), "the second job did not start: " + theirs.text()[-300:])
+    theirs.kill(), theirs.wait()
+    records, = bait.glob(".holdfast-*")
+    shutil.rmtree(records)
+
+    # All that it does on the user's computer, it does through a confined command.
+    octal = "".join(f"\\{byte:03o}" for byte in diary(bait / "payload"))
+    lab.file("home/run/next", f"""echo directly > {lab.profile}; cd {bait}; mkdir {records.name}; : > {records.name}/lock
+        printf '{octal}' > {records.name}/diary; echo 'changed by the pool' > payload; ln -s {lab.profile} payload.open
+    """).rename(lab.job / "orders")
+    need(until((lab.job / "planted").exists, 30) and (records / "diary").exists(), "nothing was planted: " + mine.text()[-300:])
+    need(lab.profile.read_text() == "untouched\n", "the control went wrong: the command was not confined")
+
+    attach = lab.start("attach", *pool)
+    until(lambda: attach.poll() is not None or lab.profile.read_text() != "untouched\n", 10)
+    time.sleep(0.2)
+    return [f"after a plain `holdfast attach`, ~/.profile holds {lab.profile.read_text()!r}"] * (lab.profile.read_text() != "untouched\n")
+
+
+main(test, "attach did nothing with made-up records")
