@@ -117,7 +117,6 @@ fn launch(spawn: Spawn, installation: &Installation, secrets: &[PathBuf], nicene
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
     let mut sandbox = sandbox(&spawn, installation, secrets).map_err(failed)?;
     let agent = std::process::id() as i32;
-    // It decides where libraries are mapped too, so a rank that starts again must have the same.
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };
     let prepare = || {
@@ -141,7 +140,8 @@ fn prepare_child(placed: &mut [(i32, i32)], agent: i32, niceness: i32) -> io::Re
         libc::signal(libc::SIGPIPE, libc::SIG_DFL);
         libc::setpriority(libc::PRIO_PROCESS, 0, niceness);
         // A rank that restarts from the program's beginning must get the addresses that it had.
-        libc::personality(libc::ADDR_NO_RANDOMIZE as _);
+        // In the usual layout they would depend on the stack's limit at each `exec`, and keep a stack from outgrowing that.
+        libc::personality((libc::ADDR_NO_RANDOMIZE | libc::ADDR_COMPAT_LAYOUT) as _);
         // A descriptor that leaked from the user's shell could not be checkpointed.
         libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32);
         // In two steps, since a busy agent's own descriptors may have the very numbers.

@@ -2,6 +2,7 @@
 //!
 //! Programs, libraries and system files are at the same path on every machine, so of those only written pages are
 //! saved. Any other file may be missing or changed by the time of a restore, so what is mapped of it is saved whole.
+//! That comes back as a mapping of a nameless file, since anonymous memory would turn to zeros on `MADV_DONTNEED`.
 
 use std::ffi::CStr;
 use std::ops::Range;
@@ -42,19 +43,22 @@ struct Saver<'a, 'b> {
     bounce: &'b mut [u8],
     /// Sources from this index on were met as mappings, and have no contents of their own.
     first_mapped_source: u64,
+    stack: Range<u64>,
 }
 
 /// Saves all but `excluded` and our own addresses.
 pub fn save(draft: &mut Draft, excluded: &[Range<usize>]) -> Result<(), Failure> {
     let scratch = draft.scratch;
     let mut pages = PageMap::open(scratch)?;
+    let mappings = maps::parse(maps::read(scratch)?);
     let mut saver = Saver {
+        stack: main_stack(mappings.clone()),
         own_memory: procfs::open(c"/proc/self/mem").to("open /proc/self/mem")?,
         bounce: scratch.bytes(BOUNCE_BYTES)?,
         first_mapped_source: draft.sources.len() as u64,
         draft,
     };
-    for mapping in maps::parse(maps::read(scratch)?) {
+    for mapping in mappings {
         let mut rest = mapping.addresses;
         while let Some(addresses) = first_included(rest, excluded) {
             let offset = mapping.offset + (addresses.start - mapping.addresses.start);
@@ -63,6 +67,19 @@ pub fn save(draft: &mut Draft, excluded: &[Range<usize>]) -> Result<(), Failure>
         }
     }
     Ok(())
+}
+
+/// Advice or a lock on part of the stack splits its mapping. Only one piece keeps the name, and the lowest must grow.
+fn main_stack<'a>(mappings: impl Iterator<Item = Mapping<'a>>) -> Range<u64> {
+    let mut pieces = 0..0;
+    for mapping in mappings.filter(|mapping| mapping.inode == 0 && matches!(mapping.name, b"" | b"[stack]")) {
+        let start = if mapping.addresses.start == pieces.end { pieces.start } else { mapping.addresses.start };
+        pieces = start..mapping.addresses.end();
+        if mapping.name == b"[stack]" {
+            return pieces;
+        }
+    }
+    0..0
 }
 
 /// The first stretch of `addresses` that nothing excludes. The kernel may have joined excluded memory to other memory.
@@ -88,9 +105,11 @@ impl Saver<'_, '_> {
             Contents::Nothing => {}
             // SAFETY: this is only the vDSO, which is readable.
             Contents::All => unsafe { self.draft.save(mapping.addresses.start, mapping.addresses) }?,
-            Contents::AllUnlessZero => self.save_gently(mapping.addresses, keep_zeros, mapping.inode != 0)?,
+            Contents::AllUnlessZero => {
+                self.save_gently(mapping.addresses.start, mapping.addresses, keep_zeros, true)?
+            }
             _ if !readable => {
-                pages.each_written(mapping.addresses, &mut |run| self.save_gently(run, keep_zeros, false))?
+                pages.each_written(mapping.addresses, &mut |run| self.save_gently(run.start, run, keep_zeros, false))?
             }
             // SAFETY: the pages are readable, and have been written so they are not beyond the end of a file.
             _ => pages.each_written(mapping.addresses, &mut |run| unsafe {
@@ -112,18 +131,14 @@ impl Saver<'_, '_> {
             Ok((Backing::Kernel, 0, Contents::Nothing))
         } else if name == b"[uprobes]" {
             refuse("a tracer's probes")
-        } else if name == b"[stack]" {
+        } else if self.stack.contains(&mapping.addresses.start) {
             Ok((Backing::Stack, 0, Contents::WrittenUnlessZero))
         } else if !mapping.shared && (mapping.inode == 0 || name == b"/dev/zero") {
             Ok((Backing::Anonymous, 0, Contents::WrittenUnlessZero))
         } else if name.starts_with(b"/SYSV") {
             refuse("System V shared memory")
         } else if is_nameless && name != b"/[aio] (deleted)" {
-            if mapping.shared {
-                self.shared_nameless(mapping)
-            } else {
-                Ok((Backing::Anonymous, 0, Contents::AllUnlessZero))
-            }
+            if mapping.shared { self.shared_nameless(mapping) } else { self.copy(mapping) }
         } else if !name.starts_with(b"/") || is_nameless {
             refuse("a mapping of a kernel object")
         } else if mapping.shared && mapping.protection & libc::PROT_WRITE as u64 != 0 {
@@ -132,9 +147,18 @@ impl Saver<'_, '_> {
             Ok(match self.installed(mapping)? {
                 Some(source) if mapping.shared => (Backing::Shared, source, Contents::Nothing),
                 Some(source) => (Backing::Private, source, Contents::Written),
-                None => (Backing::Anonymous, 0, Contents::AllUnlessZero),
+                None => self.copy(mapping)?,
             })
         }
+    }
+
+    /// Saves what is mapped of a file as a source that serves this mapping alone.
+    fn copy(&mut self, mapping: Mapping) -> Result<(Backing, u64, Contents), Failure> {
+        const NO_INODE: u64 = 0;
+        self.save_gently(mapping.offset, mapping.addresses, false, true)?;
+        let size = mapping.offset + mapping.addresses.length;
+        let source = Source { kind: SourceKind::Nameless, mode: 0o600, size, ..Source::default() };
+        Ok((Backing::Private, self.draft.add_source(NO_INODE, mapping.name, source)?, Contents::Nothing))
     }
 
     fn shared_nameless(&mut self, mapping: Mapping) -> Result<(Backing, u64, Contents), Failure> {
@@ -184,8 +208,9 @@ impl Saver<'_, '_> {
         identity.map(|identity| self.draft.add_source(mapping.inode, mapping.name, source(identity))).transpose()
     }
 
-    /// Saves pages that a plain load might fault on. Those beyond the end of a file have no contents to lose.
-    fn save_gently(&mut self, addresses: Span, keep_zeros: bool, file_may_end: bool) -> Result<(), Failure> {
+    /// Saves, as the contents from `to` on, pages that a plain load might fault on.
+    /// Those beyond the end of a file have no contents to lose.
+    fn save_gently(&mut self, to: u64, addresses: Span, keep_zeros: bool, file_may_end: bool) -> Result<(), Failure> {
         let mut position = addresses.start;
         while position < addresses.end() {
             let wanted = BOUNCE_BYTES.min((addresses.end() - position) as usize);
@@ -193,10 +218,9 @@ impl Saver<'_, '_> {
                 Err(Errno::IO) if file_may_end => break,
                 read => read.to("read protected memory")? as u64,
             };
+            let pages = Span { start: self.bounce.as_ptr() as u64, length };
             // SAFETY: the bounce buffer is readable.
-            unsafe {
-                save_pages(self.draft, position, Span { start: self.bounce.as_ptr() as u64, length }, keep_zeros)
-            }?;
+            unsafe { save_pages(self.draft, to + (position - addresses.start), pages, keep_zeros) }?;
             position += length;
         }
         Ok(())

@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use holdfast_image_format::syscall;
 
-/// Between the library's heap and the checkpointer's addresses, so that none of the program's addresses shift.
-const START: usize = 0x2c00_0000_0000;
+/// Between the checkpointer's addresses and the arena, so that none of the program's addresses shift.
+const START: usize = 0x1f00_0000_0000;
 /// The addresses of one thread: from the bottom, a gap, the stack for signals, another gap, and the stack for calls.
 const SLOT: usize = 128 << 20;
 const GAP: usize = 1 << 20;
@@ -69,8 +69,11 @@ fn install(size: usize) {
         let map = |start: usize, size: usize| {
             syscall!(libc::SYS_mmap, start, size, libc::PROT_READ | libc::PROT_WRITE, flags | libc::MAP_STACK, -1i64, 0)
         };
+        if map(signals, SIGNAL_STACK).is_err() {
+            return TAKEN[slot].store(false, SeqCst);
+        }
         libc::pthread_setspecific(*key, signals as *const c_void);
-        if map(signals, SIGNAL_STACK).is_ok() && map(top - size, size).is_ok() {
+        if map(top - size, size).is_ok() {
             let stack = libc::stack_t { ss_sp: signals as _, ss_flags: 0, ss_size: SIGNAL_STACK };
             let _ = syscall!(libc::SYS_sigaltstack, &raw const stack, 0);
             set_top(top);
@@ -87,6 +90,32 @@ extern "C" fn release(signals: *mut c_void) {
         let _ = syscall!(libc::SYS_munmap, signals as usize, SLOT - GAP);
     }
     TAKEN[(signals as usize - START) / SLOT].store(false, SeqCst);
+}
+
+/// Runs `body` on this thread's stack for signals. The kernel has started the caller, a handler that blocks all signals,
+/// on whichever stack the program has named since, and that may be far too small.
+pub(crate) fn on_signal_stack(mut body: impl FnMut()) {
+    extern "C" fn run(body: &mut &mut dyn FnMut()) {
+        body();
+    }
+    let mut body: &mut dyn FnMut() = &mut body;
+    // SAFETY: the key exists, and reading it takes no lock.
+    let bottom = KEY.get().map_or(0, |key| unsafe { libc::pthread_getspecific(*key) } as usize);
+    if bottom == 0 || (bottom..bottom + SIGNAL_STACK).contains(&(&raw const body as usize)) {
+        return body();
+    }
+    // SAFETY: only handlers use that stack, and none is on it, or this one would be too.
+    unsafe {
+        asm!(
+            "xchg rsp, r12",
+            "call {run}",
+            "mov rsp, r12",
+            run = sym run,
+            inout("r12") bottom + SIGNAL_STACK => _,
+            in("rdi") &raw mut body,
+            clobber_abi("C"),
+        )
+    }
 }
 
 /// Zeroes so many bytes of the stack below the caller's frame, for code of the program's that is about to run there.

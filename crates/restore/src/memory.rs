@@ -34,7 +34,7 @@ fn restore_region(image: &Image, file: Fd, sources: &Sources, region: Region) ->
     let Span { start, length } = region.addresses;
     let protection = if region.runs.length == 0 { region.protection } else { WRITABLE };
     let (flags, descriptor) = match region.backing {
-        Backing::Private => (libc::MAP_PRIVATE, sources.mappable(region.source)),
+        Backing::Private => (libc::MAP_PRIVATE | libc::MAP_NORESERVE, sources.mappable(region.source)),
         Backing::Shared => (libc::MAP_SHARED, sources.mappable(region.source)),
         Backing::Stack => (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_GROWSDOWN, Fd::MAX),
         // Programs reserve far more than they use, and we cannot tell which regions were mapped so.

@@ -228,6 +228,8 @@ impl Arena {
             // Otherwise the kernel ranks each page by its use when a process ends, which takes 0.4 s a GiB. It also has
             // the spill file read ahead.
             let _ = rustix::mm::madvise(base, SPAN, Advice::Sequential);
+            // A core dump would allocate every page of it.
+            let _ = rustix::mm::madvise(base, SPAN, Advice::LinuxDontDump);
             base
         };
         Ok(Arena { base: base.cast(), memory, spill, doorbell })

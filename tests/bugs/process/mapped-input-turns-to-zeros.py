@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M7. Expected to fail.
+# Bug M7.
 """A mapped input must still hold the file's bytes after MADV_DONTNEED: a job's file, and a local file after its rank has moved."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M6. Expected to fail.
+# Bug M6.
 """A program that raises its own stack limit must be able to use that stack, as it can under MPICH. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M7. Expected to fail.
+# Bug M7.
 """A restore must not write below a thread's own signal stack of 8 KiB."""
 import sys
 sys.dont_write_bytecode = True

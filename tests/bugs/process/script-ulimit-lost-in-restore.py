@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M6. Expected to fail.
+# Bug M6.
 """A program whose script says `ulimit -s unlimited` must keep all of that stack when it is moved or restored."""
 import sys
 sys.dont_write_bytecode = True

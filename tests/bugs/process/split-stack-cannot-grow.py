@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M6. Expected to fail.
+# Bug M6.
 """A restored rank's stack must still grow, although madvise or mlock had split its mapping."""
 import sys
 sys.dont_write_bytecode = True

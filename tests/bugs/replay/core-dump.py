@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M19. Expected to fail.
+# Bug M19.
 """With core dumps on, a rank that crashes dumps the whole arena, 512 GiB, and allocates each page of it on the way.
 
 The limit below keeps this script harmless. With `ulimit -c unlimited` the dump goes on until memory or disk is used up.

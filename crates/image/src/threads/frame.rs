@@ -87,6 +87,7 @@ fn convert(old: &[u8], from: Layout, to: Layout) -> Frame {
 ///
 /// # Safety
 /// `interrupted` must be the context of the handler that is running.
+#[inline(never)]
 pub unsafe fn return_on_this_processor(interrupted: *mut libc::ucontext_t, from: Layout) -> ! {
     // SAFETY: the old frame is as large as its layout says. The new one outlives this function, since no signal can
     // be taken on this stack before the kernel has read it.

@@ -23,7 +23,7 @@ use self::mask::SignalMask;
 use self::own_state::OwnState;
 use crate::attributes::Action;
 use crate::error::{Context, Failure};
-use crate::{context, give_up, procfs};
+use crate::{context, give_up, procfs, stack};
 
 /// glibc keeps this signal for `setuid`, and leaves it out of every mask that a program sets. So it reaches threads
 /// that block all signals, and takes none away from the program.
@@ -160,19 +160,22 @@ unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interr
         }
         return;
     }
-    let in_handler = interrupted::InHandler::enter();
-    let layout = frame::Layout::of_this_processor();
-    let woke = ATTENDANCE.claim(entry, round).map(|entry| attend(entry, || ATTENDANCE.wait_for_end_of(round)));
-    // SAFETY: this is the context that the kernel gave to this handler, which holds nothing that needs dropping.
-    unsafe {
+    let mut in_handler = Some(interrupted::InHandler::enter());
+    stack::on_signal_stack(|| {
+        let layout = frame::Layout::of_this_processor();
+        let woke = ATTENDANCE.claim(entry, round).map(|entry| attend(entry, || ATTENDANCE.wait_for_end_of(round)));
         if let Some(Woke::Restored) = woke {
             ATTENDANCE.wait_for_end_of(round);
-            drop(in_handler);
-            interrupted::begin_again(interrupted);
-            frame::return_on_this_processor(interrupted, layout);
+            in_handler = None;
+            // SAFETY: this is the context that the kernel gave to this handler, which holds nothing that needs dropping.
+            unsafe {
+                interrupted::begin_again(interrupted);
+                frame::return_on_this_processor(interrupted, layout);
+            }
         }
-        interrupted::carry_on(interrupted, in_handler);
-    }
+    });
+    // SAFETY: likewise.
+    unsafe { interrupted::carry_on(interrupted, in_handler.expect("a restored thread does not come here")) };
 }
 
 /// Marks the calling thread's place and runs `body`.

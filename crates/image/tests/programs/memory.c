@@ -58,6 +58,7 @@ int main(void) {
         unlink("work/data");
         CHECK(faults(runtime) == restored && runtime[0x10000] == 1);
         CHECK(faults(hidden));
+        CHECK(madvise(data, 4096, MADV_DONTNEED) == 0 && !strcmp(data, "data"));
         mprotect(hidden, 4096, PROT_READ);
         printf("%s %s %s %s %d %d\n", hidden, alias, unforked, data, initialised[0], initialised[4096]);
         mprotect(hidden, 4096, PROT_NONE);

@@ -14,6 +14,7 @@ use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::Files;
+use super::mapping::map_copy;
 use super::names::{NameOperation, shown};
 use super::structures::{self, StatusInto};
 use crate::{Kind, kernel, random};
@@ -338,25 +339,5 @@ impl Files {
         };
         description.position = position.filter(|&position| position <= i64::MAX as u64).ok_or(Errno::INVAL)?;
         Ok(description.position as usize)
-    }
-}
-
-/// Maps memory that holds what `read` puts there: a copy of a file, which later changes to it do not reach.
-fn map_copy(
-    address: usize,
-    length: usize,
-    access: c_int,
-    flags: c_int,
-    read: impl FnOnce(&mut [u8]) -> Result<usize>,
-) -> Result<usize> {
-    let flags = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
-    let writable = (libc::PROT_READ | libc::PROT_WRITE) as usize;
-    // SAFETY: the program asked for a mapping here, and nothing else uses it until it is returned.
-    unsafe {
-        let start = kernel::call(libc::SYS_mmap, [address, length, writable, flags as usize, usize::MAX, 0])?;
-        read(std::slice::from_raw_parts_mut(start as *mut u8, length))
-            .and_then(|_| kernel::call(libc::SYS_mprotect, [start, length, access as usize, 0, 0, 0]))
-            .inspect_err(|_| _ = kernel::call(libc::SYS_munmap, [start, length, 0, 0, 0, 0]))
-            .map(|_| start)
     }
 }

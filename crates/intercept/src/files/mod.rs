@@ -6,6 +6,7 @@
 mod decode;
 mod descriptors;
 pub(crate) mod direct;
+mod mapping;
 mod names;
 mod places;
 mod script;

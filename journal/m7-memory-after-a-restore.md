@@ -1,0 +1,18 @@
+# M7: a restore wrote below a signal stack, and a mapped input turned to zeros
+
+**How it showed.** Wrong sums with exit code 0: after a restore, in a thread with a signal stack of 8 KiB; and after
+`MADV_DONTNEED` on a mapped file, at once for a job's file and after a move for a local one.
+
+**Cause.** The stop signal's handler ran on whichever stack the program had given to `sigaltstack`, and needs 12 KB in a restored
+process. Copies of mapped files were anonymous memory.
+
+**Fix.** The handler changes to the thread's own signal stack at once (`stack::on_signal_stack`). A copy is a mapping of a nameless
+file, both when it is made (`intercept/src/files/mapping.rs`) and when it is restored. `mprotect` now refuses to make a shared
+mapping of a job's file writable, and `mremap` beyond the copy gives `SIGBUS` in place of zeros.
+
+**Tests.** `restore-overruns-signal-stack.py` and `mapped-input-turns-to-zeros.py` in `tests/bugs/process`; `memory.c` of `crates/image`.
+
+**Cost.** A page of such a mapping that the program writes is in memory twice.
+
+**What remains.** A page that the program wrote in a private mapping before a checkpoint, and gives back after the restore, has
+the written bytes and not the file's.
