@@ -242,6 +242,56 @@ fn a_rank_that_polls_for_a_file_sees_it_without_a_message() {
     assert!((0..4).any(|_| job.ranks[0].status_at(&path, true).is_ok()));
 }
 
+fn first_byte(job: &mut Job, rank: usize, file: Handle) -> u8 {
+    let mut byte = [0];
+    job.ranks[rank].read(file, 0, &mut byte).unwrap();
+    byte[0]
+}
+
+fn write_and_settle(job: &mut Job, rank: usize, file: Handle, at: Option<u64>, bytes: &[u8]) {
+    job.ranks[rank].write(file, at, bytes).unwrap();
+    job.ranks[rank].settle();
+}
+
+#[test]
+fn a_rank_that_polls_an_open_file_sees_it_change_and_then_what_was_written_before() {
+    let mut job = Job::new();
+    let [[data, flag], [own_data, own_flag]] =
+        [0, 1].map(|rank| ["data", "flag"].map(|name| job.open(rank, name, OFlags::RDWR)));
+    for byte in 1..4 {
+        write_and_settle(&mut job, 1, own_data, Some(0), &[byte]);
+        write_and_settle(&mut job, 1, own_flag, Some(0), &[byte]);
+        assert!((0..5).any(|_| first_byte(&mut job, 0, flag) == byte));
+        assert_eq!(first_byte(&mut job, 0, data), byte);
+    }
+    write_and_settle(&mut job, 1, own_data, None, b"more");
+    assert!((0..5).any(|_| job.ranks[0].status(data).unwrap().size == 5));
+}
+
+#[test]
+fn an_append_ends_where_the_launcher_made_it_whatever_came_before_or_after() {
+    let mut job = Job::new();
+    let [first, second] = [0, 1].map(|rank| job.open(rank, "log", OFlags::WRONLY | OFlags::APPEND));
+    write_and_settle(&mut job, 1, second, None, b"one");
+    job.ranks[0].write(first, None, b"two").unwrap();
+    job.message(0, 1);
+    write_and_settle(&mut job, 1, second, None, b"three");
+    assert_eq!((job.ranks[0].appended_to(first), job.ranks[1].appended_to(second)), (Ok(6), Ok(11)));
+}
+
+#[test]
+fn a_change_from_outside_that_keeps_the_size_is_seen_after_a_message() {
+    let mut job = Job::new();
+    let path = job.folder.path().join("input");
+    std::fs::write(&path, [1]).unwrap();
+    std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let input = job.open(0, "input", OFlags::RDONLY);
+    assert_eq!(first_byte(&mut job, 0, input), 1);
+    std::fs::write(&path, [2]).unwrap();
+    job.message(1, 0);
+    assert_eq!(first_byte(&mut job, 0, input), 2);
+}
+
 #[test]
 fn a_command_sees_what_other_ranks_wrote_before_it() {
     let mut job = Job::new();

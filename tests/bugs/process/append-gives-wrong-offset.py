@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M4. Expected to fail.
+# Bug M4.
 """After an append to a file that ranks share in turn, ftell must give the end of that record. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

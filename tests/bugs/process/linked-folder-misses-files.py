@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M5. Expected to fail.
+# Bug M5.
 """Relative paths must mean the launcher's directory, also on machines where its path leads through a link, as /home -> /mnt/home
 does. No fault is injected."""
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M4. Expected to fail.
+# Bug M4.
 """After one rank's system() has rewritten a file, and a barrier, another rank must read the new bytes. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

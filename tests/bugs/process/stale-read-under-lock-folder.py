@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M4. Expected to fail.
+# Bug M4.
 """Ranks that take turns by mkdir and rmdir must see what the last one wrote and synced. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

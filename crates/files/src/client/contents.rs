@@ -17,8 +17,8 @@ const UNREAD_KEPT: u64 = 256 << 10;
 const WRITE_MAX: usize = 1 << 20;
 /// A rank waits for the launcher after writing this much, so that a slow disk there cannot fill memory here.
 const UNANSWERED_MAX: usize = 32 << 20;
-/// A reader that meets the end of a file this often is waiting for more, and asks again.
-const ENDS_MAX: u32 = 3;
+/// A rank that asks for a file's status, or reads at its end or at one place, this often without writing is polling.
+const REPEATS_MAX: u32 = 3;
 
 pub(super) struct Opened {
     id: FileId,
@@ -34,12 +34,13 @@ pub(super) struct Cached {
     status: Status,
     pages: Pages,
     /// The count of messages heard at the last view; `None` if there is another reason to look again.
-    viewed_at: Option<u64>,
+    pub viewed_at: Option<u64>,
     shared: bool,
     /// A handle through which the rank has changed this shared file since its last view.
     unsettled: Option<Handle>,
     ever_read: bool,
-    ends_met: u32,
+    repeats: u32,
+    last_read_at: Option<u64>,
     /// Where the last fetch ended, and how much it asked for.
     last_fetch: (u64, u64),
 }
@@ -53,6 +54,7 @@ impl<L: Link> Client<L> {
         if parsed.intersects(OFlags::CREATE | OFlags::TRUNC) {
             self.lookups.clear();
         }
+        self.doubt_caches();
         self.handles_made += 1;
         let handle = Handle(self.handles_made);
         let prefetch = if readable { FETCH_MIN } else { 0 };
@@ -89,6 +91,7 @@ impl<L: Link> Client<L> {
 
     /// `fstat`.
     pub fn status(&mut self, handle: Handle) -> Result<Status> {
+        self.cached(handle).repeats += 1;
         if !self.is_fresh(handle) {
             self.refresh(handle)?;
         }
@@ -97,8 +100,7 @@ impl<L: Link> Client<L> {
 
     /// `pread`: short only at the end of the file.
     pub fn read(&mut self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
-        let Opened { readable, writable, .. } = self.handles[&handle];
-        if !readable {
+        if !self.handles[&handle].readable {
             return Err(Errno::BADF);
         }
         let cached = self.cached(handle);
@@ -106,8 +108,9 @@ impl<L: Link> Client<L> {
             return Err(Errno::ISDIR);
         }
         cached.ever_read = true;
-        cached.ends_met += u32::from(offset >= cached.status.size && !writable);
-        if cached.ends_met > ENDS_MAX || !self.is_fresh(handle) {
+        let is_repeat = cached.last_read_at.replace(offset) == Some(offset) || offset >= cached.status.size;
+        cached.repeats += u32::from(is_repeat);
+        if !self.is_fresh(handle) {
             self.fetch(handle, offset, into.len(), true)?;
         }
         let mut done = 0;
@@ -121,7 +124,7 @@ impl<L: Link> Client<L> {
         }
     }
 
-    /// `pwrite`, which gives the offset after the last byte written. With no offset, it appends.
+    /// `pwrite`, which gives the offset after the last byte written. With no offset, it appends, and see [`Self::appended_to`].
     pub fn write(&mut self, handle: Handle, at: Option<u64>, bytes: &[u8]) -> Result<u64> {
         if !self.handles[&handle].writable {
             return Err(Errno::BADF);
@@ -157,6 +160,11 @@ impl<L: Link> Client<L> {
         Ok(offset)
     }
 
+    /// Where the last append through `handle` ended. Only the launcher knows whose appends came before it.
+    pub fn appended_to(&mut self, handle: Handle) -> Result<u64> {
+        self.refresh(handle)
+    }
+
     /// `ftruncate`, or with `grow_only`, `fallocate`.
     pub fn resize(&mut self, handle: Handle, size: u64, grow_only: bool) -> Result<()> {
         if !self.handles[&handle].writable {
@@ -181,36 +189,28 @@ impl<L: Link> Client<L> {
         }
     }
 
-    /// Makes the next use of each open file ask the launcher.
-    pub(super) fn doubt_contents(&mut self, drop_pages: bool) {
-        for cached in self.files.values_mut() {
-            cached.viewed_at = None;
-            if drop_pages {
-                cached.pages.clear();
-            }
-        }
-    }
-
     fn cached(&mut self, handle: Handle) -> &mut Cached {
         self.files.get_mut(&self.handles[&handle].id).expect("an open file is cached")
     }
 
     fn is_fresh(&mut self, handle: Handle) -> bool {
-        Some(self.link.heard()) == self.cached(handle).viewed_at
+        Some(self.link.heard()) == self.cached(handle).viewed_at && self.cached(handle).repeats <= REPEATS_MAX
     }
 
     fn change(&mut self, handle: Handle, request: &Request) -> &mut Cached {
         self.lookups.clear();
         self.exchange(request).ok();
         let cached = self.cached(handle);
-        cached.unsettled = cached.shared.then_some(handle);
+        (cached.unsettled, cached.repeats) = (cached.shared.then_some(handle), 0);
         cached
     }
 
-    fn refresh(&mut self, handle: Handle) -> Result<()> {
+    /// Gets a view, and gives its [`View::appended_to`].
+    fn refresh(&mut self, handle: Handle) -> Result<u64> {
         let view = as_view(self.exchange(&Request::Read { handle, offset: 0, length: 0, if_changed: false })?);
+        let appended_to = view.appended_to;
         self.accept(handle, 0, view);
-        Ok(())
+        Ok(appended_to)
     }
 
     /// Gets a view with the pages from `offset` on, and says how many bytes from `offset` came.
@@ -234,16 +234,17 @@ impl<L: Link> Client<L> {
 
     fn accept(&mut self, handle: Handle, offset: u64, view: View) {
         let heard = self.link.heard();
-        let cached = self.cached(handle);
-        if view.changed || view.status.size != cached.status.size {
-            cached.pages.clear();
+        if view.changed || view.status.size != self.cached(handle).status.size {
+            self.doubt_caches();
+            self.cached(handle).pages.clear();
         }
+        let cached = self.cached(handle);
         cached.pages.fill(offset, &view.bytes);
         cached.status = view.status;
         cached.shared = view.shared;
         cached.viewed_at = Some(heard);
         cached.unsettled = None;
-        cached.ends_met = 0;
+        cached.repeats = 0;
     }
 
     fn limit_caches(&mut self) {

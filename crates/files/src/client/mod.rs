@@ -1,7 +1,8 @@
 //! A rank's side: a deterministic function from file calls and replies to requests, with as few round trips as it can.
 //!
-//! What a rank has learned stays true until it next receives a message, for only a message can tell it that another
-//! rank has done something since. That is the whole rule for its caches.
+//! What a rank has learned stays true until it can tell that another rank has done something since: by a message, by the
+//! answer to a request on a name, or by finding a file changed. A rank that asks the same again and again is polling, and
+//! gets a new answer now and then. That is the whole rule for its caches.
 
 mod contents;
 mod direct;
@@ -75,8 +76,8 @@ impl<L: Link> Client<L> {
         if !matches!(request, Request::Access { .. } | Request::ReadLink { .. } | Request::List { .. }) {
             self.lookups.clear();
         }
-        if matches!(request, Request::Run { .. } | Request::SetMode { .. } | Request::SetTimes { .. }) {
-            self.doubt_contents(matches!(request, Request::Run { .. }));
+        if !request.is_one_way() {
+            self.doubt_caches();
         }
         self.exchange(request)
     }
@@ -98,6 +99,7 @@ impl<L: Link> Client<L> {
             *reuses -= 1;
             return *found;
         }
+        self.doubt_caches();
         let found = self.exchange(&Request::Status { path, follow }).map(|answer| match answer {
             Answer::Status(status) => status,
             other => unreachable!("{other:?} does not answer a request for status"),
@@ -105,6 +107,12 @@ impl<L: Link> Client<L> {
         let reuses = if found.is_ok_and(|status| status.is_folder()) { REUSES_FOLDER } else { REUSES_FILE };
         self.lookups.insert(key, (found, reuses));
         found
+    }
+
+    /// Makes the next use of each file ask the launcher.
+    fn doubt_caches(&mut self) {
+        self.lookups.retain(|_, (found, _)| found.is_ok_and(|status| status.is_folder()));
+        self.files.values_mut().for_each(|cached| cached.viewed_at = None);
     }
 
     fn exchange(&mut self, request: &Request) -> Result<Answer> {

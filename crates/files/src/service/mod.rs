@@ -169,6 +169,7 @@ impl FileService {
         if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = reply {
             self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
             self.files.doubt_paths();
+            self.files.doubt_contents();
         }
         self.reply(rank, reply);
         self.advance(rank);

@@ -1,6 +1,6 @@
 //! The files that ranks have open: who uses each, who owns it, and whose cache is out of date.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -17,7 +17,7 @@ use super::paths::{Paths, errno};
 use super::reopening::Unrecorded;
 use super::undo::UndoLog;
 use crate::wire::script::Cue;
-use crate::wire::{Answer, FileId, Handle, Request, Status, Target, View};
+use crate::wire::{Answer, FileId, Handle, Request, Status, Target, Timestamp, View};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
 
@@ -56,6 +56,8 @@ pub(super) struct Usage {
     /// The rank that may have writes on their way here although it has since sent messages.
     owner: Option<u32>,
     changes: u64,
+    /// The value of `changes` at the last view, and the file's time of modification then.
+    last_seen: (u64, Timestamp),
     /// The rank that last asked for an exclusive lock, while it has the file open.
     locker: Option<u32>,
 }
@@ -66,6 +68,8 @@ struct User {
     writable_handles: u32,
     /// The value of `changes` that its cache reflects.
     changes_seen: u64,
+    /// Where the last append through each of its handles ended.
+    appended_to: BTreeMap<Handle, u64>,
 }
 
 impl Opened {
@@ -140,6 +144,12 @@ impl OpenFiles {
         self.kept_path(id).filter(|_| self.kept.remove(&id)).map(std::fs::remove_file);
         self.doubt_paths();
         Ok(())
+    }
+
+    /// A command or a script may have changed any file.
+    pub fn doubt_contents(&mut self) {
+        self.files.values_mut().for_each(|usage| usage.changes += 1);
+        self.unrecorded.files.extend(self.files.keys());
     }
 
     /// For an `fsync` on another thread.
@@ -246,6 +256,10 @@ impl OpenFiles {
             Request::Write { offset, bytes, .. } => {
                 usage.changed_by(rank);
                 disk::write(file, offset, bytes)?;
+                if offset.is_none() {
+                    let user = usage.users.get_mut(&rank).expect("a handle has a user");
+                    user.appended_to.insert(handle, disk::status(fs::fstat(file)?).size);
+                }
             }
             Request::Resize { size, grow_only, .. } => {
                 let status = disk::status(fs::fstat(file)?);
@@ -305,6 +319,9 @@ impl OpenFiles {
         let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
         let status = Status { id: opened.id, ..disk::status(fs::fstat(&opened.file)?) };
         let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
+        // If no rank has changed it, something outside the job has.
+        usage.changes += u64::from(usage.last_seen.0 == usage.changes && usage.last_seen.1 != status.modified);
+        usage.last_seen = (usage.changes, status.modified);
         let alone = usage.users.len() == 1;
         let user = usage.users.get_mut(&rank).expect("a handle has a user");
         let changed = user.changes_seen != usage.changes;
@@ -319,7 +336,8 @@ impl OpenFiles {
         } else if usage.owner == Some(rank) {
             usage.owner = None;
         }
-        Ok(Answer::View(View { status, changed, shared: usage.owner != Some(rank), bytes }))
+        let appended_to = user.appended_to.get(&handle).copied().unwrap_or(0);
+        Ok(Answer::View(View { status, changed, shared: usage.owner != Some(rank), appended_to, bytes }))
     }
 
     fn close(&mut self, rank: u32, handle: Handle) {
@@ -327,6 +345,7 @@ impl OpenFiles {
         let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
         let user = usage.users.get_mut(&rank).expect("a handle has a user");
         user.handles -= 1;
+        user.appended_to.remove(&handle);
         user.writable_handles -= u32::from(opened.writable);
         if user.writable_handles == 0 {
             usage.owner.take_if(|owner| *owner == rank);

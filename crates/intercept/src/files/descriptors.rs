@@ -33,7 +33,8 @@ pub(super) type Descriptors = BTreeMap<c_int, Rc<RefCell<Description>>>;
 pub(super) struct Description {
     backing: Backing,
     flags: c_int,
-    position: u64,
+    /// None after an append, until it is needed.
+    position: Option<u64>,
 }
 
 pub(super) enum Backing {
@@ -97,7 +98,8 @@ impl Files {
     pub(super) fn review_inherited(&mut self, is_input: bool) {
         let null = rustix::fs::makedev(1, 3);
         if is_input && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == null) {
-            let input = Description { backing: Backing::Input(VecDeque::new()), flags: libc::O_RDONLY, position: 0 };
+            let input =
+                Description { backing: Backing::Input(VecDeque::new()), flags: libc::O_RDONLY, position: Some(0) };
             self.bind(0, Rc::new(input.into())).ok();
         }
         // Programs open few files before MPI_Init, and the lowest numbers are given out first.
@@ -123,7 +125,7 @@ impl Files {
         let close_on_exec = OFlags::from_bits_retain(flags as u32) & OFlags::CLOEXEC;
         let placeholder = rustix::fs::open(c"/dev/null", close_on_exec, Mode::empty())?.into_raw_fd();
         let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
-        self.bind(placeholder, Rc::new(Description { backing, flags, position: 0 }.into()))
+        self.bind(placeholder, Rc::new(Description { backing, flags, position: Some(0) }.into()))
     }
 
     fn bind(&mut self, descriptor: c_int, description: Rc<RefCell<Description>>) -> Result<usize> {
@@ -199,7 +201,7 @@ impl Files {
     fn operate_on(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {
         match operation {
             Operation::Read { into, at } => {
-                let start = at.map_or(Ok(description.position), unsigned)?;
+                let start = at.map_or_else(|| self.position(description), unsigned)?;
                 let mut total = 0;
                 for piece in into {
                     let count = self.read(&mut description.backing, start + total as u64, piece)?;
@@ -208,7 +210,9 @@ impl Files {
                         break;
                     }
                 }
-                description.position += if at.is_none() { total as u64 } else { 0 };
+                if at.is_none() {
+                    description.position = Some(start + total as u64);
+                }
                 Ok(total)
             }
             Operation::Write { from, at, append } => {
@@ -222,7 +226,7 @@ impl Files {
                     _ => return Err(Errno::BADF),
                 };
                 let append = append || description.flags & libc::O_APPEND != 0;
-                let start = at.map_or(Ok(description.position), unsigned)?;
+                let start = (!append).then(|| at.map_or_else(|| self.position(description), unsigned)).transpose()?;
                 // The pieces of one call go as one, or another rank's append could come between them.
                 let joined;
                 let bytes = if let [only] = from[..] {
@@ -231,8 +235,10 @@ impl Files {
                     joined = from.concat();
                     &joined
                 };
-                let end = self.client.write(handle, (!append).then_some(start), bytes)?;
-                description.position = if at.is_none() { end } else { description.position };
+                let end = self.client.write(handle, start, bytes)?;
+                if at.is_none() && !bytes.is_empty() {
+                    description.position = start.and(Some(end));
+                }
                 Ok(bytes.len())
             }
             Operation::Seek { offset, from } => self.seek(description, offset, from),
@@ -250,12 +256,13 @@ impl Files {
             Operation::Fail(error) => Err(error),
             _ => match (&mut description.backing, operation) {
                 (Backing::Job { handle, entries, .. }, Operation::List(into)) => {
-                    if entries.is_none() || description.position == 0 {
+                    if entries.is_none() || description.position == Some(0) {
                         let answer = self.client.request(&Request::List { handle: *handle })?;
                         let Answer::Entries(listed) = answer else { unreachable!("a listing gives entries") };
                         *entries = Some(listed);
                     }
-                    structures::put_entries(entries.as_deref().unwrap_or_default(), &mut description.position, into)
+                    let position = description.position.get_or_insert(0);
+                    structures::put_entries(entries.as_deref().unwrap_or_default(), position, into)
                 }
                 (Backing::Job { handle, path, .. }, operation) => self.operate_on_job_file(*handle, path, operation),
                 (_, Operation::Status(into)) => {
@@ -322,6 +329,13 @@ impl Files {
         }
     }
 
+    fn position(&mut self, description: &mut Description) -> Result<u64> {
+        if let (None, Backing::Job { handle, .. }) = (description.position, &description.backing) {
+            description.position = Some(self.client.appended_to(*handle)?);
+        }
+        Ok(description.position.expect("only a job's file is appended to"))
+    }
+
     fn seek(&mut self, description: &mut Description, offset: i64, from: c_int) -> Result<usize> {
         let mut size = || match description.backing {
             Backing::Job { handle, .. } => self.client.status(handle).map(|status| status.size),
@@ -330,14 +344,15 @@ impl Files {
         let position = match from {
             _ if matches!(description.backing, Backing::Input(_) | Backing::Pipe(..)) => return Err(Errno::SPIPE),
             libc::SEEK_SET => u64::try_from(offset).ok(),
-            libc::SEEK_CUR => description.position.checked_add_signed(offset),
+            libc::SEEK_CUR => self.position(description)?.checked_add_signed(offset),
             libc::SEEK_END => size()?.checked_add_signed(offset),
             libc::SEEK_DATA | libc::SEEK_HOLE if unsigned(offset)? >= size()? => return Err(Errno::NXIO),
             libc::SEEK_DATA => Some(offset as u64),
             libc::SEEK_HOLE => Some(size()?),
             _ => None,
         };
-        description.position = position.filter(|&position| position <= i64::MAX as u64).ok_or(Errno::INVAL)?;
-        Ok(description.position as usize)
+        let position = position.filter(|&position| position <= i64::MAX as u64).ok_or(Errno::INVAL)?;
+        description.position = Some(position);
+        Ok(position as usize)
     }
 }

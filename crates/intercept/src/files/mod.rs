@@ -141,12 +141,13 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
     // Where the launcher's directory is missing, the agent starts ranks in a folder of its own. Anywhere else is where
     // a wrapper script has gone.
     let at_start = here.is_empty() || here.starts_with(holdfast_rank::scratch_dir().as_os_str().as_bytes());
+    let places = Places::new(&launched_in, &variable("HOLDFAST_LOCAL_PATHS"));
     let mut files = Files {
         client: Client::new(Launcher),
         descriptors: Descriptors::default(),
-        places: Places::new(&launched_in, &variable("HOLDFAST_LOCAL_PATHS")),
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
-        folder: if at_start { launched_in } else { here },
+        folder: if at_start { launched_in } else { places.respell(here) },
+        places,
         reported: BTreeSet::new(),
         script: None,
     };

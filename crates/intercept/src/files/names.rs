@@ -92,7 +92,7 @@ impl Files {
             }
             (_, NameOperation::Enter) => {
                 rustix::process::chdir(&path[..])?;
-                self.folder = rustix::process::getcwd([])?.into_bytes();
+                self.folder = self.places.respell(rustix::process::getcwd([])?.into_bytes());
                 return Ok(Verdict::Done(0));
             }
             _ => {}
@@ -121,7 +121,7 @@ impl Files {
 
     pub(super) fn enter_local_folder(&mut self, descriptor: c_int) -> Result<usize> {
         rustix::process::fchdir(borrowed(descriptor)?)?;
-        self.folder = rustix::process::getcwd([])?.into_bytes();
+        self.folder = self.places.respell(rustix::process::getcwd([])?.into_bytes());
         Ok(0)
     }
 

@@ -1,5 +1,8 @@
 //! Whose file a path names.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
 /// Installed software and its settings, which every machine of a pool has alike.
 const INSTALLED: [&str; 16] = [
     "/usr",
@@ -63,6 +66,15 @@ impl Places {
     pub fn new(launched_in: &[u8], declared_local: &[u8]) -> Self {
         let declared = declared_local.split(|&byte| byte == b':').filter(|path| path.starts_with(b"/"));
         Self { launched_in: tidy(launched_in), declared_local: declared.map(tidy).collect() }
+    }
+
+    /// The launcher's name for a working directory of this machine's kernel, where the job's path may lead through a link.
+    pub fn respell(&self, folder: Vec<u8>) -> Vec<u8> {
+        let resolved = std::fs::canonicalize(OsStr::from_bytes(&self.launched_in)).unwrap_or_default();
+        match resolved.as_os_str().as_bytes() {
+            root @ [_, _, ..] if is_within(&folder, root) => [&self.launched_in, &folder[root.len()..]].concat(),
+            _ => folder,
+        }
     }
 
     /// The place of an absolute path, by its text alone, so that the answer is the same on every machine.
