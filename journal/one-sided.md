@@ -51,7 +51,24 @@ Where ranks share cores, each hop of that costs a turn of the scheduler. It has 
 
 **Wrong guess:** that an operation lies within one attached region. MPICH's `win_dynamic_rma_flush_get` attaches pieces that abut.
 
-## What remains
+## Fetching after `MPI_Win_start`
 
-Fetching accumulates after `MPI_Win_start` are answered in rank order, to keep their results free of timing. A program in which a
-lower rank cannot complete its epoch until a higher one has would hang. Plain gets go on the `Ack` lane to avoid that.
+Fetching accumulates are answered in the group's order, to keep their results free of timing. So a later origin waits in
+`MPI_Win_complete` for an earlier one. The standard lets the earlier one wait for the later, and that hung (`tests/programs/fetches.c`).
+Plain gets change nothing, and go on the `Ack` lane.
+
+| Option | Verdict |
+| --- | --- |
+| Serve fetches as they come, and record that | The result depends on timing in every such program |
+| Serve out of turn after a while | A slow or lost rank changes the result |
+| Order operations by Lamport clocks | Every message of every program would carry one, and blocked ranks would have to send null messages |
+| **Serve out of turn only in a deadlock, found by edge chasing** | A deadlock is a property of the program |
+
+The waiting origin sends a probe along the wait-for graph, as Chandy, Misra and Haas do (`crates/mpi/src/deadlock.rs`). A probe says how many
+messages its sender has taken from the receiver, which drops it if it has sent more. So one that returns has gone round ranks that
+are all stuck. Probes are logged messages on the `Ack` lane, and the protocol did not change. Programs that do not fetch after `MPI_Win_start` send none.
+
+Where the graph is not known (polls, wildcards, locks, threads) every possible edge is followed. That may serve an origin early, which MPI
+allows, but never hangs. A receive that stays posted at a polling rank can keep an old search alive at its sender, at the cost of a probe for each wait there.
+
+**Wrong guess:** that a rank which waits for a lock could compare counts on the `Data` lane. It does not read that lane meanwhile, so its probe was dropped for good.

@@ -91,7 +91,12 @@ impl<'a> Call<'a> {
                 false => format!("if {sending} && a0 == IN_PLACE {{ 0 }} else {{ peers({comm}) }}"),
             });
         }
-        Some(format!("length({})", self.label(&["max_datatypes", "count", "incount", "ndims", "n"])?))
+        let counts: &[&str] = match array.name {
+            "destinations" if self.name == "Dist_graph_create" => return Some("sum(a3, length(a1))".into()),
+            "destinations" => &["outdegree", "maxoutdegree"],
+            _ => &["max_datatypes", "count", "incount", "ndims", "n", "indegree", "maxindegree"],
+        };
+        Some(format!("length({})", self.label(counts)?))
     }
 
     /// The expression that the library is given, if it is not the argument itself.
@@ -111,7 +116,10 @@ impl<'a> Call<'a> {
                 return Some(format!("Attribute::new({it}, a1).pointer()"));
             }
             ("char", "string" | "version") if !parameter.is_const => {
-                return Some(format!("Text::new({it}, {}).pointer()", self.label(&["resultlen"])?));
+                return Some(format!("Text::new({it}, {}, 256).pointer()", self.label(&["resultlen"])?));
+            }
+            ("char", _) if self.name.ends_with("_get_name") => {
+                return Some(format!("Text::new({it}, {}, 64).pointer()", self.label(&["resultlen"])?));
             }
             (base, _) => return Some(format!("callback({}, {it})", callback_form(base)?)),
         };
@@ -132,6 +140,7 @@ impl<'a> Call<'a> {
     fn integers(&self, name: &str) -> Option<&'static str> {
         Some(match name {
             "source" | "dest" | "root" | "target_rank" | "rank_source" | "rank_dest" | "ranks1" | "ranks2" => "RANK",
+            "sources" | "destinations" => "RANK",
             "rank" if self.name.starts_with("Win_") => "RANK",
             "tag" | "sendtag" | "recvtag" => "TAG",
             "errorcode" | "errorclass" if self.name != "Abort" => "ERROR",

@@ -237,14 +237,15 @@ impl Drop for Contents {
 pub struct Text {
     program: *mut u8,
     length: *mut i32,
+    room_in_open_mpi: usize,
     library: Vec<u8>,
 }
 
 impl Text {
     /// # Safety
     /// Both must be valid as the call needs them, for as long as the result lasts.
-    pub unsafe fn new(program: usize, length: usize) -> Text {
-        Text { program: program as _, length: length as _, library: vec![0; 8192] }
+    pub unsafe fn new(program: usize, length: usize, room_in_open_mpi: usize) -> Text {
+        Text { program: program as _, length: length as _, room_in_open_mpi, library: vec![0; 8192] }
     }
 
     pub fn pointer(&mut self) -> usize {
@@ -254,7 +255,7 @@ impl Text {
 
 impl Drop for Text {
     fn drop(&mut self) {
-        let room = if *INTERFACE == Interface::OpenMpi { 256 } else { self.library.len() };
+        let room = if *INTERFACE == Interface::OpenMpi { self.room_in_open_mpi } else { self.library.len() };
         let length = self.library[..room - 1].iter().take_while(|byte| **byte != 0).count();
         self.library[length] = 0;
         if !self.program.is_null() && !self.length.is_null() {
@@ -292,6 +293,15 @@ pub fn peers(comm: usize) -> usize {
         };
     }
     size as usize
+}
+
+/// The sum of an array of lengths.
+///
+/// # Safety
+/// It must have `count` integers.
+pub unsafe fn sum(lengths: usize, count: usize) -> usize {
+    // SAFETY: the caller says so.
+    (0..count).map(|index| length(unsafe { *(lengths as *const i32).add(index) } as usize)).sum()
 }
 
 /// How many neighbours this rank sends to, or receives from.

@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, CString, c_void};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A column of `constants.txt`.
 #[derive(Clone, Copy, PartialEq)]
@@ -29,10 +30,14 @@ static LIBRARY: LazyLock<usize> = LazyLock::new(|| {
     let folder = OWN_PATH.rsplit_once('/').map_or(".", |(folder, _)| folder);
     let path = CString::new(format!("{folder}/libmpich.so.12")).expect("it is made of a C string");
     // SAFETY: the library is our own.
-    match unsafe { libc::dlopen(path.as_ptr(), libc::RTLD_NOW) } as usize {
-        0 => fail(&format!("cannot load {path:?}; copy the installation whole")),
-        library => library,
+    let library = unsafe { libc::dlopen(path.as_ptr(), libc::RTLD_NOW) };
+    if library.is_null() {
+        fail(&format!("cannot load {path:?}; copy the installation whole"));
     }
+    // SAFETY: that is the symbol's type.
+    let flag = unsafe { libc::dlsym(library, c"HOLDFAST_FOR_OPEN_MPI".as_ptr()).cast::<AtomicBool>().as_ref() };
+    flag.expect("the library is of this version").store(*INTERFACE == Interface::OpenMpi, Relaxed);
+    library as usize
 });
 
 /// The address of one of the library's symbols. The name ends with a null byte.

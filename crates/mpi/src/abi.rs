@@ -1,5 +1,7 @@
 //! The constants and the one structure that programs compiled against MPICH's `mpi.h` have built in.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 pub const COMM_NULL: i32 = 0x0400_0000;
 pub const COMM_WORLD: i32 = 0x4400_0000;
 pub const COMM_SELF: i32 = 0x4400_0001;
@@ -73,4 +75,13 @@ impl Status {
     pub fn with_cancelled(self, cancelled: bool) -> Status {
         Status { bytes_high_and_cancelled: self.bytes_high_and_cancelled & !1 | u32::from(cancelled), ..self }
     }
+}
+
+/// The layer of `crates/abi` sets this for a program that was built for Open MPI.
+#[unsafe(no_mangle)]
+static HOLDFAST_FOR_OPEN_MPI: AtomicBool = AtomicBool::new(false);
+
+/// Whether the program expects Open MPI's answer where MPICH departs from the standard.
+pub fn is_for_open_mpi() -> bool {
+    HOLDFAST_FOR_OPEN_MPI.load(Relaxed)
 }

@@ -19,6 +19,9 @@ pub enum Traffic {
     Reply,
 }
 
+/// The tag of the requests that are probes of [`crate::deadlock`], and belong to no window.
+pub const PROBE: i32 = 1;
+
 const TRAFFIC_BITS: u32 = 3;
 
 impl Context {

@@ -12,7 +12,7 @@
 //! | `file`, `window`, `partitioned` | MPI-IO; one-sided and partitioned communication |
 //! | `request`, `collective`, `creation` | Requests; collective algorithms; agreeing on new communicators |
 //! | `communicator`, `topology`, `group`, `errhandler`, `info`, `session` | MPI's objects |
-//! | `progress`, `matching` | Which port to read next; which receive takes which message |
+//! | `progress`, `deadlock`, `matching` | Which port to read next; whether a wait can end; which receive takes which message |
 //! | `synchronous`, `header` | How a synchronous send ends; what messages and receives say of themselves |
 //! | `reduction`, `buffer`, `datatype`, `attributes` | The program's memory and how to walk and combine it |
 //! | `handles`, `error`, `abi` | Integer handles, error classes, MPICH's constants |
@@ -25,6 +25,7 @@ mod collective;
 mod communicator;
 mod creation;
 mod datatype;
+mod deadlock;
 mod errhandler;
 mod error;
 mod file;

@@ -12,7 +12,7 @@ use slab::Slab;
 
 use crate::buffer::Buffer;
 use crate::error::{Error, error};
-use crate::header::{Context, Header, Pattern, Traffic};
+use crate::header::{Context, Header, PROBE, Pattern, Traffic};
 use crate::synchronous::{Signal, Tokens};
 
 /// A message that was taken from its port before a receive wanted it.
@@ -79,6 +79,7 @@ pub struct Matcher {
     unexpected: BTreeMap<u32, VecDeque<Message>>,
     /// One-sided requests that have arrived and are yet to be served.
     pub requests: Vec<Message>,
+    pub probes: Vec<Message>,
     /// Synchronous sends by peer and token.
     unacknowledged: BTreeMap<(u32, u32), Ticket>,
     tokens: Tokens,
@@ -96,6 +97,7 @@ impl Matcher {
             wildcards: VecDeque::new(),
             unexpected: BTreeMap::new(),
             requests: Vec::new(),
+            probes: Vec::new(),
             unacknowledged: BTreeMap::new(),
             tokens: Tokens::new(),
             clock: 0,
@@ -105,6 +107,10 @@ impl Matcher {
 
     pub fn set_rank(&mut self, me: u32) {
         self.me = me;
+    }
+
+    pub fn me(&self) -> u32 {
+        self.me
     }
 
     fn tick(&mut self) -> u64 {
@@ -131,6 +137,10 @@ impl Matcher {
 
     pub fn receipt(&self, ticket: Ticket) -> Option<&Receipt> {
         if let State::Done(receipt) = &self.operations[ticket.0].state { Some(receipt) } else { None }
+    }
+
+    pub fn is_receiving(&self, ticket: Ticket) -> bool {
+        matches!(self.operations[ticket.0].state, State::Receiving(..))
     }
 
     /// Ends a finished operation.
@@ -361,6 +371,7 @@ impl Matcher {
                 let receipt = self.consume(message, into);
                 self.complete(ticket, receipt);
             }
+            None if header.context.carries(Traffic::Request) && header.tag == PROBE => self.probes.push(message),
             None if header.context.carries(Traffic::Request) => self.requests.push(message),
             None => self.unexpected.entry(header.peer).or_default().push_back(message),
         }
@@ -420,6 +431,21 @@ impl Matcher {
             State::Unacknowledged(peer, _) => self.need_from(Port { peer: *peer, lane: Lane::Ack }),
             State::Receiving(posted, _) => self.need_to_match(posted.pattern, posted.order),
         }
+    }
+
+    /// The message that an unfinished operation waits for. An acknowledgement comes as a reply does.
+    pub fn awaited(&self, ticket: Ticket) -> Option<Pattern> {
+        match self.operations[ticket.0].state {
+            State::Receiving(posted, _) => Some(posted.pattern),
+            State::Unacknowledged(peer, _) => {
+                Some(Pattern { context: Context::new(0, Traffic::Reply), peer: Some(peer), tag: None })
+            }
+            State::Running | State::Done(_) => None,
+        }
+    }
+
+    pub fn all_awaited(&self) -> Vec<Pattern> {
+        self.operations.iter().filter_map(|(key, _)| self.awaited(Ticket(key))).collect()
     }
 
     pub fn need_to_probe(&self, pattern: Pattern) -> Need {

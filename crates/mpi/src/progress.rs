@@ -18,13 +18,16 @@ use std::task::{Context, Poll, Waker};
 use holdfast_rank::{self as runtime, Lane, Port};
 
 use crate::buffer::Buffer;
+use crate::deadlock::{self, Waits};
 use crate::error::Result;
 use crate::handles::Global;
-use crate::header::Pattern;
+use crate::header::{Context as MessageContext, Pattern, Traffic};
 use crate::matching::{Matcher, Need, Receipt, Ticket};
 
 static MATCHER: Global<RefCell<Matcher>> = Global::new(RefCell::new(Matcher::new()));
 static TASKS: Global<RefCell<Vec<Task>>> = Global::new(RefCell::new(Vec::new()));
+/// Receives whose requests the program has freed.
+static FREED: Global<RefCell<Vec<Ticket>>> = Global::new(RefCell::new(Vec::new()));
 /// Where a future that suspends leaves the ticket that it waits for.
 static AWAITED: Global<Cell<Option<Ticket>>> = Global::new(Cell::new(None));
 
@@ -32,6 +35,8 @@ static AWAITED: Global<Cell<Option<Ticket>>> = Global::new(Cell::new(None));
 pub static SERVER: Global<Cell<fn() -> bool>> = Global::new(Cell::new(|| false));
 /// Whether a request that is served in a wait could change this rank's memory.
 pub static EXPOSED: Global<Cell<bool>> = Global::new(Cell::new(false));
+/// Whether this rank has locked a window, or is locking one. It may then be waiting for any rank, in any call.
+pub static IS_LOCKING: Global<Cell<fn() -> bool>> = Global::new(Cell::new(|| false));
 
 /// The rank's one matcher. It is never held across a wait or a call into the program.
 #[inline]
@@ -43,6 +48,8 @@ pub fn matcher() -> RefMut<'static, Matcher> {
 struct Task {
     ticket: Ticket,
     awaited: Ticket,
+    /// What it sends, unless that is like what it receives.
+    answers: Option<Pattern>,
     future: Pin<Box<dyn Future<Output = Result>>>,
 }
 
@@ -83,15 +90,19 @@ pub fn run<T>(future: impl Future<Output = T>) -> T {
 }
 
 pub fn spawn(future: impl Future<Output = Result> + 'static) -> Ticket {
+    spawn_answering(None, future)
+}
+
+pub fn spawn_answering(answers: Option<Pattern>, future: impl Future<Output = Result> + 'static) -> Ticket {
     let ticket = matcher().begin();
-    drive(ticket, Box::pin(future));
+    drive(ticket, answers, Box::pin(future));
     ticket
 }
 
-fn drive(ticket: Ticket, mut future: Pin<Box<dyn Future<Output = Result>>>) {
+fn drive(ticket: Ticket, answers: Option<Pattern>, mut future: Pin<Box<dyn Future<Output = Result>>>) {
     match resume(future.as_mut()) {
         Ok(result) => matcher().complete(ticket, Receipt { error: result.err(), ..Receipt::default() }),
-        Err(awaited) => TASKS.borrow_mut().push(Task { ticket, awaited, future }),
+        Err(awaited) => TASKS.borrow_mut().push(Task { ticket, awaited, answers, future }),
     }
 }
 
@@ -100,14 +111,54 @@ pub fn advance() {
     let ready = || TASKS.borrow().iter().position(|task| is_done(task.awaited));
     while let Some(place) = ready() {
         let task = TASKS.borrow_mut().remove(place);
-        drive(task.ticket, task.future);
+        drive(task.ticket, task.answers, task.future);
     }
 }
 
 #[inline]
 fn serve() -> bool {
     let is_asked = !MATCHER.borrow().requests.is_empty();
-    is_asked && SERVER.get()()
+    let has_served = is_asked && SERVER.get()();
+    if has_served {
+        advance();
+    }
+    has_served
+}
+
+/// What the program's call waits for.
+#[derive(Clone, Copy)]
+enum Awaited {
+    Operation(Ticket),
+    Message(Pattern),
+    /// A program that polls may be waiting for any of its operations, or for the message that it probes for.
+    Any(Option<Pattern>),
+}
+
+/// Before each wait or poll: passes on the probes that look for a deadlock.
+#[inline]
+fn chase(awaited: Awaited) {
+    if deadlock::has_probes(&MATCHER.borrow()) {
+        let waits = waits(awaited);
+        deadlock::chase(&mut matcher(), &waits);
+    }
+}
+
+#[cold]
+fn waits(awaited: Awaited) -> Waits {
+    let (matcher, tasks) = (MATCHER.borrow(), TASKS.borrow());
+    let mut in_call = match awaited {
+        Awaited::Operation(ticket) => {
+            let task = tasks.iter().find(|task| task.ticket == ticket);
+            Vec::from_iter(matcher.awaited(task.map_or(ticket, |task| task.awaited)))
+        }
+        Awaited::Message(pattern) => vec![pattern],
+        Awaited::Any(probed) => matcher.all_awaited().into_iter().chain(probed).collect(),
+    };
+    if IS_LOCKING.get()() {
+        in_call.push(Pattern { context: MessageContext::new(0, Traffic::Reply), peer: None, tag: None });
+    }
+    let of_task = |task: &Task| matcher.awaited(task.awaited).map(|needs| (task.answers.unwrap_or(needs), needs));
+    Waits { in_call, in_tasks: tasks.iter().filter_map(of_task).collect() }
 }
 
 /// For when requests that came early may be served. Another thread that is waiting would not look at them again.
@@ -143,7 +194,8 @@ fn expected_or_probed(pattern: Pattern) -> impl Fn(Port) -> bool {
 
 /// Blocks for one message. `alone` says that no collective but the awaited one is under way. Among threads it
 /// also ends if another makes `done` hold.
-fn step(need: Need, alone: bool, wanted: &dyn Fn(Port) -> bool, done: &dyn Fn() -> bool) {
+fn step(awaited: Awaited, need: Need, alone: bool, wanted: &dyn Fn(Port) -> bool, done: &dyn Fn() -> bool) {
+    chase(awaited);
     if serve() {
         return;
     }
@@ -161,6 +213,24 @@ fn step(need: Need, alone: bool, wanted: &dyn Fn(Port) -> bool, done: &dyn Fn() 
     deliver(port);
 }
 
+/// Lets an operation run to its end unobserved.
+pub fn free(ticket: Ticket) {
+    let is_receiving = MATCHER.borrow().is_receiving(ticket);
+    if is_receiving { FREED.borrow_mut().push(ticket) } else { matcher().abandon(ticket) }
+}
+
+/// Nobody waits for a freed receive, so every wait that ends looks whether its message is here.
+#[inline]
+fn poll_freed() {
+    if !FREED.borrow().is_empty() {
+        poll(|| {
+            let mut freed = FREED.borrow_mut();
+            freed.extract_if(.., |ticket| is_done(*ticket)).for_each(|ticket| _ = matcher().collect(ticket));
+            freed.is_empty()
+        });
+    }
+}
+
 pub fn wait(ticket: Ticket) {
     loop {
         let (awaited, alone) = match TASKS.borrow().as_slice() {
@@ -170,8 +240,8 @@ pub fn wait(ticket: Ticket) {
         };
         let need = MATCHER.borrow().need(awaited);
         match need {
-            Need::Nothing => return,
-            need => step(need, alone, &expected, &|| is_done(ticket)),
+            Need::Nothing => return poll_freed(),
+            need => step(Awaited::Operation(ticket), need, alone, &expected, &|| is_done(ticket)),
         }
     }
 }
@@ -187,11 +257,16 @@ pub fn receive(pattern: Pattern, into: Buffer) -> Receipt {
         return matcher().collect(ticket);
     };
     loop {
+        chase(Awaited::Message(pattern));
         serve();
         let ready = wait_for(port);
         if ready != port {
             deliver(ready);
-        } else if let Some(receipt) = matcher().deliver_to(port, pattern, &into) {
+            continue;
+        }
+        let receipt = matcher().deliver_to(port, pattern, &into);
+        if let Some(receipt) = receipt {
+            poll_freed();
             return receipt;
         }
     }
@@ -207,7 +282,7 @@ pub fn wait_for_message(pattern: Pattern) {
         let (need, alone) = (MATCHER.borrow().need_to_probe(pattern), TASKS.borrow().is_empty());
         match need {
             Need::Nothing => return,
-            need => step(need, alone, &expected_or_probed(pattern), &|| is_here(pattern)),
+            need => step(Awaited::Message(pattern), need, alone, &expected_or_probed(pattern), &|| is_here(pattern)),
         }
     }
 }
@@ -215,12 +290,13 @@ pub fn wait_for_message(pattern: Pattern) {
 /// Delivers messages that unfinished operations can use, as they come, until `done` holds.
 pub fn wait_until(done: impl Fn() -> bool) {
     while !done() {
-        step(Need::Choice, false, &expected, &done);
+        step(Awaited::Any(None), Need::Choice, false, &expected, &done);
     }
 }
 
-fn poll_ports(wanted: &dyn Fn(Port) -> bool, done: impl Fn() -> bool) -> bool {
+fn poll_ports(probed: Option<Pattern>, wanted: &dyn Fn(Port) -> bool, done: impl Fn() -> bool) -> bool {
     while !done() {
+        chase(Awaited::Any(probed));
         if serve() {
             continue;
         }
@@ -232,10 +308,10 @@ fn poll_ports(wanted: &dyn Fn(Port) -> bool, done: impl Fn() -> bool) -> bool {
 
 /// Delivers messages that are already here until `done` holds, and says whether it does.
 pub fn poll(done: impl Fn() -> bool) -> bool {
-    poll_ports(&expected, done)
+    poll_ports(None, &expected, done)
 }
 
 /// As [`poll`], until an unexpected message matches.
 pub fn poll_for_message(pattern: Pattern) -> bool {
-    poll_ports(&expected_or_probed(pattern), || is_here(pattern))
+    poll_ports(Some(pattern), &expected_or_probed(pattern), || is_here(pattern))
 }

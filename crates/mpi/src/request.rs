@@ -285,7 +285,7 @@ pub fn free(handle: &mut i32) -> Result {
             Request::Generalised { callbacks, .. } => Error::from_callback(callbacks.free(), "free function")?,
             request => {
                 if let Some((_, Work::Ticket(ticket))) = request.work() {
-                    matcher().abandon(ticket);
+                    progress::free(ticket);
                 }
             }
         }

@@ -85,6 +85,16 @@ pub fn next(port: Port) -> Envelope {
     envelope
 }
 
+/// How many messages have been sent to `port`.
+pub fn messages_sent(port: Port) -> u64 {
+    under_agent().then(|| enter().ports.logs.find(port).map(|end| end.messages)).flatten().unwrap_or(0)
+}
+
+/// How many messages [`next`] has taken from `port`.
+pub fn messages_taken(port: Port) -> u64 {
+    under_agent().then(|| enter().ports.sources.find(port).map(|end| end.messages)).flatten().unwrap_or(0)
+}
+
 /// Waits for the next piece of the payload.
 #[inline]
 pub fn read(port: Port, into: &mut [u8]) {

@@ -24,7 +24,7 @@ const BACKLOG: u64 = 2 << 20;
 pub(crate) struct End {
     pub port: Port,
     pub offset: Offset,
-    messages: u64,
+    pub messages: u64,
     /// None until the agent has said where the stream lies on this machine. It lags behind direct reads.
     pub cursor: Option<Cursor>,
     /// For a source, the index of the direct connection with its peer.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Bug M1. Expected to fail.
+# Bug M1.
 # Two programs of one job, one with --wdir, write one file through MPI-IO's shared pointer. No fault is needed.
 here=$(dirname "$(readlink -f "$0")")
 holdfast=$(readlink -f "${HOLDFAST:-dist/bin/holdfast}")

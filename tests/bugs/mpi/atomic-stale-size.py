@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M10. Expected to fail.
+# Bug M10.
 """No fault. In atomic mode MPI_File_get_size never shows another rank's write until a message arrives."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M10. Expected to fail.
+# Bug M10.
 """No fault. In atomic mode each access opens the file again by its name, which may by then be another file's."""
 import sys
 

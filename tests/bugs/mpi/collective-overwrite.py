@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M10. Expected to fail.
+# Bug M10.
 """No fault. Of two collective writes through one view, the earlier lands last."""
 import sys
 

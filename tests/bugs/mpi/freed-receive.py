@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M15. Expected to fail.
+# Bug M15.
 """No fault. A receive whose request was freed never gets its message, not even in MPI_Finalize."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M18. Expected to fail.
+# Bug M18.
 """No fault. Two arguments that the layer for Open MPI's programs does not convert."""
 import sys
 

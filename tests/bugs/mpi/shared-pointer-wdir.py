@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M1. Expected to fail.
+# Bug M1.
 """No fault. Two programs of one job with different --wdir each get a shared file pointer of their own."""
 import sys
 

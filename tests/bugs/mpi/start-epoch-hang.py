@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M2. Expected to fail.
+# Bug M2.
 """No fault. A fetching accumulate after MPI_Win_start waits for lower ranks to complete their epochs."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M2. Expected to fail.
+# Bug M2.
 """No fault. After MPI_Win_start, a fetch with MPI_NO_OP overtakes the same origin's accumulate."""
 import sys
 

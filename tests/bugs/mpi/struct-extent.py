@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M3. Expected to fail.
+# Bug M3.
 """No fault. A structure of resized members is padded, where the standard, MPICH and Open MPI keep the resized extent."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M15. Expected to fail.
+# Bug M15.
 """What rank 0 has printed before a barrier must appear when another rank then calls MPI_Abort, as it does under MPICH."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M15. Expected to fail.
+# Bug M15.
 """What rank 0's script prepares before it starts the program must be there for every rank after MPI_Init, as it is under MPICH.
 No fault is injected."""
 import sys

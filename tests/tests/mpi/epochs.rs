@@ -121,6 +121,17 @@ fn threads_whose_lock_forbids_their_recorded_order_are_stopped_and_named() {
 }
 
 #[test]
+fn an_origin_that_fetches_goes_first_only_if_an_earlier_one_waits_for_it() {
+    let mut stage = Stage::new();
+    let program = build(&stage.pool.site, "mpicc.mpich", "tests/programs/fetches.c", "");
+    let mut job = stage.lose_machines(RANKS, &program);
+    job.until_printed(job.stdout().lines().count() + 1);
+    fs::write(stage.pool.site.path("work/enough"), "").expect("the folder is ours");
+    let printed = stage.finish(job).stdout;
+    assert!(printed.lines().all(|line| line == "0 wrong"), "{printed}");
+}
+
+#[test]
 fn active_epochs_are_applied_in_rank_order_and_within_the_window() {
     let lane = Lane::take();
     let site = Site::open(lane.cores());

@@ -26,6 +26,18 @@ fn every_kind_of_argument_is_converted_also_behind_a_wrapper_script() {
     }
 }
 
+/// The figures are what MPICH 4.0.2 and Open MPI 5.0 print.
+#[test]
+fn a_structure_has_the_bounds_of_the_mpi_that_its_program_was_built_for() {
+    let lane = Lane::take();
+    let (site, [_, open_mpi]) = (Site::open(lane.cores()), compilers());
+    for (compiler, disputed) in [("mpicc.mpich", "0+17 0+24 0+16 0+24"), (&open_mpi, "0+24 0+18 0+9 9+9")] {
+        let program = build(&site, compiler, "tests/programs/bounds.c", "");
+        let stdout = site.holdfast("run", &format!("-n 1 {program}")).finish().succeeded().stdout;
+        assert_eq!(stdout.trim(), format!("0+24 0+18 0+18 0+18 {disputed}"), "{compiler}");
+    }
+}
+
 #[test]
 fn probes_tests_and_cancels_replay_through_the_standard_interface() {
     let mut stage = Stage::new();

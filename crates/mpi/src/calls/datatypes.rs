@@ -101,10 +101,13 @@ fn structure<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, types
             _ => blocks.push(Block::array(offset, length.length()?, &old.layout)),
         }
     }
-    let layout = Layout::structure(blocks);
-    let (lower, upper) = (lower.unwrap_or(layout.bounds.start), upper.unwrap_or(layout.bounds.end));
+    let mut layout = Layout::structure(&blocks);
+    if lower.or(upper).is_some() {
+        let (lower, upper) = (lower.unwrap_or(layout.bounds.start), upper.unwrap_or(layout.bounds.end));
+        layout = layout.resized(lower, upper - lower);
+    }
     let recipe = Recipe::new(Combiner::Struct, &[&[count.into()], &lengths], offsets, &types);
-    publish::<C>(layout.resized(lower, upper - lower), recipe, new)
+    publish::<C>(layout, recipe, new)
 }
 
 #[local(Type_create_resized)]

@@ -80,7 +80,19 @@ fn start(thread_level: i32) -> Result {
     let is_first = INITIALIZED.set(Initialized { thread_level, main_thread: this_thread() }).is_ok();
     ensure!(is_first, Other, "MPI was initialised already");
     open(thread_level);
-    Ok(())
+    // Programs count on both, as MPICH has them: an abort loses nothing that was printed, and whatever any rank or its
+    // script did before this call has been done.
+    // SAFETY: stdout is a stream of libc's.
+    unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IONBF, 0) };
+    meet()
+}
+
+unsafe extern "C" {
+    static stdout: *mut libc::FILE;
+}
+
+fn meet() -> Result {
+    progress::run(Round::next(&handles::find(abi::COMM_WORLD)?).run(spread::barrier))
 }
 
 #[call(Init, anytime)]
@@ -102,7 +114,7 @@ fn finalize() -> Result {
         handles::find::<Communicator>(handle)?.attributes.delete_all(handle)?;
     }
     // Other ranks may still wait for this one to match a synchronous send or to carry a collective forward.
-    progress::run(Round::next(&handles::find(abi::COMM_WORLD)?).run(spread::barrier))?;
+    meet()?;
     FINALIZED.store(true, Relaxed);
     close();
     Ok(())

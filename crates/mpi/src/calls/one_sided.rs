@@ -62,7 +62,7 @@ impl Target {
         };
         let fetches = into.is_some();
         let action = match op {
-            Predefined::NoOp => return self.access(Action::Get, None, into),
+            Predefined::NoOp => return self.access(Action::Fetch, None, into),
             _ if op == Predefined::Replace || self.bytes() == 0 => Action::Put { fetches },
             _ => {
                 let operand = self.datatype.sole_operand();

@@ -5,6 +5,8 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::abi::is_for_open_mpi;
+
 /// A basic element, as far as moving it is concerned.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Element {
@@ -66,6 +68,8 @@ pub struct Layout {
     pub elements: usize,
     /// The lower and upper bound, which space items apart. The upper may be the lesser.
     pub bounds: Range<isize>,
+    /// The program has set them, here or in a part.
+    has_explicit_bounds: bool,
     /// Where the data really lie.
     pub true_bounds: Range<isize>,
     alignment: usize,
@@ -83,6 +87,7 @@ impl Layout {
             size,
             elements: 1,
             bounds: 0..size as isize,
+            has_explicit_bounds: false,
             true_bounds: 0..size as isize,
             alignment: element.size(),
             dense: true,
@@ -93,7 +98,13 @@ impl Layout {
     pub fn of(blocks: impl IntoIterator<Item = Block>) -> Rc<Layout> {
         let hull = |a: Range<isize>, b: Range<isize>| a.start.min(b.start)..a.end.max(b.end);
         let mut blocks: Vec<Block> = blocks.into_iter().filter(|block| block.count > 0).collect();
-        let bounds = blocks.iter().map(|block| block.spread(&block.of.bounds)).reduce(hull).unwrap_or(0..0);
+        if let [Block { offset: 0, count: 1, of, .. }] = &blocks[..] {
+            return of.clone();
+        }
+        let has_explicit_bounds = blocks.iter().any(|block| block.of.has_explicit_bounds);
+        // In the standard, explicit bounds overrule the others. MPICH takes all alike.
+        let counts = |block: &&Block| block.of.has_explicit_bounds == has_explicit_bounds || !is_for_open_mpi();
+        let bounds = blocks.iter().filter(counts).map(|it| it.spread(&it.of.bounds)).reduce(hull).unwrap_or(0..0);
         blocks.retain(|block| block.of.size > 0);
         let spans = || blocks.iter().map(|block| block.spread(&block.of.true_bounds));
         let total = |each: fn(&Layout) -> usize| {
@@ -103,6 +114,7 @@ impl Layout {
             size: total(|layout| layout.size),
             elements: total(|layout| layout.elements),
             bounds,
+            has_explicit_bounds,
             true_bounds: spans().reduce(hull).unwrap_or(0..0),
             alignment: blocks.iter().map(|block| block.of.alignment).max().unwrap_or(1),
             dense: blocks.iter().all(|block| block.of.is_one_run(block.count, block.stride))
@@ -112,15 +124,21 @@ impl Layout {
         })
     }
 
-    /// As [`Layout::of`], with the extent rounded up as a C compiler rounds a structure's.
-    pub fn structure(blocks: impl IntoIterator<Item = Block>) -> Rc<Layout> {
-        let layout = Layout::of(blocks);
-        let extent = layout.extent() + (-layout.extent()).rem_euclid(layout.alignment as isize);
-        layout.resized(layout.bounds.start, extent)
+    /// As [`Layout::of`], with the extent rounded up as a C compiler rounds a structure's. The standard does not round
+    /// explicit bounds, and MPICH does not round if all members have one type.
+    pub fn structure(blocks: &[Block]) -> Rc<Layout> {
+        let layout = Layout::of(blocks.iter().cloned());
+        let is_uniform = blocks.iter().all(|block| Rc::ptr_eq(&block.of, &blocks[0].of));
+        let is_exact = if is_for_open_mpi() { layout.has_explicit_bounds } else { is_uniform };
+        if is_exact {
+            return layout;
+        }
+        let padding = (-layout.extent()).rem_euclid(layout.alignment as isize);
+        Rc::new(Layout { bounds: layout.bounds.start..layout.bounds.end.wrapping_add(padding), ..(*layout).clone() })
     }
 
     pub fn resized(&self, lower: isize, extent: isize) -> Rc<Layout> {
-        Rc::new(Layout { bounds: lower..lower.wrapping_add(extent), ..self.clone() })
+        Rc::new(Layout { bounds: lower..lower.wrapping_add(extent), has_explicit_bounds: true, ..self.clone() })
     }
 
     pub fn extent(&self) -> isize {

@@ -98,7 +98,7 @@ fn basic_layout(name: &str, family: Family, scalar: Scalar) -> Rc<Layout> {
 /// The layout leaves out the padding of the C structure, so that it never reaches a message.
 fn pair_layout(name: &str, value: Scalar, index: Scalar) -> Rc<Layout> {
     let index_offset = value.size().max(index.size()) as isize;
-    Layout::structure([
+    Layout::structure(&[
         Block::array(0, 1, &basic_layout(name, Family::Opaque, value)),
         Block::array(index_offset, 1, &basic_layout("", Family::Opaque, index)),
     ])

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 
-use super::{File, View, exchange, failure, mode, options};
+use super::{File, View, exchange, failure, mode};
 use crate::buffer::Buffer;
 use crate::datatype::external;
 use crate::error::{Result, ensure};
@@ -35,14 +35,10 @@ impl File {
         Ok(())
     }
 
-    /// As [`File::access`], by all ranks. Programs count on reading what others wrote in the last such call, or on
-    /// writing over it through another view, although the standard asks them to sync. A barrier makes the launcher wait
-    /// for the ranks' determinants, so there is none within a series of like accesses.
+    /// As [`File::access`], by all ranks. Programs count on its following all that any rank did to the file before,
+    /// as in MPICH, although the standard asks them to sync.
     pub fn access_together(&self, direction: Direction, place: Place, data: &Buffer) -> Result<usize> {
-        let this = (direction, if direction == Direction::Write { self.shared.views.get() } else { 0 });
-        if self.last_together.replace(Some(this)).is_some_and(|last| last != this) {
-            self.barrier()?;
-        }
+        self.barrier()?;
         self.access(direction, place, data)
     }
 
@@ -72,18 +68,11 @@ impl File {
         if bytes == 0 || view.is_empty() {
             return Ok(0);
         }
-        let transfer = |file: &fs::File| {
-            let mut cursor = Cursor { file, view: &view, position, result: Ok(()) };
+        let (moved, end) = self.atomically(|| {
+            let mut cursor = Cursor { file: &self.descriptor, view: &view, position, result: Ok(()) };
             let moved = if direction == Direction::Read { cursor.read(data, bytes) } else { cursor.write(data, bytes) };
-            cursor.result.map(|()| (moved, cursor.position))
-        };
-        let (moved, end) = if self.is_atomic.get() && self.comm.local.size() > 1 {
-            // A descriptor of its own has nothing that was read ahead before the lock was taken.
-            let afresh = || options(self.mode).open(&self.path).and_then(|file| transfer(&file));
-            self.shared.exclusively(|| afresh().map_err(failure(&self.path)))?
-        } else {
-            transfer(&self.descriptor).map_err(failure(&self.path))?
-        };
+            cursor.result.map(|()| (moved, cursor.position)).map_err(failure(&self.path))
+        })?;
         if let Place::Individual = place {
             self.position.set(end);
         }

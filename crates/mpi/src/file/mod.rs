@@ -1,7 +1,7 @@
 //! MPI-IO, as the plain file calls that a program could make itself.
 //!
 //! The launcher carries those out exactly once and remembers its answers, so this knows nothing of faults either. It also
-//! orders them by the ranks' messages, so a collective access needs at most a barrier.
+//! orders them by the ranks' messages, so a collective access needs only a barrier.
 
 mod access;
 mod shared;
@@ -14,6 +14,9 @@ use std::io::{self, ErrorKind, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 pub use access::{Direction, Place};
 pub use view::{View, register_representation, require_ascending};
@@ -56,8 +59,6 @@ pub struct File {
     /// The individual file pointer, as a position in the view.
     pub position: Cell<u64>,
     shared: shared::Pointer,
-    /// The direction of the last collective access and, for a write, the number of its view.
-    last_together: Cell<Option<(Direction, u64)>>,
     pub is_atomic: Cell<bool>,
     /// The status of a split collective that has begun.
     pub begun: Cell<Option<Status>>,
@@ -110,15 +111,15 @@ fn options(mode: i32) -> fs::OpenOptions {
     fs::File::options().read(mode & mode::WRONLY == 0).write(mode & mode::RDONLY == 0).clone()
 }
 
-/// Gives every rank the numbers of all, or else the failure of the lowest that has one.
-fn exchange(comm: &Comm, own: Result<u64>) -> Result<Vec<u64>> {
+/// Gives every rank the values of all, or else the failure of the lowest that has one.
+fn exchange<T: Serialize + DeserializeOwned>(comm: &Comm, own: Result<T>) -> Result<Vec<T>> {
     let own =
         postcard::to_stdvec(&own.as_ref().map_err(|error| (error.code(), error.detail()))).expect("it can be encoded");
     let all = progress::run(
         Round::next(comm).run(async |round| collect_everywhere(round.local(), bundle_bytes(&own)).await),
     )?;
     let decode = |bytes| {
-        let result: std::result::Result<u64, (i32, &str)> =
+        let result: std::result::Result<T, (i32, &str)> =
             postcard::from_bytes(bytes).expect("ranks make the same call");
         result.map_err(|(code, detail)| Error::with_code(code, detail))
     };
@@ -144,20 +145,20 @@ impl File {
             let opened = descriptor.insert(opened.map_err(failure(&path))?);
             if has(mode::APPEND) { opened.seek(SeekFrom::End(0)).map_err(failure(&path)) } else { Ok(0) }
         };
-        let start = exchange(&comm, if comm.rank == 0 { open(has(mode::CREATE)) } else { Ok(0) })?[0];
+        let mut lead = || Ok((open(has(mode::CREATE))?, shared::Pointer::proposed_path(&comm)));
+        let (start, pointer) = exchange(&comm, if comm.rank == 0 { lead() } else { Ok((0, vec![])) })?.swap_remove(0);
         exchange(&comm, if comm.rank == 0 { Ok(0) } else { open(false) })?;
         let byte: Type = handles::find(predefined::by_name("MPI_BYTE").expect("it is predefined"))?;
         let (view, errhandler) = (Rc::new(View::new(0, byte.clone(), byte, b"native")?), default_handler()?);
         Ok(handles::create(|handle| File {
             handle,
-            shared: shared::Pointer::new(&comm, start),
+            shared: shared::Pointer::new(&comm, start, pointer),
             comm,
             path,
             descriptor: descriptor.expect("every rank has opened it"),
             mode,
             view: view.into(),
             position: start.into(),
-            last_together: None.into(),
             is_atomic: false.into(),
             begun: None.into(),
             hints: RefCell::default(),
@@ -198,7 +199,12 @@ impl File {
     }
 
     pub fn size(&self) -> Result<u64> {
-        (&self.descriptor).seek(SeekFrom::End(0)).map_err(failure(&self.path))
+        self.atomically(|| (&self.descriptor).seek(SeekFrom::End(0)).map_err(failure(&self.path)))
+    }
+
+    /// In atomic mode, `act` sees all earlier accesses whole, and no later one.
+    fn atomically<T>(&self, act: impl FnOnce() -> Result<T>) -> Result<T> {
+        if self.is_atomic.get() { self.shared.exclusively(act) } else { act() }
     }
 
     pub fn resize(&self, size: u64, may_shrink: bool) -> Result {

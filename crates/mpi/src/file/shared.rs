@@ -4,8 +4,10 @@
 //! remembers it for replays, and no rank has to be in an MPI call for another to go on.
 
 use std::cell::Cell;
+use std::ffi::OsString;
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -21,7 +23,7 @@ pub struct Pointer {
     /// None if no other rank has the file.
     path: Option<PathBuf>,
     /// Views so far. Each has its own word in the file, so that setting one takes no message.
-    pub views: Cell<u64>,
+    views: Cell<u64>,
     /// The pointer is the sum of this, which collective calls change on all ranks alike, and of the word in the file.
     start: Cell<u64>,
     /// This rank's part of that word.
@@ -29,11 +31,15 @@ pub struct Pointer {
 }
 
 impl Pointer {
-    pub fn new(comm: &Comm, start: u64) -> Pointer {
-        let path = (comm.local.size() > 1).then(|| {
-            let (folder, job) = (std::env::var_os("HOLDFAST_DIR"), holdfast_rank::launched().map_or(0, f64::to_bits));
-            PathBuf::from(folder.unwrap_or_default()).join(format!(".mpi-file-{job:x}-{:x}", comm.identity.get().0))
-        });
+    /// The first rank's choice of path holds for all, since each program of a job may have a directory of its own.
+    pub fn proposed_path(comm: &Comm) -> Vec<u8> {
+        let (folder, job) = (std::env::var_os("HOLDFAST_DIR"), holdfast_rank::launched().map_or(0, f64::to_bits));
+        let name = format!(".mpi-file-{job:x}-{:x}", comm.identity.get().0);
+        PathBuf::from(folder.unwrap_or_default()).join(name).into_os_string().into_vec()
+    }
+
+    pub fn new(comm: &Comm, start: u64, path: Vec<u8>) -> Pointer {
+        let path = (comm.local.size() > 1).then(|| OsString::from_vec(path).into());
         Pointer { path, views: 0.into(), start: start.into(), advanced: 0.into() }
     }
 

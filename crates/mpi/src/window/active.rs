@@ -2,20 +2,23 @@
 //!
 //! An origin sends each operation at once. The target takes them origin by origin in rank order, and never before it has
 //! opened the epoch. So the result depends on neither timing nor placement, and opening an epoch takes no message.
+//!
+//! An origin that fetches waits for those before it. If one of them waits for it in turn, that deadlock is found, and it goes first.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_rank::unhurried;
 
-use super::server::{self, Kind};
+use super::server::{self, Kind, Request};
 use super::{ALL_ALIKE, Action, Epoch, Operation, Win, Window};
 use crate::buffer::Buffer;
 use crate::collective::Round;
 use crate::collective::notify::notify;
+use crate::deadlock;
 use crate::error::{Result, ensure, error};
 use crate::group::Members;
-use crate::header::Traffic;
+use crate::header::{Header, Traffic};
 use crate::matching::Ticket;
 use crate::progress::{self, EXPOSED, finished, matcher};
 
@@ -38,6 +41,9 @@ pub struct State {
     pub posts: RefCell<BTreeMap<u32, u64>>,
     /// The task that applies the operations of the exposure epoch.
     exposure: Cell<Option<Ticket>>,
+    /// The origins that it has yet to finish with, and its receive from the first.
+    origins: RefCell<VecDeque<u32>>,
+    receive: Cell<Option<Ticket>>,
 }
 
 impl State {
@@ -56,20 +62,13 @@ impl Window {
         self.active.fetches.borrow_mut().extend(into.map(|into| (target, into)));
     }
 
-    /// Applies an origin's next operation. False if it has ended its epoch instead. The first failure is kept.
-    async fn apply_next(&self, origin: u32, tag: i32, result: &mut Result) -> bool {
-        let message = finished(self.post(Traffic::Program, origin, tag, None)).await.payload;
-        let (operation, data) = postcard::take_from_bytes::<Option<Operation>>(&message).expect("`issue` sent it");
+    /// Applies an origin's operation. False if it has ended its epoch instead. The first failure is kept.
+    fn apply_message(&self, message: &[u8], origin: u32, result: &mut Result) -> bool {
+        let (operation, data) = postcard::take_from_bytes::<Option<Operation>>(message).expect("`issue` sent it");
         let Some(operation) = operation else { return false };
         let applied = self.apply(&operation, data, Traffic::Program, origin, FETCHED);
         *result = result.clone().and(applied);
         true
-    }
-
-    async fn finish_fetches(&self) {
-        for (target, into) in self.active.fetches.take() {
-            finished(self.post(Traffic::Program, target, FETCHED, Some(into))).await;
-        }
     }
 
     pub(super) fn access_after_fence(
@@ -103,11 +102,15 @@ impl Window {
         let result = progress::run(Round::next(&self.comm).run(async |round| {
             let mut result = Ok(());
             for (origin, count) in notify(round.local(), issued.into_iter()).await {
+                let origin = round.local().peer(origin);
                 for _ in 0..count {
-                    self.apply_next(round.local().peer(origin), AFTER_FENCE, &mut result).await;
+                    let receipt = finished(self.post(Traffic::Program, origin, AFTER_FENCE, None)).await;
+                    self.apply_message(&receipt.payload, origin, &mut result);
                 }
             }
-            self.finish_fetches().await;
+            for (target, into) in self.active.fetches.take() {
+                finished(self.post(Traffic::Program, target, FETCHED, Some(into))).await;
+            }
             result
         }));
         EXPOSED.update(|exposed| exposed || was_exposed);
@@ -152,24 +155,55 @@ impl Window {
             targets.peers().for_each(|to| self.send(Traffic::Program, to, AFTER_START, &None::<Operation>, None));
             // This rank may be a target of its own.
             progress::advance();
-            self.finish_fetches().await;
         });
+        self.active.fetches.take().into_iter().for_each(|(target, into)| self.await_fetch(target, into));
         self.epoch.replace(Epoch::None);
+        result
+    }
+
+    fn await_fetch(&self, target: u32, into: Buffer) {
+        let request = Request { posts: self.active.starts.borrow()[&target], kind: Kind::GoFirst };
+        let request = postcard::to_stdvec(&request).expect("numbers can be encoded");
+        let header = Header::new(self.comm.context(Traffic::Request), target, 0, request.len());
+        let awaited = self.pattern(Traffic::Program, Some(target), FETCHED);
+        let answer = matcher().post(awaited, Some(into));
+        deadlock::detecting(self.comm.me(), awaited, (header, request), || progress::wait(answer));
+        matcher().collect(answer);
+    }
+
+    /// Turns to an origin of the exposure epoch that is its `posts`th, unless that is over.
+    pub(super) fn put_first(&self, origin: u32, posts: u64) {
+        let mut origins = self.active.origins.borrow_mut();
+        let place = origins.iter().position(|&other| other == origin);
+        if let Some(place) = place.filter(|_| self.active.posts.borrow()[&origin] == posts) {
+            origins.make_contiguous()[..=place].rotate_right(1);
+            self.active.receive.take().inspect(|&receive| matcher().cancel(receive));
+        }
+    }
+
+    async fn apply_exposure(self: Win) -> Result {
+        let (state, mut result) = (&self.active, Ok(()));
+        let first = || state.origins.borrow().front().copied();
+        while let Some(origin) = first() {
+            let receive = self.post(Traffic::Program, origin, AFTER_START, None);
+            state.receive.set(Some(receive));
+            let receipt = finished(receive).await;
+            state.receive.set(None);
+            if !receipt.cancelled && !self.apply_message(&receipt.payload, origin, &mut result) {
+                let place = state.origins.borrow().iter().position(|&other| other == origin);
+                place.and_then(|place| state.origins.borrow_mut().remove(place));
+            }
+        }
         result
     }
 
     pub fn expose(self: Win, origins: Members) -> Result {
         ensure!(!self.active.is_exposed(), RmaSync, "the window is posted already");
         self.count_each(&origins, &self.active.posts)?;
+        self.active.origins.replace(origins.peers().collect());
         progress::serve_for_other_threads();
-        let window = self.clone();
-        self.active.exposure.set(Some(progress::spawn(async move {
-            let mut result = Ok(());
-            for origin in origins.peers() {
-                while window.apply_next(origin, AFTER_START, &mut result).await {}
-            }
-            result
-        })));
+        let answers = self.pattern(Traffic::Program, None, FETCHED);
+        self.active.exposure.set(Some(progress::spawn_answering(Some(answers), self.clone().apply_exposure())));
         Ok(())
     }
 

@@ -79,6 +79,9 @@ fn edit_windows(edit: impl FnOnce(&mut BTreeMap<u64, Win>) -> Option<Win>) {
     let first = groups.next();
     ALL_ALIKE.set(first.is_none_or(|first| groups.all(|group| group.compare(first) != abi::UNEQUAL)));
     progress::SERVER.set(server::serve);
+    progress::IS_LOCKING.set(|| {
+        WINDOWS.borrow().values().any(|window| matches!(*window.epoch.borrow(), Epoch::Locked | Epoch::LockedAll))
+    });
     progress::EXPOSED.set(first.is_some());
     holdfast_rank::expect_requests(first.is_some());
 }
@@ -155,7 +158,11 @@ impl Window {
     }
 
     fn post(&self, traffic: Traffic, from: u32, tag: i32, into: Option<Buffer>) -> Ticket {
-        matcher().post(Pattern { context: self.comm.context(traffic), peer: Some(from), tag: Some(tag) }, into)
+        matcher().post(self.pattern(traffic, Some(from), tag), into)
+    }
+
+    fn pattern(&self, traffic: Traffic, peer: Option<u32>, tag: i32) -> Pattern {
+        Pattern { context: self.comm.context(traffic), peer, tag: Some(tag) }
     }
 
     /// Carries out an operation, and sends back what it fetches. After a failure that is nothing, so that no rank hangs.

@@ -21,6 +21,8 @@ pub struct Operation<'a> {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Action {
     Get,
+    /// `MPI_NO_OP`: a get that keeps its place among its origin's accumulates.
+    Fetch,
     /// A target carries out one operation at a time, so this also serves for an atomic `MPI_REPLACE`.
     Put {
         fetches: bool,
@@ -42,7 +44,7 @@ impl Action {
 
     pub(super) fn apply(self, target: &Buffer, data: &[u8]) -> Result {
         match self {
-            Action::Get => {}
+            Action::Get | Action::Fetch => {}
             Action::Put { .. } => target.unpack(data),
             Action::Accumulate { op, operand, .. } => {
                 let layout = predefined::layout_of(operand);

@@ -30,6 +30,8 @@ pub enum Kind<'a> {
     Access(#[serde(borrow)] Operation<'a>),
     Flush,
     Unlock,
+    /// An origin before this one in the exposure epoch cannot go on until this one has its answers.
+    GoFirst,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -107,6 +109,7 @@ fn try_to_serve(Message { header, payload, .. }: &Message) -> Option<()> {
                 origins.failures.entry(origin).or_insert(failure);
             }
         }
+        Kind::GoFirst => window.put_first(origin, posts),
         Kind::Flush => window.answer(origin, &mut origins),
         Kind::Unlock => {
             origins.holders.remove(&origin);

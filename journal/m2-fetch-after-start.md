@@ -1,0 +1,15 @@
+# M2: after `MPI_Win_start` a fetch overtook an accumulate, or hung
+
+**How it showed.** `MPI_Fetch_and_op(MPI_NO_OP)` missed the same origin's earlier accumulate in 400 to 525 of 600 epochs. And a fetching origin
+hung if one before it in the group waited for it.
+
+**Cause.** `MPI_NO_OP` became a plain get, which travels on another lane than accumulates. The target took origins strictly in order.
+
+**Fix.** An atomic read is an action of its own, and travels with the accumulates. An origin is served out of turn exactly when the
+earlier one waits for it, which [edge chasing](one-sided.md#fetching-after-mpi_win_start) finds. That note has the options that were rejected:
+serving by arrival or after a delay would make the bits depend on timing.
+
+**Tests.** `tests/bugs/mpi/start-epoch-order.py`, `start-epoch-hang.py`, and, with lost machines and eight ways to wait,
+`an_origin_that_fetches_goes_first_only_if_an_earlier_one_waits_for_it`.
+
+**Cost.** An atomic read now waits for the origins before it, as other fetches do. A waiting origin sends probes. Two kinds of message are new.

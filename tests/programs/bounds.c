@@ -1,0 +1,22 @@
+/* Prints the lower bounds and extents of structures on which MPICH and the standard agree, or disagree. */
+
+#include <mpi.h>
+#include <stdio.h>
+
+static void show(MPI_Datatype first, MPI_Datatype second) {
+  MPI_Datatype both;
+  MPI_Aint lower, extent;
+  MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, 9}, (MPI_Datatype[]){first, second}, &both);
+  MPI_Type_get_extent(both, &lower, &extent);
+  printf("%ld+%ld ", (long)lower, (long)extent);
+}
+
+int main(int argc, char **argv) {
+  MPI_Datatype packed, other, duplicate, single;
+  MPI_Init(&argc, &argv);
+  MPI_Type_create_resized(MPI_DOUBLE, 0, 9, &packed), MPI_Type_create_resized(MPI_DOUBLE, 0, 9, &other);
+  MPI_Type_dup(packed, &duplicate), MPI_Type_contiguous(1, packed, &single);
+  show(MPI_DOUBLE, MPI_LONG), show(packed, packed), show(packed, duplicate), show(packed, single);
+  show(MPI_DOUBLE, MPI_DOUBLE), show(packed, other), show(packed, MPI_CHAR), show(MPI_CHAR, packed);
+  MPI_Finalize();
+}
