@@ -215,32 +215,7 @@ impl Files {
                 }
                 Ok(total)
             }
-            Operation::Write { from, at, append } => {
-                let handle = match description.backing {
-                    Backing::Job { handle, .. } => handle,
-                    Backing::Pipe(descriptor, _) => {
-                        let bytes = from.concat();
-                        let length = bytes.len();
-                        return self.transfer(Cue::Write { descriptor, bytes: bytes.into() }).map(|_| length);
-                    }
-                    _ => return Err(Errno::BADF),
-                };
-                let append = append || description.flags & libc::O_APPEND != 0;
-                let start = (!append).then(|| at.map_or_else(|| self.position(description), unsigned)).transpose()?;
-                // The pieces of one call go as one, or another rank's append could come between them.
-                let joined;
-                let bytes = if let [only] = from[..] {
-                    only
-                } else {
-                    joined = from.concat();
-                    &joined
-                };
-                let end = self.client.write(handle, start, bytes)?;
-                if at.is_none() && !bytes.is_empty() {
-                    description.position = start.and(Some(end));
-                }
-                Ok(bytes.len())
-            }
+            Operation::Write { from, at, append } => self.write(description, &from, at, append),
             Operation::Seek { offset, from } => self.seek(description, offset, from),
             Operation::GetFlags => Ok(description.flags as usize),
             Operation::SetFlags(flags) => {
@@ -297,6 +272,33 @@ impl Files {
             _ => unreachable!("the rest are alike for every backing"),
         };
         self.client.request(&request).map(|_| 0)
+    }
+
+    fn write(&mut self, description: &mut Description, from: &[&[u8]], at: Option<i64>, append: bool) -> Result<usize> {
+        let handle = match description.backing {
+            Backing::Job { handle, .. } => handle,
+            Backing::Pipe(descriptor, _) => {
+                let bytes = from.concat();
+                let length = bytes.len();
+                return self.transfer(Cue::Write { descriptor, bytes: bytes.into() }).map(|_| length);
+            }
+            _ => return Err(Errno::BADF),
+        };
+        let append = append || description.flags & libc::O_APPEND != 0;
+        let start = (!append).then(|| at.map_or_else(|| self.position(description), unsigned)).transpose()?;
+        // The pieces of one call go as one, or another rank's append could come between them.
+        let joined;
+        let bytes = if let [only] = from[..] {
+            only
+        } else {
+            joined = from.concat();
+            &joined
+        };
+        let end = self.client.write(handle, start, bytes)?;
+        if at.is_none() && !bytes.is_empty() {
+            description.position = start.and(Some(end));
+        }
+        Ok(bytes.len())
     }
 
     fn read(&mut self, backing: &mut Backing, offset: u64, into: &mut [u8]) -> Result<usize> {
