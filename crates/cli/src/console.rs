@@ -2,9 +2,11 @@
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal};
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, Mutex};
 
+use holdfast_files::{sync_file, sync_path};
 use holdfast_launcher::{Chunk, Retry, Sink};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -30,6 +32,18 @@ pub enum Outlet {
 impl Outlet {
     pub fn descriptor(self) -> BorrowedFd<'static> {
         if self == Outlet::Stdout { rustix::stdio::stdout() } else { rustix::stdio::stderr() }
+    }
+
+    /// The file behind it, if it is one.
+    pub fn file(self) -> Option<PathBuf> {
+        std::fs::read_link(format!("/proc/self/fd/{}", self.descriptor().as_raw_fd()))
+            .ok()
+            .filter(|path| path.is_file())
+    }
+
+    /// The shell has probably just made that file.
+    pub fn sync_name(self) -> io::Result<()> {
+        self.file().as_deref().and_then(Path::parent).map_or(Ok(()), sync_path)
     }
 
     /// Writes all of `bytes`, unbuffered, above the live line.
@@ -73,6 +87,11 @@ impl Sink for Outlet {
         let written = self.write(&chunks.iter().map(|chunk| &chunk.bytes[..]).collect::<Vec<_>>().concat(), retry);
         // A job is not stopped for want of a place to complain.
         if *self == Outlet::Stderr { Ok(()) } else { written }
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        let synced = sync_file(self.descriptor()).and_then(|()| self.sync_name());
+        if *self == Outlet::Stderr { Ok(()) } else { synced }
     }
 }
 

@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_agent::host_name;
+use holdfast_files::sync_path;
 use holdfast_launcher::fence::{FENCING_TIME, Marker};
 use holdfast_launcher::{DiaryPlace, records};
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Lane, MachineId};
-use holdfast_sandbox::{Access, Grants, OWN_PREFIX, Policy};
+use holdfast_sandbox::{Grants, OWN_PREFIX, Policy};
 use holdfast_wire::{Program, decode, encode};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
@@ -34,21 +35,15 @@ const COURTESY: Duration = Duration::from_secs(1);
 pub const MAKE_WAY: Signal = Signal::USR1;
 /// What is worth keeping of an ended job. The diary is not, and holds what the ranks have read and a script's environment.
 const KEPT: [&str; 5] = ["stdout", "stdout.shown", "stderr", "stderr.shown", "events"];
-/// By `statfs`: NFS, SMB (three kinds), Lustre, GPFS, BeeGFS, Ceph, PanFS, Weka, AFS, GFS2, OCFS2, 9P and FUSE.
-const NETWORKED: [u32; 15] = [
-    0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x0bd00bd0, 0x47504653, 0x19830326, 0x00c36400, 0xaad7aaea, 0x18031977,
-    0x5346414f, 0x01161970, 0x7461636f, 0x01021997, 0x65735546,
-];
 
 /// Whether each step of a job's files and output is made durable before the ranks may forget it.
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 pub enum Syncing {
-    /// If the job's directory is on a network file system
+    /// The job outlives a power cut here, and can be taken over by a computer that gets its directory
     #[default]
-    Auto,
-    /// Also on a local disk, which may come back after a power cut or be moved to another computer
+    #[value(alias = "auto")]
     Always,
-    /// The job then outlives its launcher's process, but not its computer
+    /// Only as the launcher ends: the job then outlives its launcher's process, but not its computer
     Never,
 }
 
@@ -67,8 +62,6 @@ pub struct JobFolder {
     live: PathBuf,
     /// Held by the job's launcher. It names the [`Holder`].
     lock: Option<File>,
-    /// The folders that the job may write in.
-    writable: Vec<PathBuf>,
     is_new: bool,
 }
 
@@ -86,13 +79,7 @@ fn make_private(folder: &Path) -> std::io::Result<()> {
 
 impl JobFolder {
     fn at(home: PathBuf) -> JobFolder {
-        JobFolder {
-            live: fs::read_link(home.join("live")).unwrap_or(home.clone()),
-            home,
-            lock: None,
-            writable: Vec::new(),
-            is_new: false,
-        }
+        JobFolder { live: fs::read_link(home.join("live")).unwrap_or(home.clone()), home, lock: None, is_new: false }
     }
 
     fn of(spec: &JobSpec) -> Result<JobFolder> {
@@ -131,12 +118,14 @@ impl JobFolder {
             fs::remove_dir_all(&folder.live).ok();
             say(format!("only this computer will be able to attach: cannot make {}: {error}", folder.live.display()));
         }
-        let is_networked = || rustix::fs::statfs(folder.path()).is_ok_and(|it| NETWORKED.contains(&(it.f_type as u32)));
-        if folder.path() != folder.home && (syncing == Syncing::Always || syncing == Syncing::Auto && is_networked()) {
-            File::create(folder.live.join("synced"))?;
+        if spec.protect != Protect::None && syncing == Syncing::Always {
+            File::create(folder.path().join("synced"))?;
         }
         folder.is_new = true;
         folder.take_over(false)?;
+        // An empty record of the grants would leave the job with none, and the job's directory may itself be new.
+        let above = [folder.path(), &folder.home].into_iter().flat_map(|path| path.ancestors().take(4));
+        above.chain([&*folder.home.join("grants")]).for_each(|path| _ = sync_path(path));
         Ok(folder)
     }
 
@@ -180,12 +169,7 @@ impl JobFolder {
     }
 
     pub fn diary_place(&self) -> DiaryPlace {
-        let folders = [self.path()].into_iter().chain(self.writable.iter().map(PathBuf::as_path));
-        let mut synced: Vec<_> = folders.filter(|_| self.is_synced()).flat_map(File::open).collect();
-        let device = |folder: &File| folder.metadata().map_or(0, |it| it.dev());
-        synced.sort_by_key(device);
-        synced.dedup_by_key(|folder| device(folder));
-        DiaryPlace { path: self.diary(), synced }
+        DiaryPlace { path: self.diary(), syncs: self.is_synced() }
     }
 
     /// What the job was granted at its launch, if this user's own records say.
@@ -194,10 +178,7 @@ impl JobFolder {
     }
 
     /// The policy of the job, which is kept from these records.
-    pub fn policy(&mut self, grants: &Grants, token: &Token) -> Result<Policy> {
-        let temporary = holdfast_sandbox::resolved(&std::env::temp_dir());
-        let writable = grants.0.iter().filter(|(path, access)| *access == Access::Write && *path != temporary);
-        self.writable = writable.map(|(path, _)| path.clone()).collect();
+    pub fn policy(&self, grants: &Grants, token: &Token) -> Result<Policy> {
         confinement::policy(grants, token.token_file.iter().chain([&self.home, &self.live]).cloned())
     }
 
@@ -220,7 +201,7 @@ impl JobFolder {
         match self.last_holder().filter(|last| last.boot_id != holdfast_files::boot_id() && !self.is_synced()) {
             Some(Holder { host, .. }) => bail!(
                 "its launcher on {host} did not sync its files, so if that computer has lost power, its last writes are \
-                 lost too; to go on all the same, pass --force. A job that is run with `--sync-files always` loses none"
+                 lost too; to go on all the same, pass --force. A job that is run without `--sync-files never` loses none"
             ),
             None => Ok(()),
         }
@@ -281,9 +262,14 @@ impl JobFolder {
         Ok(marker)
     }
 
-    /// This launcher leaves in good order, with all of its writes in the file system.
+    /// This launcher leaves in good order, with the job's files synced. It says so once its records are too.
     pub fn release(self) {
-        self.lock.as_ref().inspect(|lock| _ = lock.set_len(0));
+        let records = fs::read_dir(self.path()).into_iter().flatten().flatten().map(|entry| entry.path());
+        // Closing any descriptor of the lock would release it.
+        let mut all = records.filter(|path| !path.ends_with("lock")).chain([self.path().to_owned()]);
+        if self.is_synced() || all.all(|path| sync_path(&path).is_ok()) {
+            self.lock.as_ref().inspect(|lock| _ = lock.set_len(0));
+        }
     }
 
     /// The job has ended, so its directory is left with its own files alone. If the records cannot move, they stay.
@@ -293,10 +279,14 @@ impl JobFolder {
         let keep = |name: &&str| {
             let (from, to) = (from.join(name), self.home.join(name));
             fs::remove_file(&to).ok();
-            !from.is_file() || fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop)).is_ok()
+            let copy = || fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop));
+            !from.is_file() || copy().and_then(|()| sync_path(&to)).is_ok()
         };
-        let is_moved = || make_private(&self.home).is_ok() && KEPT.iter().all(keep);
-        if from == self.live && from != self.home && is_moved() && File::create(self.home.join("lock")).is_ok() {
+        let is_copied = || make_private(&self.home).is_ok() && KEPT.iter().all(keep);
+        let is_durable = || self.home.ancestors().take(2).all(|folder| sync_path(folder).is_ok());
+        if from == self.home {
+            sync_path(&self.events()).and_then(|()| sync_path(from)).ok();
+        } else if is_copied() && File::create(self.home.join("lock")).is_ok() && is_durable() {
             fs::remove_file(from.join("lock")).and_then(|()| fs::remove_dir_all(from)).ok();
         }
     }

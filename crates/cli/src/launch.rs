@@ -75,6 +75,11 @@ impl Output {
         self.folder.inspect(JobFolder::retire);
     }
 
+    /// The launcher's code for a job that has ended with `code`, which is not 0 if some output could not be shown.
+    pub fn code(&self, code: i32) -> i32 {
+        if code == 0 && self.incomplete.load(Relaxed) { 1 } else { code }
+    }
+
     /// Through the job's folder. If output is to be `shown`, that begins with what no launcher has shown yet.
     pub fn spooled(folder: JobFolder, shown: bool) -> Result<Output> {
         let (incomplete, mut published) = (Arc::<AtomicBool>::default(), Vec::new());
@@ -125,7 +130,9 @@ impl Launch {
             let events = holdfast_launcher::records::open(&folder.events(), File::options().append(true).create(true))?;
             progress.continue_from(&folder.events(), events);
         }
-        let (owns_pool, diary) = (folder.is_none(), folder.as_ref().map(JobFolder::diary_place));
+        let is_unprotected = matches!(&task, Task::Submit(spec) if spec.protect == Protect::None);
+        let (owns_pool, diary) =
+            (folder.is_none(), folder.as_ref().filter(|_| !is_unprotected).map(JobFolder::diary_place));
         let pool = addresses.join(",");
         let cancelling = cancelling_signals(&task, owns_pool, progress.foreground.is_some());
         let settings = Settings {
@@ -152,8 +159,8 @@ impl Launch {
         let stopped_by = heeding.join().expect("a panic aborts");
         match folder {
             Some(folder) if matches!(parting, Parting::Ended(_)) => folder.retire(),
-            Some(folder) => folder.release(),
-            None => {}
+            Some(folder) if !matches!(parting, Parting::Failed(..)) => folder.release(),
+            _ => {}
         }
         match parting {
             Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok(1),
@@ -177,6 +184,10 @@ fn tell_parting(parting: Parting, pool: &str, made_way: bool) -> i32 {
                      or end it with `holdfast cancel --pool {pool} {job}`"
             ));
             TAKEN_OVER
+        }
+        Parting::Failed(job, reason) => {
+            say(format!("{reason}; put that right, and nothing is lost"));
+            tell_parting(Parting::Left(job), pool, false)
         }
         Parting::Halted(job, reason) => {
             say(format!(

@@ -116,14 +116,12 @@ impl Archivist {
     }
 
     /// Takes a rank's stdout. Returns how many more bytes count as published, and then those that are to be printed.
-    pub fn sift(&mut self, stream: Stream, bytes: Vec<u8>) -> (u64, Vec<u8>) {
+    pub fn sift(&mut self, stream: Stream, bytes: Vec<u8>) -> io::Result<(u64, Vec<u8>)> {
         let (skipped, rest) = self.echoes.sift(stream.from.0, bytes);
-        if skipped > 0
-            && let Err(error) = self.folder.note_skipped(stream, skipped)
-        {
-            self.echoes.warnings.push(format!("another launcher may print lines twice: cannot note them: {error}"));
+        if skipped > 0 {
+            self.folder.note_skipped(stream, skipped)?;
         }
-        (skipped, rest)
+        Ok((skipped, rest))
     }
 
     /// The job has ended with this code. Unless that is 0, the user may want to restart it.

@@ -1,25 +1,25 @@
 //! What a launcher writes down so that another can take its job over: how far it has served each rank's file requests,
 //! the replies that a rank may yet need again, and the files that are open.
 //!
-//! On storage that outlives the launcher's computer, the job's files are synced before each commit, and each entry is
-//! synced. Elsewhere nothing is, so it outlives the launcher's process and not a power cut.
+//! Unless the user has said not to, the job's files are synced before each commit, and each entry is synced. No rank hears
+//! of a request before that, and no failure takes anything from the diary.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
 
-use holdfast_files::{Commit, Doubt, FileService};
+use holdfast_files::{Commit, Doubt, FileService, sync_path};
 use holdfast_protocol::{Offset, Rank, Stamp, Stream};
 use holdfast_wire::encode;
 use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::printer::lacks_room;
-use crate::records;
 use crate::tapes::{MemoryTapes, Stretch};
+use crate::{frames, records};
 
 /// The diary is written afresh once it has grown by this much more than its size.
 const SLACK: u64 = 16 << 20;
@@ -44,61 +44,76 @@ pub(crate) enum Entry {
 pub struct DiaryPlace {
     /// In a folder that has the launcher's other records of the job.
     pub path: PathBuf,
-    /// If so, a folder on each file system that the job writes to, and otherwise none.
-    pub synced: Vec<File>,
+    /// Whether it must, with the job's files.
+    pub syncs: bool,
+}
+
+/// Why a commit is not on record.
+#[derive(Debug)]
+pub(crate) enum Uncommitted {
+    /// A later one may be, once there is room.
+    NoRoom(io::Error),
+    /// This launcher must make no other. The text is for the user.
+    Failed(String),
 }
 
 struct Book {
     path: PathBuf,
     syncs: bool,
-    /// After a failure there is no diary at all, since a stale one would repeat old writes.
-    file: Option<File>,
+    file: File,
     size: u64,
     reserved: u64,
+    /// The entries that have found no room so far, in order.
+    unwritten: VecDeque<Vec<u8>>,
     /// There are doubts for a commit to settle.
     has_doubts: bool,
-    failure: Option<io::Error>,
-    /// The failure was for want of room, so it is written afresh as soon as it fits.
-    lacks_room: bool,
 }
 
 impl Book {
-    fn append(&mut self, entry: &Entry) {
-        let Some(file) = &mut self.file else { return };
-        let bytes = encode(entry);
-        self.size += bytes.len() as u64;
+    fn append(&mut self, entry: &Entry) -> io::Result<()> {
         self.has_doubts |= matches!(entry, Entry::Doubt(_));
-        let written = file.write_all(&bytes);
-        if self.size + RESERVE / 2 > self.reserved {
-            self.reserved = self.size + RESERVE;
-            rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, self.size, RESERVE).ok();
-        }
-        self.check(written);
+        self.unwritten.push_back(encode(entry));
+        self.flush()
     }
 
-    fn replace(&mut self, entries: &[Entry]) {
-        let (draft, bytes) = (self.path.with_extension("new"), entries.iter().flat_map(encode).collect::<Vec<_>>());
-        (self.size, self.reserved) = (bytes.len() as u64, 0);
-        let created = records::open_synced(&draft, File::options().write(true).create(true).truncate(true), self.syncs);
-        let written = created.and_then(|file| self.file.insert(file).write_all(&bytes));
-        let renamed = written.and_then(|()| fs::rename(&draft, &self.path));
-        let folder = self.path.parent().filter(|_| self.syncs);
-        self.check(renamed.and_then(|()| folder.map_or(Ok(()), |folder| File::open(folder)?.sync_all())));
+    fn flush(&mut self) -> io::Result<()> {
+        while let Some(entry) = self.unwritten.front() {
+            self.size = frames::write(&self.file, self.size, entry)?;
+            self.unwritten.pop_front();
+            if self.size + RESERVE / 2 > self.reserved {
+                self.reserved = self.size + RESERVE;
+                rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, self.size, RESERVE).ok();
+            }
+        }
+        Ok(())
     }
 
-    fn check(&mut self, outcome: io::Result<()>) {
-        self.lacks_room = outcome.as_ref().is_err_and(lacks_room);
-        if let Err(error) = outcome {
-            fs::remove_file(self.path.with_extension("new")).ok();
-            (self.file, self.failure) = (None, Some(error));
-            fs::remove_file(&self.path).ok();
+    /// Puts `entries` in the place of all, which say the same. If they do not fit, the old ones stay.
+    fn replace(&mut self, entries: &[Entry]) -> io::Result<()> {
+        let draft = self.path.with_extension("new");
+        let write = || {
+            let file =
+                records::open_synced(&draft, File::options().write(true).create(true).truncate(true), self.syncs)?;
+            let size = entries.iter().try_fold(0, |at, entry| frames::write(&file, at, &encode(entry)))?;
+            rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, size, RESERVE).ok();
+            fs::rename(&draft, &self.path).map(|()| (file, size, size + RESERVE))
+        };
+        match write() {
+            Ok(written) => (self.file, self.size, self.reserved) = written,
+            Err(_) => _ = fs::remove_file(&draft),
         }
+        self.sync_folder()
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.path.parent().filter(|_| self.syncs).map_or(Ok(()), sync_path)
     }
 }
 
 pub(crate) struct Diary {
     book: Rc<RefCell<Book>>,
-    synced: Vec<File>,
+    /// It has no commit yet, and the first must have all that a restarted job begins with.
+    is_blank: bool,
     rewrite_at: u64,
     replies: Vec<Stretch>,
     /// How far each rank's requests are served, as of the last commit.
@@ -114,78 +129,93 @@ impl Diary {
         files: &mut FileService,
         tapes: &mut MemoryTapes,
     ) -> io::Result<Diary> {
-        let DiaryPlace { path, synced } = place;
-        let (folder, syncs) = (path.with_file_name(""), !synced.is_empty());
+        let DiaryPlace { path, syncs } = place;
+        let folder = path.with_file_name("");
         tapes.store.file =
             Some(records::open(&folder.join("replies"), File::options().read(true).write(true).create(true))?);
-        let mut book = Book {
-            path,
-            syncs,
-            file: None,
-            size: sound_length,
-            reserved: 0,
-            has_doubts: false,
-            failure: None,
-            lacks_room: false,
-        };
-        let opened = records::open_synced(&book.path, File::options().append(true).create(true), syncs);
-        let opened = opened.and_then(|file| book.file.insert(file).set_len(sound_length));
-        book.check(opened);
+        let file = records::open_synced(&path, File::options().write(true).create(true), syncs)?;
+        // That would also give up the space that is kept.
+        if file.metadata()?.len() > sound_length {
+            file.set_len(sound_length)?;
+        }
+        let (size, unwritten) = (sound_length, VecDeque::new());
+        let book = Book { path, syncs, file, size, reserved: 0, unwritten, has_doubts: true };
+        book.sync_folder()?;
         let book = Rc::new(RefCell::new(book));
         let witness = book.clone();
-        files.set_witness(folder, syncs, move |doubt| witness.borrow_mut().append(&Entry::Doubt(doubt)));
+        files.set_witness(folder, syncs, move |doubt| {
+            let mut book = witness.borrow_mut();
+            book.flush().and_then(|()| book.append(&Entry::Doubt(doubt)))
+        });
         let requests = tapes.all_published().filter(|(stream, _)| *stream == Stream::file_requests(stream.from));
-        Ok(Diary { book, synced, rewrite_at: 0, replies: Vec::new(), served: requests.collect(), relied_on: 0 })
+        let (served, is_blank) = (requests.collect(), sound_length == 0);
+        Ok(Diary { book, is_blank, rewrite_at: 0, replies: Vec::new(), served, relied_on: 0 })
     }
 
     /// Written at once, since the output that depends on it is about to be.
-    pub fn note_relied_on(&mut self, stamp: Stamp) {
+    pub fn note_relied_on(&mut self, stamp: Stamp) -> Result<(), Uncommitted> {
+        let mut book = self.book.borrow_mut();
+        book.flush()?;
         if stamp > self.relied_on {
             self.relied_on = stamp;
-            self.book.borrow_mut().append(&Entry::ReliedOn(stamp));
+            book.append(&Entry::ReliedOn(stamp))?;
         }
+        Ok(())
     }
 
     pub fn note_reply(&mut self, stretch: Stretch) {
         self.replies.push(stretch);
     }
 
-    /// Makes the job's files durable before a commit that has news, if they are to be. After an error they may lack
-    /// bytes that the ranks were told are written.
-    pub fn sync_files(&self, served: &[(Stream, Offset)]) -> io::Result<()> {
-        let has_news = served.iter().any(|(stream, offset)| self.served.get(stream) != Some(offset));
-        Ok(self.synced.iter().filter(|_| has_news).try_for_each(rustix::fs::syncfs)?)
-    }
-
-    /// Writes down what has happened, with how far some ranks are `served` now. Until then no rank may hear of it.
-    /// Fails at most once, but for want of room.
+    /// Writes down what has happened, with how far some ranks are `served` now. Until that has worked, no rank may hear of it.
     pub fn commit(
         &mut self,
         served: &[(Stream, Offset)],
         files: &mut FileService,
         tapes: &mut MemoryTapes,
-    ) -> io::Result<()> {
-        let mut book = self.book.borrow_mut();
-        let replies = std::mem::take(&mut self.replies);
+    ) -> Result<(), Uncommitted> {
+        let (shared, replies) = (self.book.clone(), std::mem::take(&mut self.replies));
+        let mut book = shared.borrow_mut();
         let trimmed = Vec::from_iter(std::mem::take(&mut tapes.trimmed));
         let is_new = |(stream, offset): &(Stream, Offset)| self.served.insert(*stream, *offset) != Some(*offset);
         let served: Vec<_> = served.iter().copied().filter(is_new).collect();
-        let rewrite = book.size >= self.rewrite_at || book.lacks_room;
-        let has_changed = book.has_doubts || !replies.is_empty() || !served.is_empty() || !trimmed.is_empty();
-        if (book.file.is_some() || book.lacks_room) && (rewrite || has_changed) {
-            let Commit { files, doubts } = files.commit(rewrite);
-            if rewrite {
-                book.failure = None;
-                let (replies, served) = (tapes.stretches().collect(), self.served.clone().into_iter().collect());
-                let whole = Entry::Commit { trimmed: Vec::new(), replies, served, files: files.into(), doubts };
-                book.replace(&[whole, Entry::ReliedOn(self.relied_on)]);
-                self.rewrite_at = 2 * book.size + SLACK;
-            } else {
-                book.append(&Entry::Commit { trimmed, replies, served, files: files.into(), doubts });
-            }
-            book.has_doubts = false;
+        if !book.has_doubts && replies.is_empty() && served.is_empty() && trimmed.is_empty() {
+            return Ok(book.flush()?);
         }
-        book.failure.take().map_or(Ok(()), Err)
+        if book.syncs {
+            files.sync().map_err(Uncommitted::Failed)?;
+            tapes.store.sync().map_err(Uncommitted::failed)?;
+        }
+        book.has_doubts = false;
+        if std::mem::take(&mut self.is_blank) {
+            self.rewrite_at = SLACK;
+            return Ok(book.append(&self.whole(files, tapes))?);
+        }
+        let Commit { files: changes, doubts } = files.commit(false);
+        book.append(&Entry::Commit { trimmed, replies, served, files: changes.into(), doubts })?;
+        if book.size >= self.rewrite_at {
+            book.replace(&[self.whole(files, tapes), Entry::ReliedOn(self.relied_on)]).map_err(Uncommitted::failed)?;
+            self.rewrite_at = 2 * book.size + SLACK;
+        }
+        Ok(())
+    }
+
+    fn whole(&self, files: &mut FileService, tapes: &MemoryTapes) -> Entry {
+        let Commit { files, doubts } = files.commit(true);
+        let (replies, served) = (tapes.stretches().collect(), self.served.clone().into_iter().collect());
+        Entry::Commit { trimmed: Vec::new(), replies, served, files: files.into(), doubts }
+    }
+}
+
+impl Uncommitted {
+    fn failed(error: io::Error) -> Uncommitted {
+        Uncommitted::Failed(format!("cannot write the launcher's records of the job: {error}"))
+    }
+}
+
+impl From<io::Error> for Uncommitted {
+    fn from(error: io::Error) -> Uncommitted {
+        if lacks_room(&error) { Uncommitted::NoRoom(error) } else { Uncommitted::failed(error) }
     }
 }
 

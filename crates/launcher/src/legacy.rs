@@ -14,6 +14,7 @@ use crate::archivist::Checkpoint;
 use crate::diary::Entry;
 use crate::tapes::MemoryTapes;
 use crate::undo_folder::UndoFolder;
+use crate::{frames, records};
 
 /// Why a job cannot be taken over.
 #[derive(Debug, thiserror::Error)]
@@ -42,14 +43,14 @@ pub struct Legacy {
 impl Legacy {
     /// Reads a diary. With `force`, a request that may or may not have been carried out is repeated.
     pub fn read(path: &Path, force: bool) -> Result<Legacy, TakeoverError> {
-        let contents = fs::read(path).map_err(|error| TakeoverError::Unreadable(path.into(), error))?;
-        let (mut legacy, mut rest) = (Legacy::default(), &contents[..]);
-        // An entry that was cut short never took effect.
-        while let Ok((entry, after)) = postcard::take_from_bytes(rest) {
-            rest = after;
-            match entry {
+        let unreadable = |error| TakeoverError::Unreadable(path.into(), error);
+        let file = records::open(path, fs::File::options().read(true)).map_err(unreadable)?;
+        let mut legacy = Legacy::default();
+        while let Some(body) = frames::read(&file, &mut legacy.sound_length).map_err(unreadable)? {
+            let entry = holdfast_wire::decode(&body).ok_or(io::Error::other("another version has written it"));
+            match entry.map_err(unreadable)? {
                 Entry::Doubt(doubt) => legacy.doubts.push(doubt),
-                Entry::ReliedOn(stamp) => legacy.relied_on = stamp,
+                Entry::ReliedOn(stamp) => legacy.relied_on = legacy.relied_on.max(stamp),
                 Entry::Commit { trimmed, replies, served, files, doubts } => {
                     trimmed.into_iter().for_each(|(stream, before)| legacy.tapes.trim_log(stream, before));
                     replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
@@ -60,7 +61,6 @@ impl Legacy {
             }
         }
         legacy.tapes.store.forget_unused();
-        legacy.sound_length = (contents.len() - rest.len()) as u64;
         match legacy.doubts.iter().find(|doubt| matches!(doubt, Doubt::Unrepeatable(_))) {
             Some(Doubt::Unrepeatable(what)) if !force => Err(TakeoverError::InDoubt(what.clone())),
             _ => Ok(legacy),

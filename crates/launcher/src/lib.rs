@@ -12,6 +12,7 @@ mod echoes;
 pub mod event;
 mod exits;
 pub mod fence;
+pub mod frames;
 mod legacy;
 mod lines;
 mod mailbox;

@@ -28,9 +28,14 @@ pub(crate) fn lacks_room(error: &io::Error) -> bool {
 
 /// Where the job's stdout or stderr goes.
 pub trait Sink: Send {
-    /// Takes as long as it needs. Afterwards the ranks are free to forget these bytes. An error ends the job,
+    /// Takes as long as it needs. Afterwards the ranks are free to forget these bytes. An error stops the launcher,
     /// so a write that fails is first put to `retry`.
     fn publish(&mut self, chunks: &[Chunk], retry: Retry) -> io::Result<()>;
+
+    /// Makes all that it has taken durable, as the session ends.
+    fn sync(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) struct Printer {
@@ -65,6 +70,9 @@ impl Printer {
                     return session.post(Mail::CannotPrint(error));
                 }
                 session.post(Mail::Printed(lane, chunks));
+            }
+            if let Err(error) = sink.sync() {
+                session.post(Mail::CannotPrint(error));
             }
         });
         Printer {

@@ -30,6 +30,7 @@ pub(crate) struct ReplyStore {
     extents: HashMap<u128, (Extent, u32)>,
     /// No log has these any more, but the diary may still say so.
     unused: Vec<Extent>,
+    is_unsynced: bool,
 }
 
 impl ReplyStore {
@@ -38,9 +39,15 @@ impl ReplyStore {
         match self.extents.get(&hash) {
             Some((extent, _)) => Ok(*extent),
             None => {
+                self.is_unsynced = true;
                 file.write_all_at(bytes, self.end).map(|()| Extent { at: self.end, length: bytes.len() as u64, hash })
             }
         }
+    }
+
+    /// Makes all that was put durable.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file.as_ref().filter(|_| std::mem::take(&mut self.is_unsynced)).map_or(Ok(()), File::sync_data)
     }
 
     /// A log has it from now on.

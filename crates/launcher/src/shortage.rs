@@ -6,20 +6,21 @@ use std::time::Instant;
 use holdfast_files::FileService;
 use holdfast_protocol::Stream;
 
-use crate::printer::{Printer, RETRY_EVERY, lacks_room};
+use crate::printer::{Printer, RETRY_EVERY};
 
 #[derive(Default)]
 pub(crate) struct Shortage {
-    /// File requests that came while an earlier one waited, in order. The streams' windows bound them.
+    /// What came while an earlier file request or the diary waited, in order. The streams' windows bound them.
     pub requests: Vec<(Stream, Vec<u8>)>,
     retried_at: Option<Instant>,
-    diary: Option<io::Error>,
+    /// Why the diary lacks an entry. Until it has that, nothing is served or printed.
+    pub diary: Option<io::Error>,
 }
 
 impl Shortage {
     /// Whether every file request that has come has been given to the service, and none waits for room there.
     pub fn is_over(&self, files: &FileService) -> bool {
-        self.requests.is_empty() && files.no_room().is_none()
+        self.requests.is_empty() && self.diary.is_none() && files.no_room().is_none()
     }
 
     /// Tries again the request that waits for room, if that is due.
@@ -28,13 +29,6 @@ impl Shortage {
             self.retried_at = Some(Instant::now());
             files.retry();
         }
-    }
-
-    /// Passes on only an error that more room would not mend.
-    pub fn note_diary(&mut self, committed: io::Result<()>) -> io::Result<()> {
-        let mut error = committed.err();
-        self.diary = error.take_if(|error| lacks_room(error));
-        error.map_or(Ok(()), Err)
     }
 
     pub fn reason(&self, files: &FileService, printers: [&Printer; 2]) -> Option<String> {

@@ -14,7 +14,7 @@ use crate::reply_store::{BLOCK, Extent, ReplyStore};
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stretch {
     stream: Stream,
-    start: Offset,
+    pub start: Offset,
     contents: Contents,
 }
 
@@ -47,6 +47,8 @@ pub(crate) struct MemoryTapes {
     pub store: ReplyStore,
     /// How far logs have been trimmed since the diary last took this.
     pub trimmed: BTreeMap<Stream, Offset>,
+    /// Where the replies begin that are not in the diary yet. The protocol does not see them.
+    pub uncommitted: HashMap<Stream, Offset>,
     /// Bytes that nobody has looked at yet, in the order of their arrival.
     pub arrivals: Vec<(Stream, Vec<u8>)>,
     /// How far each stream is published. A sender may run only so far ahead of this.
@@ -58,7 +60,7 @@ impl MemoryTapes {
     pub fn append(&mut self, stream: Stream, bytes: Bytes) -> Stretch {
         let stored = (bytes.len() as u64 >= BLOCK).then(|| self.store.put(&bytes).ok()).flatten();
         let contents = stored.map_or(Contents::Here(bytes), Contents::Stored);
-        let stretch = Stretch { stream, start: self.log_end(stream), contents };
+        let stretch = Stretch { stream, start: self.logs.get(&stream).map_or(0, |log| log.end), contents };
         self.restore(&stretch);
         stretch
     }
@@ -129,7 +131,7 @@ impl Connections for MemoryTapes {}
 
 impl Tapes for MemoryTapes {
     fn log_end(&mut self, stream: Stream) -> Offset {
-        self.logs.get(&stream).map_or(0, |log| log.end)
+        self.uncommitted.get(&stream).copied().or_else(|| Some(self.logs.get(&stream)?.end)).unwrap_or(0)
     }
 
     fn read_log(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {

@@ -80,7 +80,8 @@ impl UndoFolder {
 
     /// Notes that more of a stream counts as published, although this job's launchers have not printed it.
     pub(crate) fn note_skipped(&self, stream: Stream, length: u64) -> io::Result<()> {
-        File::options().append(true).open(self.0.join(OWNER))?.write_all(&encode(&(stream, length)))
+        let mut file = File::options().append(true).open(self.0.join(OWNER))?;
+        file.write_all(&encode(&(stream, length))).and_then(|()| file.sync_data())
     }
 
     /// All such notes.

@@ -76,6 +76,11 @@ impl Policy {
         path.ancestors().find_map(decides).unwrap_or(Access::Hidden)
     }
 
+    /// The paths from which on the job may write.
+    pub fn writable(&self) -> impl Iterator<Item = &Path> {
+        self.rules.iter().filter(|(_, access)| **access == Access::Write).map(|(path, _)| path.as_path())
+    }
+
     fn has_hidden_name(&self, path: &Path) -> bool {
         let Some((parent, name)) = path.parent().zip(path.file_name()) else { return false };
         self.hidden_names

@@ -56,7 +56,7 @@ impl Attach {
         let (progress, mut folder) = (self.telling.progress()?, JobFolder::find(id, &job.spec)?);
         let mut policy = None;
         if job.ending.is_none() {
-            policy = Some(self.policy(&mut folder, &job.spec).with_context(cannot)?);
+            policy = Some(self.policy(&folder, &job.spec).with_context(cannot)?);
             if !self.force {
                 folder.check_durable().with_context(cannot)?;
             }
@@ -72,8 +72,9 @@ impl Attach {
         sight.refresh()?;
         if let Some(ending) = &sight.job(Some(&id.to_string()))?.1.ending {
             ending.reason.iter().for_each(say);
+            let code = output.code(ending.code);
             output.retire();
-            return Ok(ending.code);
+            return Ok(code);
         }
         let mut legacy = Legacy::read(&diary, self.force).with_context(cannot)?;
         output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
@@ -84,7 +85,7 @@ impl Attach {
 
     /// Without this user's own record of the launch, the job gets its directory, in which its records have been found.
     /// The rest of what the pool says may be forged, so it counts only if the user repeats it.
-    fn policy(&self, folder: &mut JobFolder, spec: &JobSpec) -> Result<Policy> {
+    fn policy(&self, folder: &JobFolder, spec: &JobSpec) -> Result<Policy> {
         let given = self.confinement.grants()?.0;
         if let Some(Grants(recorded)) = folder.grants() {
             return folder.policy(&Grants([recorded, given].concat()), &self.pool.token);

@@ -81,7 +81,7 @@ impl Restart {
         let (policy, output) = if local.is_some() {
             (confinement::policy(&grants, None)?, Output::direct(Outlet::Stdout, Outlet::Stderr))
         } else {
-            let mut records = JobFolder::create(&spec, &grants, self.sync_files)?;
+            let records = JobFolder::create(&spec, &grants, self.sync_files)?;
             (records.policy(&grants, &self.token)?, Output::spooled(records, true)?)
         };
         let task = Task::Restart(spec, legacy);

@@ -97,7 +97,7 @@ impl Run {
         program.stage_also = self.stage.then(|| self.stage_also.clone());
         let grants = program.all_grants();
         let spec = self.job.spec(submitter, program, &processors)?;
-        let mut folder = JobFolder::create(&spec, &grants, self.sync_files)?;
+        let folder = JobFolder::create(&spec, &grants, self.sync_files)?;
         let policy = folder.policy(&grants, &self.token)?;
         let output = Output::spooled(folder, !self.detach)?;
         Launch { contact, annals: sight.annals(), task: Task::Submit(spec), policy, output, progress }

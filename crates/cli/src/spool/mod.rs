@@ -5,55 +5,55 @@
 
 mod shelter;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::io;
+use std::os::fd::BorrowedFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use holdfast_files::sync_file;
 use holdfast_launcher::fence::Guard;
-use holdfast_launcher::{Chunk, Retry, Sink, records};
+use holdfast_launcher::{Chunk, Retry, Sink, frames, records};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use self::shelter::sheltered;
-use crate::console::{Outlet, say, write_all};
+use crate::console::{Outlet, say};
 
 /// A pipe takes this much whole or not at all.
 const PIPE_BUF: usize = 4096;
+/// Old output is shown in portions of about this size, since each takes some syncs.
+const PORTION: usize = 1 << 20;
 
-/// Reads the chunks of a spool, each of which is a rank and a length of 32 bits, and then the bytes.
+/// Reads the chunks of a spool. Each is a rank and a length of 32 bits, and then the bytes; a frame has some of those.
 pub struct Reader {
-    file: BufReader<File>,
+    file: File,
+    /// The end of the last frame, and the chunks that are left of it.
     position: u64,
+    chunks: VecDeque<Chunk>,
 }
 
 impl Reader {
     pub fn open(path: &Path) -> io::Result<Reader> {
-        Ok(Reader { file: BufReader::new(File::open(path)?), position: 0 })
+        Ok(Reader { file: records::open(path, File::options().read(true))?, position: 0, chunks: VecDeque::new() })
     }
 
     /// None if the next chunk is not all there yet.
     pub fn next_chunk(&mut self) -> io::Result<Option<Chunk>> {
-        let mut read = || {
-            let mut header = [[0; 4]; 2];
-            self.file.read_exact(header.as_flattened_mut())?;
-            let mut bytes = vec![0; u32::from_le_bytes(header[1]) as usize];
-            self.file.read_exact(&mut bytes).map(|()| Chunk { rank: u32::from_le_bytes(header[0]), bytes })
-        };
-        match read() {
-            Ok(chunk) => {
-                self.position += 8 + chunk.bytes.len() as u64;
-                Ok(Some(chunk))
+        if self.chunks.is_empty() {
+            let body = frames::read(&self.file, &mut self.position)?.unwrap_or_default();
+            let mut rest = &body[..];
+            while let Some((header, after)) = rest.split_first_chunk::<8>() {
+                let [rank, length] = [0, 1].map(|index| u32::from_le_bytes(header.as_chunks().0[index]));
+                let (bytes, after) = after.split_at_checked(length as usize).ok_or(io::ErrorKind::InvalidData)?;
+                self.chunks.push_back(Chunk { rank, bytes: bytes.into() });
+                rest = after;
             }
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                self.file.seek(SeekFrom::Start(self.position)).map(|_| None)
-            }
-            Err(error) => Err(error),
         }
+        Ok(self.chunks.pop_front())
     }
 }
 
@@ -115,18 +115,18 @@ impl Cursor {
             let written = rustix::io::write(outlet, &bytes[..length]);
             let taken = written.unwrap_or(0);
             (self.shown, *bytes) = (self.shown + taken as u64, &bytes[taken..]);
-            self.record_doubt(0)?;
             match written {
                 Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
-                Err(error) => return Ok(Err(error.into())),
+                Err(error) => return self.record_doubt(0).map(|()| Err(error.into())),
             }
         }
-        Ok(Ok(()))
+        self.record_doubt(0).map(Ok)
     }
 }
 
 pub struct Spool {
     file: File,
+    size: u64,
     cursor: Cursor,
     /// None when there is nobody to show the output to.
     outlet: Option<Outlet>,
@@ -147,30 +147,39 @@ impl Spool {
         broken: Arc<AtomicBool>,
     ) -> io::Result<(Spool, BTreeMap<u32, u64>)> {
         let _guard = Guard::enter();
-        let file = records::open_synced(path, File::options().append(true).create(true), sync)?;
+        let file = records::open_synced(path, File::options().write(true).create(true), sync)?;
         let (cursor, doubtful, writing) = Cursor::open(&path.with_extension("shown"), sync)?;
         if doubtful > 0 {
             say(doubt(path, cursor.shown, doubtful));
         }
-        let behind = |outlet: Outlet| fs::read_link(format!("/proc/self/fd/{}", outlet.descriptor().as_raw_fd())).ok();
-        let target = outlet.and_then(behind).filter(|path| path.is_file());
-        let mut spool = Spool { file, cursor, outlet, target, sync, broken };
+        let target = outlet.and_then(Outlet::file);
+        outlet.filter(|_| sync).map(Outlet::sync_name);
+        let mut interrupted = writing.and_then(|(path, at)| {
+            let is_ours = target.as_ref() == Some(&path);
+            Some((File::options().read(true).write(is_ours).open(path).ok()?, at))
+        });
+        let mut spool = Spool { file, size: 0, cursor, outlet, target, sync, broken };
 
-        let mut interrupted = writing.and_then(|(path, at)| Some((File::open(path).ok()?, at)));
-        let (mut reader, mut lengths, mut total) = (Reader::open(path)?, BTreeMap::new(), 0);
+        let (mut reader, mut lengths, mut total, mut portion) = (Reader::open(path)?, BTreeMap::new(), 0, Vec::new());
         while let Some(Chunk { rank, bytes }) = reader.next_chunk()? {
             let mut unseen = &bytes[(spool.cursor.shown.saturating_sub(total) as usize).min(bytes.len())..];
             if let Some((file, at)) = &mut interrupted {
                 let found = already_in(file, *at, unseen);
                 (*at, spool.cursor.shown, unseen) =
                     (*at + found as u64, spool.cursor.shown + found as u64, &unseen[found..]);
-                interrupted.take_if(|_| !unseen.is_empty());
+                interrupted.take_if(|_| !unseen.is_empty()).map(|(file, _)| sync_file(file));
             }
-            spool.show(unseen, &mut Err)?;
+            portion.extend_from_slice(unseen);
+            if portion.len() >= PORTION {
+                spool.show(&std::mem::take(&mut portion), &mut Err)?;
+            }
             total += bytes.len() as u64;
             *lengths.entry(rank).or_default() += bytes.len() as u64;
         }
-        spool.file.set_len(reader.position)?;
+        interrupted.map(|(file, _)| sync_file(file));
+        spool.show(&portion, &mut Err)?;
+        spool.size = reader.position;
+        spool.file.set_len(spool.size)?;
         // A new cursor has nothing to say yet, and a full disk must pause the job rather than refuse it.
         if total > 0 {
             spool.cursor.record(None)?;
@@ -186,11 +195,9 @@ impl Spool {
             while let Err(error) = self.cursor.record(Some((target.clone(), size))) {
                 retry(error)?;
             }
-            let written = outlet.write(bytes, retry);
+            let synced = || if self.sync { sync_file(outlet.descriptor()) } else { Ok(()) };
+            let written = outlet.write(bytes, retry).and_then(|()| synced());
             if written.is_ok() {
-                if self.sync {
-                    rustix::fs::fdatasync(outlet.descriptor()).ok();
-                }
                 self.cursor.shown += bytes.len() as u64;
                 self.cursor.record(None)?;
             }
@@ -220,11 +227,15 @@ fn doubt(spool: &Path, shown: u64, length: u64) -> String {
     )
 }
 
-/// How many of `bytes` a file has from `at` on.
+/// How many of `bytes` a file has from `at` on. A power cut may have kept its size and left zeros for some of them. If
+/// the file is open for writing, those are mended.
 fn already_in(file: &File, at: u64, bytes: &[u8]) -> usize {
     let mut there = vec![0; bytes.len()];
     let length = file.read_at(&mut there, at).unwrap_or(0);
-    there[..length].iter().zip(bytes).take_while(|(theirs, ours)| theirs == ours).count()
+    let pairs = there[..length].iter().zip(bytes);
+    let same = pairs.clone().take_while(|(theirs, ours)| theirs == ours).count();
+    let torn = pairs.take_while(|(theirs, ours)| theirs == ours || **theirs == 0).count();
+    if file.write_all_at(&bytes[..torn], at).is_ok() { torn } else { same }
 }
 
 impl Sink for Spool {
@@ -236,18 +247,31 @@ impl Sink for Spool {
             framed.extend_from_slice(bytes);
             plain.extend_from_slice(bytes);
         }
-        let mut in_spool = |error: io::Error| {
-            retry(io::Error::new(error.kind(), format!("{error}, in the launcher's records of the job")))
+        self.size = loop {
+            match frames::write(&self.file, self.size, &framed) {
+                Ok(end) => break end,
+                Err(error) => {
+                    // What could not be synced may be in the cache all the same, where the next launcher would find it.
+                    self.file.set_len(self.size).ok();
+                    retry(io::Error::new(error.kind(), format!("{error}, in the launcher's records of the job")))?
+                }
+            }
         };
-        write_all(self.file.as_fd(), &framed, &mut in_spool)?;
         self.show(&plain, retry)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        if self.sync {
+            return Ok(());
+        }
+        self.outlet.as_mut().map_or(Ok(()), Outlet::sync)?;
+        sync_file(&self.file).and_then(|()| sync_file(&self.cursor.file))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::io::Write;
 
     #[test]
     fn a_launcher_killed_in_mid_write_leaves_an_exact_account() {
@@ -258,7 +282,8 @@ mod tests {
         spool.publish(&[chunk(0, "one\n"), chunk(5, "two\n"), chunk(0, "three\n")], &mut Err).unwrap();
         spool.cursor.record(Some((users_file.clone(), 3))).unwrap();
         fs::write(&users_file, "oldone\ntw").unwrap();
-        spool.file.write_all(&[5, 0, 0, 0, 9, 0, 0, 0, b'x']).unwrap();
+        let end = frames::write(&spool.file, spool.size, &[5, 0, 0, 0, 1, 0, 0, 0, b'x']).unwrap();
+        spool.file.set_len(end - 1).unwrap();
 
         let (mut spool, lengths) = Spool::open(&path, None, false, Arc::default()).unwrap();
         assert_eq!((spool.cursor.shown, lengths), (6, BTreeMap::from([(0, 10), (5, 4)])));

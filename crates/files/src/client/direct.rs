@@ -18,6 +18,9 @@ const THRESHOLD_MIN: u64 = 1 << 20;
 const THRESHOLD_MAX: u64 = 2 * WORTHWHILE;
 const THRESHOLD_UNUSABLE: u64 = 1 << 30;
 
+/// A shorter write that would have to be synced by itself goes to the launcher, which syncs many at once.
+const SYNCED_MIN: usize = 64 << 10;
+
 /// What came of trying to write directly.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Direct {
@@ -63,7 +66,8 @@ impl<L: Link> Client<L> {
             return false;
         }
         let burst = self.bursts.current.as_mut().expect("it has a grant");
-        let done = self.link.write_directly(burst.grant.as_ref().expect("it has a grant"), offset, bytes);
+        let Some(grant) = burst.grant.as_ref().filter(|it| !it.sync || bytes.len() >= SYNCED_MIN) else { return false };
+        let done = self.link.write_directly(grant, offset, bytes);
         // Later bytes do not depend on that determinant.
         burst.events = self.link.events().unwrap_or(events);
         if done != Direct::Written {

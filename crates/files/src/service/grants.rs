@@ -16,6 +16,7 @@ use rustix::io::{Errno, Result};
 
 use super::open_files::{OpenFiles, Opened};
 use super::paths::{Place, errno};
+use super::unsynced::sync_file;
 use crate::direct::{FENCED, boot_id, examine};
 use crate::wire::{Answer, FileId, Grant, Inode};
 
@@ -54,9 +55,8 @@ impl OpenFiles {
             let copy = File::from(fs::openat(&place.folder, &draft, flags, Mode::RUSR | Mode::WUSR)?);
             copy_contents(&opened.file, &copy).map_err(errno)?;
             fs::fchmod(&copy, mode)?;
-            if self.syncs {
-                fs::fsync(&copy)?;
-            }
+            // It takes the place of bytes that may have been durable for years.
+            sync_file(&copy).map_err(errno)?;
             // Another rank may have removed it since the grant.
             if place.stat().is_ok_and(|found| found.st_ino == granted.number) {
                 fs::renameat(&place.folder, &draft, &place.folder, place.name())?;
@@ -66,6 +66,7 @@ impl OpenFiles {
         remove_draft();
         let copy: Result<File> = replace();
         remove_draft();
+        self.unsynced.add_name(&place.path);
         self.replace_file(id, &copy?)
     }
 }

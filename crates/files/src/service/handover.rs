@@ -5,6 +5,7 @@
 //! that changes a name or runs a command is carried out alone, between two commits, so the disk shows how far it got.
 
 use std::ffi::OsString;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use holdfast_sandbox::{Access, resolved};
@@ -30,6 +31,9 @@ pub enum Doubt {
     /// Only the user can tell. The text reads "rank 0 was running make".
     Unrepeatable(String),
 }
+
+/// Writes a doubt down.
+pub(super) type Witness = Box<dyn FnMut(Doubt) -> io::Result<()>>;
 
 #[derive(Serialize, Deserialize)]
 struct Snapshot {
@@ -59,9 +63,14 @@ fn is_exclusive(flags: u32) -> bool {
 }
 
 impl FileService {
-    /// Has `witness` told of each [`Doubt`] before the request is carried out, and asks for [`Action::Commit`].
+    /// Has `witness` told of each [`Doubt`] before the request is carried out, which waits if that fails; and asks for [`Action::Commit`].
     /// Open files that the job removes are kept in `records`. With `syncs`, commits are durable, so direct writes are too.
-    pub fn set_witness(&mut self, records: PathBuf, syncs: bool, witness: impl FnMut(Doubt) + 'static) {
+    pub fn set_witness(
+        &mut self,
+        records: PathBuf,
+        syncs: bool,
+        witness: impl FnMut(Doubt) -> io::Result<()> + 'static,
+    ) {
         self.witness = Some(Box::new(witness));
         (self.files.records, self.files.syncs) = (Some(records), syncs);
     }
@@ -75,6 +84,7 @@ impl FileService {
     /// The state after all that [`Self::poll`] has returned: the `whole`, or what has changed since the last commit.
     pub fn commit(&mut self, whole: bool) -> Commit {
         let changes = self.files.take_changes();
+        self.files.appended.clear();
         let snapshot = Snapshot { files: if whole { self.files.closed() } else { changes }, unanswered: Vec::new() };
         let doubts = self.lasting_doubts.values().cloned().collect();
         Commit { files: postcard::to_allocvec(&snapshot).expect("plain data"), doubts }
@@ -97,7 +107,7 @@ impl FileService {
     }
 
     /// A snapshot to [`Self::restore`] once the log that has just been begun is rolled back, on any computer.
-    pub fn checkpoint(&self) -> std::io::Result<Vec<u8>> {
+    pub fn checkpoint(&self) -> io::Result<Vec<u8>> {
         let waiting = self.streams.iter().filter(|(_, stream)| !stream.errand.is_empty() || !stream.inbox.is_empty());
         let unanswered = waiting.map(|(rank, stream)| (*rank, [&stream.errand[..], &stream.inbox].concat().into()));
         let snapshot = Snapshot { files: self.files.closed_for_rollback()?, unanswered: unanswered.collect() };
@@ -128,9 +138,11 @@ impl FileService {
             let text = format!("{name} is another file than the last launcher had open; the job goes on with this one");
             self.actions.push_back(Action::Notice(text));
         }
+        self.files.doubt_paths();
         for doubt in doubts {
             if let Doubt::Append { rank, handle, size } = *doubt {
                 self.files.cut_back((rank, handle), size)?;
+                self.files.unsynced.add_handle((rank, handle));
             }
         }
         unanswered.iter().for_each(|(rank, bytes)| self.feed(*rank, bytes));
@@ -145,21 +157,24 @@ impl FileService {
         Some(self.files.carry_out(rank, &Request::Open { handle, path, flags, mode, prefetch }))
     }
 
-    pub(super) fn announce(&mut self, rank: u32, request: &Request) {
+    pub(super) fn announce(&mut self, rank: u32, request: &Request) -> io::Result<()> {
         if self.witness.is_none() || self.lasting_doubts.contains_key(&rank) {
-            return;
+            return Ok(());
         }
-        let Some(doubt) = self.doubt(rank, request) else { return };
-        if matches!(request, Request::Run { .. } | Request::Script(_)) {
-            self.lasting_doubts.insert(rank, doubt.clone());
+        let Some(doubt) = self.doubt(rank, request) else { return Ok(()) };
+        self.witness.as_mut().expect("just seen")(doubt.clone())?;
+        if let Doubt::Append { handle, .. } = doubt {
+            self.files.appended.insert((rank, handle));
+        } else if matches!(request, Request::Run { .. } | Request::Script(_)) {
+            self.lasting_doubts.insert(rank, doubt);
         }
-        self.witness.as_mut().expect("just seen")(doubt);
+        Ok(())
     }
 
     fn doubt(&self, rank: u32, request: &Request) -> Option<Doubt> {
         let unrepeatable = |what: &str| Some(Doubt::Unrepeatable(format!("rank {rank} was {what}")));
         let (path, to) = match *request {
-            Request::Write { handle, offset: None, .. } => {
+            Request::Write { handle, offset: None, .. } if !self.files.appended.contains(&(rank, handle)) => {
                 return self.files.size((rank, handle)).map(|size| Doubt::Append { rank, handle, size });
             }
             Request::Run { command, .. } => {

@@ -10,6 +10,7 @@ mod paths;
 mod reopening;
 mod script;
 mod undo;
+mod unsynced;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -24,6 +25,7 @@ use errands::Errands;
 pub use handover::{Commit, Doubt};
 use open_files::OpenFiles;
 pub use undo::{UNDO_PREFIX, UndoLog, roll_back};
+pub use unsynced::{sync_file, sync_path};
 
 /// Beyond this many different notices, the rest are dropped.
 const NOTICES_MAX: usize = 100;
@@ -44,7 +46,7 @@ pub enum Action {
     Commit,
     /// Tell the user.
     Notice(String),
-    /// The job's output cannot be right: end the job with this message.
+    /// A request could not be carried out, for this reason. Commit nothing more: only a launcher that repeats it can go on.
     Failed(String),
 }
 
@@ -57,7 +59,7 @@ pub struct FileService {
     notices: HashSet<String>,
     /// Counts calls of `feed`, to tell whether a flush was asked for after a request arrived.
     now: u64,
-    witness: Option<Box<dyn FnMut(Doubt)>>,
+    witness: Option<handover::Witness>,
     /// By rank, the doubt about a request that is under way at a commit.
     lasting_doubts: HashMap<u32, Doubt>,
     /// The ranks whose next requests are to be carried out alone, and the one whose turn it is.
@@ -164,7 +166,9 @@ impl FileService {
     }
 
     fn finish_errand(&mut self, rank: u32, reply: &Reply) {
-        self.stream(rank).errand.clear();
+        let errand = std::mem::take(&mut self.stream(rank).errand);
+        let request = wire::first_frame(&errand).and_then(|body| postcard::from_bytes(body).ok());
+        self.files.unsynced.is_anywhere |= request.is_some_and(|request| handover::is_unrepeatable(&request));
         self.lasting_doubts.remove(&rank);
         if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = reply {
             self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
@@ -178,6 +182,11 @@ impl FileService {
     /// Whether every request fed so far has been carried out. The job's output is complete only then.
     pub fn is_idle(&self) -> bool {
         self.streams.values().all(|stream| !stream.held)
+    }
+
+    /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
+    pub fn sync(&mut self) -> Result<(), String> {
+        self.files.sync()
     }
 
     /// The notices that were held back, for the end of the job.
@@ -263,7 +272,11 @@ impl FileService {
 
     /// False if the disk has no room, and the request has had no effect that repeating it would not have.
     fn carry_out(&mut self, rank: u32, request: &Request) -> bool {
-        self.announce(rank, request);
+        if let Err(error) = self.announce(rank, request) {
+            self.no_room = format!("its records of the job: {error}");
+            return false;
+        }
+        self.files.note_unsynced(rank, request);
         let logged = self.files.log_change(rank, request);
         if let Some((refused, text)) = self.stream(rank).refused.take()
             && !matches!(*request, Request::Open { path, flags, .. } if path == refused && opens_for(flags, OFlags::RDONLY))
@@ -282,6 +295,8 @@ impl FileService {
                 self.hold_for_errand(rank, request);
                 self.errands.read_input(rank);
             }
+            // The commit syncs it before the reply leaves. Another thread's `fsync` could take an error away from that.
+            Request::Persist { .. } if self.files.syncs => self.reply(rank, &Ok(Answer::Done)),
             Request::Persist { handle } => {
                 self.hold_for_errand(rank, request);
                 self.errands.persist(rank, self.files.duplicate((rank, handle)));
@@ -313,13 +328,12 @@ impl FileService {
                         self.no_room = format!("{} for rank {rank}: {error}", self.files.name(rank, request));
                         return false;
                     }
-                    _ if !request.is_one_way() => self.reply(rank, &outcome.map_err(|error| error.raw_os_error())),
-                    Ok(_) => {}
-                    // The rank was told long ago that this worked, so all that is left is to stop.
-                    Err(error) => self.actions.push_back(Action::Failed(format!(
-                        "cannot write {} for rank {rank}: {error}; put that right and run the job again",
-                        self.files.name(rank, request)
-                    ))),
+                    Err(error) if request.is_one_way() || self.witness.is_some() && is_outage(error) => {
+                        let name = self.files.name(rank, request);
+                        self.actions.push_back(Action::Failed(format!("cannot use {name} for rank {rank}: {error}")));
+                    }
+                    _ if request.is_one_way() => {}
+                    _ => self.reply(rank, &outcome.map_err(|error| error.raw_os_error())),
                 }
             }
         }
@@ -340,6 +354,11 @@ impl FileService {
             self.actions.push_back(Action::Notice(format!("rank {rank} {text}")));
         }
     }
+}
+
+/// Whether the error is of storage that may come back. A program would give up at it.
+fn is_outage(error: Errno) -> bool {
+    matches!(error, Errno::IO | Errno::STALE | Errno::NOTCONN | Errno::CONNABORTED | Errno::TIMEDOUT | Errno::HOSTDOWN)
 }
 
 /// Whether the flags of an `open` have this access mode, and leave the file's contents.

@@ -16,6 +16,7 @@ use super::disk;
 use super::paths::{Paths, errno};
 use super::reopening::Unrecorded;
 use super::undo::UndoLog;
+use super::unsynced::Unsynced;
 use crate::wire::script::Cue;
 use crate::wire::{Answer, FileId, Handle, Request, Status, Target, Timestamp, View};
 
@@ -34,6 +35,9 @@ pub(super) struct OpenFiles {
     pub records: Option<PathBuf>,
     pub syncs: bool,
     pub unrecorded: Unrecorded,
+    pub unsynced: Unsynced,
+    /// The handles whose first append since the last commit has been announced. That doubt covers the later ones.
+    pub appended: HashSet<Key>,
     /// The open files that have a name only there.
     pub kept: HashSet<FileId>,
     notice: Option<String>,
@@ -90,6 +94,8 @@ impl OpenFiles {
             records: None,
             syncs: false,
             unrecorded: Unrecorded::default(),
+            unsynced: Unsynced::default(),
+            appended: HashSet::new(),
             kept: HashSet::new(),
             notice: None,
         }
@@ -306,6 +312,12 @@ impl OpenFiles {
         user.writable_handles += u32::from(writable);
         usage.changes += u64::from(flags.contains(OFlags::TRUNC));
         self.handles.insert((rank, handle), Opened { file: file.into(), id, real_id, name, writable, changeable });
+        if changeable && flags.intersects(OFlags::CREATE | OFlags::TRUNC) {
+            self.unsynced.add_handle((rank, handle));
+        }
+        if changeable && flags.contains(OFlags::CREATE) {
+            self.unsynced.add_name(&self.handles[&(rank, handle)].path());
+        }
         if self.records.is_some() {
             self.unrecorded.files.insert(id);
             if flags.contains(OFlags::TMPFILE) {
@@ -358,6 +370,7 @@ impl OpenFiles {
             self.files.remove(&opened.id);
             self.kept_path(opened.id).filter(|_| self.kept.remove(&opened.id)).map(std::fs::remove_file);
         }
+        self.unsynced.close((rank, handle), opened, self.syncs);
     }
 }
 

@@ -165,6 +165,7 @@ impl OpenFiles {
         let open = format!("/proc/self/fd/{}", opened.file.as_raw_fd());
         if fs::linkat(CWD, open, CWD, &path, AtFlags::SYMLINK_FOLLOW).is_ok() {
             self.kept.insert(id);
+            self.unsynced.add_name(&path);
             self.doubt_paths();
         }
     }

@@ -27,7 +27,7 @@ impl Launcher {
     fn start(folder: &Path, commits_left: usize) -> Result<Launcher, TakeoverError> {
         let (path, mut files) = (folder.join("diary"), FileService::new(Policy::uniform(Access::Write), || {}));
         let mut legacy = if path.exists() { Legacy::read(&path, false)? } else { Legacy::default() };
-        let place = DiaryPlace { path, synced: Vec::new() };
+        let place = DiaryPlace { path, syncs: false };
         let diary = Diary::open(place, legacy.sound_length, &mut files, &mut legacy.tapes).unwrap();
         legacy.restore_files(&mut files)?;
         Ok(Launcher { files, tapes: legacy.tapes, diary, commits_left })

@@ -1,12 +1,14 @@
 //! The launcher's event loop.
 
+mod serving;
+
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use holdfast_files::{Action, FileService, Policy};
+use holdfast_files::{FileService, Policy};
 use holdfast_net::Links;
 use holdfast_protocol::frame::Packet;
 use holdfast_protocol::host::Network;
@@ -17,7 +19,7 @@ use mio::{Events, Poll, Token, Waker};
 
 use crate::archivist::Archivist;
 use crate::chronicle::Chronicle;
-use crate::diary::{Diary, DiaryPlace, take_served};
+use crate::diary::{Diary, DiaryPlace};
 use crate::event::{Event, Record};
 use crate::exits::Exits;
 use crate::fence::Guard;
@@ -88,6 +90,8 @@ pub enum Parting {
     Left(Option<JobId>),
     /// The job stands still for this reason, until its user lets the survivors go back or cancels it.
     Halted(JobId, String),
+    /// This launcher cannot write what it must, for this reason. The job waits for the next.
+    Failed(Option<JobId>, String),
     /// Another launcher has taken the job over.
     Superseded(JobId),
     /// The coordinators were rebuilt, or restarted from old disks, without the last decrees that this launcher knew;
@@ -143,6 +147,10 @@ pub struct Session {
     owns_pool: bool,
     ending: Option<Ending>,
     leaving: bool,
+    /// What it has failed to write. It leaves without another word to the pool.
+    trouble: Option<String>,
+    /// Why some of the job's stdout or stderr is lost here, even if the job has ended.
+    unprinted: Option<String>,
     /// It has followed coordinators that have since been replaced.
     outdated: bool,
 }
@@ -204,6 +212,8 @@ impl Session {
             owns_pool: settings.owns_pool,
             ending: None,
             leaving: false,
+            trouble: None,
+            unprinted: None,
             outdated: false,
         })
     }
@@ -216,7 +226,7 @@ impl Session {
     /// Runs until the job ends or the session is asked to leave.
     pub fn run(mut self) -> io::Result<Parting> {
         let mut events = Events::with_capacity(1024);
-        let parting = loop {
+        let mut parting = loop {
             let due = self.turn();
             if let Some(parting) = self.parting() {
                 break parting;
@@ -232,6 +242,13 @@ impl Session {
             printer.finish();
         }
         self.read_mail();
+        if let Some(reason) = self.make_durable().err().or(self.unprinted.take()) {
+            match &mut parting {
+                Parting::Ended(ending @ Ending { code: 0, .. }) => *ending = Ending::failure(reason),
+                Parting::Failed(..) => {}
+                _ => self.chronicle.warn(reason),
+            }
+        }
         if let Parting::Ended(Ending { code, reason }) = &parting {
             let _guard = Guard::enter();
             self.archivist.take().into_iter().for_each(|archivist| archivist.finish(*code));
@@ -239,6 +256,12 @@ impl Session {
             self.chronicle.note(Event::Finished { exit_code: *code, reason: reason.clone() });
         }
         Ok(parting)
+    }
+
+    /// Syncs the job's files, as far as no commit has.
+    fn make_durable(&mut self) -> Result<(), String> {
+        let _guard = Guard::enter();
+        self.files.sync()
     }
 
     fn millis(&self) -> Millis {
@@ -253,6 +276,8 @@ impl Session {
             Some(Parting::Ended(ending.clone()))
         } else if let Some((id, _)) = job.filter(|(_, job)| job.launcher.1 != self.me) {
             Some(Parting::Superseded(id))
+        } else if let Some(reason) = &self.trouble {
+            Some(Parting::Failed(id, reason.clone()))
         } else if self.outdated {
             Some(Parting::Outdated)
         } else if let Some((id, reason)) = id.zip(self.launcher.why_halted()) {
@@ -292,22 +317,28 @@ impl Session {
         self.read_mail();
         self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
         self.chronicle.follow(&mut self.launcher);
-        self.diary.iter_mut().for_each(|diary| diary.note_relied_on(self.launcher.relied_on()));
+        self.note_relied_on();
         self.take_arrivals();
         let scripts = self.serve_files();
         self.launcher.handle_no_room(self.shortage.reason(&self.files, [&self.stdout, &self.stderr]));
-        self.look_for_the_end();
-        self.follow_archive();
+        if self.is_on_record() {
+            self.look_for_the_end();
+            self.follow_archive();
+        }
         // Its signal would keep a wait for the network from ever timing out.
         drop(guard);
         scripts.into_iter().for_each(|rank| self.start_script(rank));
-        self.release_replies();
+        if self.is_on_record() {
+            self.release_replies();
+        }
         let now = Instant::now();
         self.stdout.flush(now);
         self.stderr.flush(now);
 
-        let published: Vec<_> = std::mem::take(&mut self.newly_published).into_iter().collect();
-        self.launcher.handle_published(&published, self.millis(), &mut self.tapes);
+        if self.is_on_record() {
+            let published: Vec<_> = std::mem::take(&mut self.newly_published).into_iter().collect();
+            self.launcher.handle_published(&published, self.millis(), &mut self.tapes);
+        }
         let due = self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
         self.uplink.0.links.flush();
         if self.launcher.is_adrift(self.millis()) {
@@ -326,9 +357,10 @@ impl Session {
                 Mail::CannotPrint(error) if error.kind() == ErrorKind::BrokenPipe => {
                     self.end(Ending { code: BROKEN_PIPE, reason: Some("the reader of stdout has gone".into()) });
                 }
-                Mail::CannotPrint(error) => self.end(Ending::failure(format!(
-                    "cannot write the job's output: {error}; put that right and run the job again"
-                ))),
+                Mail::CannotPrint(error) => {
+                    let reason = self.unprinted.insert(format!("cannot write the job's output: {error}")).clone();
+                    self.give_up(reason);
+                }
                 Mail::Survey(survey) => {
                     let is_too_far_behind = survey.from > self.launcher.pool().view && survey.pool.is_some();
                     let kinship = self.launcher.handle_survey(&survey.lineage, survey.from, survey.decrees);
@@ -378,9 +410,13 @@ impl Session {
     }
 
     fn take_stdout(&mut self, stream: Stream, bytes: Vec<u8>, now: Instant) {
-        let (repeated, new) = match &mut self.archivist {
+        let sifted = match &mut self.archivist {
             Some(archivist) => archivist.sift(stream, bytes),
-            None => (0, bytes),
+            None => Ok((0, bytes)),
+        };
+        let (repeated, new) = match sifted {
+            Ok(sifted) => sifted,
+            Err(error) => return self.give_up(format!("cannot note the lines that are not printed again: {error}")),
         };
         if repeated > 0 {
             self.publish(stream, repeated);
@@ -393,6 +429,7 @@ impl Session {
         let arrivals = std::mem::take(&mut self.tapes.arrivals);
         for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
             match stream.lane {
+                _ if !self.is_on_record() => self.shortage.requests.push((stream, bytes)),
                 Lane::Files if self.files.no_room().is_some() => self.shortage.requests.push((stream, bytes)),
                 Lane::Stdout => self.take_stdout(stream, bytes, now),
                 Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
@@ -404,66 +441,6 @@ impl Session {
                 Lane::Exit => self.exits.feed(stream.from, &bytes),
                 Lane::Data | Lane::Ack => unreachable!("{stream:?} runs between ranks"),
             }
-        }
-    }
-
-    /// Returns the ranks whose scripts are to be started.
-    fn serve_files(&mut self) -> Vec<u32> {
-        let mut scripts = Vec::new();
-        // What the last launcher left unanswered has nowhere to go before the job is ours.
-        if self.launcher.job().is_none() {
-            return scripts;
-        }
-        self.shortage.retry(&mut self.files);
-        while self.shortage.is_over(&self.files)
-            && let Some(rank) = self.launcher.next_flushed()
-        {
-            self.files.flushed(rank.0);
-        }
-        while let Some(action) = self.files.poll() {
-            match action {
-                Action::Reply { rank, bytes } => {
-                    let stream = Stream { from: Rank::LAUNCHER, to: Rank(rank), lane: Lane::Files };
-                    self.replies.push(stream, bytes.len());
-                    let stretch = self.tapes.append(stream, bytes.into());
-                    if let Some(diary) = &mut self.diary {
-                        diary.note_reply(stretch);
-                    }
-                }
-                Action::Flush { rank } => self.launcher.flush(Rank(rank)),
-                Action::StartScript { rank } => scripts.push(rank),
-                Action::Commit => self.commit(),
-                Action::Notice(text) => self.chronicle.warn(text),
-                Action::Failed(reason) => self.end(Ending::failure(reason)),
-            }
-        }
-        self.commit();
-        scripts
-    }
-
-    fn commit(&mut self) {
-        let served = take_served(&mut self.files, &self.tapes);
-        if let Some(Err(error)) = self.diary.as_ref().map(|diary| diary.sync_files(&served)) {
-            self.end(Ending::failure(format!("cannot sync the job's files: {error}; put that right and run it again")));
-        }
-        let committed =
-            self.diary.as_mut().map_or(Ok(()), |diary| diary.commit(&served, &mut self.files, &mut self.tapes));
-        if let Err(error) = self.shortage.note_diary(committed) {
-            self.chronicle.warn(format!("no other launcher will be able to attach: cannot keep the diary: {error}"));
-        }
-        self.newly_published.extend(served);
-        self.tapes.store.free();
-    }
-
-    fn start_script(&mut self, rank: u32) {
-        let (id, job) = self.launcher.job().expect("only its job has requests");
-        self.files.start_script(rank, (self.rank_command)(id, &job.spec, Rank(rank)));
-    }
-
-    fn release_replies(&mut self) {
-        let (roster, links) = (self.launcher.job().map_or(&[][..], |(_, job)| &job.roster), &self.uplink.0.links);
-        for stream in self.replies.take(|| roster.iter().map(|machine| links.backlog(machine.0)).sum()) {
-            self.launcher.handle_wrote(stream, self.millis());
         }
     }
 
@@ -489,8 +466,12 @@ impl Session {
         let now = Instant::now();
         self.exits.settle(published, now);
         let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
-        if let Some(ending) = self.exits.ending(size, served, now) {
-            self.end(ending);
+        if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.ending.is_none()) {
+            // The pool deletes the checkpoints at once.
+            match self.make_durable() {
+                Ok(()) => self.end(ending),
+                Err(reason) => self.give_up(reason),
+            }
         }
     }
 }

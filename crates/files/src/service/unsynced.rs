@@ -1,0 +1,174 @@
+//! The files and folders that the job has changed since they were last synced, on whichever file system they lie.
+//!
+//! Each gets an `fsync` of its own: `syncfs` would wait for everybody else's writes too, and does not reach a FUSE server.
+//! After a failed `fsync` the kernel drops the pages and reports that once, so a second would succeed without them.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use holdfast_sandbox::Access;
+use rustix::fs::{self, Mode, OFlags};
+use rustix::io::Errno;
+
+use super::open_files::{Key, OpenFiles, Opened};
+use crate::wire::{Request, Target};
+
+/// Syncs that are under way together share the file system's commits.
+const AT_ONCE: usize = 32;
+/// No more names than this are remembered.
+const PATHS_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Unsynced {
+    handles: HashSet<Key>,
+    /// Those that the job has closed, if a commit is about to sync them. Otherwise they are among the `paths`.
+    closed: Vec<Opened>,
+    paths: BTreeSet<PathBuf>,
+    /// A command has run, and nobody knows what it has changed.
+    pub is_anywhere: bool,
+    /// No later sync makes up for it.
+    failure: Option<String>,
+}
+
+impl Unsynced {
+    pub fn add_handle(&mut self, key: Key) {
+        self.handles.insert(key);
+    }
+
+    /// The folder in which this name has come or gone.
+    pub fn add_name(&mut self, path: &Path) {
+        self.paths.extend(path.parent().map(Path::to_owned));
+    }
+
+    /// Takes a handle that the job has closed.
+    pub fn close(&mut self, key: Key, opened: Opened, syncs: bool) {
+        match self.handles.remove(&key) {
+            true if syncs => self.closed.push(opened),
+            true => _ = self.paths.insert(opened.path()),
+            false => {}
+        }
+    }
+
+    /// The old names stay, since the renaming may fail or be an exchange.
+    fn rename(&mut self, from: &Path, to: &Path) {
+        let within = self.paths.range(from.to_owned()..).map_while(|path| path.strip_prefix(from).ok());
+        let moved: Vec<PathBuf> = within.map(|rest| to.iter().chain(rest).collect()).collect();
+        self.paths.extend(moved);
+    }
+}
+
+impl OpenFiles {
+    /// Notes what `request` is about to change. An `open` notes that itself.
+    pub fn note_unsynced(&mut self, rank: u32, request: &Request) {
+        if self.unsynced.paths.len() >= PATHS_MAX {
+            self.sync().ok();
+        }
+        let (place, unsynced) = (|path, follow| self.paths.writable(path, follow), &mut self.unsynced);
+        match *request {
+            Request::Write { handle, .. }
+            | Request::Resize { handle, .. }
+            | Request::Grant { handle }
+            | Request::Release { handle, .. }
+            | Request::Persist { handle }
+            | Request::SetMode { target: Target::Open(handle), .. }
+            | Request::SetTimes { target: Target::Open(handle), .. } => unsynced.add_handle((rank, handle)),
+            Request::SetMode { target: Target::Path { path, follow }, .. }
+            | Request::SetTimes { target: Target::Path { path, follow }, .. } => {
+                unsynced.paths.extend(place(path, follow));
+            }
+            Request::MakeFolder { path, .. } | Request::Link { to: path, .. } => {
+                unsynced.paths.extend(place(path, false).into_iter().flat_map(|it| [it.with_file_name(""), it]));
+            }
+            Request::Remove { path, .. } | Request::Symlink { path, .. } => {
+                place(path, false).inspect(|path| unsynced.add_name(path));
+            }
+            Request::Rename { from, to, .. } => {
+                let Some((from, to)) = place(from, false).zip(place(to, false)) else { return };
+                for (from, to) in [(&from, &to), (&to, &from)] {
+                    unsynced.rename(from, to);
+                    unsynced.add_name(from);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Makes all changes so far durable. The error is for the user, and every later call has it too.
+    pub fn sync(&mut self) -> Result<(), String> {
+        let Unsynced { handles, closed, paths, is_anywhere, failure } = std::mem::take(&mut self.unsynced);
+        let open = handles.iter().filter_map(|key| self.handles.get(key)).chain(&closed);
+        // A descriptor that was opened late does not hear of an earlier error, so each that has written is asked.
+        let open: Vec<_> = open.map(|opened| (Path::new(&opened.name), Some(&opened.file))).collect();
+        let all: Vec<_> = open.into_iter().chain(paths.iter().map(|path| (path.as_path(), None))).collect();
+        let sync_some = |some: &[(&Path, Option<&File>)]| {
+            some.iter().try_for_each(|&(path, file)| named(path, file.map_or_else(|| sync_path(path), sync_file)))
+        };
+        let synced = std::thread::scope(|scope| {
+            let mut shares = all.chunks(all.len().div_ceil(AT_ONCE).max(1));
+            let own = shares.next().unwrap_or_default();
+            let others: Vec<_> = shares.map(|share| scope.spawn(move || sync_some(share))).collect();
+            others.into_iter().fold(sync_some(own), |synced, other| synced.and(other.join().expect("a panic aborts")))
+        });
+        let synced = synced.and_then(|()| if is_anywhere { self.sync_file_systems() } else { Ok(()) });
+        self.unsynced.failure = failure.or(synced.err());
+        self.unsynced.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// All that the job may write to.
+    fn sync_file_systems(&self) -> Result<(), String> {
+        let places = self.paths.policy.writable().map(Path::to_owned).chain(mount_points());
+        let writable = places.filter(|path| self.paths.access(path) == Access::Write);
+        let opened = writable.filter_map(|path| Some((open(&path).ok()??, path)));
+        let devices: HashMap<_, _> = opened.filter_map(|it| Some((it.0.metadata().ok()?.dev(), it))).collect();
+        devices.values().try_for_each(|(file, path)| named(path, fs::syncfs(file).map_err(Into::into)))
+    }
+}
+
+fn named(path: &Path, synced: io::Result<()>) -> Result<(), String> {
+    synced.map_err(|error| format!("cannot sync {}: {error}", path.display()))
+}
+
+/// An `fsync` that is content if the file is of a kind that has nothing to sync, such as a pipe.
+pub fn sync_file(file: impl std::os::fd::AsFd) -> io::Result<()> {
+    match rustix::io::retry_on_intr(|| fs::fsync(&file)) {
+        Err(Errno::INVAL | Errno::NOTSUP | Errno::NOSYS | Errno::BADF) => Ok(()),
+        synced => Ok(synced?),
+    }
+}
+
+/// Syncs the file or folder at `path`, if there still is one. One that may not be read is synced with its file system.
+pub fn sync_path(path: &Path) -> io::Result<()> {
+    match open(path) {
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(()),
+        Err(Errno::ACCESS) => Ok(path.ancestors().find_map(|it| open(it).ok()?).map_or(Ok(()), fs::syncfs)?),
+        opened => opened?.map_or(Ok(()), sync_file),
+    }
+}
+
+/// None unless it is a regular file or a folder.
+fn open(path: &Path) -> Result<Option<File>, Errno> {
+    let (kind, flags) = (fs::FileType::from_raw_mode(fs::lstat(path)?.st_mode), OFlags::NOFOLLOW | OFlags::NONBLOCK);
+    let open = || fs::open(path, flags | OFlags::CLOEXEC, Mode::empty()).map(File::from);
+    (kind.is_file() || kind.is_dir()).then(open).transpose()
+}
+
+/// But for those that a look would mount.
+fn mount_points() -> Vec<PathBuf> {
+    let table = std::fs::read("/proc/self/mounts").unwrap_or_default();
+    let mounts = table.split(|byte| *byte == b'\n').map(|line| Vec::from_iter(line.split(|byte| *byte == b' ')));
+    let unescape = |text: &[u8]| {
+        let mut parts = text.split(|byte| *byte == b'\\');
+        let mut bytes = parts.next().unwrap_or_default().to_vec();
+        for (octal, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+            bytes.push(octal.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+            bytes.extend(rest);
+        }
+        OsString::from_vec(bytes).into()
+    };
+    mounts.filter(|fields| fields.len() > 2 && fields[2] != b"autofs").map(|fields| unescape(fields[1])).collect()
+}

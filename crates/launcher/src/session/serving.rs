@@ -1,0 +1,107 @@
+//! Serves the ranks' file requests, and lets no rank hear of one before the diary has it.
+
+use holdfast_files::Action;
+use holdfast_protocol::pool::Ending;
+use holdfast_protocol::{Lane, Rank, Stream};
+
+use super::Session;
+use crate::diary::{Uncommitted, take_served};
+
+impl Session {
+    /// Returns the ranks whose scripts are to be started.
+    pub(super) fn serve_files(&mut self) -> Vec<u32> {
+        let mut scripts = Vec::new();
+        // What the last launcher left unanswered has nowhere to go before the job is ours.
+        if self.launcher.job().is_none() || !self.is_on_record() {
+            return scripts;
+        }
+        self.shortage.retry(&mut self.files);
+        while self.shortage.is_over(&self.files)
+            && let Some(rank) = self.launcher.next_flushed()
+        {
+            self.files.flushed(rank.0);
+        }
+        while self.is_on_record()
+            && let Some(action) = self.files.poll()
+        {
+            match action {
+                Action::Reply { rank, bytes } => self.reply(Rank(rank), bytes),
+                Action::Flush { rank } => self.launcher.flush(Rank(rank)),
+                Action::StartScript { rank } => scripts.push(rank),
+                Action::Commit => self.commit(),
+                Action::Notice(text) => self.chronicle.warn(text),
+                Action::Failed(reason) => self.give_up(reason),
+            }
+        }
+        self.commit();
+        scripts
+    }
+
+    fn reply(&mut self, rank: Rank, bytes: Vec<u8>) {
+        let stream = Stream { from: Rank::LAUNCHER, to: rank, lane: Lane::Files };
+        self.replies.push(stream, bytes.len());
+        let stretch = self.tapes.append(stream, bytes.into());
+        self.tapes.uncommitted.entry(stream).or_insert(stretch.start);
+        if let Some(diary) = &mut self.diary {
+            diary.note_reply(stretch);
+        }
+    }
+
+    /// Whether the diary has taken all that it was given. Nothing more may be done until then.
+    pub(super) fn is_on_record(&self) -> bool {
+        self.shortage.diary.is_none() && self.trouble.is_none()
+    }
+
+    /// Also tries again what the diary has had no room for.
+    pub(super) fn note_relied_on(&mut self) {
+        if let Some(diary) = self.diary.as_mut().filter(|_| self.trouble.is_none()) {
+            let noted = diary.note_relied_on(self.launcher.relied_on());
+            self.follow_diary(noted);
+        }
+    }
+
+    pub(super) fn commit(&mut self) {
+        if !self.is_on_record() {
+            return;
+        }
+        let served = take_served(&mut self.files, &self.tapes);
+        if let Some(diary) = &mut self.diary {
+            let committed = diary.commit(&served, &mut self.files, &mut self.tapes);
+            self.follow_diary(committed);
+        }
+        self.newly_published.extend(served);
+        if self.is_on_record() {
+            self.tapes.uncommitted.clear();
+            self.tapes.store.free();
+        }
+    }
+
+    fn follow_diary(&mut self, written: Result<(), Uncommitted>) {
+        match written {
+            Ok(()) => self.shortage.diary = None,
+            Err(Uncommitted::NoRoom(error)) => self.shortage.diary = Some(error),
+            Err(Uncommitted::Failed(reason)) => self.give_up(reason),
+        }
+    }
+
+    /// The storage here has failed. The ranks have all that is not on record, so a job that can wait for another launcher does.
+    pub(super) fn give_up(&mut self, reason: String) {
+        if self.diary.is_some() {
+            self.trouble.get_or_insert(reason);
+        } else {
+            self.end(Ending::failure(format!("{reason}; put that right and run the job again")));
+        }
+    }
+
+    pub(super) fn start_script(&mut self, rank: u32) {
+        let (id, job) = self.launcher.job().expect("only its job has requests");
+        self.files.start_script(rank, (self.rank_command)(id, &job.spec, Rank(rank)));
+    }
+
+    pub(super) fn release_replies(&mut self) {
+        let (roster, links) = (self.launcher.job().map_or(&[][..], |(_, job)| &job.roster), &self.uplink.0.links);
+        for stream in self.replies.take(|| roster.iter().map(|machine| links.backlog(machine.0)).sum()) {
+            self.launcher.handle_wrote(stream, self.millis());
+        }
+    }
+}
