@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use holdfast_agent::host_name;
 use holdfast_files::sync_path;
 use holdfast_launcher::fence::{FENCING_TIME, Marker};
-use holdfast_launcher::{DiaryPlace, records};
+use holdfast_launcher::{DiaryPlace, Legacy, records};
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Lane, MachineId};
 use holdfast_sandbox::{Grants, OWN_PREFIX, Policy};
@@ -294,7 +294,17 @@ impl JobFolder {
     /// Retires the folder of a job that has ended, unless a launcher is there to do that.
     pub fn retire_if_abandoned(spec: &JobSpec) {
         let abandoned = JobFolder::of(spec).ok().filter(|folder| folder.path().is_dir() && !folder.has_launcher());
-        abandoned.into_iter().for_each(|mut folder| _ = folder.take_lock(false).map(|_| folder.retire()));
+        abandoned
+            .into_iter()
+            .for_each(|mut folder| _ = folder.take_lock(false).map(|_| folder.fence_grants().retire()));
+    }
+
+    fn fence_grants(&self) -> &JobFolder {
+        let policy = self.grants().and_then(|grants| confinement::policy(&grants, [self.path().to_owned()]).ok());
+        if let Some((legacy, policy)) = Legacy::read(&self.diary(), true).ok().zip(policy) {
+            legacy.fence_grants(policy).into_iter().for_each(say);
+        }
+        self
     }
 }
 

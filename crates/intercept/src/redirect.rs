@@ -83,6 +83,8 @@ fn on_descriptors() -> Table {
         (&[c"flock"], same!(SYS_flock)),
         (&[c"fsync"], same!(SYS_fsync)),
         (&[c"fdatasync"], same!(SYS_fdatasync)),
+        (&[c"syncfs"], same!(SYS_syncfs)),
+        (&[c"sync"], same!(SYS_sync)),
         (&[c"ftruncate"], same!(SYS_ftruncate)),
         (&[c"fallocate"], same!(SYS_fallocate)),
         (&[c"posix_fallocate", c"posix_fallocate64"], replacement!(|fd, at, length| {

@@ -46,6 +46,10 @@ impl Exits {
         }
     }
 
+    pub fn is_aborted(&self) -> bool {
+        self.aborted.is_some()
+    }
+
     /// How the job ends, if it is time. `served` says that no file request and no stderr is outstanding.
     pub fn ending(&self, size: u32, served: bool, now: Instant) -> Option<Ending> {
         let all = self.done == size && served;

@@ -4,7 +4,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use holdfast_files::{Doubt, FileService};
+use holdfast_files::{Doubt, FileService, Policy};
 use holdfast_protocol::host::Tapes;
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{Errand, JobId, Lane, MachineId, Offset, Stamp, Stream};
@@ -88,6 +88,11 @@ impl Legacy {
     /// Takes back the appends that will be repeated, and opens the job's files again.
     pub(crate) fn restore_files(&self, files: &mut FileService) -> Result<(), TakeoverError> {
         files.restore(&self.files, &self.doubts).map_err(TakeoverError::Files)
+    }
+
+    /// Fences what the ranks of a job that has ended without a launcher were writing directly. Returns what has failed.
+    pub fn fence_grants(self, policy: Policy) -> Vec<String> {
+        FileService::new(policy, || {}).fence_abandoned_grants(&self.files).unwrap_or_else(|failure| vec![failure])
     }
 
     /// Reads the launcher's checkpoint of an archived set. Its stamps were the old job's, and mean nothing to a new one.

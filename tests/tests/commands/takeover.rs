@@ -25,9 +25,13 @@ struct Snapshots {
 
 impl Snapshots {
     fn new() -> Snapshots {
+        Snapshots::of("tests/programs/snapshots.c")
+    }
+
+    fn of(source: &str) -> Snapshots {
         let lane = Lane::take();
         let pool = crate::pool(&lane, 6, "--slots 1");
-        Snapshots { program: programs::compile("tests/programs/snapshots.c", &pool.site.path("")), pool, lane }
+        Snapshots { program: programs::compile(source, &pool.site.path("")), pool, lane }
     }
 
     /// A computer that has the job's directory, and a disk of its own for the user's records.
@@ -42,6 +46,7 @@ impl Snapshots {
             let mut command = self.pool.site.command(host, &programs::shipped("holdfast"));
             command.args([verb, "--pool", &self.pool.contacts(), "--events"]).arg(events);
             command.args(arguments.split_whitespace()).env("HOLDFAST_STATE_DIR", "/mnt/state");
+            command.envs(&self.pool.site.desk_environment);
             command
         })
     }
@@ -109,6 +114,22 @@ fn a_job_outlives_computers_that_are_lost_as_their_launchers_write_and_as_they_t
     }
     stdout += &job.stop(launcher);
     job.assert_same_as_stock(&stdout, SMALL);
+}
+
+#[test]
+fn scratch_files_without_a_name_outlive_the_computer_on_whose_disk_they_were_made() {
+    let mut job = Snapshots::of("tests/programs/scratch.c");
+    job.pool.site.desk_environment.insert("TMPDIR", "/mnt".into());
+    let mut computer = job.computer(0);
+    let (mut launcher, mut stdout) = (job.run(&computer, "", ""), String::new());
+    for number in 1..=8 {
+        launcher.until_printed(3);
+        stdout += &destroy(computer, launcher);
+        computer = job.computer(number);
+        launcher = job.start(&computer, "attach", "--force");
+    }
+    stdout += &job.stop(launcher);
+    job.assert_same_as_stock(&stdout, "");
 }
 
 #[test]

@@ -271,6 +271,8 @@ impl Sink for Spool {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsFd;
+
     use super::*;
 
     #[test]

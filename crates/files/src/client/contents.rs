@@ -75,9 +75,9 @@ impl<L: Link> Client<L> {
         self.handles.entry(handle).and_modify(|opened| opened.is_inherited = true);
     }
 
-    /// `close`.
+    /// `close`. It waits until the launcher has made the rank's changes, so the file is whole however the job ends.
     pub fn close(&mut self, handle: Handle) {
-        if self.cached(handle).unsettled.is_some() {
+        if self.cached(handle).unsettled.is_some() || self.handles[&handle].writable && self.unanswered > 0 {
             self.refresh(handle).ok();
         }
         let id = self.handles.remove(&handle).expect("the handle is open").id;
@@ -170,6 +170,7 @@ impl<L: Link> Client<L> {
         if !self.handles[&handle].writable {
             return Err(Errno::INVAL);
         }
+        self.unanswered += 1;
         let cached = self.change(handle, &Request::Resize { handle, size, grow_only });
         cached.status.size = if grow_only { cached.status.size.max(size) } else { size };
         cached.pages.truncate(cached.status.size);

@@ -51,7 +51,7 @@ pub struct Client<L> {
     /// Answers to `Status` by path and whether links are followed, with the reuses that each has left.
     lookups: BTreeMap<(Vec<u8>, bool), (Result<Status>, u32)>,
     lookups_heard: u64,
-    /// Bytes written since the last reply.
+    /// Bytes written since the last reply. A change of size counts as one.
     unanswered: usize,
     bursts: Bursts,
 }

@@ -22,6 +22,11 @@ impl Aliases {
         self.known_as.remove(&real);
     }
 
+    /// The file is gone, and no rank has it open.
+    pub fn forget(&mut self, real: FileId) {
+        self.known_as.remove(&real).inspect(|known_as| _ = self.taken.remove(known_as));
+    }
+
     /// What ranks are told of a file. No two files get the same.
     pub fn id(&self, real: FileId) -> FileId {
         let on_other_device = |id: &FileId| Some(FileId { device: id.device.wrapping_add(1 << 48), ..*id });

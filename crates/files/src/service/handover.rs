@@ -35,11 +35,23 @@ pub enum Doubt {
 /// Writes a doubt down.
 pub(super) type Witness = Box<dyn FnMut(Doubt) -> io::Result<()>>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Snapshot {
     files: Closed,
     /// Requests that were fed but are not answered yet, if they will not be fed again.
     unanswered: Vec<(u32, ByteBuf)>,
+}
+
+impl Snapshot {
+    fn sum(parts: &[impl AsRef<[u8]>]) -> Result<Snapshot, String> {
+        let mut sum = Snapshot::default();
+        for bytes in parts {
+            let part: Snapshot = postcard::from_bytes(bytes.as_ref()).or(Err("its record of open files is damaged"))?;
+            sum.files.extend(part.files);
+            sum.unanswered = part.unanswered;
+        }
+        Ok(sum)
+    }
 }
 
 /// What a commit must record of the service.
@@ -117,13 +129,7 @@ impl FileService {
     /// Goes on from a checkpoint, or from commits in their order and the `doubts` since, on a service that has not been
     /// fed. The error is for the user.
     pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
-        let (mut files, mut unanswered) = (Closed::default(), Vec::new());
-        for bytes in snapshots {
-            let snapshot: Snapshot =
-                postcard::from_bytes(bytes.as_ref()).or(Err("its record of open files is damaged"))?;
-            files.extend(snapshot.files);
-            unanswered = snapshot.unanswered;
-        }
+        let Snapshot { mut files, unanswered } = Snapshot::sum(snapshots)?;
         for doubt in doubts {
             match doubt {
                 Doubt::Name { rank, path, existed, renamed_to } if exists(path.as_ref()) != *existed => {
@@ -147,6 +153,20 @@ impl FileService {
         }
         unanswered.iter().for_each(|(rank, bytes)| self.feed(*rank, bytes));
         Ok(())
+    }
+
+    /// Keeps the processes of a job that has ended from the files that they were writing directly. Returns what has failed.
+    pub fn fence_grants(&mut self) -> Vec<String> {
+        self.files.fence_all()
+    }
+
+    /// Likewise and durably, for a job that has ended without a launcher, of which these are the commits.
+    pub fn fence_abandoned_grants(mut self, snapshots: &[impl AsRef<[u8]>]) -> Result<Vec<String>, String> {
+        let mut files = Snapshot::sum(snapshots)?.files;
+        files.retain_granted();
+        self.files.reopen(files)?;
+        let failures = self.fence_grants();
+        self.sync().map(|()| failures)
     }
 
     /// What is left to do of a request that the last launcher has carried out. None if it has not.

@@ -5,6 +5,7 @@ mod disk;
 mod errands;
 mod grants;
 mod handover;
+mod nameless;
 mod open_files;
 mod paths;
 mod reopening;
@@ -142,6 +143,20 @@ impl FileService {
         }
     }
 
+    /// Asks for all that ranks have written so far to files that they still have open, for a job that is about to be cut short.
+    pub fn flush_writers(&mut self) {
+        let writers = self.files.handles.iter().filter(|(_, opened)| opened.writable).map(|((rank, _), _)| *rank);
+        for rank in BTreeSet::from_iter(writers) {
+            self.stream(rank).flush_asked_at = Some(self.now);
+            self.actions.push_back(Action::Flush { rank });
+        }
+    }
+
+    /// The ranks whose [`Action::Flush`] has not been answered.
+    pub fn unflushed(&self) -> BTreeSet<u32> {
+        self.streams.iter().filter(|(_, stream)| stream.flush_asked_at.is_some()).map(|(rank, _)| *rank).collect()
+    }
+
     /// Answers [`Action::StartScript`].
     pub fn start_script(&mut self, rank: u32, command: std::io::Result<std::process::Command>) {
         self.errands.start_script(rank, command);
@@ -174,6 +189,7 @@ impl FileService {
             self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
             self.files.doubt_paths();
             self.files.doubt_contents();
+            self.files.keep_all_nameless();
         }
         self.reply(rank, reply);
         self.advance(rank);
@@ -297,6 +313,10 @@ impl FileService {
             }
             // The commit syncs it before the reply leaves. Another thread's `fsync` could take an error away from that.
             Request::Persist { .. } if self.files.syncs => self.reply(rank, &Ok(Answer::Done)),
+            Request::Sync => match self.files.sync() {
+                Ok(()) => self.reply(rank, &Ok(Answer::Done)),
+                Err(reason) => self.actions.push_back(Action::Failed(reason)),
+            },
             Request::Persist { handle } => {
                 self.hold_for_errand(rank, request);
                 self.errands.persist(rank, self.files.duplicate((rank, handle)));

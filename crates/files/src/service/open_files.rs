@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use holdfast_sandbox::{Access, Policy};
@@ -18,7 +19,7 @@ use super::reopening::Unrecorded;
 use super::undo::UndoLog;
 use super::unsynced::Unsynced;
 use crate::wire::script::Cue;
-use crate::wire::{Answer, FileId, Handle, Request, Status, Target, Timestamp, View};
+use crate::wire::{Answer, FileId, Handle, Inode, Request, Status, Target, Timestamp, View};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
 
@@ -40,7 +41,7 @@ pub(super) struct OpenFiles {
     pub appended: HashSet<Key>,
     /// The open files that have a name only there.
     pub kept: HashSet<FileId>,
-    notice: Option<String>,
+    pub notice: Option<String>,
 }
 
 pub(super) struct Opened {
@@ -59,9 +60,11 @@ pub(super) struct Usage {
     users: HashMap<u32, User>,
     /// The rank that may have writes on their way here although it has since sent messages.
     owner: Option<u32>,
-    changes: u64,
+    pub changes: u64,
     /// The value of `changes` at the last view, and the file's time of modification then.
     last_seen: (u64, Timestamp),
+    /// By rank, the inode that a process of it may be writing directly.
+    pub granted: HashMap<u32, Inode>,
     /// The rank that last asked for an exclusive lock, while it has the file open.
     locker: Option<u32>,
 }
@@ -148,7 +151,7 @@ impl OpenFiles {
         }
         self.aliases.insert(real_id, id);
         self.kept_path(id).filter(|_| self.kept.remove(&id)).map(std::fs::remove_file);
-        self.doubt_paths();
+        self.doubt_path(id);
         Ok(())
     }
 
@@ -166,7 +169,7 @@ impl OpenFiles {
     /// The other ranks whose unsettled writes `request` could see or overwrite.
     pub fn owners_concerned(&self, rank: u32, request: &Request) -> BTreeSet<u32> {
         let id = match *request {
-            Request::Run { .. } | Request::Script(Cue::Exit { .. }) => {
+            Request::Run { .. } | Request::Script(Cue::Exit { .. }) | Request::Sync => {
                 return self.files.values().filter_map(|usage| usage.owner).filter(|&owner| owner != rank).collect();
             }
             Request::Open { path, .. }
@@ -198,45 +201,49 @@ impl OpenFiles {
         self.handles.get(&(rank, handle_of(request)?))
     }
 
-    /// Notes what the launcher's records will lack after `request`.
-    fn expect_change(&mut self, rank: u32, request: &Request) {
-        self.unrecorded.files.extend(self.opened_by(rank, request).map(|opened| opened.id));
-        let found = |files: &OpenFiles, path| disk::status_at(path, false).ok().map(|it| files.aliases.status(it));
-        let lost = match *request {
-            Request::Open { handle, .. } | Request::Close { handle } => {
-                self.unrecorded.handles.insert((rank, handle));
-                return;
-            }
-            Request::Remove { path, .. } => path,
-            Request::Rename { from, to, .. } => {
-                if found(self, from).is_some_and(|it| it.is_folder() || self.files.contains_key(&it.id)) {
-                    self.doubt_paths();
-                }
-                to
-            }
-            _ => return,
-        };
-        found(self, lost).filter(|it| self.files.contains_key(&it.id)).inspect(|it| self.keep(it.id));
+    pub fn found_at(&self, path: &[u8]) -> Option<Status> {
+        disk::status_at(path, false).ok().map(|it| self.aliases.status(it))
     }
 
+    /// Carries it out, and notes what the launcher's records then lack.
     pub fn carry_out(&mut self, rank: u32, request: &Request) -> Result<Answer> {
-        if self.records.is_some() {
-            self.expect_change(rank, request);
+        if self.records.is_none() {
+            return self.apply(rank, request);
         }
+        self.unrecorded.files.extend(self.opened_by(rank, request).map(|opened| opened.id));
+        match *request {
+            Request::Open { handle, .. } | Request::Close { handle } => {
+                self.unrecorded.handles.insert((rank, handle));
+            }
+            Request::Remove { path, .. } => return self.keep_through(path, |files| files.apply(rank, request)),
+            Request::Rename { from, to, .. } => {
+                if self.found_at(from).is_some_and(|it| it.is_folder() || self.files.contains_key(&it.id)) {
+                    self.doubt_paths();
+                }
+                return self.keep_through(to, |files| files.apply(rank, request));
+            }
+            _ => {}
+        }
+        self.apply(rank, request)
+    }
+
+    fn apply(&mut self, rank: u32, request: &Request) -> Result<Answer> {
         match *request {
             Request::Open { handle, path, flags, mode, prefetch } => {
                 self.open(rank, handle, path, OFlags::from_bits_retain(flags), mode)?;
                 self.view(rank, handle, 0, prefetch, false).inspect_err(|_| self.close(rank, handle))
             }
             Request::Read { handle, offset, length, if_changed } => self.view(rank, handle, offset, length, if_changed),
-            Request::Grant { handle } => self.grant(self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?),
+            Request::Grant { handle } => self.grant((rank, handle)),
             Request::Release { handle, fence } => {
                 let Opened { file, id, .. } = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
                 // This has a network file system drop what it has cached of the file.
                 crate::direct::examine(file)?;
                 let id = *id;
                 self.files.get_mut(&id).expect("an open file has a usage").changed_by(rank);
-                fence.map_or(Ok(()), |granted| self.fence(id, granted)).map(|()| Answer::Done)
+                fence.map_or(Ok(()), |granted| self.fence(id, granted))?;
+                self.files.get_mut(&id).expect("an open file has a usage").granted.remove(&rank);
+                Ok(Answer::Done)
             }
             Request::Close { handle } => {
                 self.close(rank, handle);
@@ -300,7 +307,7 @@ impl OpenFiles {
 
     fn open(&mut self, rank: u32, handle: Handle, path: &[u8], flags: OFlags, mode: u32) -> Result<()> {
         let name = String::from_utf8_lossy(path).into_owned();
-        // Direct and synchronous I/O would hold up the launcher and promise the rank nothing, since it does not wait.
+        // Direct and synchronous I/O would hold up the launcher. The rank asks for a sync after each such write.
         let flags = flags.difference(OFlags::DIRECT | OFlags::SYNC | OFlags::APPEND) | OFlags::NONBLOCK;
         let (file, changeable) = self.paths.open(path, flags, Mode::from_raw_mode(mode))?;
         let real_id = disk::status(fs::fstat(&file)?).id;
@@ -321,7 +328,7 @@ impl OpenFiles {
         if self.records.is_some() {
             self.unrecorded.files.insert(id);
             if flags.contains(OFlags::TMPFILE) {
-                self.keep(id);
+                self.keep_if_nameless(id).inspect_err(|_| self.close(rank, handle))?;
             }
         }
         Ok(())
@@ -368,7 +375,12 @@ impl OpenFiles {
         }
         if usage.users.is_empty() {
             self.files.remove(&opened.id);
-            self.kept_path(opened.id).filter(|_| self.kept.remove(&opened.id)).map(std::fs::remove_file);
+            if let Some(kept) = self.kept_path(opened.id).filter(|_| self.kept.remove(&opened.id)) {
+                std::fs::remove_file(kept).ok();
+                if opened.file.metadata().is_ok_and(|it| it.nlink() == 0) {
+                    self.aliases.forget(opened.real_id);
+                }
+            }
         }
         self.unsynced.close((rank, handle), opened, self.syncs);
     }

@@ -8,9 +8,10 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{self, AtFlags, CWD, MemfdFlags, Mode, OFlags};
+use rustix::fs::{self, MemfdFlags, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
+use super::nameless::{is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
 use super::{disk, undo};
 use crate::wire::FileId;
@@ -28,6 +29,7 @@ struct ClosedHandle {
     id: FileId,
     path: OsString,
     flags: u32,
+    is_empty: bool,
     source: Source,
 }
 
@@ -58,6 +60,12 @@ impl Closed {
         self.files.extend(later.files);
     }
 
+    /// Leaves out all but the files that are being written directly.
+    pub fn retain_granted(&mut self) {
+        self.files.retain(|_, usage| !usage.granted.is_empty());
+        self.handles.retain(|_, handle| handle.as_ref().is_some_and(|handle| self.files.contains_key(&handle.id)));
+    }
+
     /// Follows a renaming that was carried out and not recorded.
     pub fn rename(&mut self, from: &Path, to: &Path) {
         for handle in self.handles.values_mut().flatten() {
@@ -73,9 +81,12 @@ impl OpenFiles {
     pub fn reopen(&mut self, closed: Closed) -> Result<HashSet<String>, String> {
         let (mut unnamed, mut replaced) = (HashMap::new(), HashSet::new());
         for (key, handle) in closed.handles {
-            let Some(ClosedHandle { id, path, flags, source }) = handle else { continue };
+            let Some(ClosedHandle { id, path, flags, is_empty, source }) = handle else { continue };
             let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
             let flags = flags & (OFlags::ACCMODE | OFlags::PATH);
+            let usage = closed.files.get(&id).filter(|usage| usage.is_used_by(key.0));
+            let usage = usage.ok_or("its record of open files is damaged")?;
+            let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
             let kept =
                 self.kept_path(id).map(|it| fs::open(it, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()));
             let opened = match (kept, source) {
@@ -83,7 +94,7 @@ impl OpenFiles {
                     self.kept.insert(id);
                     Ok((file.into(), true))
                 }
-                // All of its handles have been closed since, so nobody will read it.
+                // All of its handles have been closed since, or it is a folder, so nobody will read it.
                 (_, Source::Kept) => {
                     self.kept.insert(id);
                     fs::memfd_create("removed", MemfdFlags::CLOEXEC).map(|it| (it.into(), true))
@@ -91,7 +102,12 @@ impl OpenFiles {
                 (_, Source::Unnamed) => open_copy(path.as_ref(), unnamed.entry(id).or_default())
                     .map(|it| (it, true))
                     .map_err(super::paths::errno),
-                _ => self.paths.open(path.as_bytes(), flags, Mode::empty()).map(|it| (it.0.into(), it.1)),
+                _ => {
+                    // A scratch file has a name for a moment, perhaps on a disk that is lost.
+                    let is_new = writable && is_empty && usage.changes == 0;
+                    let flags = if is_new { flags | OFlags::CREATE } else { flags };
+                    self.paths.open(path.as_bytes(), flags, Mode::RUSR | Mode::WUSR).map(|it| (it.0.into(), it.1))
+                }
             };
             let opened = opened.and_then(|it: (File, _)| Ok((disk::status(fs::fstat(&it.0)?).id, it)));
             let (real_id, (file, changeable)) = opened.map_err(|error| {
@@ -99,23 +115,30 @@ impl OpenFiles {
                     self.paths.refusal.take().map_or(format!("cannot open {name}: {error}"), |it| format!("it {it}"));
                 format!("rank {} has a file open, but {why}; put that right and try again", key.0)
             })?;
-            if matches!(source, Source::Same(inode) if inode != real_id.inode) {
+            if matches!(source, Source::Same(inode) if inode != real_id.inode) && !self.kept.contains(&id) && !is_empty
+            {
                 replaced.insert(name.clone());
             }
             self.aliases.insert(real_id, id);
-            let usage = closed.files.get(&id).filter(|usage| usage.is_used_by(key.0));
-            self.files.insert(id, usage.ok_or("its record of open files is damaged")?.clone());
-            let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+            self.files.insert(id, usage.clone());
             self.handles.insert(key, Opened { file, id, real_id, name, writable, changeable });
         }
+        self.remove_unused_kept();
         Ok(replaced)
     }
 
     fn closed_handle(&self, key: &Key) -> Option<ClosedHandle> {
         let Opened { file, id, real_id, .. } = self.handles.get(key)?;
         let flags = fs::fcntl_getfl(file).unwrap_or(OFlags::RDONLY).bits();
-        let source = if self.kept.contains(id) { Source::Kept } else { Source::Same(real_id.inode) };
-        Some(ClosedHandle { id: *id, path: self.handles[key].path().into(), flags, source })
+        let is_kept = self.kept.contains(id) || is_nameless(file) && !is_regular(file);
+        let source = if is_kept { Source::Kept } else { Source::Same(real_id.inode) };
+        Some(ClosedHandle {
+            id: *id,
+            path: self.handles[key].path().into(),
+            flags,
+            is_empty: self.size(*key) == Some(0),
+            source,
+        })
     }
 
     pub fn closed(&self) -> Closed {
@@ -135,6 +158,11 @@ impl OpenFiles {
         self.unrecorded.handles.extend(self.handles.keys());
     }
 
+    /// Likewise, for one file.
+    pub fn doubt_path(&mut self, id: FileId) {
+        self.unrecorded.handles.extend(self.handles.iter().filter(|(_, it)| it.id == id).map(|(key, _)| key));
+    }
+
     /// Like [`Self::closed`], with copies of the files that have no name, such as Fortran's scratch files, beside the undo log.
     pub fn closed_for_rollback(&self) -> io::Result<Closed> {
         let folder = self.undo_log.as_ref().ok_or(io::Error::other("there is no undo log"))?.folder();
@@ -152,22 +180,6 @@ impl OpenFiles {
             }
         }
         Ok(closed)
-    }
-
-    pub fn kept_path(&self, id: FileId) -> Option<PathBuf> {
-        Some(self.records.as_ref()?.join(format!("removed-{:x}-{:x}", id.device, id.inode)))
-    }
-
-    /// Gives an open file that has no name, or is about to lose it, one among the launcher's records. That can be done
-    /// only on the same file system.
-    pub fn keep(&mut self, id: FileId) {
-        let Some((opened, path)) = self.handles_of(id).find(|it| it.changeable).zip(self.kept_path(id)) else { return };
-        let open = format!("/proc/self/fd/{}", opened.file.as_raw_fd());
-        if fs::linkat(CWD, open, CWD, &path, AtFlags::SYMLINK_FOLLOW).is_ok() {
-            self.kept.insert(id);
-            self.unsynced.add_name(&path);
-            self.doubt_paths();
-        }
     }
 }
 

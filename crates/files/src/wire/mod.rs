@@ -167,6 +167,8 @@ pub enum Request<'a> {
     Report {
         text: &'a str,
     },
+    /// `sync` and `syncfs`, for all that the job has written.
+    Sync,
 }
 
 /// A file by name or by handle.

@@ -19,6 +19,8 @@ pub(super) enum Call<'a> {
     Replacing(RangeInclusive<u32>),
     /// `fchdir` to a descriptor of the kernel's.
     LocalFolder(c_int),
+    /// `sync`, or `syncfs` of a job file.
+    Sync,
     Fails(Errno),
 }
 
@@ -40,6 +42,8 @@ pub(super) unsafe fn decode<'a>(number: c_long, arguments: Arguments) -> Option<
             libc::SYS_close_range if c as u32 & libc::CLOSE_RANGE_CLOEXEC == 0 => {
                 Some(Call::Replacing(a as u32..=b as u32))
             }
+            libc::SYS_sync => Some(Call::Sync),
+            libc::SYS_syncfs if ours(a) => Some(Call::Sync),
             // These are the errors on which callers fall back to reading and writing.
             libc::SYS_sendfile if ours(a) || ours(b) => Some(Call::Fails(Errno::INVAL)),
             libc::SYS_splice if ours(a) || ours(c) => Some(Call::Fails(Errno::INVAL)),
@@ -73,13 +77,11 @@ unsafe fn on_descriptor<'a>(number: c_long, [_, b, c, d, e, f]: Arguments) -> Op
             libc::SYS_pread64 => Read { into: vec![bytes(b, c)], at: Some(d as i64) },
             libc::SYS_readv => Read { into: pieces(), at: None },
             libc::SYS_preadv | libc::SYS_preadv2 => Read { into: pieces(), at: unless_current },
-            libc::SYS_write => Write { from: vec![view(b, c)], at: None, append: false },
-            libc::SYS_pwrite64 => Write { from: vec![view(b, c)], at: Some(d as i64), append: false },
-            libc::SYS_writev => Write { from: pieces_out(), at: None, append: false },
-            libc::SYS_pwritev => Write { from: pieces_out(), at: Some(d as i64), append: false },
-            libc::SYS_pwritev2 => {
-                Write { from: pieces_out(), at: unless_current, append: f as c_int & libc::RWF_APPEND != 0 }
-            }
+            libc::SYS_write => Write { from: vec![view(b, c)], at: None, flags: 0 },
+            libc::SYS_pwrite64 => Write { from: vec![view(b, c)], at: Some(d as i64), flags: 0 },
+            libc::SYS_writev => Write { from: pieces_out(), at: None, flags: 0 },
+            libc::SYS_pwritev => Write { from: pieces_out(), at: Some(d as i64), flags: 0 },
+            libc::SYS_pwritev2 => Write { from: pieces_out(), at: unless_current, flags: f as c_int },
             libc::SYS_lseek => Seek { offset: b as i64, from: c as c_int },
             libc::SYS_close => Close,
             libc::SYS_fstat => Status(stat(b)),

@@ -57,7 +57,7 @@ pub(super) enum Backing {
 
 pub(super) enum Operation<'a> {
     Read { into: Vec<&'a mut [u8]>, at: Option<i64> },
-    Write { from: Vec<&'a [u8]>, at: Option<i64>, append: bool },
+    Write { from: Vec<&'a [u8]>, at: Option<i64>, flags: c_int },
     Seek { offset: i64, from: c_int },
     Map { address: usize, length: usize, access: c_int, flags: c_int, offset: u64 },
     List(&'a mut [u8]),
@@ -215,7 +215,7 @@ impl Files {
                 }
                 Ok(total)
             }
-            Operation::Write { from, at, append } => self.write(description, &from, at, append),
+            Operation::Write { from, at, flags } => self.write(description, &from, at, flags),
             Operation::Seek { offset, from } => self.seek(description, offset, from),
             Operation::GetFlags => Ok(description.flags as usize),
             Operation::SetFlags(flags) => {
@@ -274,7 +274,7 @@ impl Files {
         self.client.request(&request).map(|_| 0)
     }
 
-    fn write(&mut self, description: &mut Description, from: &[&[u8]], at: Option<i64>, append: bool) -> Result<usize> {
+    fn write(&mut self, description: &mut Description, from: &[&[u8]], at: Option<i64>, flags: c_int) -> Result<usize> {
         let handle = match description.backing {
             Backing::Job { handle, .. } => handle,
             Backing::Pipe(descriptor, _) => {
@@ -284,7 +284,7 @@ impl Files {
             }
             _ => return Err(Errno::BADF),
         };
-        let append = append || description.flags & libc::O_APPEND != 0;
+        let append = flags & libc::RWF_APPEND != 0 || description.flags & libc::O_APPEND != 0;
         let start = (!append).then(|| at.map_or_else(|| self.position(description), unsigned)).transpose()?;
         // The pieces of one call go as one, or another rank's append could come between them.
         let joined;
@@ -297,6 +297,10 @@ impl Files {
         let end = self.client.write(handle, start, bytes)?;
         if at.is_none() && !bytes.is_empty() {
             description.position = start.and(Some(end));
+        }
+        // `O_SYNC` includes that bit.
+        if flags & (libc::RWF_SYNC | libc::RWF_DSYNC) != 0 || description.flags & libc::O_DSYNC != 0 {
+            self.client.request(&Request::Persist { handle })?;
         }
         Ok(bytes.len())
     }

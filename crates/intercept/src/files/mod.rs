@@ -172,6 +172,7 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
             return unsafe { kernel::call(number, arguments) }.inspect(|_| files.forget(descriptors));
         }
         Some((Call::LocalFolder(descriptor), mut files)) => return files.enter_local_folder(descriptor),
+        Some((Call::Sync, mut files)) => return files.client.request(&Request::Sync).map(|_| 0),
         Some((Call::Fails(error), _)) => return Err(error),
         None => Verdict::Kernel,
     };

@@ -146,6 +146,8 @@ pub struct Session {
     shortage: Shortage,
     owns_pool: bool,
     ending: Option<Ending>,
+    /// Since when it has waited for the last writes of a job that is aborted.
+    flushing_since: Option<Instant>,
     leaving: bool,
     /// What it has failed to write. It leaves without another word to the pool.
     trouble: Option<String>,
@@ -211,6 +213,7 @@ impl Session {
             shortage: Shortage::default(),
             owns_pool: settings.owns_pool,
             ending: None,
+            flushing_since: None,
             leaving: false,
             trouble: None,
             unprinted: None,
@@ -233,6 +236,11 @@ impl Session {
             }
             self.wait(&mut events, due)?;
         };
+        // A pool that ends with this session leaves no process behind.
+        if matches!(parting, Parting::Ended(_)) && !self.owns_pool {
+            let _guard = Guard::enter();
+            self.files.fence_grants().into_iter().for_each(|failure| self.chronicle.warn(failure));
+        }
         self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);
         for printer in [&mut self.stdout, &mut self.stderr] {
@@ -466,7 +474,9 @@ impl Session {
         let now = Instant::now();
         self.exits.settle(published, now);
         let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
-        if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.ending.is_none()) {
+        if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.ending.is_none())
+            && (!self.exits.is_aborted() || self.has_last_writes(now))
+        {
             // The pool deletes the checkpoints at once.
             match self.make_durable() {
                 Ok(()) => self.end(ending),

@@ -1,0 +1,125 @@
+//! Open files that have no name, such as Fortran's scratch files and those of `tmpfile`. They would end with the launcher's
+//! process, so each gets a name among its records: a link where the kernel allows one, and otherwise a copy, which the
+//! ranks use from then on. Such a file is nearly always still empty.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use rustix::fs::{self, AtFlags, CWD, Mode};
+use rustix::io::{Errno, Result};
+
+use super::grants::end_grants;
+use super::open_files::OpenFiles;
+use super::paths::{Place, errno};
+use super::unsynced::sync_path;
+use crate::wire::{Answer, FileId};
+
+const PREFIX: &str = "removed-";
+
+/// A copy among the records that is not in use yet, and the mode of its original.
+type Copy = Option<(File, Mode)>;
+
+impl OpenFiles {
+    pub fn kept_path(&self, id: FileId) -> Option<PathBuf> {
+        Some(self.records.as_ref()?.join(format!("{PREFIX}{:x}-{:x}", id.device, id.inode)))
+    }
+
+    /// Keeps the open file at `path`, if there is one, and only then calls `act`, which may take that name from it.
+    pub fn keep_through(&mut self, path: &[u8], act: impl FnOnce(&mut Self) -> Result<Answer>) -> Result<Answer> {
+        let named = |files: &Self| files.found_at(path).map(|it| it.id);
+        let Some(id) = named(self).filter(|id| self.files.contains_key(id)) else { return act(self) };
+        let copy = self.link_or_copy(id)?;
+        let outcome = act(self);
+        self.doubt_path(id);
+        match copy {
+            Some((_, mode)) if named(self) == Some(id) => {
+                self.handles_of(id).take(1).for_each(|opened| _ = fs::fchmod(&opened.file, mode));
+                self.kept_path(id).map(std::fs::remove_file);
+            }
+            copy => self.use_copy(id, copy)?,
+        }
+        outcome
+    }
+
+    /// Fails only for want of room.
+    pub fn keep_if_nameless(&mut self, id: FileId) -> Result<()> {
+        if self.handles_of(id).take(1).any(|opened| is_nameless(&opened.file)) {
+            let copy = self.link_or_copy(id)?;
+            self.use_copy(id, copy)?;
+        }
+        Ok(())
+    }
+
+    /// A command may have removed any file.
+    pub fn keep_all_nameless(&mut self) {
+        let nameless = self.handles.values().filter(|opened| self.records.is_some() && is_nameless(&opened.file));
+        for id in nameless.map(|opened| opened.id).collect::<Vec<_>>() {
+            self.keep_if_nameless(id).unwrap_or_else(|error| self.warn_of_unkept(error));
+        }
+    }
+
+    /// The last launcher may have kept files for requests that it never committed.
+    pub fn remove_unused_kept(&self) {
+        let used: std::collections::HashSet<_> = self.kept.iter().filter_map(|id| self.kept_path(*id)).collect();
+        for entry in self.records.iter().flat_map(std::fs::read_dir).flatten().flatten() {
+            if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) && !used.contains(&entry.path()) {
+                std::fs::remove_file(entry.path()).ok();
+            }
+        }
+    }
+
+    fn link_or_copy(&mut self, id: FileId) -> Result<Copy> {
+        let opened = self.handles_of(id).find(|it| it.changeable && !self.kept.contains(&id) && is_regular(&it.file));
+        let Some((file, path)) = opened.map(|it| &it.file).zip(self.kept_path(id)) else { return Ok(None) };
+        if fs::linkat(CWD, format!("/proc/self/fd/{}", file.as_raw_fd()), CWD, &path, AtFlags::SYMLINK_FOLLOW).is_ok() {
+            self.kept.insert(id);
+            self.doubt_path(id);
+            return self.sync_records().map(|()| None);
+        }
+        let copy = || {
+            // A copy would part it from its other names.
+            (fs::fstat(file)?.st_nlink <= 1).then_some(()).ok_or(Errno::XDEV)?;
+            let mode = end_grants(file)?;
+            let copy = Place::of(&path).and_then(|place| self.copy_to(file, mode, &place, true));
+            copy.and_then(|copy| self.sync_records().map(|()| Some((copy, mode))))
+                .inspect_err(|_| _ = fs::fchmod(file, mode))
+        };
+        match copy() {
+            Err(error) if !matches!(error, Errno::NOSPC | Errno::DQUOT) => {
+                self.warn_of_unkept(error);
+                Ok(None)
+            }
+            copied => copied,
+        }
+    }
+
+    /// The new name must be durable before the old one goes, which may be on another file system.
+    fn sync_records(&self) -> Result<()> {
+        self.records.iter().filter(|_| self.syncs).try_for_each(|folder| sync_path(folder)).map_err(errno)
+    }
+
+    fn use_copy(&mut self, id: FileId, copy: Copy) -> Result<()> {
+        if let Some((copy, _)) = copy {
+            self.replace_file(id, &copy)?;
+            self.kept.insert(id);
+        }
+        Ok(())
+    }
+
+    fn warn_of_unkept(&mut self, error: Errno) {
+        self.notice = Some(format!(
+            "has removed an open file that cannot be kept in the job's directory ({error}); no other launcher can attach \
+             until that file is closed"
+        ));
+    }
+}
+
+pub(super) fn is_regular(file: &File) -> bool {
+    file.metadata().is_ok_and(|it| it.is_file())
+}
+
+pub(super) fn is_nameless(file: &File) -> bool {
+    file.metadata().is_ok_and(|it| it.nlink() == 0)
+}
