@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R5. Expected to fail.
+# Bug R5.
 """A machine is paused while its rank writes a file in bulk. The rank is replaced, and the user cancels the job and runs it
 again with another setting. That run ends well. Then the machine wakes. The finished file must not change.
 

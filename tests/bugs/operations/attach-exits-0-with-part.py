@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L13. Expected to fail.
+# Bug L13.
 """`attach` fetches the output of a job that has ended, into a disk that fills up. It must not exit with 0."""
 import sys
 import time

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L4. Expected to fail.
+# Bug L4.
 """The launcher cannot add to its own record of the job's stdout for three seconds. The job must not end for that.
 
 The error is EFBIG, by a limit on the launcher. EIO from a network file system takes the same way."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L2. Expected to fail.
+# Bug L2.
 """With `--sync-files always --detach`, the job's end swaps its synced stdout for an unsynced copy. A power cut then loses all of it.
 
 CONTROL=1 syncs the home folder's disk before the cut."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L2. Expected to fail.
+# Bug L2.
 """`holdfast run --archive` exits with 0, and checkpoints and undo log are deleted, before the output is durable. After a power
 cut the output is gone, and neither `attach` nor `restart` can bring it back.
 

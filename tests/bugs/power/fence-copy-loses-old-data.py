@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L12. Expected to fail.
+# Bug L12.
 """A rank is lost in a bulk write, so the launcher renames an unsynced copy over the file. A power cut then loses what the
 file had durably before the job began, which the program never touched.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L4. Expected to fail.
+# Bug L4.
 """The launcher's disk takes no new blocks, as when a quota is exceeded, and the job pauses. The launcher is replaced. The new one
 deletes the only diary because it cannot write a fresh one. If it stops too before there is room, no launcher can ever attach.
 

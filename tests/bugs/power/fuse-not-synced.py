@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L8. Expected to fail.
+# Bug L8.
 """On FUSE, which the launcher counts as a network file system, `syncfs` never reaches the server, while the diary's O_DSYNC does.
 After a power cut, a plain `attach` ends with 0 and wrong files. Needs bindfs, which stands in for a client with a cache.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L4. Expected to fail.
+# Bug L4.
 """One I/O error of the launcher's storage ends the job and deletes its checkpoints, although that storage comes back with all
 that was synced and the job could go on.
 

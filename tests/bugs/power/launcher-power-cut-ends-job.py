@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L1. Expected to fail.
+# Bug L1.
 """With default options, a power cut to the launcher's computer alone ends the job and deletes all its saved checkpoints.
 
 CONTROL=1 adds `--sync-files always`."""

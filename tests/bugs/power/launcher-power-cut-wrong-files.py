@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L1. Expected to fail.
+# Bug L1.
 """With default options: SIGTERM to the launcher (a UPS's or a cloud's notice), and then the power goes. The kernel had written
 back the launcher's records, which were dirty for longest, and not the job's files. A plain `attach` says nothing and exits with 0.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L7. Expected to fail.
+# Bug L7.
 """A program's O_SYNC, O_DSYNC, RWF_SYNC and syncfs report success and make nothing durable. Its fsync does.
 
 CONTROL=1 runs it under stock MPICH."""

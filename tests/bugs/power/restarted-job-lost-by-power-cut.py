@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L8. Expected to fail.
+# Bug L8.
 """`restart --sync-files always` tells the ranks that repeated lines are published, and notes that in a file that it does not sync.
 After a power cut to the launcher's computer, `attach` ends the job.
 

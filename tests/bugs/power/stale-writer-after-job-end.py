@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug R5. Expected to fail.
+# Bug R5.
 """A machine stands still in a bulk write and is given up. The job is cancelled before the replay has come to that write, so the
 file is never fenced. The user runs another job, which ends well. The old process wakes, and writes into that job's output.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L8. Expected to fail.
+# Bug L8.
 """With `--sync-files always`, the power goes between a write to the user's stdout file and its sync. ext4 keeps the new size and not
 the bytes. `attach >> file` leaves those zeros in, and prints the lines after them. strace holds the sync back, to hit that moment.
 

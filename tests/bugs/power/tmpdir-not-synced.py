@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L8. Expected to fail.
+# Bug L8.
 """`--sync-files always` skips TMPDIR. If that is a file system of its own, a power cut gives a wrong result with code 0.
 
 CONTROL=1 puts TMPDIR on the job's file system."""

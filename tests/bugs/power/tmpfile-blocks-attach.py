@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L5. Expected to fail.
+# Bug L5.
 """A job that has a tmpfile() open can never get another launcher, even after SIGTERM, on one computer and one file system.
 
 CONTROL=1 uses a file that is made and removed at once."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L3. Expected to fail.
+# Bug L3.
 """Files that other ranks had closed before a barrier must be whole when the job ends by MPI_Abort. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

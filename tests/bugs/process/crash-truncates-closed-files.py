@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L3. Expected to fail.
+# Bug L3.
 """Files that were closed before the program's own crash must be whole afterwards. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,0 +1,22 @@
+# L1: a power cut at the launcher ended the job, or gave wrong files with code 0
+
+**How it showed.** With default options on a local disk, `attach` after a real cut asked for `--force` and then failed the job, whose
+checkpoints were deleted. If the kernel had written the records back and not the files, a plain `attach` ended with 0 and wrong bytes.
+
+**Cause.** Nothing was synced, yet ranks were told that their output was published, and trimmed it.
+
+**Fix.** Syncing is the default on every file system. Before each commit the launcher syncs each file and folder that the job has changed
+(`files/src/service/unsynced.rs`), then the stored replies, and then writes the diary's entry with `O_DSYNC`. Only then does a reply or an
+acknowledgement leave. After a command or script, which may have changed anything, it syncs every file system that the job may write to.
+The diary and the spool are frames with checksums (`launcher/src/frames.rs`), since a cut can keep a file's size and leave zeros in its tail.
+Under `--sync-files never`, a launcher says that it has left in good order only once its files and records are synced.
+A launcher whose records are behind what the ranks have been told leaves with code 75, and no longer ends the job.
+
+**Tests.** `tests/bugs/power/launcher-power-cut-ends-job.py`, `launcher-power-cut-wrong-files.py`, `old-records-end-job.py`, and `random-cuts.py`.
+
+**Cost.** On a named pool, each file call that waits for the launcher now waits for its disk too: one sync for a `stat` or a read, about three for an
+`open` that creates, and five for a rename. Writes and stdout still make nobody wait, but go no faster than the disk. Direct writes are synchronous, so
+those under 64 KiB go through the launcher. Output to a pipe or terminal takes a sync for each 4 KiB. The formats of the diary and the spool changed.
+`--sync-files auto` now means `always`.
+
+**Not taken.** Syncing every few seconds while replies leave at once. A reply that a cut has lost cannot be made again, because the files have moved on.

@@ -1,0 +1,11 @@
+# L5: an open `tmpfile()` made `attach` impossible
+
+**How it showed.** `attach` said "cannot open /tmp/#9980108 (deleted)", which nobody could put right.
+
+**Cause.** An open file without a name was kept by a link among the launcher's records. The kernel allows none for `O_TMPFILE | O_EXCL`, nor across file systems.
+
+**Fix.** Such a file is copied there instead, and the ranks use the copy (`files/src/service/nameless.rs`). So is one that a command has removed, or that a restart has brought back.
+
+**Tests.** `tests/bugs/power/tmpfile-blocks-attach.py`, and `scratch_files_without_a_name_outlive_the_computer_on_whose_disk_they_were_made`.
+
+**Cost.** On a named pool such scratch files take their space in the job's directory, and not in `TMPDIR`.

@@ -1,0 +1,14 @@
+# L8: `--sync-files always` had four holes
+
+Each showed as wrong bytes or a lost job, after a real cut and a plain `attach`. The tests are in `tests/bugs/power`.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `tmpdir-not-synced.py` | The file system of `TMPDIR` was left out, as were mounts below a writable folder. | Each changed file and folder gets an `fsync`, wherever it lies. |
+| `fuse-not-synced.py` | `syncfs` does not reach a FUSE server. | The same. |
+| `restarted-job-lost-by-power-cut.py` | The note of lines that a restarted job need not print was not synced. | It is, before the rank hears. If that fails, the launcher leaves. |
+| `stdout-file-gets-zeros.py` | A cut kept the size of the user's file and not its last bytes. | `attach` writes them over the zeros, if that file is its own stdout. |
+
+**Cost.** See [L1](l1-launcher-power-cut.md).
+
+**What remains.** Nobody knows which files a command or script has written, so those get only `syncfs`, which on FUSE is not enough.
