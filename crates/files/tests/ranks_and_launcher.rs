@@ -205,7 +205,7 @@ proptest! {
 }
 
 #[test]
-fn a_log_of_ones_own_costs_one_round_trip_however_long_it_is_kept() {
+fn a_log_of_ones_own_costs_a_round_trip_to_open_and_one_to_close_however_long_it_is_kept() {
     let mut job = Job::new();
     let log = job.open(0, "log", OFlags::WRONLY | OFlags::APPEND);
     for _ in 0..100 {
@@ -213,9 +213,9 @@ fn a_log_of_ones_own_costs_one_round_trip_however_long_it_is_kept() {
         job.message(0, 1);
         job.message(1, 0);
     }
-    job.ranks[0].close(log);
-    job.finish();
     assert_eq!(job.launcher.borrow().round_trips, 1);
+    job.ranks[0].close(log);
+    assert_eq!(job.launcher.borrow().round_trips, 2);
     assert_eq!(std::fs::read(job.folder.path().join("log")).unwrap(), b"step\n".repeat(100));
 }
 
@@ -304,7 +304,7 @@ fn a_command_sees_what_other_ranks_wrote_before_it() {
 }
 
 #[test]
-fn a_write_that_fails_at_the_launcher_ends_the_job_and_names_the_file() {
+fn a_write_that_fails_at_the_launcher_stops_it_and_names_the_file() {
     let mut job = Job::new();
     let log = job.open(0, "log", OFlags::WRONLY);
     job.launcher.borrow_mut().unfed[0] =
