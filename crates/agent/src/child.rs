@@ -109,6 +109,11 @@ impl Dying {
         Dying(child)
     }
 
+    pub fn wait(self) -> io::Result<ExitStatus> {
+        let ended = rustix::io::retry_on_intr(|| waitpid(Some(self.0.pid), WaitOptions::empty()))?;
+        Ok(ExitStatus::from_raw(ended.expect("the call blocks").1.as_raw()))
+    }
+
     pub fn is_gone(&mut self) -> bool {
         !matches!(self.0.try_wait(), Ok(None))
     }

@@ -70,14 +70,15 @@ pub(crate) struct Agent {
 }
 
 fn listen(config: &Config) -> Result<(TcpListener, SocketAddr), Error> {
+    // Not even on the loopback network, which other users and confined jobs reach too.
+    if config.secret.is_empty() {
+        return Err(Error::NoSecret(config.listen.clone()));
+    }
     let listener = TcpListener::bind(&config.listen).map_err(|error| match error.kind() {
         ErrorKind::AddrInUse => Error::PortInUse(config.listen.clone()),
         _ => Error::Listen(config.listen.clone(), error),
     })?;
     let bound = listener.local_addr()?;
-    if config.secret.is_empty() && !bound.ip().is_loopback() {
-        return Err(Error::NoSecret(config.listen.clone()));
-    }
     Ok((listener, bound))
 }
 

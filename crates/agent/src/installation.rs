@@ -5,6 +5,7 @@ use holdfast_protocol::JobId;
 use holdfast_sandbox::{Access, Grants, Policy};
 use holdfast_wire::Program;
 use std::ffi::{OsStr, OsString};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::Error;
@@ -59,16 +60,16 @@ impl Installation {
 
     /// A job's policy on this machine. It can read the installation and not change it, and no grant opens the `secrets`,
     /// nor the token file that the environment names, which may be another pool's.
-    pub fn policy(&self, grants: &Grants, secrets: &[PathBuf]) -> Policy {
+    pub fn policy(&self, grants: &Grants, secrets: &[PathBuf]) -> io::Result<Policy> {
         let named = std::env::var_os("HOLDFAST_TOKEN_FILE").filter(|path| !path.is_empty()).map(PathBuf::from);
-        let mut policy = Policy::new(grants, &Vec::from_iter(secrets.iter().cloned().chain(named)));
+        let mut policy = Policy::new(grants, &Vec::from_iter(secrets.iter().cloned().chain(named)))?;
         let command = self.restorer.with_file_name("holdfast");
         for part in [&self.libraries, &self.restorer, &self.etcd, &command].iter().flat_map(|part| part.canonicalize())
         {
             policy.allow(&part, Access::Read);
             policy.restrict(&part, Access::Read);
         }
-        policy
+        Ok(policy)
     }
 
     /// Makes a program that starts in `environment` use our MPI.

@@ -14,6 +14,7 @@ mod idleness;
 mod installation;
 mod janitor;
 mod job;
+mod loader;
 mod log;
 mod mailbox;
 mod patience;
@@ -27,6 +28,7 @@ mod vitals;
 
 pub use child::Invocation;
 pub use installation::Installation;
+pub use loader::Loader;
 
 use std::io;
 use std::path::PathBuf;

@@ -5,6 +5,7 @@
 
 use holdfast_platform::Processor;
 use holdfast_protocol::MachineId;
+use holdfast_sandbox::Access;
 use holdfast_wire::Program;
 use std::ffi::OsStr;
 use std::os::unix::fs::MetadataExt;
@@ -14,6 +15,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use crate::installation::{Installation, prepend};
+use crate::loader::Loader;
 use crate::staging::Stock;
 
 const SEARCH_PATH: &str = "LD_LIBRARY_PATH";
@@ -34,6 +36,7 @@ pub(crate) struct Runnable {
     submitter: MachineId,
     installation: Arc<Installation>,
     stock: Arc<Stock>,
+    secrets: Vec<PathBuf>,
     verdict: Mutex<Option<Result<Arc<Checked>, String>>>,
     is_checking_again: AtomicBool,
 }
@@ -67,6 +70,7 @@ impl Runnable {
         program: Program,
         installation: Arc<Installation>,
         stock: Arc<Stock>,
+        secrets: Vec<PathBuf>,
     ) -> Arc<Runnable> {
         let runnable = Arc::new(Runnable {
             program,
@@ -77,6 +81,7 @@ impl Runnable {
             submitter,
             installation,
             stock,
+            secrets,
             verdict: Mutex::default(),
             is_checking_again: false.into(),
         });
@@ -159,11 +164,14 @@ impl Runnable {
     }
 
     fn check_files(&self, program: &Program, excused: &[&str]) -> Result<(), String> {
+        let mut policy = self.installation.policy(&program.all_grants(), &self.secrets).map_err(|it| it.to_string())?;
+        policy.allow(&self.folder, Access::Read);
         program.apps.iter().try_for_each(|app| {
             let Some(needs) = &app.needs else { return Ok(()) };
             let mut environment = program.environment_of(app);
             self.installation.add_library(&mut environment);
-            needs.check_files_but(&app.path, &environment, excused).map_err(|unfit| unfit.to_string())
+            let loader = Loader::new(policy.clone(), &program.directory_of(app));
+            needs.check_files_but(&app.path, &environment, &loader, excused).map_err(|unfit| unfit.to_string())
         })
     }
 

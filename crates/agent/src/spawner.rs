@@ -41,6 +41,7 @@ pub(crate) struct Spawner {
     queue: Sender<Spawn>,
     installation: Arc<Installation>,
     stock: Arc<Stock>,
+    secrets: Vec<PathBuf>,
 }
 
 impl Spawner {
@@ -54,9 +55,12 @@ impl Spawner {
     ) -> Spawner {
         let secrets: Vec<_> = config.token_file.iter().chain([&config.data_dir]).cloned().collect();
         let (sender, receiver) = channel::<Spawn>();
-        let spawner = Spawner { queue: sender, installation: Arc::new(installation.clone()), stock };
+        let spawner =
+            Spawner { queue: sender, installation: Arc::new(installation.clone()), stock, secrets: secrets.clone() };
         std::thread::spawn(move || {
-            check_confinement(&installation, &secrets);
+            if let Err(error) = check_confinement(&installation, &secrets) {
+                tracing::warn!("{error}");
+            }
             for spawn in receiver {
                 let (job, serial) = (spawn.job, spawn.serial);
                 mailbox
@@ -67,7 +71,7 @@ impl Spawner {
     }
 
     pub fn runnable(&self, submitter: MachineId, program: Program) -> Arc<Runnable> {
-        Runnable::new(submitter, program, self.installation.clone(), self.stock.clone())
+        Runnable::new(submitter, program, self.installation.clone(), self.stock.clone(), self.secrets.clone())
     }
 
     pub fn spawn(&self, spawn: Spawn) {
@@ -75,21 +79,22 @@ impl Spawner {
     }
 }
 
-fn check_confinement(installation: &Installation, secrets: &[PathBuf]) {
-    let support = Support::here();
-    if let Some(shortfall) = support.shortfall(&installation.policy(&Grants::default(), secrets), "ranks") {
+fn check_confinement(installation: &Installation, secrets: &[PathBuf]) -> io::Result<()> {
+    let support = Support::here()?;
+    if let Some(shortfall) = support.shortfall(&installation.policy(&Grants::default(), secrets)?, "ranks") {
         tracing::warn!("{shortfall}");
     }
     if !support.mounts && !support.landlock {
         // All that is left to do is to keep ranks out of the agent's memory.
         rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable).ok();
     }
+    Ok(())
 }
 
 /// Of the data folder, a rank sees only its private folder and its job's staged files.
 fn sandbox(spawn: &Spawn, installation: &Installation, secrets: &[PathBuf]) -> io::Result<Sandbox> {
     let program = &spawn.runnable.program;
-    let mut policy = installation.policy(&program.all_grants(), secrets);
+    let mut policy = installation.policy(&program.all_grants(), secrets)?;
     policy.allow(&spawn.scratch, Access::Write);
     policy.allow(&spawn.runnable.folder, Access::Read);
     let (_, app) = program.app_of(spawn.rank);
@@ -120,7 +125,6 @@ fn launch(spawn: Spawn, installation: &Installation, secrets: &[PathBuf], nicene
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };
     let prepare = || {
-        rustix::process::setpgid(None, None)?;
         sandbox.enter()?;
         setrlimit(Resource::Stack, stack)?;
         prepare_child(&mut placed, agent, niceness)
@@ -142,8 +146,6 @@ fn prepare_child(placed: &mut [(i32, i32)], agent: i32, niceness: i32) -> io::Re
         // A rank that restarts from the program's beginning must get the addresses that it had.
         // In the usual layout they would depend on the stack's limit at each `exec`, and keep a stack from outgrowing that.
         libc::personality((libc::ADDR_NO_RANDOMIZE | libc::ADDR_COMPAT_LAYOUT) as _);
-        // A descriptor that leaked from the user's shell could not be checkpointed.
-        libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32);
         // In two steps, since a busy agent's own descriptors may have the very numbers.
         for (from, _) in placed.iter_mut() {
             *from = check(libc::fcntl(*from, libc::F_DUPFD_CLOEXEC, descriptors::FIRST_FREE))?;

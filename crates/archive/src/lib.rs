@@ -15,7 +15,7 @@ mod settings;
 mod store;
 
 pub use set::{Index, Set, Unpacked};
-pub use settings::{own_settings, settings_in};
+pub use settings::{own_settings, settings_for_machines, settings_in};
 pub use store::is_outage;
 
 use std::io::{self, ErrorKind};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::PathBuf;
 
-use holdfast_wire::StoreSettings;
+use holdfast_wire::{Place, StoreSettings};
 use ini::Ini;
 
 const KEYS: [&str; 3] = ["aws_access_key_id", "aws_secret_access_key", "aws_session_token"];
@@ -14,6 +14,14 @@ pub fn settings_in(environment: impl IntoIterator<Item = (OsString, OsString)>) 
     let text =
         environment.into_iter().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
     StoreSettings(text.filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty()).collect())
+}
+
+/// What the pool's machines need of [`own_settings`] to reach `place`.
+pub fn settings_for_machines(place: &Place) -> StoreSettings {
+    match place {
+        Place::Bucket { .. } => own_settings(),
+        Place::Folder(_) => StoreSettings(BTreeMap::new()),
+    }
 }
 
 /// This process's variables, completed from its profile in `~/.aws`. The files are read each time, since tokens expire.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use holdfast_agent::Installation;
-use holdfast_sandbox::{Access, Grants, Policy, resolved};
+use holdfast_sandbox::{Access, Grants, Policy, Support, resolved};
 use holdfast_wire::{App, Program};
 
 use crate::job_folder;
@@ -52,5 +52,7 @@ pub fn grants_of_this_computer() -> impl Iterator<Item = (PathBuf, Access)> {
 
 /// The policy for a job's file requests, scripts and commands on this computer.
 pub fn policy(grants: &Grants, secrets: impl IntoIterator<Item = PathBuf>) -> Result<Policy> {
-    Ok(Installation::find()?.policy(grants, &Vec::from_iter(secrets)))
+    // Before the job runs, which could use up what it takes to find out.
+    Support::here()?;
+    Ok(Installation::find()?.policy(grants, &Vec::from_iter(secrets))?)
 }

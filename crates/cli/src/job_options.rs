@@ -8,7 +8,7 @@ use holdfast_launcher::Task;
 use holdfast_platform::{Level, Processor};
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{COPIES, JobSpec, Protect};
-use holdfast_sandbox::Grants;
+use holdfast_sandbox::{Grants, Policy};
 use holdfast_wire::{Program, random_id};
 
 use crate::confinement::{self, Confinement};
@@ -88,8 +88,14 @@ impl JobOptions {
     }
 
     /// The job, for a pool of these machines.
-    pub fn spec(&self, submitter: MachineId, mut program: Program, machines: &[Processor]) -> Result<JobSpec> {
-        program::fix_needs(&mut program, machines, self.cpu_features, self.any_processor)?;
+    pub fn spec(
+        &self,
+        submitter: MachineId,
+        mut program: Program,
+        policy: &Policy,
+        machines: &[Processor],
+    ) -> Result<JobSpec> {
+        program::fix_needs(&mut program, policy, machines, self.cpu_features, self.any_processor)?;
         if self.protect == Protection::None && (self.checkpoint_every.is_some() || self.go_back) {
             say("under --protect none there are no checkpoints, so --checkpoint-every and --go-back have no effect");
         }
@@ -153,7 +159,12 @@ impl JobOptions {
         ensure!(self.min_machines as usize <= shapes.len(), "--min-machines is above the local pool's {machines}");
         let mut pool = LocalPool::start(&shapes, wiring)?;
         let policy = confinement::policy(&program.all_grants(), None)?;
-        let task = Task::Submit(self.spec(MachineId(random_id()), program, &vec![Processor::here(); shapes.len()])?);
+        let task = Task::Submit(self.spec(
+            MachineId(random_id()),
+            program,
+            &policy,
+            &vec![Processor::here(); shapes.len()],
+        )?);
         let (contact, annals) = pool.assemble()?;
         Ok((pool, Launch { contact, annals, task, policy, output, progress }))
     }

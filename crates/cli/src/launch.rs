@@ -123,7 +123,7 @@ impl Launch {
 
     fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>)) -> Result<i32> {
         let Launch { contact, annals, mut task, policy, output, mut progress } = self;
-        let rank_command = stage_task(&mut task, &annals.pool, contact.clone())?;
+        let rank_command = stage_task(&mut task, &policy, &annals.pool, contact.clone())?;
         let Contact { addresses, secret } = contact;
         let Output { stdout, stderr, folder, incomplete, .. } = output;
         if let Some(folder) = &folder {
@@ -210,13 +210,13 @@ fn tell_parting(parting: Parting, pool: &str, made_way: bool) -> i32 {
 }
 
 /// Stages the program of a new job, and leaves only its summary for the cluster log.
-fn stage_task(task: &mut Task, pool: &Pool, contact: Contact) -> Result<RankCommand> {
+fn stage_task(task: &mut Task, policy: &Policy, pool: &Pool, contact: Contact) -> Result<RankCommand> {
     let mut known = None;
     if let Task::Submit(spec) | Task::Restart(spec, ..) = task {
         let mut program: Program = holdfast_wire::decode(&spec.program).context("another version described the job")?;
         let files = match spec.seeded {
             true => archiving::read_files(&program, spec.submitter)?,
-            false => staging::gather(&program, spec.submitter)?,
+            false => staging::gather(&program, policy, spec.submitter)?,
         };
         program.staged = files.iter().map(|(file, _)| file.clone()).collect();
         if !spec.seeded {

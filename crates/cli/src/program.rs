@@ -8,10 +8,12 @@ use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, FromArgMatches, value_parser};
+use holdfast_agent::Loader;
 use holdfast_launcher::event::unix_time;
 use holdfast_platform::{Level, Needs, Processor};
 use holdfast_protocol::pool::MAX_RANKS;
 use holdfast_protocol::{JobId, Rank};
+use holdfast_sandbox::Policy;
 use holdfast_wire::{App, Program};
 use rustix::fs::{Access, access};
 
@@ -98,13 +100,20 @@ pub fn describe(command_line: &AppOptions) -> Result<Program> {
 }
 
 /// Gives each of the job's programs the most that all these processors can.
-pub fn fix_needs(program: &mut Program, processors: &[Processor], ceiling: Level, any_processor: bool) -> Result<()> {
+pub fn fix_needs(
+    program: &mut Program,
+    policy: &Policy,
+    processors: &[Processor],
+    ceiling: Level,
+    any_processor: bool,
+) -> Result<()> {
     let installation = holdfast_agent::Installation::find()?;
     for index in 0..program.apps.len() {
         let mut environment = program.environment_of(&program.apps[index]);
         installation.add_library(&mut environment);
+        let loader = Loader::new(policy.clone(), &program.directory_of(&program.apps[index]));
         let app = &mut program.apps[index];
-        let needs = Needs::choose(&app.path, &environment, processors, ceiling, any_processor);
+        let needs = Needs::choose(&app.path, &environment, &loader, processors, ceiling, any_processor);
         app.needs = Some(needs.map_err(|unfit| anyhow!("cannot run {}: {unfit}", app.path.display()))?);
     }
     Ok(())

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use holdfast_agent::Installation;
-use holdfast_platform::Environment;
+use holdfast_agent::{Installation, Loader};
+use holdfast_platform::{Environment, Inspector};
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{Member, Pool};
+use holdfast_sandbox::Policy;
 use holdfast_wire::{PIECE, Program, Request, Response, StagedFile, Staging, decode, encode, request};
 
 use crate::console::say;
@@ -70,18 +71,19 @@ fn seats(pool: &Pool) -> Vec<String> {
 }
 
 /// The executables and their own libraries.
-pub fn gather(program: &Program, job: MachineId) -> Result<Files> {
+pub fn gather(program: &Program, policy: &Policy, job: MachineId) -> Result<Files> {
     let (mut files, mut left_out, mut room) = (Files::new(), Vec::new(), UNASKED_MAX);
-    let also = program.stage_also.iter().flatten().map(|path| (path, program.environment.clone(), false));
-    for (path, environment, is_app) in
-        program.apps.iter().map(|app| (&app.path, program.environment_of(app), true)).chain(also)
-    {
+    let apps = program.apps.iter().map(|app| (&app.path, program.environment_of(app), program.directory_of(app), true));
+    let also = program.stage_also.iter().flatten();
+    let also = also.map(|path| (path, program.environment.clone(), program.directory.clone(), false));
+    for (path, environment, folder, is_app) in apps.chain(also) {
+        let loader = Loader::new(policy.clone(), &folder);
         if let Some(also) = program.stage_also.as_ref().filter(|_| is_app) {
             check_stageable(path, also)?;
         }
         let is_asked = program.stage_also.is_some();
         let itself = Some(path.clone()).filter(|path| is_asked || !is_system_file(path));
-        for path in itself.into_iter().chain(own_libraries(path, environment)?) {
+        for path in itself.into_iter().chain(own_libraries(path, environment, &loader)?) {
             let unreadable = || format!("cannot read {}", path.display());
             let (origin, size) = (path.canonicalize().with_context(unreadable)?, path.metadata()?.len());
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
@@ -93,7 +95,7 @@ pub fn gather(program: &Program, job: MachineId) -> Result<Files> {
                 left_out.push(path.display().to_string());
                 continue;
             }
-            let contents = std::fs::read(&origin).with_context(unreadable)?;
+            let contents = loader.read(&origin).with_context(unreadable)?;
             if let Some((_, known)) = namesake {
                 ensure!(*known == contents, "two files to stage are named {name}; rename one");
                 continue;
@@ -124,10 +126,10 @@ fn is_system_file(path: &Path) -> bool {
     path.canonicalize().is_ok_and(|path| SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)))
 }
 
-fn own_libraries(of: &Path, mut environment: Environment) -> Result<Vec<PathBuf>> {
+fn own_libraries(of: &Path, mut environment: Environment, loader: &Loader) -> Result<Vec<PathBuf>> {
     let installation = Installation::find()?;
     installation.add_library(&mut environment);
-    let mut libraries = holdfast_platform::libraries(of, &environment)?;
+    let mut libraries = holdfast_platform::libraries(of, &environment, loader)?;
     libraries.retain(|library| !is_system_file(library) && !library.starts_with(&installation.libraries));
     Ok(libraries)
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use holdfast_archive::{Archive, Index, RETRY_AFTER, own_settings, side_by_side, through_outages};
+use holdfast_archive::{
+    Archive, Index, RETRY_AFTER, own_settings, settings_for_machines, side_by_side, through_outages,
+};
 use holdfast_files::UndoLog;
 use holdfast_protocol::archive::{Assignment, Uploads};
 use holdfast_protocol::manifest::Holding;
@@ -100,7 +102,7 @@ impl Publisher {
 
     fn publish(&self, archive: &Archive, mut draft: Draft) -> io::Result<()> {
         let (job, generation, place, settings) =
-            (draft.job, draft.generation, self.terms.place.clone(), own_settings());
+            (draft.job, draft.generation, self.terms.place.clone(), settings_for_machines(&self.terms.place));
         let order = UploadOrder { job, generation, place, settings, set: draft.set, assignment: Assignment::default() };
         let uploaded = self.collect(&mut draft, &order)?;
         if !draft.checkpoint.cut.fits(uploaded.values().map(|(holding, _)| holding)) {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,16 @@ const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
 /// Libraries that ask the processor itself what it is, and heed no variable.
 const SELF_CHOOSING_LIBRARIES: [&str; 4] = ["libmkl", "libfftw3", "libblis", "libmvec"];
 const MATMUL: &[u8] = b"\0_gfortran_matmul_";
+
+/// The means to look at a program, which is not to be trusted: even listing its libraries may run its code.
+pub trait Inspector {
+    /// Where commands run.
+    fn folder(&self) -> &Path;
+    /// The contents of a file.
+    fn read(&self, path: &Path) -> io::Result<Vec<u8>>;
+    /// Whether a command succeeds, and its stdout.
+    fn run(&self, command: &[&OsStr], environment: &Environment) -> io::Result<(bool, Vec<u8>)>;
+}
 
 /// The contents of a program, of its interpreter if it is a script, and of the libraries that are loaded with it.
 ///
@@ -30,22 +40,24 @@ pub struct Fingerprint {
 
 impl Fingerprint {
     /// Reads `program` and all that the loader would load for it in `environment`. The program is not run.
-    pub fn take(program: &Path, environment: &Environment) -> Result<Fingerprint, Unfit> {
+    pub fn take(program: &Path, environment: &Environment, inspector: &dyn Inspector) -> Result<Fingerprint, Unfit> {
         let mut fingerprint = Fingerprint::default();
-        let mut contents = fingerprint.add(program)?;
+        let mut contents = fingerprint.add(program, inspector)?;
         let mut executable = program.to_owned();
         if let Some(interpreter) = interpreter(&contents, environment) {
-            contents = fingerprint.add(&interpreter)?;
+            contents = fingerprint.add(&interpreter, inspector)?;
             executable = interpreter;
         }
         if contents.starts_with(b"\x7fELF") {
-            libraries(&executable, environment)?.iter().try_for_each(|library| fingerprint.add(library).map(drop))?;
+            for library in libraries(&executable, environment, inspector)? {
+                fingerprint.add(&library, inspector)?;
+            }
         }
         Ok(fingerprint)
     }
 
-    fn add(&mut self, path: &Path) -> Result<Vec<u8>, Unfit> {
-        let contents = std::fs::read(path).map_err(|cause| Unfit::Unreadable { path: path.into(), cause })?;
+    fn add(&mut self, path: &Path, inspector: &dyn Inspector) -> Result<Vec<u8>, Unfit> {
+        let contents = inspector.read(path).map_err(|cause| Unfit::Unreadable { path: path.into(), cause })?;
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         if SELF_CHOOSING_LIBRARIES.iter().any(|library| name.starts_with(library)) {
             self.self_choosing.get_or_insert_with(|| name.clone());
@@ -82,23 +94,28 @@ fn interpreter(script: &[u8], environment: &Environment) -> Option<PathBuf> {
 }
 
 /// What is loaded with a program. This asks the loader, since only it knows every rule of the search.
-pub fn libraries(executable: &Path, environment: &Environment) -> Result<Vec<PathBuf>, Unfit> {
+pub fn libraries(
+    executable: &Path,
+    environment: &Environment,
+    inspector: &dyn Inspector,
+) -> Result<Vec<PathBuf>, Unfit> {
     // The loader takes `$ORIGIN` from the path that it is given, but from the real one when the kernel starts it.
     let real = executable.canonicalize().map_err(|cause| Unfit::Unreadable { path: executable.into(), cause })?;
-    let mut loader = Command::new(LOADER);
-    loader.arg(real).env_clear().envs(environment).env("LD_TRACE_LOADED_OBJECTS", "1");
-    let is_dynamic = Command::new(LOADER).arg("--verify").arg(executable).stderr(Stdio::null()).status();
     let unreadable = |cause| Unfit::Unreadable { path: LOADER.into(), cause };
-    if !is_dynamic.map_err(unreadable)?.success() {
+    let verify = [LOADER.as_ref(), "--verify".as_ref(), real.as_os_str()];
+    let (is_dynamic, _) = inspector.run(&verify, &Environment::new()).map_err(unreadable)?;
+    if !is_dynamic {
         return Ok(Vec::new());
     }
-    let listing = loader.stdin(Stdio::null()).output().map_err(unreadable)?.stdout;
+    let mut environment = environment.clone();
+    environment.insert("LD_TRACE_LOADED_OBJECTS".into(), "1".into());
+    let (_, listing) = inspector.run(&[LOADER.as_ref(), real.as_os_str()], &environment).map_err(unreadable)?;
     let mut found = Vec::new();
     for line in String::from_utf8_lossy(&listing).lines().map(str::trim) {
         let (name, place) = line.split_once(" => ").unwrap_or((line, line));
         match place.rsplit_once(" (0x") {
             _ if matches!(name, "libmpi_mpifh.so.40" | "libmpi.so.20") => return Err(Unfit::OpenMpi),
-            Some((path, _)) if path.contains('/') => found.push(path.into()),
+            Some((path, _)) if path.contains('/') => found.push(inspector.folder().join(path)),
             None if place == "not found" => return Err(Unfit::MissingLibrary(name.into())),
             _the_vdso => {}
         }

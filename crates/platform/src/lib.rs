@@ -12,7 +12,7 @@ mod processor;
 mod unfit;
 
 pub use environment::Environment;
-pub use fingerprint::{Fingerprint, hash, libraries};
+pub use fingerprint::{Fingerprint, Inspector, hash, libraries};
 pub use needs::Needs;
 pub use processor::{Level, Processor, Vendor};
 pub use unfit::Unfit;

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Environment, Fingerprint, Level, Processor, Unfit, Vendor, environment};
+use crate::{Environment, Fingerprint, Inspector, Level, Processor, Unfit, Vendor, environment};
 
 /// What a job asks of a machine. Fixed at launch, for the job's whole life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,7 @@ impl Needs {
     pub fn choose(
         program: &Path,
         environment: &Environment,
+        inspector: &dyn Inspector,
         pool: &[Processor],
         ceiling: Level,
         any_processor: bool,
@@ -38,12 +39,13 @@ impl Needs {
             let blas_threads = machines.map(|machine| machine.cores).fold(threads_wanted, u32::min);
             Needs { level, only, blas_threads, fingerprint }
         };
-        let self_choosing = Fingerprint::take(program, environment)?.self_choosing.is_some() && !any_processor;
+        let self_choosing =
+            Fingerprint::take(program, environment, inspector)?.self_choosing.is_some() && !any_processor;
         let count = |wanted| pool.iter().filter(|machine| kind(machine) == wanted).count();
         let commonest = pool.iter().map(kind).max_by_key(|&kind| (count(kind), kind));
         let needs = common_to(commonest.filter(|_| self_choosing), Fingerprint::default());
         // The level decides which of a library's builds the loader picks, so the files are read under it.
-        Ok(Needs { fingerprint: needs.fingerprint_here(program, environment)?, ..needs })
+        Ok(Needs { fingerprint: needs.fingerprint_here(program, environment, inspector)?, ..needs })
     }
 
     /// Adds to a rank's environment what holds its libraries to these needs.
@@ -67,20 +69,36 @@ impl Needs {
     }
 
     /// Whether this machine has the job's program and libraries. `environment` is a rank's, before [`Self::confine`].
-    pub fn check_files(&self, program: &Path, environment: &Environment) -> Result<(), Unfit> {
-        self.check_files_but(program, environment, &[])
+    pub fn check_files(
+        &self,
+        program: &Path,
+        environment: &Environment,
+        inspector: &dyn Inspector,
+    ) -> Result<(), Unfit> {
+        self.check_files_but(program, environment, inspector, &[])
     }
 
     /// Likewise, but the files of these names may differ.
-    pub fn check_files_but(&self, program: &Path, environment: &Environment, names: &[&str]) -> Result<(), Unfit> {
-        let here = self.fingerprint_here(program, environment)?;
+    pub fn check_files_but(
+        &self,
+        program: &Path,
+        environment: &Environment,
+        inspector: &dyn Inspector,
+        names: &[&str],
+    ) -> Result<(), Unfit> {
+        let here = self.fingerprint_here(program, environment, inspector)?;
         let difference = self.fingerprint.differences(&here).find(|name| !names.contains(name));
         difference.map_or(Ok(()), |name| Err(Unfit::Differs(name.into())))
     }
 
-    fn fingerprint_here(&self, program: &Path, environment: &Environment) -> Result<Fingerprint, Unfit> {
+    fn fingerprint_here(
+        &self,
+        program: &Path,
+        environment: &Environment,
+        inspector: &dyn Inspector,
+    ) -> Result<Fingerprint, Unfit> {
         let mut environment = environment.clone();
         self.confine(&mut environment);
-        Fingerprint::take(program, &environment)
+        Fingerprint::take(program, &environment, inspector)
     }
 }

@@ -1,15 +1,33 @@
 //! Other processors are QEMU's models of them.
 
-use std::fs;
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::{fs, io};
 
-use holdfast_platform::{Environment, Level, Needs, Processor, Vendor};
+use holdfast_platform::{Environment, Inspector, Level, Needs, Processor, Vendor};
 use tempfile::TempDir;
 
 const XEON: Processor = Processor { vendor: Vendor::Intel, level: Level::Avx512, cores: 32 };
 const EPYC: Processor = Processor { vendor: Vendor::Amd, level: Level::Avx2, cores: 2 };
 const NEHALEM: Processor = Processor { vendor: Vendor::Intel, level: Level::Sse4, cores: 4 };
+
+struct Unconfined;
+
+impl Inspector for Unconfined {
+    fn folder(&self) -> &Path {
+        Path::new(".")
+    }
+
+    fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
+        fs::read(path)
+    }
+
+    fn run(&self, command: &[&OsStr], environment: &Environment) -> io::Result<(bool, Vec<u8>)> {
+        let output = Command::new(command[0]).args(&command[1..]).env_clear().envs(environment).output()?;
+        Ok((output.status.success(), output.stdout))
+    }
+}
 
 fn source(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/programs").join(name)
@@ -21,7 +39,7 @@ fn compile(compiler: &str, name: &str, output: PathBuf, flags: &[&str]) -> PathB
 }
 
 fn needs(program: &Path, environment: &Environment, pool: &[Processor]) -> Needs {
-    Needs::choose(program, environment, pool, Level::Avx512, false).unwrap()
+    Needs::choose(program, environment, &Unconfined, pool, Level::Avx512, false).unwrap()
 }
 
 /// What a command prints on this machine and on each model. It must not warn of anything.
@@ -78,7 +96,12 @@ fn a_program_that_asks_the_processor_itself_keeps_to_the_commonest_kind() {
     assert!(
         needs.check_processor(XEON).unwrap_err().to_string().contains("AMD with avx2, because of gfortran's MATMUL")
     );
-    assert!(Needs::choose(&program, &environment, &pool, Level::Avx512, true).unwrap().check_processor(XEON).is_ok());
+    assert!(
+        Needs::choose(&program, &environment, &Unconfined, &pool, Level::Avx512, true)
+            .unwrap()
+            .check_processor(XEON)
+            .is_ok()
+    );
 }
 
 #[test]
@@ -89,7 +112,7 @@ fn another_program_or_library_is_named() {
     let flags = ["-L", first.path().to_str().unwrap(), "-Wl,--no-as-needed", "-lmodel", "-lm"];
     let program = compile("gcc", "elementary.c", first.path().join("model"), &flags);
     let needs = needs(&program, &searching(&first), &[XEON]);
-    let verdict = || needs.check_files(&program, &searching(&second)).map_err(|unfit| unfit.to_string());
+    let verdict = || needs.check_files(&program, &searching(&second), &Unconfined).map_err(|unfit| unfit.to_string());
     let spoil = |path: &Path| fs::write(path, [fs::read(path).unwrap(), vec![0]].concat()).unwrap();
 
     assert_eq!(verdict(), Err("cannot find the library libmodel.so".into()));
@@ -111,5 +134,11 @@ fn a_scripts_interpreter_counts_too() {
     let environment = Environment::from([("PATH".into(), folder.path().into())]);
     let needs = needs(&script, &environment, &[XEON]);
     fs::copy("/bin/false", &interpreter).unwrap();
-    assert!(needs.check_files(&script, &environment).unwrap_err().to_string().starts_with("its interpreter is not"));
+    assert!(
+        needs
+            .check_files(&script, &environment, &Unconfined)
+            .unwrap_err()
+            .to_string()
+            .starts_with("its interpreter is not")
+    );
 }

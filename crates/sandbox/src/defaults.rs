@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, OsStr, OsString};
+use std::fs::DirEntry;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::policy::{Access, Grants, Policy, resolved};
+use crate::policy::{Access, Grants, Policy, entries, resolved, unless_absent};
 
 /// How the folder of a local pool begins, which holds that pool's secret.
 pub const LOCAL_POOL_PREFIX: &str = "holdfast-pool-";
@@ -36,6 +38,8 @@ const PRIVATE: [&str; 17] = [
     "/run/user",
     "/var/lib/holdfast",
 ];
+/// How the names of consoles, their screens and serial lines begin in `/dev`.
+const TERMINALS: [&str; 4] = ["console", "hvc", "tty", "vcs"];
 /// Where package managers install software among the hidden files of a home folder.
 const SOFTWARE_AT_HOME: [&str; 11] = [
     ".cache/pypoetry/virtualenvs",
@@ -53,13 +57,13 @@ const SOFTWARE_AT_HOME: [&str; 11] = [
 
 impl Policy {
     /// A job's policy on this machine and as this user. No grant opens the `secrets`.
-    pub fn new(grants: &Grants, secrets: &[PathBuf]) -> Policy {
+    pub fn new(grants: &Grants, secrets: &[PathBuf]) -> io::Result<Policy> {
         let mut policy = Policy::uniform(Access::Read);
         // The kernel has its own rules for these, but would let root change its settings and read the disks.
         ["/dev", "/proc"].iter().for_each(|path| policy.allow(path.as_ref(), Access::Write));
         ["/proc/sys", "/proc/sysrq-trigger"].iter().for_each(|path| policy.restrict(path.as_ref(), Access::Read));
-        let disks = entries("/dev".as_ref()).filter(|it| it.file_type().is_ok_and(|kind| kind.is_block_device()));
-        let private = PRIVATE.iter().map(|path| resolved(path.as_ref())).chain(disks.map(|disk| disk.path()));
+        let devices = entries("/dev".as_ref())?.into_iter().filter(is_private_device);
+        let private = PRIVATE.iter().map(|path| resolved(path.as_ref())).chain(devices.map(|it| it.path()));
         private.for_each(|path| policy.restrict(&path, Access::Hidden));
 
         let temporary = TEMPORARY.map(PathBuf::from).into_iter().chain([std::env::temp_dir()]);
@@ -72,7 +76,7 @@ impl Policy {
             if !temporary.contains(&home) {
                 policy.restrict(&home, Access::Read);
             }
-            policy.hide_private_files(&home, grants.0.contains(&(home.clone(), Access::Write)));
+            policy.hide_private_files(&home, grants.0.contains(&(home.clone(), Access::Write)))?;
         }
         // Outer folders first, and of two grants for one path the wider last.
         for (path, access) in BTreeSet::from_iter(&grants.0) {
@@ -86,7 +90,7 @@ impl Policy {
             }
         }
         secrets.iter().for_each(|secret| policy.hide_secret(&resolved(secret)));
-        policy
+        Ok(policy)
     }
 
     /// A warning if the job may write in a home folder itself, where the kernel cannot refuse a new name.
@@ -99,10 +103,10 @@ impl Policy {
         ))
     }
 
-    fn hide_private_files(&mut self, home: &Path, is_the_jobs: bool) {
+    fn hide_private_files(&mut self, home: &Path, is_the_jobs: bool) -> io::Result<()> {
         self.hide_names(home, ".");
-        for entry in entries(home) {
-            let Ok(found) = entry.metadata() else { continue };
+        for entry in entries(home)? {
+            let Some(found) = unless_absent(&entry.path(), entry.metadata())? else { continue };
             let is_key = found.is_file() && found.permissions().mode() & 0o077 == 0 && !is_the_jobs;
             // Such as a `.ssh` that is kept on another disk.
             let is_hidden_link = found.is_symlink() && entry.file_name().as_bytes().starts_with(b".");
@@ -115,11 +119,16 @@ impl Policy {
             }
         }
         SOFTWARE_AT_HOME.iter().for_each(|folder| self.allow(&resolved(&home.join(folder)), Access::Read));
+        Ok(())
     }
 }
 
-fn entries(folder: &Path) -> impl Iterator<Item = std::fs::DirEntry> + use<> {
-    std::fs::read_dir(folder).into_iter().flatten().flatten()
+/// A disk, or a terminal that this user could open.
+fn is_private_device(device: &DirEntry) -> bool {
+    let (name, may) = (device.file_name(), |access| rustix::fs::access(device.path(), access).is_ok());
+    let is_terminal = name != "tty" && TERMINALS.iter().any(|prefix| name.as_bytes().starts_with(prefix.as_bytes()));
+    device.file_type().is_ok_and(|kind| kind.is_block_device())
+        || is_terminal && (may(rustix::fs::Access::READ_OK) || may(rustix::fs::Access::WRITE_OK))
 }
 
 /// `$HOME` and the account's own home folder, which is where `ssh` looks.

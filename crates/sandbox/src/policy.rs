@@ -1,9 +1,14 @@
 //! Which access each path has. All paths here are absolute and free of symbolic links.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::DirEntry;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::Access as Permission;
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 /// What may be done to a path and to all that is beneath it. Each includes those before it.
@@ -59,6 +64,12 @@ impl Policy {
         }
     }
 
+    /// The same, with nothing writable.
+    pub fn read_only(mut self) -> Policy {
+        self.rules.values_mut().for_each(|access| *access = Access::Read.min(*access));
+        self
+    }
+
     /// Hides all of `path`, whatever has been granted in it.
     pub fn hide_secret(&mut self, path: &Path) {
         self.rules.retain(|rule, _| !rule.starts_with(path) || rule.parent().is_none());
@@ -112,27 +123,54 @@ impl Policy {
     }
 
     /// The rules for what exists now, hidden names included, and for the writable folders that lead to them.
-    pub(crate) fn existing_rules(&self) -> BTreeMap<PathBuf, Access> {
-        let entries = |folder| std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-        let mut folders: Vec<_> = self.hidden_names.iter().map(|(folder, _)| folder).collect();
-        folders.dedup();
-        let named = folders.into_iter().flat_map(entries).filter(|path| self.has_hidden_name(path));
-        let is_real = |path: &PathBuf| path.canonicalize().is_ok_and(|real| real == *path);
-        let mut rules = BTreeMap::new();
-        for path in self.rules.keys().cloned().chain(named).filter(is_real) {
-            let is_movable = |folder: &&Path| folder.parent().is_some_and(|it| self.access(it) == Access::Write);
-            let pinned = path.ancestors().filter(is_movable).chain([&*path]);
-            rules.extend(pinned.map(|path| (path.to_owned(), self.access(path))));
+    pub(crate) fn existing_rules(&self) -> io::Result<BTreeMap<PathBuf, Access>> {
+        let mut paths: BTreeSet<_> = self.rules.keys().cloned().collect();
+        for folder in BTreeSet::from_iter(self.hidden_names.iter().map(|(folder, _)| folder)) {
+            paths.extend(entries(folder)?.iter().map(DirEntry::path).filter(|path| self.has_hidden_name(path)));
         }
-        rules
+        let mut rules = BTreeMap::new();
+        for path in paths {
+            let narrows = path.parent().is_some_and(|folder| self.access(&path) < self.access(folder));
+            let real = if narrows { unless_absent(&path, path.canonicalize())? } else { path.canonicalize().ok() };
+            if real.as_ref() == Some(&path) {
+                let is_movable = |folder: &&Path| folder.parent().is_some_and(|it| self.access(it) == Access::Write);
+                let pinned = path.ancestors().filter(is_movable).chain([&*path]);
+                rules.extend(pinned.map(|path| (path.to_owned(), self.access(path))));
+            }
+        }
+        Ok(rules)
     }
 
     /// The private places that lie in a writable folder.
-    pub(crate) fn private_in_writable(&self) -> Vec<PathBuf> {
+    pub(crate) fn private_in_writable(&self) -> io::Result<Vec<PathBuf>> {
         let is_exposed = |path: &Path| path.ancestors().any(|folder| self.access(folder) == Access::Write);
-        let hidden = self.existing_rules().into_iter().filter(|(_, access)| *access == Access::Hidden);
-        hidden.map(|(path, _)| path).filter(|path| is_exposed(path)).collect()
+        let hidden = self.existing_rules()?.into_iter().filter(|(_, access)| *access == Access::Hidden);
+        Ok(hidden.map(|(path, _)| path).filter(|path| is_exposed(path)).collect())
     }
+}
+
+/// What is in `folder`, if that exists for this user.
+pub(crate) fn entries(folder: &Path) -> io::Result<Vec<DirEntry>> {
+    unless_absent(folder, std::fs::read_dir(folder).and_then(Iterator::collect)).map(Option::unwrap_or_default)
+}
+
+/// None if there is nothing at `path` that a job could reach. What merely cannot be seen now is an error, since it would
+/// go unhidden: a job can close a folder of this user's, and open it again from inside the sandbox.
+pub(crate) fn unless_absent<T>(path: &Path, found: io::Result<T>) -> io::Result<Option<T>> {
+    let is_barred_by_another = || {
+        let last = path.ancestors().find_map(|folder| Some((folder, folder.metadata().ok()?)));
+        // If it lets this user through, then what was in the way has been opened meanwhile.
+        let needed =
+            |folder| if folder == path { Permission::READ_OK | Permission::EXEC_OK } else { Permission::EXEC_OK };
+        last.is_some_and(|(folder, it)| {
+            it.uid() != geteuid().as_raw() && rustix::fs::access(folder, needed(folder)).is_err()
+        })
+    };
+    found.map(Some).or_else(|error| match error.raw_os_error() {
+        Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP | libc::ENAMETOOLONG) => Ok(None),
+        Some(libc::EACCES) if is_barred_by_another() => Ok(None),
+        _ => Err(io::Error::other(format!("cannot tell what to hide at {}: {error}", path.display()))),
+    })
 }
 
 #[cfg(test)]

@@ -2,13 +2,16 @@
 
 use std::ffi::CString;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use rustix::process::{Resource, getpid, getrlimit, getsid, setpgid, setsid};
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities, set_no_new_privs};
 
 use crate::mounts::Mounts;
@@ -25,19 +28,32 @@ pub struct Support {
 }
 
 impl Support {
-    /// Found by trying, once.
-    pub fn here() -> Support {
-        static FOUND: LazyLock<Support> = LazyLock::new(|| {
-            let mut policy = Policy::uniform(Access::Read);
-            policy.restrict("/proc/sys".as_ref(), Access::Hidden);
-            let with = |support| Sandbox::with(support, &policy, "/".as_ref());
-            let landlock = with(Support { mounts: false, landlock: true }).is_ok_and(|it| it.ruleset.is_some());
-            let mut trial = Command::new("/bin/sh");
-            trial.args(["-c", ":"]).env_clear().stdin(Stdio::null());
-            let tried = with(Support { mounts: true, landlock }).and_then(|it| it.confine(&mut trial).status());
-            Support { mounts: tried.is_ok_and(|status| status.success()), landlock }
-        });
-        *FOUND
+    /// Found by trying, until there is an answer. A shortage, which a job can bring about, is an error and no answer.
+    pub fn here() -> io::Result<Support> {
+        static FOUND: OnceLock<Support> = OnceLock::new();
+        if let Some(found) = FOUND.get() {
+            return Ok(*found);
+        }
+        let found = Support::find().map_err(|error| io::Error::other(format!("cannot make a sandbox: {error}")))?;
+        Ok(*FOUND.get_or_init(|| found))
+    }
+
+    fn find() -> io::Result<Support> {
+        let mut policy = Policy::uniform(Access::Read);
+        policy.restrict("/proc/sys".as_ref(), Access::Hidden);
+        let with = |support| Sandbox::with(support, &policy, "/".as_ref());
+        let landlock = with(Support { mounts: false, landlock: true })?.ruleset.is_some();
+        let mut trial = Command::new("/bin/sh");
+        trial.args(["-c", ":"]).env_clear().stdin(Stdio::null());
+        let mounts = match with(Support { mounts: true, landlock })?.confine(&mut trial).status() {
+            Ok(status) if status.success() => true,
+            // Some seccomp filters refuse a call that way.
+            Ok(status) if status.signal() == Some(libc::SIGSYS) => false,
+            Ok(status) => return Err(io::Error::other(format!("a trial ended with {status}"))),
+            Err(error) if is_refusal(&error) => false,
+            Err(error) => return Err(error),
+        };
+        Ok(Support { mounts, landlock })
     }
 
     /// What the kernel cannot enforce of `policy` on `them`, for the user. None if it is all enforced.
@@ -50,7 +66,7 @@ impl Support {
                  connect to their sockets; Linux 6.12 or later, with Landlock enabled, prevents that"
             )),
             Support { mounts: false, landlock: true } => {
-                let exposed = policy.private_in_writable().into_iter().filter(|path| !is_the_kernels(path));
+                let exposed = policy.private_in_writable().into_iter().flatten().filter(|path| !is_the_kernels(path));
                 let exposed: Vec<_> = exposed.take(5).map(|path| path.display().to_string()).collect();
                 (!exposed.is_empty()).then(|| {
                     format!(
@@ -68,8 +84,42 @@ impl Support {
     }
 }
 
+/// Whether the kernel, or its administrator, does not let this user have a mount namespace.
+fn is_refusal(error: &io::Error) -> bool {
+    let is_zero = |limit| std::fs::read(Path::new("/proc/sys/user").join(limit)).is_ok_and(|it| it == b"0\n");
+    match error.raw_os_error() {
+        Some(libc::EPERM | libc::EACCES | libc::EROFS | libc::ENOSYS | libc::EINVAL | libc::EOPNOTSUPP) => true,
+        // Otherwise they are only used up.
+        Some(libc::ENOSPC) => ["max_mnt_namespaces", "max_user_namespaces"].into_iter().any(is_zero),
+        _ => false,
+    }
+}
+
 fn is_the_kernels(path: &Path) -> bool {
     path.parent().is_some_and(|folder| folder == Path::new("/dev") || folder == Path::new("/proc"))
+}
+
+/// For kernels before 5.11.
+fn close_each_on_exec() {
+    for descriptor in 3..getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16) as i32 {
+        // SAFETY: the call takes no pointer, and closes nothing before the `exec`.
+        unsafe { libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC) };
+    }
+}
+
+/// Gives up the controlling terminal. The process stays in its session if it can: the kernel may schedule each session
+/// as a group, and a rank's niceness counts only within its agent's.
+fn leave_terminal() -> io::Result<()> {
+    if getsid(None) == Ok(getpid()) {
+        return Ok(());
+    }
+    let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let has_left = match rustix::fs::open(c"/dev/tty", flags, Mode::empty()) {
+        // SAFETY: the request takes no pointer.
+        Ok(terminal) => unsafe { libc::ioctl(terminal.as_raw_fd(), libc::TIOCNOTTY) == 0 },
+        Err(error) => error == Errno::NXIO,
+    };
+    Ok(if has_left { setpgid(None, None) } else { setsid().map(drop) }?)
 }
 
 /// A policy, made ready for one process.
@@ -82,12 +132,12 @@ pub struct Sandbox {
 impl Sandbox {
     /// For a process that is to start in `folder`.
     pub fn new(policy: &Policy, folder: &Path) -> io::Result<Sandbox> {
-        Sandbox::with(Support::here(), policy, folder)
+        Sandbox::with(Support::here()?, policy, folder)
     }
 
     /// Likewise, with only these means.
     pub fn with(support: Support, policy: &Policy, folder: &Path) -> io::Result<Sandbox> {
-        let rules = policy.existing_rules();
+        let rules = policy.existing_rules()?;
         Ok(Sandbox {
             mounts: support.mounts.then(|| Mounts::plan(&rules)),
             ruleset: if support.landlock { ruleset::build(&rules, support.mounts)? } else { None },
@@ -95,8 +145,15 @@ impl Sandbox {
         })
     }
 
-    /// Confines this process, which must have one thread. Only makes system calls, so it may follow a `vfork`.
+    /// Confines this process, which must have one thread, as the leader of a process group without a terminal.
+    /// Only makes system calls, so it may follow a `vfork`.
     pub fn enter(&mut self) -> io::Result<()> {
+        // One that the user's shell has left open would lead round the sandbox.
+        // SAFETY: the call takes no pointer, and closes nothing before the `exec`.
+        if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) } != 0 {
+            close_each_on_exec();
+        }
+        leave_terminal()?;
         self.mounts.iter_mut().try_for_each(Mounts::enter)?;
         // The old working directory is on a mount that nothing covers.
         rustix::process::chdir(&self.folder)?;
@@ -122,6 +179,6 @@ impl Sandbox {
     /// Has `command` start in the sandbox, as the leader of a session, so that the user's terminal is not its own.
     pub fn confine(mut self, command: &mut Command) -> &mut Command {
         // SAFETY: the closure only makes system calls, and neither allocates nor locks.
-        unsafe { command.pre_exec(move || rustix::process::setsid().map_err(Into::into).and_then(|_| self.enter())) }
+        unsafe { command.pre_exec(move || setsid().map_err(Into::into).and_then(|_| self.enter())) }
     }
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X6. Expected to fail.
+# Bug X6.
 """A job whose archive is a plain folder needs no key to an object store. The pool must not get the one in ~/.aws."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X12. Expected to fail.
+# Bug X12.
 """Descriptors that the user's shell has left open in the launcher must not reach the job's commands."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X3. Expected to fail.
+# Bug X3.
 """The launcher and the agents ask the dynamic loader for a program's libraries. That must not run the job's code unconfined."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X1. Expected to fail.
+# Bug X1.
 """While a plain `holdfast run` lasts, another user of the computer must not be able to use its pool."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

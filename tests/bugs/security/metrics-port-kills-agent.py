@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X7. Expected to fail.
+# Bug X7.
 """A stranger without the secret sends an endless header to the metrics port, and then opens idle connections to it."""
 import sys; sys.dont_write_bytecode = True
 import resource

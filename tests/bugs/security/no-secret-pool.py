@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X1. Expected to fail.
+# Bug X1.
 """An agent on the loopback network is given no secret. It must refuse to start, or else serve only its own user."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X4. Expected to fail.
+# Bug X4.
 """In a local run, ranks must not reach the user's terminal. A command, which cannot, is the control."""
 import sys; sys.dont_write_bytecode = True
 import fcntl, pty, termios

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X2. Expected to fail.
+# Bug X2.
 """A job uses up the launcher's descriptors during its first system(). Its later commands must still be confined."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

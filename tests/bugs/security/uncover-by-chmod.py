@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X2. Expected to fail.
+# Bug X2.
 """A job takes the permissions off its own directory and starts a command, which puts them back.
 
 What is hidden in that directory must stay hidden: the token file, the launcher's records, and the undo log.

@@ -13,9 +13,9 @@ use holdfast_testbed::{programs, wait};
 use crate::trial::{MACHINES, OFTEN, RANKS, Trial, hardware, ocean, pool};
 
 #[test]
-fn without_a_secret_an_agent_listens_on_loopback_alone() {
+fn without_a_secret_an_agent_listens_nowhere() {
     let site = Site::open(Lane::take().cores());
-    for address in ["0.0.0.0:7400", "198.18.0.1:7400"] {
+    for address in ["0.0.0.0:7400", "198.18.0.1:7400", "127.0.0.1:7400"] {
         let mut agent = site.command(&site.desk, &programs::shipped("holdfast"));
         agent.args(["agent", "--data-dir", "disk", "--listen", address]).env_remove("HOLDFAST_TOKEN_FILE");
         let refusal = site.start("agent", &mut agent).finish();

@@ -5,7 +5,7 @@ use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, FromArgMatches};
-use holdfast_agent::Installation;
+use holdfast_agent::{Installation, Loader};
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::{Member, Pool};
 use holdfast_sandbox::{Access, Grants, Support};
@@ -87,7 +87,7 @@ impl Doctor {
 
     fn confinement(&self) -> Result<String> {
         let grants = Grants(vec![(std::env::current_dir()?, Access::Write)]);
-        let support = Support::here();
+        let support = Support::here()?;
         match support.shortfall(&confinement::policy(&grants, self.token.token_file.clone())?, "ranks and commands") {
             Some(shortfall) => bail!(shortfall),
             None => Ok(if support.mounts { "by Landlock and a mount namespace" } else { "by Landlock" }.into()),
@@ -143,7 +143,11 @@ fn kernel() -> Result<String> {
 fn fortran() -> Result<String> {
     let (installation, mut environment) = (Installation::find()?, std::env::vars_os().collect());
     installation.add_library(&mut environment);
-    let found = holdfast_platform::libraries(&installation.libraries.join("libmpichfort.so.12"), &environment);
+    let loader = Loader::new(
+        confinement::policy(&Grants(confinement::grants_of_this_computer().collect()), None)?,
+        "/".as_ref(),
+    );
+    let found = holdfast_platform::libraries(&installation.libraries.join("libmpichfort.so.12"), &environment, &loader);
     found.context("install libgfortran (libgfortran5 on Debian and Ubuntu) on every machine")?;
     Ok("its libraries are here".into())
 }

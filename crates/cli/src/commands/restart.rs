@@ -2,7 +2,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use holdfast_archive::{Archive, Index, own_settings, side_by_side, through_outages};
+use holdfast_archive::{Archive, Index, own_settings, settings_for_machines, side_by_side, through_outages};
 use holdfast_launcher::{Legacy, Task, UndoFolder};
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{MachineId, Rank};
@@ -101,7 +101,8 @@ impl Restart {
 
     /// Has the machines read every byte of a set, side by side. What one of them does not find sound is read here too.
     fn check(&self, archive: &Archive, set: u64, index: Index, sight: &Sight, contact: &Contact) -> io::Result<()> {
-        let (machines, settings) = (Vec::from_iter(sight.pool.members.live.values()), own_settings());
+        let (machines, settings) =
+            (Vec::from_iter(sight.pool.members.live.values()), settings_for_machines(&self.archive));
         let check = |(rank, object): (u32, Object)| {
             let order = CheckOrder { place: self.archive.clone(), settings: settings.clone(), set, rank: Rank(rank) };
             let time = TIMEOUT + Duration::from_secs(object.size() / SLOWEST_CHECK);

@@ -8,6 +8,7 @@ use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::Pool;
 
 use crate::archiving::ArchiveOptions;
+use crate::confinement;
 use crate::console::Outlet;
 use crate::contact::{Contact, Sight, Token};
 use crate::detach::{self, Side};
@@ -96,7 +97,8 @@ impl Run {
         let submitter = MachineId(holdfast_wire::random_id());
         program.stage_also = self.stage.then(|| self.stage_also.clone());
         let grants = program.all_grants();
-        let spec = self.job.spec(submitter, program, &processors)?;
+        let policy = confinement::policy(&grants, self.token.token_file.clone())?;
+        let spec = self.job.spec(submitter, program, &policy, &processors)?;
         let folder = JobFolder::create(&spec, &grants, self.sync_files)?;
         let policy = folder.policy(&grants, &self.token)?;
         let output = Output::spooled(folder, !self.detach)?;

@@ -1,10 +1,11 @@
 //! A pool of agents on this computer, which lasts as long as this process and no longer.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{PipeWriter, pipe};
+use std::fs::{self, File, Permissions};
+use std::io::{PipeWriter, Write, pipe};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
@@ -68,10 +69,15 @@ pub struct LocalPool {
     started: usize,
 }
 
+/// A new temporary folder in `parent`, which is closed to other users from its first moment.
+pub fn private_folder(prefix: &str, parent: &Path) -> std::io::Result<tempfile::TempDir> {
+    tempfile::Builder::new().prefix(prefix).permissions(Permissions::from_mode(0o700)).tempdir_in(parent)
+}
+
 impl LocalPool {
     /// Starts the agents, without waiting for them.
     pub fn start(shapes: &[Shape], wiring: Option<Wiring>) -> Result<LocalPool> {
-        let folder = tempfile::Builder::new().prefix(holdfast_sandbox::LOCAL_POOL_PREFIX).tempdir();
+        let folder = private_folder(holdfast_sandbox::LOCAL_POOL_PREFIX, &std::env::temp_dir());
         let folder = folder.context("cannot make a folder for the local pool; set TMPDIR to a writable one")?;
         let (end_of_life, lifeline) = pipe()?;
         let mut janitor = Command::new("/bin/sh");
@@ -93,7 +99,12 @@ impl LocalPool {
         };
         // Ranks whose agent has died become our children, so that we can wait for them.
         process::set_child_subreaper(Some(process::getpid()))?;
-        fs::write(pool.folder.join("token"), &pool.secret)?;
+        File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(pool.folder.join("token"))?
+            .write_all(&pool.secret)?;
         let store = pool.wiring.is_none().then(|| EmbeddedStore::serve(pool.socket())).transpose();
         pool.store = store.context("cannot start the local pool's store; set TMPDIR to a short path")?;
         shapes.iter().try_for_each(|shape| pool.add(*shape).map(drop))?;

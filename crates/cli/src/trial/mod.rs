@@ -20,6 +20,7 @@ use self::outputs::{ByRank, Outputs, Product};
 use crate::job_options::JobOptions;
 use crate::launch::Output;
 use crate::local::mischief::{Fault, Mischief};
+use crate::local::pool::private_folder;
 use crate::progress::Progress;
 use crate::report::{Footprint, Story};
 use crate::tally::{Tally, read_events};
@@ -74,13 +75,14 @@ impl Trial {
             );
         }
         let beside = |prefix| {
-            let made = directory.parent().and_then(|parent| TempDir::with_prefix_in(prefix, parent).ok());
-            made.map_or_else(|| TempDir::with_prefix(prefix), Ok).context("cannot make a folder for the runs")
+            let made = directory.parent().and_then(|parent| private_folder(prefix, parent).ok());
+            made.map_or_else(|| private_folder(prefix, &std::env::temp_dir()), Ok)
+                .context("cannot make a folder for the runs")
         };
         Ok(Trial {
             folder: beside("holdfast-check-")?,
             workplace: beside(".holdfast-check-")?,
-            readings: TempDir::with_prefix("holdfast-readings-")?,
+            readings: private_folder("holdfast-readings-", &std::env::temp_dir())?,
             job,
             program,
             times: None,

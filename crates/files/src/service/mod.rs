@@ -302,7 +302,7 @@ impl FileService {
         if matches!(request, Request::Run { .. } | Request::Script(Cue::Start)) && !self.has_run_commands {
             self.has_run_commands = true;
             let policy = &self.files.paths.policy;
-            let shortfall = Support::here().shortfall(policy, "the job's scripts and commands");
+            let shortfall = Support::here().ok().and_then(|it| it.shortfall(policy, "the job's scripts and commands"));
             self.actions.extend(shortfall.into_iter().chain(policy.exposed_home()).map(Action::Notice));
         }
         match *request {

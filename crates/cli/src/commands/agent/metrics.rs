@@ -1,31 +1,82 @@
 //! An agent's figures for Prometheus. They are fetched as any command would, so a scrape cannot hold the agent up.
 
+use std::collections::VecDeque;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, anyhow};
 use holdfast_wire::Vitals;
-use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
-use tiny_http::{Header, Response, Server};
+use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::contact::TIMEOUT;
 use crate::vitals;
 
+/// Anybody may connect, so all that a client can cost is bounded. One more connection than this closes the oldest.
+const CLIENTS_MAX: usize = 32;
+const REQUEST_MAX: usize = 8 << 10;
+const REQUEST_TIME: Duration = Duration::from_secs(5);
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+
+/// A connection whose request has not come in full.
+struct Client {
+    stream: TcpStream,
+    request: Vec<u8>,
+    since: Instant,
+}
+
 /// Listens at `listen`, and answers on a thread of its own with the vitals of the agent at `agent`.
 pub fn serve(listen: &str, agent: String, secret: Vec<u8>) -> Result<()> {
-    let server = Server::http(listen)
+    let listener = TcpListener::bind(listen)
         .map_err(|error| anyhow!("cannot serve metrics on {listen}: {error}; give another --metrics"))?;
-    let plain_text = Header::from_bytes("Content-Type", prometheus::TEXT_FORMAT).expect("a valid header");
+    listener.set_nonblocking(true)?;
+    let metrics = move || vitals::of(&agent, &secret, TIMEOUT).and_then(|vitals| render(&vitals));
     std::thread::spawn(move || {
-        for request in server.incoming_requests() {
-            let (status, text) = match request.url() {
-                "/metrics" => match vitals::of(&agent, &secret, TIMEOUT).and_then(|vitals| render(&vitals)) {
-                    Ok(text) => (200, text),
-                    Err(error) => (503, format!("{error}\n")),
-                },
-                _ => (404, "the metrics are at /metrics\n".into()),
-            };
-            request.respond(Response::from_string(text).with_status_code(status).with_header(plain_text.clone())).ok();
+        let mut clients = VecDeque::<Client>::new();
+        loop {
+            let sockets = clients.iter().map(|client| client.stream.as_fd()).chain([listener.as_fd()]);
+            let mut awaited: Vec<_> = sockets.map(|socket| PollFd::from_borrowed_fd(socket, PollFlags::IN)).collect();
+            poll(&mut awaited, Some(&Timespec { tv_sec: 1, tv_nsec: 0 })).ok();
+            clients.retain_mut(|client| client.advance(&metrics));
+            match listener.accept().and_then(|(stream, _)| stream.set_nonblocking(true).map(|()| stream)) {
+                Ok(stream) => clients.push_back(Client { stream, request: Vec::new(), since: Instant::now() }),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                // The listener stays readable while there is no descriptor for the connection.
+                Err(_) => std::thread::sleep(ANSWER_TIME / 10),
+            }
+            if clients.len() > CLIENTS_MAX {
+                clients.pop_front();
+            }
         }
     });
     Ok(())
+}
+
+impl Client {
+    /// Reads what has come, and answers a whole request. Returns whether there is more to wait for.
+    fn advance(&mut self, metrics: impl Fn() -> Result<String>) -> bool {
+        let room = REQUEST_MAX - self.request.len();
+        let read = (&self.stream).take(room as u64).read_to_end(&mut self.request);
+        let request = String::from_utf8_lossy(&self.request);
+        if !request.contains("\r\n\r\n") && !request.contains("\n\n") {
+            return read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+                && self.since.elapsed() < REQUEST_TIME;
+        }
+        let (status, text) = match (request.split(' ').nth(1) == Some("/metrics")).then(metrics) {
+            Some(Ok(text)) => ("200 OK", text),
+            Some(Err(error)) => ("503 Service Unavailable", format!("{error}\n")),
+            None => ("404 Not Found", "the metrics are at /metrics\n".into()),
+        };
+        let head = format!("Content-Type: {TEXT_FORMAT}\r\nContent-Length: {}\r\nConnection: close", text.len());
+        let answer =
+            format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{}", if request.starts_with("HEAD ") { "" } else { &text });
+        // In one call, whose time limit a slow reader cannot renew.
+        let is_bounded = self.stream.set_nonblocking(false).and(self.stream.set_write_timeout(Some(ANSWER_TIME)));
+        is_bounded.and_then(|()| self.stream.write(answer.as_bytes())).ok();
+        false
+    }
 }
 
 fn render(vitals: &Vitals) -> Result<String> {
