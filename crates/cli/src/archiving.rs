@@ -12,6 +12,7 @@ use holdfast_sandbox::Access;
 use holdfast_wire::{ArchiveTerms, Place, Program, decode, encode, random_id};
 use serde::de::DeserializeOwned;
 
+use crate::archived_jobs;
 use crate::staging::Files;
 use crate::units::parse_duration;
 
@@ -54,7 +55,7 @@ pub fn begin(spec: &JobSpec, program: &Program, files: &Files) -> Result<()> {
             let claimed = claimed.or_else(|error| if is_outage(&error) { Ok(()) } else { Err(error) });
             claimed.with_context(|| format!("cannot archive to {}", terms.place))
         });
-    claimed.inspect_err(|_| folder.remove())
+    claimed.inspect_err(|_| folder.remove()).inspect(|()| archived_jobs::record(program, &program.all_grants()))
 }
 
 /// The job as it was first submitted.

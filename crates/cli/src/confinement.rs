@@ -8,6 +8,7 @@ use holdfast_agent::Installation;
 use holdfast_sandbox::{Access, Grants, Policy, Support, resolved};
 use holdfast_wire::{App, Program};
 
+use crate::console::say;
 use crate::job_folder;
 
 /// A job writes in its own directory and in temporary folders, and reads all that is not private.
@@ -32,6 +33,29 @@ impl Confinement {
             [(&self.hide, Access::Hidden), (&self.allow_read, Access::Read), (&self.allow_write, Access::Write)];
         let all = kinds.into_iter().flat_map(|(paths, access)| paths.iter().map(move |path| (resolved(path), access)));
         Ok(Grants(all.collect()))
+    }
+
+    /// For a job that is known only from `source`, which may be forged. It gets its directory, where its records must have
+    /// been found, and the rest only if the options repeat it. Fails if it then lacks a place to write, but for `force`.
+    pub fn vet(&self, program: &Program, source: &str, force: bool) -> Result<Grants> {
+        let claimed = program.all_grants().0;
+        let hidden = claimed.iter().filter(|(_, access)| *access == Access::Hidden).cloned();
+        let own = hidden.chain(grants_of_this_computer()).chain([(program.directory.clone(), Access::Write)]);
+        let grants = Grants(own.chain(self.grants()?.0).collect());
+        let policy = policy(&grants, None)?;
+        let lacking = claimed.iter().filter(|(path, access)| policy.access(path) < *access && path.exists());
+        let option = |access| if access == Access::Write { "--allow-write" } else { "--allow-read" };
+        let options: Vec<_> = lacking.map(|(path, access)| format!("{} {}", option(*access), path.display())).collect();
+        if !options.is_empty() {
+            let lack = format!("{source} says that the job may use more; if so, pass `{}`", options.join(" "));
+            // What it may read is mostly software that was on the first launcher's path.
+            ensure!(
+                force || !options.iter().any(|it| it.starts_with(option(Access::Write))),
+                "{lack}, or else --force"
+            );
+            say(lack);
+        }
+        Ok(grants)
     }
 }
 

@@ -73,7 +73,7 @@ pub fn root() -> Result<PathBuf> {
     root.context("there is no home folder for the job's records; set HOLDFAST_STATE_DIR")
 }
 
-fn make_private(folder: &Path) -> std::io::Result<()> {
+pub fn make_private(folder: &Path) -> std::io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }
 
@@ -175,6 +175,16 @@ impl JobFolder {
     /// What the job was granted at its launch, if this user's own records say.
     pub fn grants(&self) -> Option<Grants> {
         decode(&fs::read(self.home.join("grants")).ok()?)
+    }
+
+    /// For records that this user's own do not vouch for. Fails unless they are in `directory`, and safe to use.
+    pub fn check_is_in(&self, directory: &Path) -> Result<()> {
+        ensure!(
+            self.path().parent() == Some(directory),
+            "its records are not in {}, its directory",
+            directory.display()
+        );
+        Ok(records::check_plain(self.path())?)
     }
 
     /// The policy of the job, which is kept from these records.

@@ -1,5 +1,6 @@
 //! The `holdfast` command.
 
+mod archived_jobs;
 mod archiving;
 mod commands;
 mod confinement;

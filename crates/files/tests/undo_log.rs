@@ -83,7 +83,7 @@ proptest! {
         for (log, expected, checkpoint) in moments.into_iter().rev() {
             // Swapping folders, or writing under a name that is gone to a file with another, gives the log up.
             prop_assume!(UndoLog::is_whole(&log));
-            roll_back(&log, |_| ()).unwrap();
+            roll_back(&log, &Policy::uniform(Access::Write), |_| ()).unwrap();
             prop_assert_eq!(tree(&work), expected);
             prop_assert_eq!(FileService::new(Policy::uniform(Access::Write), || {}).restore(&[checkpoint], &[]), Ok(()));
         }

@@ -9,14 +9,15 @@
 //! N/stdout         what was printed in that time
 //! ```
 //!
-//! The job cannot reach this folder, as it can the archive. So all that the launcher must trust is here.
+//! The job cannot reach this folder, as it can the archive. Its commands can make up another, though, so what the job may
+//! use is never taken from here.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use holdfast_files::{UNDO_PREFIX, UndoLog};
+use holdfast_files::{Policy, UNDO_PREFIX, UndoLog};
 use holdfast_protocol::{MachineId, Offset, Stream};
 use holdfast_wire::{ArchiveTerms, Program, decode, encode};
 use serde::de::DeserializeOwned;
@@ -111,10 +112,10 @@ impl UndoFolder {
     }
 
     /// Returns the files to the moment of a set. Returns the commands that have run since, whose effects stay.
-    pub fn roll_back(&self, set: u64) -> io::Result<Vec<String>> {
+    pub fn roll_back(&self, set: u64, policy: &Policy) -> io::Result<Vec<String>> {
         let mut commands = Vec::new();
         for number in self.numbers().into_iter().rev().take_while(|number| *number >= set) {
-            holdfast_files::roll_back(&self.log(number), |command| commands.insert(0, command))?;
+            holdfast_files::roll_back(&self.log(number), policy, |command| commands.insert(0, command))?;
             if number > set {
                 self.forget_set(number);
                 File::open(self.log(number))?.sync_all()?;

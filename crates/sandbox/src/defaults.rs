@@ -81,7 +81,7 @@ impl Policy {
         // Outer folders first, and of two grants for one path the wider last.
         for (path, access) in BTreeSet::from_iter(&grants.0) {
             match access {
-                Access::Hidden => policy.restrict(path, Access::Hidden),
+                Access::Hidden => policy.hide(path),
                 Access::Read => policy.allow(path, Access::Read),
                 Access::Write => {
                     policy.allow(path, Access::Write);

@@ -70,6 +70,16 @@ impl Policy {
         self
     }
 
+    /// Hides `path` by a rule of its own. Narrower rules stay.
+    pub(crate) fn hide(&mut self, path: &Path) {
+        self.rules.insert(path.into(), Access::Hidden);
+    }
+
+    /// Whether a rule hides just this path. A job's commands cannot have made it, as they can one with a hidden name.
+    pub fn hides_by_rule(&self, path: &Path) -> bool {
+        self.rules.get(path) == Some(&Access::Hidden)
+    }
+
     /// Hides all of `path`, whatever has been granted in it.
     pub fn hide_secret(&mut self, path: &Path) {
         self.rules.retain(|rule, _| !rule.starts_with(path) || rule.parent().is_none());

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X5. Expected to fail.
+# Bug X5.
 """A machine of the pool submits a job of its own, and has the user's confined job make up its records in a temporary folder.
 
 The user then types `holdfast attach`, which means the latest job. That must not change anything outside.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X5. Expected to fail.
+# Bug X5.
 """The undo log and `restart` work outside the sandbox. They must follow no link of the job's, to write or to read."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

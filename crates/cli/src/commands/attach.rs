@@ -1,13 +1,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use holdfast_launcher::{Legacy, Task};
+use holdfast_launcher::{Legacy, Task, UndoFolder, records};
 use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{JobSpec, LauncherState, Pool, Protect};
-use holdfast_sandbox::{Access, Grants, Policy};
+use holdfast_sandbox::{Grants, Policy};
 use holdfast_wire::Program;
 
-use crate::confinement::{self, Confinement};
+use crate::confinement::Confinement;
 use crate::console::say;
 use crate::contact::{PoolOptions, Sight};
 use crate::job_folder::JobFolder;
@@ -91,23 +91,9 @@ impl Attach {
             return folder.policy(&Grants([recorded, given].concat()), &self.pool.token);
         }
         let program: Program = holdfast_wire::decode(&spec.program).context("another version has launched it")?;
-        let claimed = program.all_grants().0;
-        let hidden = claimed.iter().filter(|(_, access)| *access == Access::Hidden).cloned();
-        let own = hidden.chain(confinement::grants_of_this_computer()).chain([(program.directory, Access::Write)]);
-        let policy = folder.policy(&Grants(own.chain(given).collect()), &self.pool.token)?;
-        let lacking = claimed.iter().filter(|(path, access)| policy.access(path) < *access && path.exists());
-        let option = |access| if access == Access::Write { "--allow-write" } else { "--allow-read" };
-        let options: Vec<_> = lacking.map(|(path, access)| format!("{} {}", option(*access), path.display())).collect();
-        if !options.is_empty() {
-            let lack = format!("the pool says that the job may use more; if so, pass `{}`", options.join(" "));
-            // What it may read is mostly software that was on the first launcher's path.
-            ensure!(
-                self.force || !options.iter().any(|it| it.starts_with(option(Access::Write))),
-                "{lack}, or else --force"
-            );
-            say(lack);
-        }
-        Ok(policy)
+        folder.check_is_in(&program.directory)?;
+        UndoFolder::of(&program).iter().try_for_each(|undo| records::check_plain(&undo.0))?;
+        folder.policy(&self.confinement.vet(&program, "the pool", self.force)?, &self.pool.token)
     }
 }
 

@@ -1,21 +1,23 @@
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use holdfast_archive::{Archive, Index, own_settings, settings_for_machines, side_by_side, through_outages};
-use holdfast_launcher::{Legacy, Task, UndoFolder};
+use holdfast_launcher::{Legacy, Task, UndoFolder, records};
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{MachineId, Rank};
+use holdfast_sandbox::{Access, Grants, Policy, resolved};
 use holdfast_wire::{CheckOrder, Object, Place, Program, Request, request};
 
-use crate::archiving;
-use crate::confinement;
+use crate::confinement::{self, Confinement};
 use crate::console::{Outlet, say};
 use crate::contact::{Contact, Sight, TIMEOUT, Token};
 use crate::job_folder::{JobFolder, Syncing};
 use crate::job_options::MACHINES_TO_SAVE;
 use crate::launch::{Launch, Output, Telling};
 use crate::local::pool::{LocalPool, Shape};
+use crate::{archived_jobs, archiving};
 
 const CHECKED_AT_ONCE: usize = 256;
 /// In bytes a second. The launcher reads a rank itself if a machine is slower than this.
@@ -44,6 +46,8 @@ pub struct Restart {
     /// Go on although the old job's launcher still holds its lock; be sure that it will never run again
     #[arg(long)]
     force: bool,
+    #[command(flatten)]
+    confinement: Confinement,
     /// What --archive named
     #[arg(value_name = "PLACE")]
     archive: Place,
@@ -59,6 +63,8 @@ impl Restart {
         let (archive, progress) = (Archive::open(&self.archive, &own_settings())?, self.telling.progress()?);
         let folder = find_undo_folder(&archive)?;
         let (spec, mut program) = archiving::read_job(&folder)?;
+        let grants = self.grants(&folder, &program)?;
+        let policy = confinement::policy(&grants, self.token.token_file.clone())?;
         let (local, contact) = self.pool(spec.size)?;
         let (sight, earlier) = (contact.look()?, folder.owner().map(|(submitter, _)| submitter));
         refuse_while_it_runs(&sight, earlier)?;
@@ -69,7 +75,9 @@ impl Restart {
 
         let submitter = MachineId(holdfast_wire::random_id());
         self.point_at(set, &mut program);
-        let grants = program.all_grants();
+        // A local pool's agents are this user's. Another's take grants from anybody who has its secret.
+        let claimed = if local.is_some() { Vec::new() } else { program.grants.0 };
+        program.grants = Grants([claimed, grants.0.clone()].concat());
         let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..spec };
         // A job that was detached has output that nobody has seen.
         earlier
@@ -77,15 +85,46 @@ impl Restart {
             .map(|folder| Output::spooled(folder, true).map(Output::retire))
             .transpose()?;
         program.archive.iter().try_for_each(|terms| folder.set_owner(submitter, terms, &legacy.printed))?;
-        return_files(&folder, set)?;
+        archived_jobs::record(&program, &grants);
+        return_files(&folder, set, &policy)?;
         let (policy, output) = if local.is_some() {
-            (confinement::policy(&grants, None)?, Output::direct(Outlet::Stdout, Outlet::Stderr))
+            (policy, Output::direct(Outlet::Stdout, Outlet::Stderr))
         } else {
             let records = JobFolder::create(&spec, &grants, self.sync_files)?;
             (records.policy(&grants, &self.token)?, Output::spooled(records, true)?)
         };
         let task = Task::Restart(spec, legacy);
         Ok((local, Launch { contact, annals: sight.annals(), task, policy, output, progress }))
+    }
+
+    /// What the job may use. It is only the archive that has named `folder`, which a job's command may have made up.
+    fn grants(&self, folder: &UndoFolder, program: &Program) -> Result<Grants> {
+        let (name, known) = (folder.0.display(), archived_jobs::all());
+        let of_archive: Vec<_> =
+            known.iter().filter(|job| job.place == self.archive).map(|job| &job.undo_folder).collect();
+        if let Some(other) = of_archive.first().filter(|_| !of_archive.contains(&&folder.0)) {
+            let other = other.display();
+            bail!(
+                "it names the undo log {name}, but the job that you launched has {other}; remove that if it is of no use"
+            )
+        }
+        let is_in_place = UndoFolder::of(program).is_some_and(|own| own.0 == folder.0 && resolved(&own.0) == own.0);
+        ensure!(is_in_place, "the undo log {name} is not in the directory of its job");
+        records::check_plain(&folder.0)?;
+        let grants = match known.into_iter().find(|job| job.undo_folder == folder.0) {
+            Some(job) => Grants([job.grants.0, self.confinement.grants()?.0].concat()),
+            None => {
+                let is_ours = folder.0.metadata()?.uid() == rustix::process::geteuid().as_raw();
+                ensure!(is_ours || self.force, "the undo log {name} is another user's; to run that job, pass --force");
+                let vetted = self.confinement.vet(program, "the undo log", self.force)?.0;
+                Grants(vetted.into_iter().chain([(folder.0.clone(), Access::Hidden)]).collect())
+            }
+        };
+        let policy = confinement::policy(&grants, None)?;
+        match program.directories().into_iter().find(|it| policy.access(&resolved(it)) != Access::Write) {
+            Some(directory) => bail!("the job {}", policy.refusal(&directory, Access::Write)),
+            None => Ok(grants),
+        }
     }
 
     fn pool(&self, ranks: u32) -> Result<(Option<LocalPool>, Contact)> {
@@ -173,8 +212,8 @@ fn newest_sound_set(
     )
 }
 
-fn return_files(folder: &UndoFolder, set: u64) -> Result<()> {
-    let commands = folder.roll_back(set).context("put this right, and restart again")?;
+fn return_files(folder: &UndoFolder, set: u64, policy: &Policy) -> Result<()> {
+    let commands = folder.roll_back(set, policy).context("put this right, and restart again")?;
     say(format!(
         "restarting from generation {set} of the archive; the job's files are returned to that moment, and stdout goes \
          back there too, but for lines that come out the same again"

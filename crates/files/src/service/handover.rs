@@ -8,7 +8,7 @@ use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use holdfast_sandbox::{Access, resolved};
+use holdfast_sandbox::resolved;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -104,7 +104,7 @@ impl FileService {
 
     /// Whether the job can neither read nor change `path`.
     pub fn is_hidden(&self, path: &Path) -> bool {
-        self.files.paths.access(&resolved(path)) == Access::Hidden
+        self.files.paths.policy.hides_by_rule(&resolved(path))
     }
 
     /// Logs all changes from now on in `log`. Returns the log that it had.

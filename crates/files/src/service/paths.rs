@@ -5,6 +5,7 @@
 //! link in meanwhile makes the request fail, and cannot redirect it.
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
@@ -48,6 +49,32 @@ impl Place {
             }),
             Some(found) => found,
         }
+    }
+
+    /// For a path that had no links when it was checked or logged. Fails if its folder has one now.
+    pub fn exactly(path: &Path) -> Result<Place> {
+        if !path.is_absolute() || path.components().any(|part| part == Component::ParentDir) {
+            return Err(Errno::INVAL);
+        }
+        Ok(Place { folder: open_folder(path.parent().unwrap_or(path))?, path: path.into() })
+    }
+
+    /// Opens a regular file or a folder. A command may have put a pipe there, which would block.
+    pub fn open_plain(&self, flags: OFlags) -> Result<File> {
+        let file = self.open(flags | OFlags::NONBLOCK, Mode::RUSR | Mode::WUSR)?;
+        let kind = FileType::from_raw_mode(fs::fstat(&file)?.st_mode);
+        if kind.is_file() || kind.is_dir() { Ok(file.into()) } else { Err(Errno::NXIO) }
+    }
+
+    /// Makes a new file, in place of whatever but a folder has the name.
+    pub fn create(&self) -> Result<File> {
+        fs::unlinkat(&self.folder, self.name(), AtFlags::empty()).ok();
+        self.open_plain(OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)
+    }
+
+    /// Makes the names in its folder durable.
+    pub fn sync_folder(&self) -> Result<()> {
+        fs::fsync(fs::openat(&self.folder, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?)
     }
 
     pub fn name(&self) -> &OsStr {
@@ -199,6 +226,6 @@ fn names_folder(path: &[u8]) -> bool {
 }
 
 /// A sandbox has these, but opened here they would be the launcher's own memory, descriptors and terminal.
-fn is_the_launchers(path: &Path) -> bool {
+pub(super) fn is_the_launchers(path: &Path) -> bool {
     path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm")
 }

@@ -8,11 +8,13 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{self, MemfdFlags, Mode, OFlags};
+use holdfast_sandbox::Access;
+use rustix::fs::{self, AtFlags, MemfdFlags, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
 use super::nameless::{is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
+use super::paths::{Paths, Place};
 use super::{disk, undo};
 use crate::wire::FileId;
 
@@ -99,7 +101,7 @@ impl OpenFiles {
                     self.kept.insert(id);
                     fs::memfd_create("removed", MemfdFlags::CLOEXEC).map(|it| (it.into(), true))
                 }
-                (_, Source::Unnamed) => open_copy(path.as_ref(), unnamed.entry(id).or_default())
+                (_, Source::Unnamed) => open_copy(path.as_ref(), &self.paths, unnamed.entry(id).or_default())
                     .map(|it| (it, true))
                     .map_err(super::paths::errno),
                 _ => {
@@ -174,7 +176,7 @@ impl OpenFiles {
             if has_no_name && file.metadata()?.is_file() {
                 let copy = folder.join(format!("unnamed-{:x}-{:x}", handle.id.device, handle.id.inode));
                 if !copy.exists() {
-                    undo::copy(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref(), &copy)?;
+                    undo::copy(File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?, &Place::of(&copy)?)?;
                 }
                 (handle.path, handle.source) = (copy.into(), Source::Unnamed);
             }
@@ -184,12 +186,25 @@ impl OpenFiles {
 }
 
 /// Opens a file without a name that has what `kept` has. All handles share the `first` that is made.
-fn open_copy(kept: &Path, first: &mut Option<File>) -> io::Result<File> {
+fn open_copy(kept: &Path, paths: &Paths, first: &mut Option<File>) -> io::Result<File> {
     if first.is_none() {
-        let path = kept.with_extension("open");
-        std::fs::copy(kept, &path)?;
-        *first = Some(File::options().read(true).write(true).open(&path)?);
-        std::fs::remove_file(path)?;
+        // The records may be forged, so they get nothing but a copy in the job's undo folder, or what the job could take.
+        let kept = Place::of(kept)?;
+        let is_undo_folder = |folder: &Path| {
+            let name = folder.file_name().unwrap_or_default().as_bytes();
+            name.starts_with(undo::UNDO_PREFIX.as_bytes()) && paths.policy.hides_by_rule(folder)
+        };
+        let is_copy =
+            kept.name().as_bytes().starts_with(b"unnamed-") && kept.path.ancestors().nth(2).is_some_and(is_undo_folder);
+        let draft = Place { folder: kept.folder.try_clone()?, path: kept.path.with_extension("open") };
+        if !is_copy && [&kept, &draft].iter().any(|place| paths.access(&place.path) != Access::Write) {
+            return Err(rustix::io::Errno::ACCESS.into());
+        }
+        let (mut original, mut copy) = (kept.open_plain(OFlags::RDONLY)?, draft.create()?);
+        fs::unlinkat(&draft.folder, draft.name(), AtFlags::empty())?;
+        io::copy(&mut original, &mut copy)?;
+        copy.set_permissions(original.metadata()?.permissions())?;
+        *first = Some(copy);
     }
     first.as_ref().expect("made above").try_clone()
 }

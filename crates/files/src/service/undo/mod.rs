@@ -14,10 +14,10 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FileType, OFlags, RenameFlags};
+use rustix::fs::{AtFlags, CWD, FileType, OFlags, RenameFlags};
 
 use super::disk;
-use super::paths::Paths;
+use super::paths::{Paths, Place};
 use crate::wire::script::Cue;
 use crate::wire::{FileId, Request, Status, Target};
 use record::{DATA, LOG, Record};
@@ -63,10 +63,11 @@ pub(super) fn path_of(file: &File) -> Option<PathBuf> {
 }
 
 /// Copies a file with its mode and time, durably. The kernel shares the blocks where the file system can.
-pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
-    fs::copy(from, to)?;
-    let copy = File::open(to)?;
-    copy.set_modified(from.metadata()?.modified()?)?;
+pub(super) fn copy(mut from: File, to: &Place) -> io::Result<()> {
+    let (original, mut copy) = (from.metadata()?, to.create()?);
+    io::copy(&mut from, &mut copy)?;
+    copy.set_permissions(original.permissions())?;
+    copy.set_modified(original.modified()?)?;
     copy.sync_all()
 }
 
@@ -210,7 +211,7 @@ impl UndoLog {
         let (blocks, old_size): (Vec<_>, _) = (changed.unsaved(&range).collect(), changed.old_size);
         for run in blocks.chunk_by(|one, next| one + 1 == *next) {
             let (offset, (data, at)) = (run[0] * BLOCK, &mut self.data);
-            let mut source = File::open(path)?;
+            let mut source = Place::exactly(path)?.open_plain(OFlags::RDONLY)?;
             source.seek(SeekFrom::Start(offset))?;
             data.seek(SeekFrom::Start(*at))?;
             let length = io::copy(&mut source.take((run.len() as u64 * BLOCK).min(old_size - offset)), data)?;
@@ -233,8 +234,10 @@ impl UndoLog {
                 // It is left from an attempt that found no room.
                 fs::remove_file(&to).ok();
                 // A rank may go on writing to a file that has no name.
-                if is_open(status.id) && status.links == 1 || fs::hard_link(path, &to).is_err() {
-                    copy(path, &to)?;
+                let place = Place::exactly(path)?;
+                let link = || rustix::fs::linkat(&place.folder, place.name(), CWD, &to, AtFlags::empty());
+                if is_open(status.id) && status.links == 1 || link().is_err() {
+                    copy(place.open_plain(OFlags::RDONLY)?, &Place::of(&to)?)?;
                 }
                 sync_folder(&self.folder)?;
                 Record::File { path: path.into(), kept }

@@ -2,19 +2,27 @@
 //!
 //! Each record is cut off the log once its effect is durable, and applying it twice does no harm. So a rollback that is
 //! interrupted can be run again.
+//!
+//! This runs outside the sandbox, on names that the job has chosen. So it follows no link, and changes only what the job may.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use holdfast_sandbox::{Access, Policy};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, renameat, symlinkat, unlinkat};
+use rustix::io::Errno;
+
 use super::record::{DATA, LOG, Record};
-use super::{copy, disk, status, sync_folder};
+use super::{copy, disk};
+use crate::service::paths::{Place, is_the_launchers};
 
 /// Returns the job's files to when the log in `folder` was begun, and leaves it empty. Later logs must be rolled back
 /// first. `unknown` is told of each command that has run meanwhile, whose effects stay.
-pub fn roll_back(folder: &Path, mut unknown: impl FnMut(String)) -> io::Result<()> {
-    let log = File::options().write(true).open(folder.join(LOG))?;
+pub fn roll_back(folder: &Path, policy: &Policy, mut unknown: impl FnMut(String)) -> io::Result<()> {
+    let log = Place::of(&folder.join(LOG))?.open_plain(OFlags::WRONLY)?;
     for (offset, record) in Record::decode_all(&fs::read(folder.join(LOG))?)?.into_iter().rev() {
         let paths: Vec<&Path> = match &record {
             Record::Command(command) => {
@@ -29,39 +37,60 @@ pub fn roll_back(folder: &Path, mut unknown: impl FnMut(String)) -> io::Result<(
             | Record::Folder { path, .. }
             | Record::Contents { path, .. } => vec![path.as_ref()],
         };
-        // Paths were logged without links. A command may since have removed a folder, or put a link in its place.
-        let mut folders = paths.iter().filter_map(|path| path.parent());
-        if folders.clone().all(|folder| folder.canonicalize().is_ok_and(|found| found == folder)) {
-            let applied = apply(folder, &record).and_then(|()| folders.try_for_each(sync_folder));
-            applied.map_err(|error| io::Error::other(format!("cannot restore {}: {error}", paths[0].display())))?;
-        }
+        let applied = admit(&paths, &record, policy).and_then(|places| match &places[..] {
+            [] => Ok(()),
+            places => {
+                apply(folder, &record, places).and_then(|()| Ok(places.iter().try_for_each(Place::sync_folder)?))
+            }
+        });
+        applied.map_err(|error| io::Error::other(format!("cannot restore {}: {error}", paths[0].display())))?;
         log.set_len(offset)?;
         log.sync_data()?;
     }
-    File::options().write(true).open(folder.join(DATA))?.set_len(0)
+    Place::of(&folder.join(DATA))?.open_plain(OFlags::WRONLY)?.set_len(0)
 }
 
-fn apply(folder: &Path, record: &Record) -> io::Result<()> {
-    let found = |path: &dyn AsRef<Path>| path.as_ref().symlink_metadata().ok();
+/// The places of a record's `paths`, or none if there is nothing to do.
+fn admit(paths: &[&Path], record: &Record, policy: &Policy) -> io::Result<Vec<Place>> {
+    let places = match paths.iter().map(|path| Place::exactly(path)).collect::<Result<Vec<_>, _>>() {
+        // Paths were logged without links. A command may since have removed a folder, or put a link in its place.
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(Vec::new()),
+        places => places?,
+    };
+    let moves = matches!(record, Record::Moved { .. }) && places[0].stat().is_err() && places[1].stat().is_ok();
+    if moves && policy.leads_to_rule(paths[1]) {
+        return Err(io::Error::other(format!("what the job may use is defined by the name {}", paths[1].display())));
+    }
+    match paths.iter().find(|path| policy.access(path) != Access::Write || is_the_launchers(path)) {
+        Some(path) => Err(io::Error::other(format!("the job {}", policy.refusal(path, Access::Write)))),
+        None => Ok(places),
+    }
+}
+
+fn apply(folder: &Path, record: &Record, places: &[Place]) -> io::Result<()> {
+    let kind = |place: &Place| place.stat().ok().map(|found| FileType::from_raw_mode(found.st_mode));
+    let (place, found) = (&places[0], kind(&places[0]));
+    let kept_at = |name: &String| Place::of(&folder.join(Path::new(name).file_name().ok_or(Errno::INVAL)?));
     match record {
-        Record::Absent(path) => match found(path) {
+        Record::Absent(_) => match found {
             // What a command has put there is left alone.
-            Some(found) if found.is_dir() => match fs::remove_dir(path) {
-                Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
-                removed => removed,
+            Some(FileType::Directory) => match unlinkat(&place.folder, place.name(), AtFlags::REMOVEDIR) {
+                Err(Errno::NOTEMPTY) => Ok(()),
+                removed => Ok(removed?),
             },
-            Some(_) => fs::remove_file(path),
+            Some(_) => remove(place),
             None => Ok(()),
         },
-        Record::File { path, kept } if found(path).is_none() => put_back(&folder.join(kept), path.as_ref()),
-        Record::File { kept, .. } => fs::remove_file(folder.join(kept)).or(Ok(())),
-        Record::Link { path, text } if found(path).is_none() => std::os::unix::fs::symlink(text, path),
-        Record::Folder { path, mode } if found(path).is_none() => {
-            fs::create_dir(path).and_then(|()| fs::set_permissions(path, Permissions::from_mode(*mode)))
+        Record::File { kept, .. } if found.is_none() => put_back(&kept_at(kept)?, place),
+        Record::File { kept, .. } => remove(&kept_at(kept)?).or(Ok(())),
+        Record::Link { text, .. } if found.is_none() => Ok(symlinkat(text, &place.folder, place.name())?),
+        Record::Folder { mode, .. } if found.is_none() => {
+            mkdirat(&place.folder, place.name(), Mode::RWXU)?;
+            open_to_restore(place)?.set_permissions(Permissions::from_mode(*mode))
         }
-        Record::Moved { from, to } if found(from).is_none() && found(to).is_some() => fs::rename(to, from),
-        Record::Attributes(path, old) if status(path.as_ref()).is_some_and(|now| (now.mode ^ old.mode) >> 12 == 0) => {
-            let file = open_to_restore(path.as_ref())?;
+        Record::Moved { .. } if found.is_none() && kind(&places[1]).is_some() => Ok(rename(&places[1], place)?),
+        Record::Attributes(_, old) if found == Some(FileType::from_raw_mode(old.mode)) => {
+            let file = open_to_restore(place)?;
             if file.metadata()?.is_file() && file.metadata()?.len() != old.size {
                 file.set_len(old.size)?;
             }
@@ -70,8 +99,9 @@ fn apply(folder: &Path, record: &Record) -> io::Result<()> {
             rustix::fs::futimens(&file, &disk::timestamps(old.accessed, old.modified)).ok();
             file.sync_all()
         }
-        Record::Contents { path, offset, length, at } if found(path).is_some_and(|found| found.is_file()) => {
-            let (mut data, mut file) = (File::open(folder.join(DATA))?, open_to_restore(path.as_ref())?);
+        Record::Contents { offset, length, at, .. } if found == Some(FileType::RegularFile) => {
+            let mut data = Place::of(&folder.join(DATA))?.open_plain(OFlags::RDONLY)?;
+            let mut file = open_to_restore(place)?;
             data.seek(SeekFrom::Start(*at))?;
             file.seek(SeekFrom::Start(*offset))?;
             let is_whole = io::copy(&mut data.take(*length), &mut file)? == *length;
@@ -81,19 +111,39 @@ fn apply(folder: &Path, record: &Record) -> io::Result<()> {
     }
 }
 
+fn remove(place: &Place) -> io::Result<()> {
+    Ok(unlinkat(&place.folder, place.name(), AtFlags::empty())?)
+}
+
+fn rename(from: &Place, to: &Place) -> Result<(), Errno> {
+    renameat(&from.folder, from.name(), &to.folder, to.name())
+}
+
 /// The job may have taken away its own permission. The file's first record puts the mode right.
-fn open_to_restore(path: &Path) -> io::Result<File> {
-    let open = || File::options().read(path.is_dir()).write(!path.is_dir()).open(path);
-    open().or_else(|_| fs::set_permissions(path, Permissions::from_mode(0o700)).and_then(|()| open()))
+fn open_to_restore(place: &Place) -> io::Result<File> {
+    let found = File::from(place.open(OFlags::PATH, Mode::empty())?);
+    let kind = found.metadata()?.file_type();
+    let open = || place.open_plain(if kind.is_dir() { OFlags::RDONLY } else { OFlags::WRONLY });
+    match open() {
+        Err(Errno::ACCESS) if !kind.is_symlink() => {
+            fs::set_permissions(format!("/proc/self/fd/{}", found.as_raw_fd()), Permissions::from_mode(0o700))?;
+            Ok(open()?)
+        }
+        opened => Ok(opened?),
+    }
 }
 
 /// Gives a kept file its name again, which it may have on another file system.
-fn put_back(kept: &Path, path: &Path) -> io::Result<()> {
-    match fs::rename(kept, path) {
-        Err(error) if error.kind() == ErrorKind::CrossesDevices => {
-            let part = path.with_added_extension("holdfast-part");
-            copy(kept, &part).and_then(|()| fs::rename(&part, path)).and_then(|()| fs::remove_file(kept))
+fn put_back(kept: &Place, place: &Place) -> io::Result<()> {
+    match rename(kept, place) {
+        Err(Errno::XDEV) => {
+            let path = place.path.with_added_extension("holdfast-part");
+            let part = Place { folder: place.folder.try_clone()?, path };
+            copy(kept.open_plain(OFlags::RDONLY)?, &part)?;
+            rename(&part, place)?;
+            place.sync_folder()?;
+            remove(kept)
         }
-        moved => moved,
+        moved => Ok(moved?),
     }
 }
