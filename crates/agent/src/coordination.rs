@@ -20,6 +20,9 @@ use crate::{Config, Store};
 const STRANGER: &str = "some agents that this machine knows of are in another pool, founded by a second `holdfast init`; \
                         to move a machine from one to the other, drain it and empty its --data-dir";
 
+const RIVAL: &str = "this machine keeps to its own; start the other coordinators, or stop the agents that have old disks \
+                     and run `holdfast rebuild`";
+
 /// What it takes to open the ledger of any era.
 struct Opener {
     store: Store,
@@ -163,8 +166,14 @@ impl Coordination {
             Finding::Nothing => {}
             Finding::Stranger => self.complain(STRANGER.into()),
             Finding::KnowsLess => self.scout.introduce(address, &machine.spec().address),
+            Finding::Rival { why, fewer_seats } => {
+                self.complain(format!("{why}; {RIVAL}"));
+                if fewer_seats {
+                    self.scout.introduce(address, &machine.spec().address);
+                }
+            }
             Finding::Void(why) => {
-                self.complain(format!("{why}; it drops its ranks and copies, and joins as a newcomer"));
+                self.complain(format!("{why}; it ends its ranks, keeps its copies, and joins as a newcomer"));
                 self.scout.add(address);
                 self.scout.ask(address.into(), 0);
                 return true;

@@ -7,6 +7,7 @@
 //! records/N   job N's manifests and journals
 //! scratch/    spilled logs and ranks' private folders; of no use after a restart
 //! seats/ERA/  etcd's
+//! set-aside/  copies that the pool's history does not account for, until the operator deletes them
 //! staged/     running jobs' environments, programs and libraries
 //! ```
 
@@ -17,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use crate::Error;
@@ -48,6 +49,13 @@ impl DataDir {
         }
     }
 
+    /// Makes it another disk than the one that it was copied from.
+    pub fn renew_disk(&mut self, name: &str) -> Result<DiskId, Error> {
+        self.disk = write_disk_id(&self.path, DiskId(random_id()), name)
+            .map_err(|error| Error::DataDir(self.path.clone(), error))?;
+        Ok(self.disk)
+    }
+
     /// The same for all agents of one computer whose folders are on one file system.
     pub fn volume(&self) -> u64 {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().zip(fs::metadata(&self.path).ok());
@@ -62,25 +70,55 @@ impl DataDir {
     }
 }
 
-/// A folder that was copied to a machine of another name is another disk.
+/// Under another name a folder is the same disk if it has copies, which may be the last. Otherwise it is taken for one of
+/// many that were made from an image.
 fn disk_id(folder: &Path, name: &str) -> io::Result<DiskId> {
-    let path = folder.join("disk");
-    let known = fs::read_to_string(&path).unwrap_or_default();
-    if let Some(id) =
-        known.trim_end().split_once(' ').filter(|(_, owner)| *owner == name).and_then(|(id, _)| id.parse().ok())
-    {
-        return Ok(DiskId(id));
+    let known = match fs::read(folder.join("disk")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            // An agent whose folder was emptied under it may have written the end of a history there.
+            let _ = fs::remove_file(folder.join("history"));
+            Vec::new()
+        }
+        known => known?,
+    };
+    let known = String::from_utf8_lossy(&known);
+    let known = known.trim_end().split_once(' ').and_then(|(id, owner)| Some((DiskId(id.parse().ok()?), owner)));
+    let has_copies = || fs::read_dir(folder.join("records")).is_ok_and(|mut files| files.next().is_some());
+    match known {
+        Some((id, owner)) if owner == name => Ok(id),
+        Some((id, _)) if has_copies() => write_disk_id(folder, id, name),
+        _ => write_disk_id(folder, DiskId(random_id()), name),
     }
-    if path.try_exists().is_ok_and(|exists| !exists) {
-        // An agent whose folder was emptied under it may have written the end of a history there.
-        let _ = fs::remove_file(folder.join("history"));
-    }
-    let id = random_id();
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    writeln!(file, "{id} {name}")?;
-    file.sync_all()?;
+}
+
+fn write_disk_id(folder: &Path, id: DiskId, name: &str) -> io::Result<DiskId> {
+    let mut draft = tempfile::NamedTempFile::new_in(folder.join("scratch"))?;
+    writeln!(draft, "{id} {name}")?;
+    draft.as_file().sync_all()?;
+    draft.persist(folder.join("disk"))?;
     File::open(folder)?.sync_all()?;
-    Ok(DiskId(id))
+    Ok(id)
+}
+
+/// Gives a job's records and parcels second names in a new folder, and returns that.
+pub(crate) fn set_aside(data_dir: &Path, job: JobId) -> io::Result<PathBuf> {
+    let folder = data_dir.join("set-aside").join(format!("{job}-{:016x}", random_id()));
+    DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+    let mut files = vec![(data_dir.join(records_file(job)), "records".into())];
+    for parcel in fs::read_dir(data_dir.join("parcels"))? {
+        files.push(parcel.map(|parcel| (parcel.path(), parcel.file_name()))?);
+    }
+    for (file, name) in files {
+        if name == "records" || name.to_string_lossy().starts_with(&format!("{job}-")) {
+            let kept = folder.join(name);
+            let copy = |_| fs::copy(&file, &kept).and_then(|_| File::open(&kept)?.sync_all());
+            fs::hard_link(&file, &kept)
+                .or_else(copy)
+                .or_else(|error| if file.exists() { Err(error) } else { Ok(()) })?;
+        }
+    }
+    folder.ancestors().take(3).try_for_each(|folder| File::open(folder)?.sync_all())?;
+    Ok(folder)
 }
 
 pub(crate) fn records_file(job: JobId) -> PathBuf {
@@ -129,6 +167,7 @@ mod tests {
             checkpoints: None,
             settled: 7,
             relied_on: 5,
+            provenance: None,
         };
         let (first, second) = (pack_records(&[record(0), record(1)]), pack_records(&[record(2)]));
         let whole = [&first[..], &second, &second].concat();
@@ -137,5 +176,16 @@ mod tests {
         let mut damaged = whole;
         damaged[first.len() + second.len() - 1] ^= 1;
         assert_eq!(unpack_records::<Record>(&damaged), [record(0), record(1)]);
+    }
+
+    #[test]
+    fn a_folder_with_copies_is_the_same_disk_under_any_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = |name| DataDir::open(folder.path(), name).unwrap().disk;
+        let (image, first) = (disk("image"), disk("first"));
+        assert_ne!(image, first);
+        fs::create_dir(folder.path().join("records")).unwrap();
+        fs::write(folder.path().join(records_file(JobId(1))), "").unwrap();
+        assert_eq!([disk("second"), disk("first")], [first, first]);
     }
 }

@@ -48,6 +48,8 @@ const TIDY_EVERY: Millis = 100;
 const DRAIN_LIMIT: Millis = 120_000;
 const HOPELESS_DRAIN_LIMIT: Millis = 27_000;
 const IDLE_DRAIN_LIMIT: Millis = 2_000;
+/// Longer than it takes to miss the majority.
+const TWIN_LIMIT: Millis = 15_000;
 
 pub(crate) struct Agent {
     machine: Machine,
@@ -65,6 +67,8 @@ pub(crate) struct Agent {
     terminated_at: Option<Millis>,
     /// When a job or the coordinators last needed this machine while it drained.
     needed_at: Millis,
+    /// Since when a live machine has had the id of this one's disk, if one has.
+    twin_since: Millis,
     standing: Standing,
     data: DataDir,
 }
@@ -116,6 +120,14 @@ fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> Machi
     }
 }
 
+fn open_depot(config: &Config, data: &DataDir, mailbox: Mailbox) -> Result<Depot, Error> {
+    let depot =
+        Depot::open(data.path.join("parcels"), &config.secret, move |pulled| mailbox.send(News::Pulled(pulled)));
+    let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
+    depot.set_encryption(!config.plain_bulk);
+    Ok(depot)
+}
+
 /// Tells the protocol what an earlier agent has left on the disk of each job.
 fn load_copies(machine: &mut Machine, data: &DataDir, depot: &Depot) {
     let mut left: BTreeMap<JobId, (Vec<_>, Vec<_>)> = BTreeMap::new();
@@ -145,11 +157,7 @@ impl Agent {
         let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
         poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
         let vigil = Vigil::new(&doorbell)?;
-        let (for_depot, for_scribe) = (mailbox.clone(), mailbox.clone());
-        let depot =
-            Depot::open(data.path.join("parcels"), &config.secret, move |pulled| for_depot.send(News::Pulled(pulled)));
-        let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
-        depot.set_encryption(!config.plain_bulk);
+        let (depot, for_scribe) = (open_depot(&config, &data, mailbox.clone())?, mailbox.clone());
         let links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
 
         let patience = Patience::new(config.patience);
@@ -162,6 +170,7 @@ impl Agent {
             transport: Transport::new(links.with_routes(depot.routes())),
             coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox),
             jobs: BTreeMap::new(),
+            data_dir: data.path.clone(),
             binding: Binding::new(spec.cores),
             crowding: Crowding::new(Instant::now()),
             worked: Duration::ZERO,
@@ -200,6 +209,7 @@ impl Agent {
             terminated,
             terminated_at: None,
             needed_at: 0,
+            twin_since: 0,
             standing,
             data,
         })
@@ -244,6 +254,7 @@ impl Agent {
             if self.machine.pool().members.has_full_disk(self.machine.spec().id) {
                 self.data.check_intact()?;
             }
+            self.tell_twins_apart(now)?;
             if self.tend(now) {
                 return Ok(());
             }
@@ -320,6 +331,7 @@ impl Agent {
                 if self.host.coordination.handle_survey(&mut self.machine, &address, answer, now) {
                     let id = MachineId(random_id());
                     self.machine.start_over(id, now, &mut self.host);
+                    load_copies(&mut self.machine, &self.data, &self.host.services.depot);
                     self.host.transport.set_identity(id);
                     // At once, so that the old seat is closed before any decree arrives.
                     self.host.coordination.tend(&mut self.machine, now);
@@ -330,6 +342,17 @@ impl Agent {
             News::Synced(synced) => self.host.handle_synced(synced),
             News::Job(job, news) => self.host.handle_job_news(job, news),
         }
+    }
+
+    /// A machine that had this disk under another name is given up in seconds. If it stays, the disk is a copy of its own.
+    fn tell_twins_apart(&mut self, now: Millis) -> Result<(), Error> {
+        if !self.machine.has_twin() || self.machine.lacks_majority(now) {
+            self.twin_since = now;
+        } else if now > self.twin_since + TWIN_LIMIT + 3 * self.patience.get() {
+            tracing::warn!("the data folder is a copy of a live machine's, so this machine joins with a new disk");
+            self.machine.set_disk(self.data.renew_disk(&self.machine.spec().name)?);
+        }
+        Ok(())
     }
 
     /// Looks after the agent's own life. True when that is over.

@@ -9,6 +9,7 @@ use holdfast_shm::Doorbell;
 use holdfast_wire::{Transport, encode};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,7 @@ use crate::binding::Binding;
 use crate::child::Dying;
 use crate::coordination::Coordination;
 use crate::crowding::Crowding;
-use crate::data_dir::records_file;
+use crate::data_dir::{records_file, set_aside};
 use crate::job::{Job, parse_parcel};
 use crate::mailbox::JobNews;
 use crate::services::Services;
@@ -26,6 +27,7 @@ pub(crate) struct RealHost {
     pub coordination: Coordination,
     pub jobs: BTreeMap<JobId, Job>,
     pub services: Rc<Services>,
+    pub data_dir: PathBuf,
     pub binding: Binding,
     pub crowding: Crowding,
     /// The event loop's processor time at the last tidying.
@@ -134,5 +136,21 @@ impl Host for RealHost {
         self.services.scribe.remove(records_file(id));
         let is_ours = |name: &String| parse_parcel(name).is_some_and(|(job, _)| job == id);
         self.services.depot.stored().into_iter().filter(is_ours).for_each(|name| self.services.depot.remove(&name));
+    }
+
+    fn close_job(&mut self, id: JobId) {
+        self.jobs.remove(&id);
+    }
+
+    fn set_aside(&mut self, id: JobId) {
+        // The originals are about to be deleted, so the agent must not go on without this.
+        let folder = set_aside(&self.data_dir, id).unwrap_or_else(|error| {
+            panic!("cannot set aside the copies of job {id} in {}: {error}", self.data_dir.display())
+        });
+        tracing::warn!(
+            "this disk has copies of a job {id} that the pool's history does not account for; they are kept in {}, \
+             which you can delete once no job needs them",
+            folder.display()
+        );
     }
 }

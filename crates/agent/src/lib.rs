@@ -49,7 +49,7 @@ pub enum Store {
 /// How an agent is set up.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
-    /// What events and `status` call the machine. A data folder belongs to one name.
+    /// What events and `status` call the machine.
     pub name: String,
     /// As `HOST:PORT`; port 0 picks a free one.
     pub listen: String,

@@ -267,7 +267,17 @@ mod tests {
         let (rebuilt, second) = (founded(old.clone(), 1), founded(Lineage::default(), 8 << 32));
         let answer = |lineage: &Lineage| {
             let (name, lineage, decrees) = (String::new(), lineage.clone(), Vec::new());
-            Survey { name, lineage, from: 0, decrees, pool: None, in_touch: true, serving: true, complaint: None }
+            Survey {
+                name,
+                lineage,
+                from: 0,
+                decrees,
+                pool: None,
+                in_touch: true,
+                serving: true,
+                seats: Vec::new(),
+                complaint: None,
+            }
         };
         assert!(is_foreign(&rebuilt, &answer(&second)) && is_foreign(&rebuilt, &answer(&old)));
         assert!(!is_foreign(&old, &answer(&rebuilt)) && !is_foreign(&Lineage::default(), &answer(&second)));

@@ -196,6 +196,14 @@ fn tell_parting(parting: Parting, pool: &str, made_way: bool) -> i32 {
             ));
             HALTED
         }
+        Parting::Forked(id) => {
+            say(format!(
+                "the output of job {id} so far comes from a history that the pool has not continued, after a rebuilding or \
+                 from old disks, so the rest would not fit it. The job and its copies are as they were. Bring back the \
+                 machines that have that history, or else `holdfast cancel {id}` and restart it from an archive or run it again"
+            ));
+            1
+        }
         Parting::Outdated => {
             say(
                 "the coordinators have gone on without the last news that this launcher had; go on with `holdfast attach`",

@@ -101,7 +101,7 @@ impl Archivist {
         if self.seen.replace(job.generation).is_none_or(|seen| seen == job.generation) || !self.is_due {
             return Ok(());
         }
-        let cut = Cut::new(job, launcher.relied_on(), tapes.log_ranges(), tapes.all_published().collect());
+        let cut = Cut::new(job, launcher.relied_on().below, tapes.log_ranges(), tapes.all_published().collect());
         let Some(cut) = cut else { return Ok(()) };
         let (set, earlier) = self.begin_log(files)?;
         let checkpoint = Checkpoint { cut, replies: tapes.logs().collect(), files: files.checkpoint()?.into() };

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use holdfast_files::{Commit, Doubt, FileService, sync_path};
-use holdfast_protocol::{Offset, Rank, Stamp, Stream};
+use holdfast_protocol::{Offset, Rank, Reliance, Stream};
 use holdfast_wire::encode;
 use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ pub(crate) enum Entry {
         files: bytes::Bytes,
         doubts: Vec<Doubt>,
     },
-    ReliedOn(Stamp),
+    ReliedOn(Reliance),
 }
 
 /// Where a diary is, and whether it must outlive this computer.
@@ -118,7 +118,7 @@ pub(crate) struct Diary {
     replies: Vec<Stretch>,
     /// How far each rank's requests are served, as of the last commit.
     served: BTreeMap<Stream, Offset>,
-    relied_on: Stamp,
+    relied_on: Reliance,
 }
 
 impl Diary {
@@ -149,16 +149,16 @@ impl Diary {
         });
         let requests = tapes.all_published().filter(|(stream, _)| *stream == Stream::file_requests(stream.from));
         let (served, is_blank) = (requests.collect(), sound_length == 0);
-        Ok(Diary { book, is_blank, rewrite_at: 0, replies: Vec::new(), served, relied_on: 0 })
+        Ok(Diary { book, is_blank, rewrite_at: 0, replies: Vec::new(), served, relied_on: Reliance::default() })
     }
 
     /// Written at once, since the output that depends on it is about to be.
-    pub fn note_relied_on(&mut self, stamp: Stamp) -> Result<(), Uncommitted> {
+    pub fn note_relied_on(&mut self, reliance: Reliance) -> Result<(), Uncommitted> {
         let mut book = self.book.borrow_mut();
         book.flush()?;
-        if stamp > self.relied_on {
-            self.relied_on = stamp;
-            book.append(&Entry::ReliedOn(stamp))?;
+        if reliance.below > self.relied_on.below {
+            self.relied_on = reliance;
+            book.append(&Entry::ReliedOn(reliance))?;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use holdfast_files::{Doubt, FileService, Policy};
 use holdfast_protocol::host::Tapes;
 use holdfast_protocol::pool::JobSpec;
-use holdfast_protocol::{Errand, JobId, Lane, MachineId, Offset, Stamp, Stream};
+use holdfast_protocol::{Errand, JobId, Lane, MachineId, Offset, Reliance, Stream};
 use holdfast_wire::random_id;
 
 use crate::archivist::Checkpoint;
@@ -37,7 +37,7 @@ pub struct Legacy {
     /// How much stdout and stderr an archived job had printed.
     pub printed: Vec<(Stream, Offset)>,
     pub(crate) sound_length: u64,
-    pub(crate) relied_on: Stamp,
+    pub(crate) relied_on: Reliance,
 }
 
 impl Legacy {
@@ -50,7 +50,9 @@ impl Legacy {
             let entry = holdfast_wire::decode(&body).ok_or(io::Error::other("another version has written it"));
             match entry.map_err(unreadable)? {
                 Entry::Doubt(doubt) => legacy.doubts.push(doubt),
-                Entry::ReliedOn(stamp) => legacy.relied_on = legacy.relied_on.max(stamp),
+                Entry::ReliedOn(reliance) => {
+                    legacy.relied_on = std::cmp::max_by_key(legacy.relied_on, reliance, |it| it.below)
+                }
                 Entry::Commit { trimmed, replies, served, files, doubts } => {
                     trimmed.into_iter().for_each(|(stream, before)| legacy.tapes.trim_log(stream, before));
                     replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));

@@ -10,6 +10,7 @@ use crate::ids::*;
 use crate::journal::Piece;
 use crate::manifest::{Manifest, Parcel, Seed, Snapshot};
 use crate::pool::{Change, Crash, Decree, JobSpec, MachineSpec, Pool};
+use crate::provenance::Provenance;
 use crate::write_numbers::Writes;
 
 /// Links to other nodes, and the ledger.
@@ -200,6 +201,8 @@ pub struct Record {
     pub settled: Stamp,
     /// Outcomes stamped below this are known to have been relied on.
     pub relied_on: Stamp,
+    /// The history in which those stamps count.
+    pub provenance: Option<Provenance>,
 }
 
 /// A holder's checkpoints of one rank.
@@ -262,6 +265,10 @@ pub trait Host: Network {
     fn job(&mut self, id: JobId, spec: &JobSpec) -> &mut dyn JobHost;
     /// Ends the job's processes and deletes all of it, from disk too.
     fn end_job(&mut self, id: JobId);
+    /// Ends the job's processes, and leaves the disk as it is.
+    fn close_job(&mut self, id: JobId);
+    /// Keeps what the disk has of the job now where nothing but the operator deletes it, and says so.
+    fn set_aside(&mut self, id: JobId);
 }
 
 /// Why a parcel did not arrive.

@@ -15,6 +15,7 @@ use crate::marks::mark;
 use crate::news::News;
 use crate::node::Node;
 use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, LauncherState, Pool};
+use crate::provenance::{Provenance, Reliance};
 use crate::soundings::Soundings;
 use crate::streams::Streams;
 
@@ -34,7 +35,7 @@ pub enum Errand {
         sent: Vec<(Stream, Range<Offset>)>,
         received: Vec<(Stream, Offset)>,
         /// The last launcher's [`Launcher::relied_on`].
-        relied_on: Stamp,
+        relied_on: Reliance,
     },
 }
 
@@ -49,6 +50,8 @@ pub struct Launcher {
     ending: Option<Ending>,
     /// The job has gone back beyond what its output relied on.
     disowned: bool,
+    /// The history in which its output last came to rely on more.
+    provenance: Option<Provenance>,
     /// The user agrees that survivors go back, if the job turns out to be halted when this launcher gets it.
     offers_consent: bool,
     /// That halt, by its view.
@@ -72,9 +75,9 @@ impl Launcher {
     pub fn new(id: MachineId, errand: Errand, annals: Annals, now: Millis) -> Launcher {
         let mut node = Node::new(id, now);
         node.adopt(annals);
-        let mut streams = Streams::default();
+        let (mut streams, mut provenance) = (Streams::default(), None);
         if let Errand::Attach { relied_on, .. } = errand {
-            streams.relied_on = relied_on;
+            (streams.relied_on, provenance) = (relied_on.below, relied_on.provenance);
         }
         Launcher {
             node,
@@ -85,6 +88,7 @@ impl Launcher {
             news: News::default(),
             ending: None,
             disowned: false,
+            provenance,
             offers_consent: false,
             consents_to: None,
             heard: BTreeSet::new(),
@@ -114,8 +118,20 @@ impl Launcher {
     }
 
     /// What the bytes delivered so far depend on. The driver notes it for the next launcher before it publishes them.
-    pub fn relied_on(&self) -> Stamp {
-        self.streams.relied_on
+    pub fn relied_on(&self) -> Reliance {
+        Reliance { below: self.streams.relied_on, provenance: self.provenance }
+    }
+
+    /// The job that it was to take over, if the output so far comes from another history of it than the pool's. This launcher
+    /// then takes no output and asks nothing of the pool.
+    pub fn forked_job(&self) -> Option<JobId> {
+        let (Some(Errand::Attach { job: id, .. }), Some(provenance)) = (&self.errand, self.provenance) else {
+            return None;
+        };
+        let job = self.node.pool.jobs.get(id).filter(|job| job.ending.is_none())?;
+        // Once the job is this launcher's, it knows all decrees that any earlier one can have known.
+        let can_tell = self.node.pool.view >= provenance.view() || job.launcher.1 == self.node.me;
+        (can_tell && !provenance.leads_to(job)).then_some(*id)
     }
 
     /// The next thing to tell the user.
@@ -215,7 +231,11 @@ impl Launcher {
         while let Some((from, id, frame)) = self.node.next_job_frame() {
             match (frame, Context::new(&mut self.node, id, now).filter(|_| self.job == Some(id))) {
                 (JobFrame::Stream { stream, epochs, frame }, Some(mut context)) if !self.disowned => {
+                    let relied_on = self.streams.relied_on;
                     self.streams.handle(&mut context, tapes, from, (stream, epochs), frame);
+                    if self.streams.relied_on > relied_on {
+                        self.provenance = Provenance::of(context.job);
+                    }
                 }
                 (JobFrame::Event(Event::Rank { rank, epoch, machine, what }), Some(context)) => {
                     // News from a process that has since been replaced would come out of order.
@@ -260,6 +280,9 @@ impl Launcher {
                 Change::InquestConcluded { job, lost, .. } if self.job == Some(job) => self.news.concluded(lost),
                 _ => {}
             }
+        }
+        if self.forked_job().is_some() {
+            return;
         }
         let me = self.node.me;
         self.job =
@@ -317,6 +340,7 @@ impl Launcher {
             (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {
                 Some(Decree::Submit(Arc::new(JobSpec { submitter: me, ..spec.clone() })))
             }
+            _ if self.forked_job().is_some() => None,
             (Some(Errand::Attach { job, .. }), None) => {
                 let epoch = pool.jobs.get(job).map(|job| job.launcher.0);
                 epoch.map(|epoch| Decree::Job(*job, JobDecree::Attach { launcher: me, epoch }))

@@ -2,12 +2,14 @@
 //!
 //! One set of coordinators writes one ledger. When an operator rebuilds them, the ledger goes on from what the agents
 //! knew, while the old coordinators may turn up with a different continuation. Each set therefore has an *era*, and
-//! two nodes with the same view in the same era have the same decrees.
+//! two nodes with the same view in the same era have the same decrees. Only coordinators that go on from old disks break
+//! that rule, which a digest of the decrees shows.
 
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Era, View};
 use crate::pool::Decree;
+use crate::provenance::Digest;
 
 /// What another node's decrees are to this one's.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,6 +31,7 @@ pub enum Kinship {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
     length: View,
+    digest: Digest,
     foundings: Vec<(View, Era)>,
 }
 
@@ -38,6 +41,7 @@ impl Lineage {
         if let Decree::Found { era, .. } = decree {
             self.foundings.push((self.length, *era));
         }
+        self.digest = self.digest.with(self.length, decree);
         self.length += 1;
     }
 
@@ -46,9 +50,15 @@ impl Lineage {
         self.length
     }
 
-    /// As it was after so many decrees.
-    pub fn up_to(&self, length: View) -> Lineage {
-        Lineage { length, foundings: self.foundings.iter().copied().filter(|(index, _)| *index < length).collect() }
+    /// As it was before these, its last decrees.
+    pub fn before<'a>(&self, last: impl DoubleEndedIterator<Item = &'a Decree>) -> Lineage {
+        let mut earlier = self.clone();
+        for decree in last.rev().take(self.length as usize) {
+            earlier.length -= 1;
+            earlier.digest = earlier.digest.without(earlier.length, decree);
+        }
+        earlier.foundings.retain(|(index, _)| *index < earlier.length);
+        earlier
     }
 
     /// The latest era.

@@ -33,7 +33,7 @@ const SEAT_NOTICES: Millis = 3_000;
 pub(crate) const RECOUNT: Millis = 3_600;
 const DECREES_A_FRAME: usize = 4096;
 const DECREES_UNASKED: usize = 256;
-/// Decrees that the asker has already are sent again, to show that both mean the same ledger.
+/// Decrees that the asker has already are sent again, so that no answer from a pool is empty.
 const OVERLAP: View = 3;
 
 /// Frames and proposals on their way out.
@@ -187,8 +187,9 @@ impl Node {
 
     fn send_decrees(&mut self, peer: MachineId, known: View) {
         let (from, decrees) = self.excerpt(known);
-        let decrees = decrees.iter().take(DECREES_A_FRAME).cloned().collect();
-        self.outbox.frames.push((peer, Frame::Decrees { lineage: self.lineage.clone(), from, decrees }));
+        let (decrees, later) = decrees.split_at(decrees.len().min(DECREES_A_FRAME));
+        let (lineage, decrees) = (self.applied_lineage().before(later.iter()), decrees.to_vec());
+        self.outbox.frames.push((peer, Frame::Decrees { lineage, from, decrees }));
     }
 
     /// Takes in decrees that start at index `from`.
@@ -200,15 +201,17 @@ impl Node {
         }
     }
 
-    /// Takes in another node's decrees, if they continue this one's.
+    /// Takes in another node's decrees, if they continue this one's. Its `lineage` ends with them.
     pub fn learn_from(&mut self, lineage: &Lineage, from: View, decrees: Vec<Decree>) -> Kinship {
         let kinship = self.lineage.kinship(lineage);
         if kinship != Kinship::Agrees || from > self.lineage.length() {
             return kinship;
         }
-        let ours = self.recent.iter().chain(&self.unapplied).skip(from.saturating_sub(self.first()) as usize);
-        let theirs = decrees.iter().skip(self.first().saturating_sub(from) as usize);
-        self.contradicted = ours.zip(theirs).any(|(ours, theirs)| ours != theirs);
+        let common = self.lineage.length().min(lineage.length());
+        let Some(remembered) = common.checked_sub(self.first()) else { return kinship };
+        let later: Vec<_> = self.recent.iter().chain(&self.unapplied).skip(remembered as usize).collect();
+        let theirs = lineage.before(decrees.iter().skip(common.saturating_sub(from) as usize));
+        self.contradicted = self.lineage.before(later.into_iter()) != theirs;
         if self.contradicted {
             return Kinship::Contradicts;
         }
@@ -227,8 +230,12 @@ impl Node {
         (from, &self.recent[(from - self.first()) as usize..])
     }
 
+    pub fn applied_lineage(&self) -> Lineage {
+        self.lineage.before(self.unapplied.iter())
+    }
+
     pub fn annals(&self) -> Annals {
-        Annals { pool: self.pool.clone(), lineage: self.lineage.up_to(self.pool.view), recent: self.recent.clone() }
+        Annals { pool: self.pool.clone(), lineage: self.applied_lineage(), recent: self.recent.clone() }
     }
 
     /// Takes `annals` in place of all that it knew of the ledger.

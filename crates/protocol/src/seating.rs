@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use crate::annals::Annals;
-use crate::ids::{Era, MachineId, Millis, View};
+use crate::ids::{DiskId, Era, MachineId, Millis, View};
 use crate::lineage::Kinship;
 use crate::machine::{Machine, Standing};
 use crate::marks::mark;
@@ -44,6 +44,12 @@ pub enum Finding {
     Stranger,
     /// Its disk may be an old or an empty one, and it may know the way to nobody who knows better. Have it ask here.
     KnowsLess,
+    /// It has other decrees in the same era, and there is no proof that this machine's do not count. If it has `fewer_seats`,
+    /// have it ask here.
+    Rival {
+        why: String,
+        fewer_seats: bool,
+    },
     /// What this machine knows does not count, for this reason. It must [`Machine::start_over`].
     Void(String),
 }
@@ -130,12 +136,13 @@ impl Seating {
         let (from, decrees) = machine.excerpt(known);
         Survey {
             name: machine.spec().name.clone(),
-            lineage: machine.lineage().clone(),
+            lineage: machine.applied_lineage(),
             from,
             decrees: decrees.to_vec(),
             pool: (known == 0 || known < from).then(|| machine.annals().pool),
             in_touch: !machine.is_adrift(now),
             serving: self.serving,
+            seats: seat_disks(machine),
             complaint: None,
         }
     }
@@ -160,10 +167,20 @@ impl Seating {
                 "{name} is in era {} of the pool, which replaced the coordinators that this machine followed",
                 era.number
             ),
-            Kinship::Contradicts if survey.serving && !self.serving => {
-                format!("the coordinator {name} has gone on from an old disk, without entries that this machine knew")
+            Kinship::Contradicts => {
+                let seats = seat_disks(machine);
+                let why =
+                    format!("{name} or this machine has gone on from an old disk, without entries that the other knew");
+                if !self.gives_way(machine, &survey.seats, survey.serving) {
+                    return Finding::Rival { why, fewer_seats: survey.seats.len() < seats.len() };
+                }
+                why
             }
             Kinship::Stranger => return Finding::Stranger,
+            // One that lacks more than this machine remembers has a majority of its own, if any.
+            Kinship::Agrees if survey.in_touch && survey.lineage.length() < machine.excerpt(0).0 => {
+                return Finding::KnowsLess;
+            }
             Kinship::Agrees if survey.in_touch => {
                 self.pool_seen_at = now;
                 return Finding::Nothing;
@@ -174,10 +191,20 @@ impl Seating {
                 mark("a witness makes itself known");
                 return Finding::KnowsLess;
             }
-            Kinship::Agrees | Kinship::Outdated | Kinship::Contradicts => return Finding::Nothing,
+            Kinship::Agrees | Kinship::Outdated => return Finding::Nothing,
         };
         self.floor = era;
         Finding::Void(why)
+    }
+
+    /// Whether to give up this machine's history for one of the same era whose seats are `theirs`. Neither can show that it
+    /// is the true one. So a history with a running job stands for as long as its own seats might have a majority.
+    fn gives_way(&self, machine: &Machine, theirs: &[DiskId], they_serve: bool) -> bool {
+        let (ours, is_idle) = (seat_disks(machine), machine.pool().running().next().is_none());
+        let have_changed_sides = 2 * ours.iter().filter(|disk| theirs.contains(disk)).count() > ours.len();
+        // At a site's store there is only one log, whoever reads it.
+        let is_outvoted = have_changed_sides || self.store == Store::Site || is_idle && theirs.len() >= ours.len();
+        they_serve && !self.serving && is_outvoted || is_idle && 2 * ours.len() < theirs.len()
     }
 
     /// The decree that begins a pool at an operator's request, or why not.
@@ -272,6 +299,11 @@ fn patrol(machine: &Machine, random: u64) -> Option<MachineId> {
     let lost = |decree: &Decree| if let Decree::Lost(id) = decree { Some(*id) } else { None };
     let lost: Vec<_> = machine.excerpt(0).1.iter().rev().filter_map(lost).take(PATROL_LOST).collect();
     lost.get(random as usize % (2 * lost.len()).max(1)).copied()
+}
+
+fn seat_disks(machine: &Machine) -> Vec<DiskId> {
+    let members = &machine.pool().members;
+    members.seats.iter().map(|seat| members.live[seat].spec.disk).collect()
 }
 
 fn seated_since(machine: &Machine, view: View) -> bool {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 use crate::annals::Annals;
-use crate::ids::View;
+use crate::ids::{DiskId, View};
 use crate::lineage::Lineage;
 use crate::pool::{Decree, Pool};
 
@@ -13,7 +13,7 @@ use crate::pool::{Decree, Pool};
 pub struct Survey {
     /// The machine's.
     pub name: String,
-    /// Which ledger it follows, and how far.
+    /// Which ledger it follows, up to the end of `decrees`.
     pub lineage: Lineage,
     /// The index of the first of `decrees`.
     pub from: View,
@@ -25,6 +25,8 @@ pub struct Survey {
     pub in_touch: bool,
     /// Whether it holds a seat that is in touch with a majority, and so speaks for the ledger.
     pub serving: bool,
+    /// The disks of the machines that hold the seats, as far as it knows.
+    pub seats: Vec<DiskId>,
     /// What last went wrong with its seat or its search for the pool.
     pub complaint: Option<String>,
 }
@@ -33,7 +35,7 @@ impl Survey {
     /// None unless the asker was sent the fold.
     pub fn annals(&self) -> Option<Annals> {
         let pool = self.pool.clone()?;
-        Some(Annals { lineage: self.lineage.up_to(pool.view), pool, recent: self.decrees.clone() })
+        Some(Annals { lineage: self.lineage.clone(), pool, recent: self.decrees.clone() })
     }
 
     /// Orders agents by how much they know, and then by whether they can say what is wrong.
@@ -66,7 +68,20 @@ mod tests {
         let (decrees, mut lineage) = (vec![Decree::Lost(MachineId(1)); known], Lineage::default());
         decrees.iter().for_each(|decree| lineage.push(decree));
         let (name, in_touch, serving) = (address.into(), false, false);
-        (address.into(), Survey { name, lineage, from: 0, decrees, pool: None, in_touch, serving, complaint: None })
+        (
+            address.into(),
+            Survey {
+                name,
+                lineage,
+                from: 0,
+                decrees,
+                pool: None,
+                in_touch,
+                serving,
+                seats: Vec::new(),
+                complaint: None,
+            },
+        )
     }
 
     #[test]

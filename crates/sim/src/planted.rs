@@ -53,8 +53,8 @@ pub enum Bug {
     NoPoolFence,
     /// A machine that has followed replaced coordinators comes back with their decrees.
     NoStartOver,
-    /// A survey does not repeat the decrees that the asker has last.
-    NoOverlap,
+    /// A survey's digest is taken to fit the asker's decrees.
+    NoDigest,
     /// Dead links are not relayed.
     NoRelays,
     /// No machine says what it is kept waiting for.

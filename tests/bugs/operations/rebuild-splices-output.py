@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R6. Expected to fail.
+# Bug R6.
 """A `rebuild` on the far side of a cut, and then the `attach` that the launcher advises. The job may stop or pause,
 but it must not end with code 0 and output that no execution could give."""
 import itertools

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S5. Expected to fail.
+# Bug S5.
 """Three machines, with three seats and all copies of some ranks, are cut off together. The user rebuilds, and the job then
 asks for those machines. They come back unharmed, so the job must be able to go on.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R6. Expected to fail.
+# Bug R6.
 """Every machine comes back from one old snapshot, and the user runs the advised `attach` a little later. The job may stop
 or pause, but it must not end with code 0 and output that no execution could give."""
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug S5. Expected to fail.
+# Bug S5.
 """The whole pool loses power. One of five seats comes back first, with an old disk from when it was the only machine. It serves
 alone. The four current seats, a majority, then follow it: the job is forgotten and its checkpoints are deleted.
 

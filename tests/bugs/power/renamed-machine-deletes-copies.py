@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug S6. Expected to fail.
+# Bug S6.
 """A rank's machine and both holders are lost, and the job waits for a disk. One holder's disk is put in a replacement machine,
 whose agent has another name (by default, its host name). The agent deletes the last copy without a word. Starting it again under
 the old name does not help.
@@ -12,7 +12,10 @@ import powercut as pc
 def test(lab):
     job = ["-n", "7", lab.compile("scribbler.c"), "160", "a"]
     expected, stdout = lab.undisturbed(*job)
-    lab.start_pool(7, slots=1)
+    # The first five have the seats. Otherwise the chosen copyset may be one in which each holder also runs a rank, which no single
+    # disk could bring back.
+    lab.start_pool(5, slots=1)
+    lab.add_machines(2)
     launcher = lab.run("--checkpoint-every", "2s", "--go-back", *job)
     lab.wait_event("saved", count=7)
     seats = {it["name"] for it in lab.status()["machines"] if it["coordinator"]}

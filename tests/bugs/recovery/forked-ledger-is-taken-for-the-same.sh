@@ -1,4 +1,4 @@
 #!/bin/bash
-# Bug R9. Expected to fail.
+# Bug R9.
 # The script of this name in scenarios.rs.
 exec "$(dirname "$(readlink -f "$0")")/simulate.sh" forked-ledger-is-taken-for-the-same "$@"

@@ -98,8 +98,8 @@ impl Cluster {
         .await
     }
 
-    /// The first survey that any of `candidates` gives.
-    pub async fn survey_any(&self, candidates: &[Address]) -> Option<Survey> {
+    /// The first survey that any of `candidates` gives, and that `counts`.
+    pub async fn survey_any(&self, candidates: &[Address], counts: &dyn Fn(&Survey) -> bool) -> Option<Survey> {
         if candidates.is_empty() {
             return None;
         }
@@ -110,7 +110,7 @@ impl Cluster {
                 if favoured.is_some_and(|favoured| favoured != at) {
                     tokio::time::sleep(HEAD_START).await;
                 }
-                self.survey(at).await
+                self.survey(at).await.ok().filter(counts).ok_or(())
             })
         });
         Some(select_ok(surveys).await.ok()?.0)

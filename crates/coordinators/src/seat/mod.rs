@@ -100,6 +100,8 @@ impl Keeper<'_> {
             match self.survey_others().await {
                 None if resuming => return Boot::Restart,
                 None => {}
+                // Only the agent can tell whether that majority has the same history.
+                Some(_) if me.is_none() => {}
                 Some(survey) => {
                     wipe(&self.settings.dir);
                     if let Some(boot) = self.find_invitation(&survey, me).await {
@@ -264,15 +266,17 @@ impl Keeper<'_> {
 
     /// The membership according to any other machine that is in touch with a majority.
     async fn survey_others(&self) -> Option<Survey> {
-        let mut candidates = self.acquaintances.borrow().clone();
-        {
-            let orders = self.worker.orders.borrow();
-            candidates.extend(orders.roster.iter().chain(&orders.former).map(Address::of));
-        }
+        let (mut candidates, orders) = (self.acquaintances.borrow().clone(), self.worker.orders.borrow().clone());
+        candidates.extend(orders.roster.iter().chain(&orders.former).map(Address::of));
         candidates.retain(|address| *address != self.settings.address());
         candidates.sort();
         candidates.dedup();
-        let survey = self.cluster.survey_any(&candidates).await?;
+        // Until the agent has found its pool alive, a few seats that take themselves for all may have old disks.
+        let counts = |survey: &Survey| {
+            let voters = survey.members.iter().filter(|member| member.voter).count();
+            !matches!(orders.origin, Origin::Resume) || 2 * voters > orders.roster.len()
+        };
+        let survey = self.cluster.survey_any(&candidates, &counts).await?;
         self.note(&survey);
         Some(survey)
     }

@@ -94,9 +94,10 @@ pub enum Parting {
     Failed(Option<JobId>, String),
     /// Another launcher has taken the job over.
     Superseded(JobId),
-    /// The coordinators were rebuilt, or restarted from old disks, without the last decrees that this launcher knew;
-    /// or nobody remembers the decrees that it has missed.
+    /// The coordinators have gone on without the last decrees that it knew, or nobody remembers those that it has missed.
     Outdated,
+    /// The output so far comes from another history of the job than the one that the pool has gone on from.
+    Forked(JobId),
 }
 
 struct Uplink(Transport);
@@ -286,6 +287,8 @@ impl Session {
             Some(Parting::Superseded(id))
         } else if let Some(reason) = &self.trouble {
             Some(Parting::Failed(id, reason.clone()))
+        } else if let Some(id) = self.launcher.forked_job() {
+            Some(Parting::Forked(id))
         } else if self.outdated {
             Some(Parting::Outdated)
         } else if let Some((id, reason)) = id.zip(self.launcher.why_halted()) {

@@ -177,7 +177,7 @@ impl Shelf {
         File::open(&self.folder)?.sync_all()
     }
 
-    /// Takes a parcel's name away, and keeps its file as a spare if nobody reads it.
+    /// Takes a parcel's name away, and keeps its file as a spare if nobody reads it and it has no other name.
     pub fn retire(&self, name: &str) {
         let (path, spare) = (self.path(name), self.scratch_path());
         if fs::rename(&path, &spare).is_err() {
@@ -185,7 +185,9 @@ impl Shelf {
         }
         let unread = File::open(&spare).ok().filter(|file| file.try_lock().is_ok() && file.unlock().is_ok());
         match unread.and_then(|file| file.metadata().ok()) {
-            Some(metadata) if metadata.len() >= SPARE_MIN => lock(&self.spares).push((spare, metadata.len())),
+            Some(metadata) if metadata.len() >= SPARE_MIN && metadata.nlink() == 1 => {
+                lock(&self.spares).push((spare, metadata.len()))
+            }
             _ => discard(&spare),
         }
     }

@@ -1,6 +1,7 @@
 //! A holder's side: other machines' checkpoints and journals, for one job.
 
 mod deposit;
+mod histories;
 mod message_cache;
 mod own_log;
 mod witness;
@@ -16,7 +17,9 @@ use crate::journal::{Journal, Mark, Piece};
 use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
 use crate::pool::{Holder, Job, Origin, Post, Testimony};
+use crate::provenance::Provenance;
 use crate::write_numbers::Writes;
+use histories::Source;
 use own_log::OwnLog;
 
 /// The file of records is written afresh after this many appends, or at a new checkpoint.
@@ -41,6 +44,7 @@ struct Estate {
     journal: Journal,
     settled: Stamp,
     relied_on: Stamp,
+    source: Source,
     /// The journal is being kept whole. It is not in a copy that is left from this machine's earlier life.
     following: bool,
     /// It was being kept whole until this machine was given up, and has been in memory since.
@@ -80,6 +84,8 @@ impl Estate {
 #[derive(Default)]
 pub(crate) struct Keep {
     estates: BTreeMap<Rank, Estate>,
+    /// The job's, once this machine has followed it as a member.
+    provenance: Option<Provenance>,
     /// The last batch from each machine, and where the journals stood before it.
     last_batches: BTreeMap<MachineId, (Testimony, Tips)>,
     /// The journals of the ranks that crashed here, or ran here when this machine was given up, until those run again.
@@ -112,7 +118,9 @@ impl Keep {
         let mut keep = Keep { stored: parcels.into_iter().collect(), reshaped: true, ..Keep::default() };
         for (_, record) in records.into_iter().enumerate().take_while(|(line, record)| record.line == *line) {
             if let Some((epoch, writes)) = record.own {
-                keep.own_logs.entry(record.rank).or_default().load(epoch, record.journal, record.settled);
+                let log = keep.own_logs.entry(record.rank).or_default();
+                log.load(epoch, record.journal, record.settled);
+                log.note_source(record.provenance);
                 if !writes.is_empty() {
                     keep.own_writes = writes;
                 }
@@ -122,6 +130,7 @@ impl Keep {
             record.journal.into_iter().for_each(|piece| estate.journal.extend(piece));
             record.checkpoints.into_iter().for_each(|checkpoints| estate.checkpoints = *checkpoints);
             (estate.settled, estate.durable, estate.relied_on) = (record.settled, record.settled, record.relied_on);
+            estate.note_source(record.provenance);
         }
         keep
     }
@@ -142,6 +151,7 @@ impl Keep {
 
     /// Makes room for the ranks that this machine is to hold, and drops those that its disk is no longer counted on for.
     pub fn follow_layout(&mut self, context: &Context) {
+        self.provenance = Provenance::of(context.job);
         for &rank in context.job.posts.held_by(context.me) {
             let post = context.post(rank);
             let entry = post.holders.iter().find(|holder| holder.machine == context.me);
@@ -399,12 +409,13 @@ impl Keep {
                     checkpoints,
                     settled: estate.settled,
                     relied_on: estate.relied_on,
+                    provenance: estate.note_source(self.provenance),
                 });
             }
         }
         let mut writes = self.own_writes.clone();
         for (&rank, log) in &mut self.own_logs {
-            records.extend(log.next_record(rank, first + records.len(), replace, &mut writes));
+            records.extend(log.next_record(rank, first + records.len(), replace, &mut writes, self.provenance));
         }
         if replace || !records.is_empty() {
             (self.issued, self.lines) = (self.issued + 1, first + records.len());

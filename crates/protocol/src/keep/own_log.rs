@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use super::Keep;
+use super::{Keep, Source};
 use crate::context::Context;
 use crate::host::{Record, Storage};
 use crate::ids::*;
 use crate::journal::{Journal, Mark, Piece};
 use crate::pool::{Post, SyncedLog};
+use crate::provenance::Provenance;
 use crate::write_numbers::{WriteNumbers, Writes};
 
 #[derive(Default)]
@@ -22,6 +23,7 @@ pub(super) struct OwnLog {
     pub settled: Stamp,
     /// How much of it is on disk, and the `settled` that is.
     written: Option<(Mark, Stamp)>,
+    pub source: Source,
 }
 
 impl OwnLog {
@@ -35,13 +37,34 @@ impl OwnLog {
         (self.epoch, self.settled) = (epoch, settled);
     }
 
+    pub fn note_source(&mut self, present: Option<Provenance>) -> Option<Provenance> {
+        self.source.note((self.settled, self.journal.tip(), [0; 2]), present)
+    }
+
     /// What the disk lacks of it; all, if the file is to be replaced.
-    pub fn next_record(&mut self, rank: Rank, line: usize, replace: bool, writes: &mut Writes) -> Option<Record> {
+    pub fn next_record(
+        &mut self,
+        rank: Rank,
+        line: usize,
+        replace: bool,
+        writes: &mut Writes,
+        present: Option<Provenance>,
+    ) -> Option<Record> {
         let written = self.written.replace((self.journal.tip(), self.settled)).filter(|_| !replace);
         let journal = self.journal.piece_after(written.map(|(tip, _)| tip));
         let is_news = journal.is_some() || written.is_none_or(|(_, settled)| settled != self.settled);
         let own = is_news.then(|| (self.epoch, std::mem::take(writes)))?;
-        Some(Record { line, rank, own: Some(own), journal, checkpoints: None, settled: self.settled, relied_on: 0 })
+        let provenance = self.note_source(present);
+        Some(Record {
+            line,
+            rank,
+            own: Some(own),
+            journal,
+            checkpoints: None,
+            settled: self.settled,
+            relied_on: 0,
+            provenance,
+        })
     }
 }
 
@@ -62,7 +85,8 @@ impl Keep {
                 let piece = journal.piece_after(Some(log.journal.tip()));
                 is_news |= piece.map(|piece| log.journal.extend(piece)).is_some();
             } else {
-                self.own_logs.insert(rank, OwnLog { epoch, journal: journal.clone(), settled: stamp, written: None });
+                self.own_logs
+                    .insert(rank, OwnLog { epoch, journal: journal.clone(), settled: stamp, ..OwnLog::default() });
                 is_news = true;
             }
         }

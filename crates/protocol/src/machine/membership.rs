@@ -27,7 +27,8 @@ impl Machine {
         let shaken = std::mem::take(&mut self.shaken);
         let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
             if self.standing == Standing::Joining {
-                self.node.outbox.proposals.push(Decree::Join(self.spec.clone()));
+                let join = (!self.has_twin()).then(|| Decree::Join(self.spec.clone()));
+                self.node.outbox.proposals.extend(join);
                 // It has resumed the ledger, and vouches for nothing until the members that it will watch have answered.
                 self.node.undecided_since = self.node.serving.then_some(0);
             }

@@ -1,6 +1,7 @@
 //! The protocol of one agent.
 
 mod membership;
+mod retention;
 mod stalls;
 
 use std::collections::BTreeMap;
@@ -199,19 +200,38 @@ impl Machine {
         self.node.excerpt(known)
     }
 
+    /// Of the decrees that it has applied, with which an excerpt ends.
+    pub fn applied_lineage(&self) -> Lineage {
+        self.node.applied_lineage()
+    }
+
     /// Of all decrees that have arrived, applied or not.
     pub fn lineage(&self) -> &Lineage {
         &self.node.lineage
     }
 
-    /// Forgets the pool and every job, copies included, and joins as a newcomer. For a machine that has followed
-    /// coordinators who had been replaced.
+    /// Forgets the pool, ends its ranks and joins as a newcomer. For a machine that has followed coordinators who had
+    /// been replaced. Its disk stays as it is, and the caller must [`Machine::load`] that again.
     pub fn start_over(&mut self, id: MachineId, now: Millis, host: &mut dyn Host) {
-        self.shares.keys().for_each(|job| host.end_job(*job));
+        self.shares.keys().for_each(|job| host.close_job(*job));
         let spec = MachineSpec { id, process: id, ..MachineSpec::clone(&self.spec) };
         let kept = self.node.kept;
         *self = Machine { draining: self.draining, ..Machine::new(spec, self.detector.patience, now) };
         self.node.kept = kept;
+    }
+
+    /// Whether it cannot join, because a live machine of another name has a disk with the same id. Either this disk has
+    /// been moved, and that machine is about to be given up, or it is a copy.
+    pub fn has_twin(&self) -> bool {
+        let is_twin = |it: &MachineSpec| {
+            it.disk == self.spec.disk && it.name != self.spec.name && it.address != self.spec.address
+        };
+        self.standing == Standing::Joining && self.node.pool.members.live.values().any(|member| is_twin(&member.spec))
+    }
+
+    /// Gives its disk another id, before it has joined.
+    pub fn set_disk(&mut self, disk: DiskId) {
+        self.spec = Arc::new(MachineSpec { disk, ..MachineSpec::clone(&self.spec) });
     }
 
     /// Decrees from another agent, which are taken only if they continue this machine's.
@@ -393,28 +413,18 @@ impl Machine {
                 Change::Revived { .. } | Change::Recalled { .. } | Change::Minor { .. } => {}
             }
         }
-        let pool = &self.node.pool;
-        if self.standing == Standing::Joining && pool.members.is_live(self.spec.id) {
-            if !pool.members.has_seen_disk(self.spec.disk) {
-                // What the disk has belongs to another pool's jobs of the same numbers.
-                std::mem::take(&mut self.shares).into_keys().for_each(|id| host.end_job(id));
-            }
+        if self.standing == Standing::Joining && self.node.pool.members.is_live(self.spec.id) {
+            self.review_copies(host);
             self.standing = Standing::Member;
         }
-        let is_member = self.standing == Standing::Member;
+        let (pool, is_member) = (&self.node.pool, self.standing == Standing::Member);
         if is_member {
             pool.running().for_each(|(id, _)| _ = self.shares.entry(id).or_default());
         }
-        self.shares.retain(|id, share| {
-            let job = pool.jobs.get(id);
-            job.into_iter().for_each(|job| share.keep.commit(job.generation));
-            let over = job.map_or(is_member, |job| job.ending.is_some());
-            if over {
-                host.end_job(*id);
-                job.into_iter().for_each(|job| host.forget(job.launcher.1));
-            }
-            !over
-        });
+        for (id, share) in &mut self.shares {
+            pool.jobs.get(id).into_iter().for_each(|job| share.keep.commit(job.generation));
+        }
+        self.delete_ended_jobs(host);
         if is_member {
             self.with_shares(now, host, |share, context, host| share.follow(context, host));
         }

@@ -12,6 +12,7 @@ use super::revival::Revival;
 use super::{Crash, Ending, JobDecree, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, Stall};
 use crate::hearsay::Hearsay;
 use crate::ids::*;
+use crate::provenance::Digest;
 use crate::slack::Slacks;
 
 /// What a job may ask of the ledger when all of its ranks are saved alone.
@@ -34,6 +35,8 @@ pub struct Job {
     pub layout: View,
     /// The last of those views that was not [`super::Change::Minor`], in which the roll call began afresh.
     pub muster: View,
+    /// All of its musters so far, each with the digest of the log up to there.
+    pub(crate) musters: Vec<(View, Digest)>,
     /// The machines that host or hold ranks, in the order of the roll call's tree.
     pub roster: Vec<MachineId>,
     /// The last generation to be committed.
@@ -103,6 +106,7 @@ impl Job {
             spec,
             layout: 0,
             muster: 0,
+            musters: Vec::new(),
             roster: Vec::new(),
             generation: 0,
             image_bytes: 0,
@@ -252,7 +256,7 @@ impl Job {
 
     pub(super) fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
-        (self.posts, self.roster, self.stranded, self.halt) = Default::default();
+        (self.posts, self.roster, self.stranded, self.halt, self.musters) = Default::default();
         (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
         (self.slacks, self.offloaded, self.unfit, self.hearsay, self.stall) = Default::default();
     }

@@ -32,6 +32,7 @@ use std::sync::Arc;
 
 use crate::hearsay::Rumour;
 use crate::ids::*;
+use crate::provenance::Digest;
 
 /// The most ranks that a job may have.
 pub const MAX_RANKS: u32 = 1 << 20;
@@ -61,6 +62,8 @@ const IGNORED: [Change; 1] = [Change::Minor { moved: false }];
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pool {
     pub view: View,
+    /// Of the decrees that it has applied.
+    digest: Digest,
     pub members: Members,
     /// With the last [`ENDED_JOBS_KEPT`] that have ended.
     pub jobs: BTreeMap<JobId, Job>,
@@ -89,6 +92,7 @@ impl Pool {
 
     /// Applies the next decree.
     pub fn apply(&mut self, decree: &Decree) -> Vec<Change> {
+        self.digest = self.digest.with(self.view, decree);
         self.view += 1;
         let mut changes = Vec::new();
         self.jobs.values_mut().for_each(|job| job.posts.begin_decree());
@@ -239,6 +243,7 @@ impl Pool {
         job.posts.reindex();
         if changed || job.layout == self.view {
             (job.layout, job.muster) = (self.view, self.view);
+            job.musters.push((self.view, self.digest));
             job.update_roster(members);
         }
         job.review_syncing(members, started, view);

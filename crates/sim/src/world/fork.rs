@@ -157,21 +157,21 @@ impl World<'_> {
         if exile.pool().view <= alike || !(is_rebuilt || serves && agent.pool().view > alike) {
             return None;
         }
-        let (mut from, mut decrees) = agent.excerpt(exile.pool().view);
+        let ((from, decrees), mut lineage) = (agent.excerpt(exile.pool().view), agent.applied_lineage());
         if from > exile.pool().view && !is_rebuilt {
             return None;
         }
-        if bug == Some(Bug::NoOverlap) {
-            let overlap = (exile.pool().view.saturating_sub(from) as usize).min(decrees.len());
-            (from, decrees) = (from + overlap as View, &decrees[overlap..]);
+        if bug == Some(Bug::NoDigest) && !is_rebuilt {
+            lineage = exile.lineage().clone();
+            decrees.iter().skip((lineage.length() - from) as usize).for_each(|decree| lineage.push(decree));
         }
-        let kinship = exile.handle_survey(agent.lineage(), from, decrees.to_vec());
+        let kinship = exile.handle_survey(&lineage, from, decrees.to_vec());
         if !is_rebuilt {
             return Some((kinship, Kinship::Contradicts));
         }
         // It is asked in turn, which `check_decrees` watches.
         let (from, decrees) = exile.excerpt(agent.pool().view);
-        agent.handle_survey(exile.lineage(), from, decrees.to_vec());
+        agent.handle_survey(&exile.applied_lineage(), from, decrees.to_vec());
         Some((kinship, Kinship::Supersedes))
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use holdfast_protocol::archive::{Cut, Uploads};
 use holdfast_protocol::pool::{Ending, Job, JobSpec};
-use holdfast_protocol::{Epoch, Errand, Generation, JobId, Lane, Launcher, Millis, Offset, Rank, Stamp, Stream};
+use holdfast_protocol::{Epoch, Errand, Generation, JobId, Lane, Launcher, Millis, Offset, Rank, Reliance, Stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -45,7 +45,7 @@ pub(super) struct Console {
 #[derive(Clone)]
 pub(super) struct Legacy {
     job: JobId,
-    relied_on: Stamp,
+    relied_on: Reliance,
     logs: Vec<(Stream, Tape)>,
     published: BTreeMap<Stream, Vec<u8>>,
     /// The job has ended, and is to be restarted from its archive.
@@ -80,7 +80,7 @@ impl Console {
         let (id, job) = self.launcher.job()?;
         self.generation.replace(job.generation).filter(|seen| *seen != job.generation && self.draft.is_none())?;
         let checkpoint = self.bequeath(id, true);
-        let cut = Cut::new(job, checkpoint.relied_on, checkpoint.sent(), checkpoint.received())?;
+        let cut = Cut::new(job, checkpoint.relied_on.below, checkpoint.sent(), checkpoint.received())?;
         Some(Draft::new(id, job.generation, cut, checkpoint, Uploads::new(job, &self.launcher.pool().members)))
     }
 

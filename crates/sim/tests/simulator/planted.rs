@@ -186,5 +186,5 @@ fn coming_back_with_a_forked_ledger_is_caught() {
 
 #[test]
 fn mixing_forgotten_decrees_with_later_ones_is_caught() {
-    assert_caught(Bug::NoOverlap, &[Promise::Fence], strike(Fault::ForgottenDecrees(2_000)));
+    assert_caught(Bug::NoDigest, &[Promise::Fence], strike(Fault::ForgottenDecrees(2_000)));
 }

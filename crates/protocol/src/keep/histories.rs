@@ -1,0 +1,69 @@
+//! Telling the copies of the job's present history from those of another.
+
+use super::{Estate, Keep};
+use crate::ids::{Generation, Stamp};
+use crate::journal::Mark;
+use crate::pool::Job;
+use crate::provenance::Provenance;
+
+/// How far a copy has come: its `settled`, the end of its journal, and the generations of its checkpoints.
+type Extent = (Stamp, Mark, [Generation; 2]);
+
+/// The history in which a copy last changed, as of its last record.
+#[derive(Default)]
+pub(super) struct Source {
+    provenance: Option<Provenance>,
+    extent: Extent,
+}
+
+impl Source {
+    /// The provenance for a record of a copy that has this `extent`.
+    pub fn note(&mut self, extent: Extent, present: Option<Provenance>) -> Option<Provenance> {
+        if std::mem::replace(&mut self.extent, extent) != extent || self.provenance.is_none() {
+            self.provenance = present.or(self.provenance);
+        }
+        self.provenance
+    }
+}
+
+impl Estate {
+    pub(super) fn note_source(&mut self, present: Option<Provenance>) -> Option<Provenance> {
+        let provisional = self.checkpoints.provisional.as_ref().map_or(0, |(generation, _)| *generation);
+        let generations = [self.checkpoints.usable.generation, provisional];
+        self.source.note((self.settled, self.journal.tip(), generations), present)
+    }
+}
+
+impl Keep {
+    fn provenances(&self) -> impl Iterator<Item = Provenance> + '_ {
+        let held = self.estates.values().map(|estate| estate.source.provenance);
+        held.chain(self.own_logs.values().map(|log| log.source.provenance)).flatten()
+    }
+
+    /// Whether there is no checkpoint and no determinant log.
+    pub fn is_empty(&self) -> bool {
+        self.estates.is_empty() && self.own_logs.is_empty() && self.stored.is_empty()
+    }
+
+    /// Whether nothing here is of another job with the same number.
+    pub fn is_of(&self, job: &Job) -> bool {
+        self.provenances().all(|provenance| provenance.is_of(job))
+    }
+
+    /// Whether there are checkpoints whose records are damaged or unreadable.
+    pub fn has_lost_records(&self) -> bool {
+        self.provenance.is_none() && self.estates.is_empty() && !self.stored.is_empty()
+    }
+
+    /// Forgets what comes from another history of the running `job`. True if there was anything.
+    pub fn forget_other_histories(&mut self, job: &Job) -> bool {
+        let is_ours = |provenance: Option<Provenance>| provenance.is_none_or(|it| it.leads_to(job));
+        if self.provenances().all(|provenance| provenance.leads_to(job)) {
+            return false;
+        }
+        self.estates.retain(|_, estate| is_ours(estate.source.provenance));
+        self.own_logs.retain(|_, log| is_ours(log.source.provenance));
+        self.reshaped = true;
+        true
+    }
+}

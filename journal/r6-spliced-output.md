@@ -1,0 +1,15 @@
+# R6: `attach` spliced two executions
+
+**How it showed.** After a `rebuild` across a cut, or a rollback of every machine, `attach` skipped what had been published and printed the
+rest from another execution, with code 0.
+
+**Cause.** The diary had only a stamp for what the output relied on, and a stamp means nothing on another branch of the cluster log.
+
+**Fix.** Whenever that stamp rises, the launcher notes the job's `Provenance` with it. A successor looks for that among the job's musters before it asks for
+the job or takes a byte (`Launcher::forked_job`), and otherwise exits with 1 and leaves job and copies alone. If the log forked later than that muster, a
+revival's void covers the stamp, which was checked before. Output that depends on no outcome has no provenance, and goes on in any history.
+
+**Tests.** `tests/bugs/run.py R6`.
+
+**Cost.** The diary's format changed. Such a job cannot go on: it must be cancelled, and restarted from an archive or run again.
+No rollback of the output is possible, since stdout has been read.

@@ -1,0 +1,31 @@
+# S5: machines deleted the only copies when histories disagreed
+
+**How it showed.** Three machines that a paused job waited for came back after a `rebuild`, found their history superseded, and
+deleted every checkpoint. And after a power cut, one seat with a disk from when it was alone served first; the four current seats
+followed it, and deleted the job.
+
+**Cause.** `Machine::start_over` ended every job. A machine gave way to whoever served, and a seat was wiped for any majority, even of one.
+
+**Every place that deletes a checkpoint or a determinant log**, and its proof now:
+
+| Where | Proof |
+| --- | --- |
+| `Machine::delete_ended_jobs` | The job has ended, and the records name its submitter, not just its number. |
+| `Keep::follow_layout`, and the removal of parcels that no record names | The job's log has other holders for the rank. `Machine::review_copies` has first shown that the copy is of that history. |
+| `Estate::adopt` | A newer checkpoint is saved. |
+| Inquests and revivals, which cut logs | The same history has voided those outcomes. |
+| `start_over`; a disk or a job that the log does not know; records that cannot be read | None, so they delete nothing any more. |
+
+**Fix.** Each record has a `Provenance`: the job's submitter, and the digest of the cluster log at the muster in which the copy last changed.
+The job keeps the digest of each muster. On joining, copies whose provenance is in that list count. The others would give a wrong answer, since
+their stamps and epochs mean something else here, so they are linked into `set-aside/` first (`machine/retention.rs`).
+A machine with a running job gives way in its own era only when most of its seats serve the other history (`Seating::gives_way`). A seat that
+is being resumed ignores an etcd with too few voters to be its own, and is not wiped before its agent has joined.
+
+**Tests.** `tests/bugs/run.py S5`, and the unit tests of `machine/retention.rs`.
+
+**Cost.** The formats of records, surveys and the pool's state changed. A running job keeps 16 bytes for each muster. `set-aside/` takes room until the
+operator deletes it, also on a machine that was away for 1,000 jobs. Two histories that both have running jobs and seats stay apart until the operator stops one.
+
+**What is left.** No command brings a copy back from `set-aside/`. If the superseded side ran the job on, and the other has no copy of some rank, the job waits for good.
+Cutting such a copy back to the fork was considered: its older checkpoint is gone by then, and its `settled` would vouch for outcomes that it never had.
