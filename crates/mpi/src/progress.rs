@@ -1,15 +1,13 @@
 //! Waiting: which port to read next, and when the runtime must record that choice.
 //!
-//! A wait that only one port can end reads that port, and nothing is recorded. A choice is made only where timing can
+//! A wait that only one port can end reads that port, and is only counted. A choice is made only where timing can
 //! change the result (wildcards, tests, waits for any) or where another rank may depend on a non-blocking collective
 //! that this rank has to carry forward.
 //!
 //! A collective is a future that suspends only in [`finished`]. [`run`] drives one to its end, and [`spawn`] leaves it
 //! to be driven by later waits and tests.
 //!
-//! A window's target serves requests whenever it waits or tests, and nowhere else. A replay finds requests that the
-//! survivors sent long afterwards, and must not serve those in a wait that first ended without them. So while a request
-//! could change this rank's memory, the runtime is told of every wait that has ended.
+//! A window's target serves requests whenever it waits or tests, and nowhere else.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::pin::{Pin, pin};
@@ -33,8 +31,6 @@ static AWAITED: Global<Cell<Option<Ticket>>> = Global::new(Cell::new(None));
 
 /// Serves what it can of [`Matcher::requests`], and says whether there was any such.
 pub static SERVER: Global<Cell<fn() -> bool>> = Global::new(Cell::new(|| false));
-/// Whether a request that is served in a wait could change this rank's memory.
-pub static EXPOSED: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// Whether this rank has locked a window, or is locking one. It may then be waiting for any rank, in any call.
 pub static IS_LOCKING: Global<Cell<fn() -> bool>> = Global::new(Cell::new(|| false));
 
@@ -175,15 +171,6 @@ fn deliver(port: Port) {
     advance();
 }
 
-#[inline]
-fn wait_for(port: Port) -> Port {
-    let ready = runtime::wait_for(port, &expected);
-    if EXPOSED.get() {
-        runtime::publish_event_index();
-    }
-    ready
-}
-
 fn expected(port: Port) -> bool {
     MATCHER.borrow().expects(port)
 }
@@ -207,7 +194,7 @@ fn step(awaited: Awaited, need: Need, alone: bool, wanted: &dyn Fn(Port) -> bool
         Need::Itself if alone => {
             runtime::abort(1, "this rank waits for a send or receive of its own that it has not started")
         }
-        Need::Port(port) if alone => wait_for(port),
+        Need::Port(port) if alone => runtime::wait_for(port, &expected),
         _ => runtime::choose(wanted, true).expect("a blocking choice gives a port"),
     };
     deliver(port);
@@ -259,7 +246,7 @@ pub fn receive(pattern: Pattern, into: Buffer) -> Receipt {
     loop {
         chase(Awaited::Message(pattern));
         serve();
-        let ready = wait_for(port);
+        let ready = runtime::wait_for(port, &expected);
         if ready != port {
             deliver(ready);
             continue;

@@ -9,7 +9,6 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlag
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::sync::atomic::Ordering::Relaxed;
 
 use crate::link::inherited;
 use crate::runtime::Runtime;
@@ -183,7 +182,7 @@ impl Runtime {
     #[inline]
     pub fn route(&mut self, port: Port, payload: usize) -> Route {
         let (arena, direct) = (&self.link.arena, &mut self.direct);
-        let determinants = (self.journal.offset, self.link.berth().polled.load(Relaxed));
+        let determinants = (self.journal.offset, self.journal.index);
         if direct.counted.replace(determinants) != Some(determinants) && self.link.ticket.journal.is_some() {
             arena.count_dependency();
         }

@@ -1,7 +1,7 @@
 //! Recording and replaying what a rerun would not repeat by itself.
 //!
 //! Every choice and outcome has an index. Most choices come out the usual way (a poll finds nothing, a wait ends on the
-//! port that it named) and get no record: the indices of the others say where they were.
+//! port that it named) and get no record: the indices of the others say where they were, and a count how many were made.
 
 use holdfast_protocol::{Lane, Offset};
 use holdfast_shm::{OutcomeHeader, Port, Pressure};
@@ -137,7 +137,6 @@ impl Runtime {
     pub fn pass_turn_to(&mut self, thread: u64) {
         if self.journal.thread.replace(thread) == Some(thread) {
             self.chose_as_usual();
-            self.vouch_for_choices();
         } else if self.replayed(TURN).is_some() {
             self.read_replayed(&mut [0; 8]);
         } else {
@@ -150,15 +149,12 @@ impl Runtime {
         self.record(CHOICE, &[a, b, c, d, port.lane as u8]);
     }
 
+    /// Passes a choice that leaves no record. The agent must still hear that it was made, since whatever follows may
+    /// depend on its being usual: a replay that made it afresh could take a message from the rank's own future.
     #[inline]
     pub fn chose_as_usual(&mut self) {
         self.journal.index += 1;
-    }
-
-    /// Has the agent note that the choices so far are made, because what follows may depend on their being usual.
-    #[inline]
-    pub fn vouch_for_choices(&self) {
-        self.link.berth().polled.store(self.journal.index, Release);
+        self.link.berth().choices.publish(&self.link.arena, self.journal.index);
     }
 
     pub fn diverged(&mut self) -> ! {

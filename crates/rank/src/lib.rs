@@ -101,8 +101,8 @@ pub fn read(port: Port, into: &mut [u8]) {
     enter().read(port, into);
 }
 
-/// Waits until `port` has a message and returns it, recording nothing. Rarely, because a synchronous send is waiting
-/// or the wait is long, it records and returns instead a `posted` port that has a message.
+/// Waits until `port` has a message and returns it. Rarely, because a synchronous send is waiting or the wait is long,
+/// it returns instead a `posted` port that has a message. A replay ends each wait as it first ended.
 #[inline]
 pub fn wait_for(port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
     enter().wait_for(port, posted)
@@ -112,14 +112,6 @@ pub fn wait_for(port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
 pub fn expect_requests(expected: bool) {
     if under_agent() {
         enter().ports.expects_requests = expected;
-    }
-}
-
-/// Makes every [`wait_for`] so far a determinant: a replay will end each on the port that it first did.
-#[inline]
-pub fn publish_event_index() {
-    if under_agent() {
-        enter().vouch_for_choices();
     }
 }
 

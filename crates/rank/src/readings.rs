@@ -44,7 +44,6 @@ impl Runtime {
                 let is_within_tick = (0.0..self.busy_wait_tick(now)).contains(&(now - latest.recorded_at));
                 if (now..now + SPACING).contains(&latest.due) || is_within_tick && previous.is_some() {
                     self.chose_as_usual();
-                    self.vouch_for_choices();
                     return latest.value;
                 }
                 let due = latest.due.clamp(now - BURST * SPACING, now) + SPACING;

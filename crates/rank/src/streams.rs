@@ -114,10 +114,6 @@ impl Ports {
 impl Runtime {
     #[inline]
     pub fn send(&mut self, port: Port, envelope: Envelope, payload: &[u8]) {
-        if port.lane == Lane::Ack {
-            // The order of acknowledgements follows from which waits ended as usual.
-            self.vouch_for_choices();
-        }
         self.end_busy_wait();
         self.ports.synchronous |= envelope.token != 0 || port.lane == Lane::Ack;
         let index = self.ports.logs.index(port);
@@ -328,7 +324,6 @@ impl Runtime {
             self.wait(None, PATIENCE, any);
         }
         self.chose_as_usual();
-        self.vouch_for_choices();
         None
     }
 
@@ -348,7 +343,6 @@ impl Runtime {
             }
             Past::Unknown | Past::Usual => {
                 self.chose_as_usual();
-                self.vouch_for_choices();
                 usual
             }
         };

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 use std::time::Duration;
 
 use crate::doorbell::{Doorbell, DoorbellState};
+use crate::outcomes::ChoiceCount;
 use crate::supply::Supply;
 use crate::tape::{Cursor, TapeHeader, TapeId};
 
@@ -96,8 +97,8 @@ pub struct Berth {
     pub displaced: AtomicU32,
     /// For how many microseconds it has waited, asleep or spinning. The agent takes this count too.
     pub waited: AtomicU32,
-    /// Every choice before this one was made; those without a record came out as usual.
-    pub polled: AtomicU64,
+    /// How many choices it has made. Those without a record came out as usual.
+    pub choices: ChoiceCount,
     /// The process that took the berth, or zero once that has ended.
     pub pid: AtomicU32,
     /// The rank has waited or polled in vain since the agent last took this.

@@ -1,12 +1,12 @@
 //! How recorded outcomes pass from the ranks to their agent.
 //!
 //! Ranks of one machine talk without waiting for their outcomes to be safe, so the agent must take the journals of all
-//! of them at a consistent cut: never an outcome without those that led to it. Each record is stamped with the arena's
-//! round, and the agent starts a new round before it collects the old ones.
+//! of them at a consistent cut: never an outcome without those that led to it. Each record, and each rank's count of
+//! choices, is stamped with the arena's round, and the agent starts a new round before it collects the old ones.
 
 use crate::arena::{Arena, Berth};
 use crate::tape::Cursor;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*};
 
 /// What precedes an outcome's bytes in a journal.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,10 +40,44 @@ impl OutcomeHeader {
     }
 }
 
+/// How many choices a rank has made, for those that leave no record.
+#[repr(C)]
+pub struct ChoiceCount {
+    latest: AtomicU64,
+    /// The round in which it last rose, and what it was before that round.
+    round: AtomicU32,
+    before: AtomicU64,
+}
+
+impl ChoiceCount {
+    /// For a new process.
+    pub fn reset(&self) {
+        self.latest.store(0, SeqCst);
+        self.before.store(0, SeqCst);
+    }
+
+    /// Raises the count. Only its rank may, and before it acts on the last choice.
+    #[inline]
+    pub fn publish(&self, arena: &Arena, count: u64) {
+        let round = arena.round().load(SeqCst);
+        if self.round.load(Relaxed) != round {
+            self.before.store(self.latest.load(Relaxed), Release);
+            self.round.store(round, Release);
+        }
+        self.latest.store(count, Release);
+    }
+
+    /// What it was before `round`, which the arena has just begun.
+    fn before_round(&self, round: u32) -> u64 {
+        let latest = self.latest.load(SeqCst);
+        if self.round.load(SeqCst) == round { self.before.load(SeqCst) } else { latest }
+    }
+}
+
 /// Moves a rank's records from before `round`, which the arena has just begun, into `journal`. Returns the index below
 /// which every choice without a record came out as usual.
 pub fn collect_outcomes(arena: &Arena, berth: &Berth, head: &mut Cursor, round: u32, journal: &mut Vec<u8>) -> u64 {
-    let mut polled = berth.polled.load(SeqCst);
+    let polled = berth.choices.before_round(round);
     let mut taken = *head;
     while taken.available(arena) > 0 {
         let mut record = taken;
@@ -51,7 +85,6 @@ pub fn collect_outcomes(arena: &Arena, berth: &Berth, head: &mut Cursor, round: 
         record.read(arena, &mut stamp);
         let header = OutcomeHeader::read(&mut record, arena);
         if u32::from_le_bytes(stamp) == round {
-            polled = polled.min(header.index);
             break;
         }
         journal.extend_from_slice(&header.encode());

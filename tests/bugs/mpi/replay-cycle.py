@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R1. Expected to fail.
+# Bug R1.
 """Two losses between checkpoints. The first replay records an answer to a send that it has yet to make, so the second
 replay waits for that answer for ever."""
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R1. Expected to fail.
+# Bug R1.
 """A rank reads what another wrote before a message. After ranks 0 and 1 are lost together, it reads the old bytes."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R1. Expected to fail.
+# Bug R1.
 """A rank gathers blocks by named receives and writes them to a file. After ranks 0 and 1 are lost together, the job hangs."""
 import sys
 

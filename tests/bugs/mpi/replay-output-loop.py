@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R1. Expected to fail.
+# Bug R1.
 """An ordinary output loop. After ranks 0 and 1 are lost together, the job is stopped as not deterministic."""
 import sys
 

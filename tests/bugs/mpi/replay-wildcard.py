@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R1. Expected to fail.
+# Bug R1.
 """After ranks 0 and 1 are lost together, a wildcard receive matches another message than it first did. Nothing notices."""
 import sys
 

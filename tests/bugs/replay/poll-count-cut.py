@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R2. Expected to fail.
+# Bug R2.
 """One machine is lost, and the job is ended as "not deterministic", although all that the program does is recorded."""
 import sys
 sys.dont_write_bytecode = True

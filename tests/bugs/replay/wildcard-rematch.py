@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R1. Expected to fail.
+# Bug R1.
 """One machine is lost, and on replay a receive matches another sender than it first did (promises 1 and 2)."""
 import sys
 sys.dont_write_bytecode = True

@@ -65,7 +65,7 @@ impl Job {
         }
         let berth = self.free_berths.pop().ok_or_else(|| io::Error::other("too many ranks on one machine"))?;
         arena.berth(berth).pid.store(0, SeqCst);
-        arena.berth(berth).polled.store(0, SeqCst);
+        arena.berth(berth).choices.reset();
         arena.berth(berth).is_polling.store(false, SeqCst);
         Ok(berth)
     }

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_rank::unhurried;
 
-use super::server::{self, Kind, Request};
-use super::{ALL_ALIKE, Action, Epoch, Operation, Win, Window};
+use super::server::{Kind, Request};
+use super::{Action, Epoch, Operation, Win, Window};
 use crate::buffer::Buffer;
 use crate::collective::Round;
 use crate::collective::notify::notify;
@@ -20,7 +20,7 @@ use crate::error::{Result, ensure, error};
 use crate::group::Members;
 use crate::header::{Header, Traffic};
 use crate::matching::Ticket;
-use crate::progress::{self, EXPOSED, finished, matcher};
+use crate::progress::{self, finished, matcher};
 
 /// The tags of operations in the two kinds of epoch, and of what they fetch. Each message with one of the first two is
 /// an `Option<Operation>`, and `None` ends an origin's epoch.
@@ -96,10 +96,7 @@ impl Window {
 
     /// As many steps as a barrier, and one more if anything is fetched.
     fn close_epoch(&self, issued: BTreeMap<usize, usize>) -> Result {
-        // A first lock is granted only between the same fences as it was asked for, and its origin waits for it. So if
-        // every possible origin is in this fence, a replay cannot grant one too early here, and nothing need be recorded.
-        let was_exposed = EXPOSED.replace(EXPOSED.get() && (server::has_been_locked() || !ALL_ALIKE.get()));
-        let result = progress::run(Round::next(&self.comm).run(async |round| {
+        progress::run(Round::next(&self.comm).run(async |round| {
             let mut result = Ok(());
             for (origin, count) in notify(round.local(), issued.into_iter()).await {
                 let origin = round.local().peer(origin);
@@ -112,9 +109,7 @@ impl Window {
                 finished(self.post(Traffic::Program, target, FETCHED, Some(into))).await;
             }
             result
-        }));
-        EXPOSED.update(|exposed| exposed || was_exposed);
-        result?
+        }))?
     }
 
     fn count_each(&self, group: &Members, counts: &RefCell<BTreeMap<u32, u64>>) -> Result {

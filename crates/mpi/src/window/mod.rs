@@ -10,7 +10,7 @@ mod operation;
 mod passive;
 mod server;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -22,6 +22,7 @@ use crate::attributes::Attributes;
 use crate::buffer::Buffer;
 use crate::collective::{Round, spread};
 use crate::communicator::Comm;
+use crate::creation;
 use crate::datatype::description;
 use crate::errhandler::{ERRORS_ARE_FATAL, Errhandler};
 use crate::error::{Result, ensure, error};
@@ -31,7 +32,6 @@ use crate::header::{Header, Pattern, Traffic};
 use crate::info::Hints;
 use crate::matching::Ticket;
 use crate::progress::{self, matcher};
-use crate::{abi, creation};
 
 pub type Win = Rc<Window>;
 
@@ -69,21 +69,15 @@ enum Epoch {
 static WINDOWS: Global<RefCell<BTreeMap<u64, Win>>> = Global::new(RefCell::new(BTreeMap::new()));
 /// Those that have been freed. Another thread of an origin may have done that after its request was sent.
 static FREED: Global<RefCell<BTreeSet<u64>>> = Global::new(RefCell::new(BTreeSet::new()));
-/// Whether all windows with other ranks in them have the same ranks.
-static ALL_ALIKE: Global<Cell<bool>> = Global::new(Cell::new(true));
 
 fn edit_windows(edit: impl FnOnce(&mut BTreeMap<u64, Win>) -> Option<Win>) {
     let mut windows = WINDOWS.borrow_mut();
     edit(&mut windows);
-    let mut groups = windows.values().map(|window| &window.comm.local).filter(|group| group.size() > 1);
-    let first = groups.next();
-    ALL_ALIKE.set(first.is_none_or(|first| groups.all(|group| group.compare(first) != abi::UNEQUAL)));
     progress::SERVER.set(server::serve);
     progress::IS_LOCKING.set(|| {
         WINDOWS.borrow().values().any(|window| matches!(*window.epoch.borrow(), Epoch::Locked | Epoch::LockedAll))
     });
-    progress::EXPOSED.set(first.is_some());
-    holdfast_rank::expect_requests(first.is_some());
+    holdfast_rank::expect_requests(windows.values().any(|window| window.comm.local.size() > 1));
 }
 
 impl Window {
@@ -113,8 +107,6 @@ impl Window {
     pub fn close(&self) -> Result {
         self.require_no_access()?;
         ensure!(!self.active.is_exposed(), RmaSync, "the window is posted; call MPI_Win_wait first");
-        // Requests that are sent after this say nothing of this window's fences, so those must not be left in doubt.
-        holdfast_rank::publish_event_index();
         progress::run(Round::next(&self.comm).run(spread::barrier))?;
         FREED.borrow_mut().insert(self.identity());
         edit_windows(|windows| windows.remove(&self.identity()));

@@ -1,16 +1,14 @@
 //! Passive targets, as the target sees them: the requests that it serves whenever it waits or tests.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
 use super::{FREED, Operation, WINDOWS, Window};
 use crate::error::Error;
-use crate::handles::Global;
 use crate::header::Traffic;
 use crate::matching::Message;
-use crate::progress::{EXPOSED, matcher};
+use crate::progress::matcher;
 
 #[derive(Serialize, Deserialize)]
 pub struct Request<'a> {
@@ -68,13 +66,6 @@ impl Origins {
     }
 }
 
-static LOCKED: Global<Cell<bool>> = Global::new(Cell::new(false));
-
-/// Whether another rank has ever been let in to lock one of this rank's windows.
-pub fn has_been_locked() -> bool {
-    LOCKED.get()
-}
-
 /// Serves the requests whose time has come, and says whether there were any.
 pub fn serve() -> bool {
     let mut requests = std::mem::take(&mut matcher().requests);
@@ -99,10 +90,6 @@ fn try_to_serve(Message { header, payload, .. }: &Message) -> Option<()> {
                 FREED.borrow().contains(id) || windows.get(id).is_some_and(|it| it.active.fences.get() >= *count)
             };
             fences.iter().all(is_passed).then(|| origins.waiting.push_back((origin, lock)))?;
-            if origin != window.comm.me() {
-                LOCKED.set(true);
-                EXPOSED.set(true);
-            }
         }
         Kind::Access(operation) => {
             if let Err(failure) = window.apply(&operation, data, Traffic::Reply, origin, 0) {
