@@ -63,8 +63,25 @@ pub enum Capture {
 /// A buffer that is used again is filled at the speed of `memcpy`; the last two stay mapped for that. The buffer
 /// itself is no part of the image. Only one thread may call this at a time.
 pub fn capture(buffer: BorrowedFd, exclusions: &Exclusions) -> Result<Capture, Error> {
-    let standstill = Standstill::begin()?;
+    capture_then(buffer, exclusions, (), |_| ())
+}
+
+/// As [`capture`], but the process that was captured runs `taken`, with the image's length, before its other threads go on.
+///
+/// `guard` is dropped once they have stopped. So none of them has the lock that it guards, and `taken` may use that one.
+pub fn capture_then(
+    buffer: BorrowedFd,
+    exclusions: &Exclusions,
+    guard: impl Sized,
+    taken: impl FnOnce(u64),
+) -> Result<Capture, Error> {
+    let standstill = Standstill::begin();
+    drop(guard);
+    let standstill = standstill?;
     let outcome = capture_still(&standstill, buffer, exclusions);
+    if let Ok(Capture::Taken { length }) = outcome {
+        taken(length);
+    }
     drop(standstill);
     Ok(outcome?)
 }

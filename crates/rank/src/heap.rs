@@ -64,14 +64,26 @@ static HEAP: Locked = Locked {
     heap: UnsafeCell::new(Dlmalloc::new_with_allocator(Pages { end: Cell::new(START) })),
 };
 
-fn with_heap<T>(act: impl FnOnce(&mut Dlmalloc<Pages>) -> T) -> T {
+/// While this lives, every thread that allocates or frees waits, its own included.
+pub(crate) struct Guard(());
+
+pub(crate) fn lock() -> Guard {
     while HEAP.busy.swap(true, Ordering::Acquire) {
         rustix::thread::sched_yield();
     }
+    Guard(())
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        HEAP.busy.store(false, Ordering::Release);
+    }
+}
+
+fn with_heap<T>(act: impl FnOnce(&mut Dlmalloc<Pages>) -> T) -> T {
+    let _guard = lock();
     // SAFETY: `busy` is held.
-    let result = act(unsafe { &mut *HEAP.heap.get() });
-    HEAP.busy.store(false, Ordering::Release);
-    result
+    act(unsafe { &mut *HEAP.heap.get() })
 }
 
 /// A global allocator in a fixed range of addresses, apart from the program's heap but part of its image.

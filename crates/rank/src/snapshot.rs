@@ -1,13 +1,13 @@
 //! Safe points: where the rank reads its mail, is captured, and wakes up restored.
 
-use holdfast_image::{Capture, Exclusions, RESTORE_FAILED, capture, detach_from_files};
+use holdfast_image::{Capture, Exclusions, RESTORE_FAILED, capture_then, detach_from_files};
 use holdfast_shm::{Arena, Mail, Note, descriptors};
 use std::time::Duration;
 
-use crate::hooks;
 use crate::link::{Link, inherited, seconds};
 use crate::lull::Lull;
 use crate::runtime::{Runtime, exit};
+use crate::{heap, hooks};
 use rustix::time::ClockId;
 
 impl Runtime {
@@ -69,16 +69,20 @@ impl Runtime {
         let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors };
         let began = seconds(ClockId::ThreadCPUTime);
         // The program may have loaded more code since it joined.
-        let captured = detach_from_files(&self.link.ticket.staged)
-            .and_then(|()| capture(inherited(descriptors::SNAPSHOT), &exclusions));
+        let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {
+            // The other threads stand still too, until the agent has noted where the output ends.
+            let taken = |length| self.stand_still(length, seconds(ClockId::ThreadCPUTime) - began);
+            capture_then(inherited(descriptors::SNAPSHOT), &exclusions, heap::lock(), taken)
+        });
         hooks::run(|hooks| (hooks.after_snapshot)(matches!(captured, Ok(Capture::Restored))));
         match captured {
-            Ok(Capture::Taken { length }) => self.stand_still(length, seconds(ClockId::ThreadCPUTime) - began),
+            Ok(Capture::Taken { .. }) => {}
             Ok(Capture::Restored) => self.rejoin(),
             Err(error) => self.link.note(&Note::CannotSnapshot(error.to_string())),
         }
     }
 
+    /// Any lock but that of the private heap may be held by a thread that is stopped.
     fn stand_still(&mut self, length: u64, took: f64) {
         let received = self.ports.sources.offsets();
         self.halted = true;
