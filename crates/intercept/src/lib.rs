@@ -15,6 +15,7 @@ mod kernel;
 mod loaded;
 mod openmp;
 mod other_interfaces;
+mod pipes;
 mod python;
 mod random;
 mod redirect;

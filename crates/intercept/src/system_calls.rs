@@ -4,14 +4,22 @@ use libc::{c_int, c_long, clockid_t};
 use rustix::io::Result;
 
 use crate::kernel::{self, Arguments};
-use crate::{clocks, files, from_program, identity, random, waits};
+use crate::{clocks, files, from_program, identity, pipes, random, waits};
 
 /// Carries out a system call for the program.
 ///
 /// # Safety
 /// The arguments must be valid for the call.
 #[inline]
-pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Result<usize> {
+pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
+    // SAFETY: the caller says so.
+    unsafe { carry_out(number, arguments).map(|result| pipes::finish_write(number, arguments, result)) }
+}
+
+/// # Safety
+/// As for [`dispatch`].
+#[inline]
+unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
     let [first, second, _, fourth, ..] = arguments;
     // SAFETY: each arm uses the arguments as the kernel would.
     unsafe {
