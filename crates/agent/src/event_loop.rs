@@ -357,6 +357,15 @@ impl Agent {
 
     /// Looks after the agent's own life. True when that is over.
     fn tend(&mut self, now: Millis) -> bool {
+        if self.host.has_damaged_log() {
+            tracing::error!(
+                "a message log on this machine's disk is damaged; it goes on as if restarted, and its ranks replay"
+            );
+            let id = MachineId(random_id());
+            self.machine.restart(id, now, &mut self.host);
+            self.host.transport.set_identity(id);
+            self.host.jobs.values().for_each(|job| job.forget_damage());
+        }
         if std::mem::replace(&mut self.standing, self.machine.standing()) != self.standing {
             tracing::info!(standing = ?self.standing, "this machine's standing in the pool has changed");
         }

@@ -88,6 +88,11 @@ impl RealHost {
         self.ranks_have_cores() && self.processes() == self.services.cores as usize
     }
 
+    /// Whether the protocol may have been given bytes of a log that were not written. Nothing that it says then leaves.
+    pub fn has_damaged_log(&self) -> bool {
+        self.jobs.values().any(Job::is_damaged)
+    }
+
     pub fn has_news(&self) -> bool {
         self.jobs.values().any(Job::has_news)
     }
@@ -107,7 +112,9 @@ impl RealHost {
 
 impl Network for RealHost {
     fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
-        self.transport.send(to, address, packet);
+        if !self.has_damaged_log() {
+            self.transport.send(to, address, packet);
+        }
     }
 
     fn forget(&mut self, node: MachineId) {
@@ -119,6 +126,9 @@ impl Network for RealHost {
     }
 
     fn append(&mut self, decree: Decree) {
+        if self.has_damaged_log() {
+            return;
+        }
         if let Decree::Lost(machine) = decree {
             tracing::info!(%machine, kernel_answers = !self.is_deaf(machine), "giving a machine up");
         }

@@ -2,6 +2,7 @@
 
 use holdfast_net::{Pulled, RequestId, Synced};
 use holdfast_protocol::host::TransferError;
+use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::{Era, JobId, Stream};
 use holdfast_wire::{Response, Survey};
 use std::io;
@@ -20,6 +21,8 @@ pub(crate) enum JobNews {
     Dialled(u64, std::net::TcpStream),
     Spilled(u64, io::Result<()>),
     Loaded(u64, Stream),
+    /// A transfer has met a block on disk that does not match its checksum.
+    Damaged(Parcel),
 }
 
 /// What other threads have done.

@@ -1,18 +1,16 @@
-//! The mapping, its blocks, and the bells that wake ranks and the agent.
+//! The mapping, its blocks, and the bell that wakes the agent.
 
 use rustix::fs::MemfdFlags;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
-use rustix::thread::futex;
-use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*};
 use std::time::Duration;
 
+use crate::berth::{Berth, BerthId};
 use crate::doorbell::{Doorbell, DoorbellState};
-use crate::outcomes::ChoiceCount;
 use crate::supply::Supply;
-use crate::tape::{Cursor, TapeHeader, TapeId};
+use crate::tape::{TapeHeader, TapeId};
 
 /// Tapes grow and shrink by this many bytes.
 pub const BLOCK: usize = 16 << 10;
@@ -34,7 +32,8 @@ const TAPES_AT: usize = BERTHS_AT + BERTHS * size_of::<Berth>();
 const TAPE_LINKS_AT: usize = TAPES_AT + TAPES * size_of::<TapeHeader>();
 const BLOCK_LINKS_AT: usize = TAPE_LINKS_AT + TAPES * 4;
 const SEGMENTS_AT: usize = BLOCK_LINKS_AT + BLOCKS * 4;
-const BLOCKS_AT: usize = (SEGMENTS_AT + SEGMENTS * 4).next_multiple_of(2 << 20);
+const CHECKSUMS_AT: usize = SEGMENTS_AT + SEGMENTS * 4;
+const BLOCKS_AT: usize = (CHECKSUMS_AT + BLOCKS / 2 * 4).next_multiple_of(2 << 20);
 const MEMORY_SPAN: usize = BLOCKS_AT + FIRST_ON_DISK as usize * BLOCK;
 const SPAN: usize = BLOCKS_AT + BLOCKS * BLOCK;
 
@@ -47,7 +46,7 @@ pub(crate) fn prefetch(address: *const u8) {
 }
 
 #[repr(C, align(64))]
-struct Line(AtomicU32);
+pub(crate) struct Line(pub AtomicU32);
 
 #[repr(C, align(64))]
 struct WideLine(AtomicU64);
@@ -76,84 +75,7 @@ struct Header {
     berths: AtomicU32,
     cores: AtomicU32,
     is_transferring: AtomicBool,
-}
-
-/// Which berth a rank's process has in the arena. Never zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BerthId(pub u32);
-
-/// What one rank's process shows to the others.
-#[repr(C, align(128))]
-pub struct Berth {
-    /// A futex: the tape that the rank sleeps on, [`Berth::ANY`], or zero while it is awake.
-    asleep_on: Line,
-    _apart: Line,
-    /// The tape that the rank spins on or zero, and its place there. Like `core`, only ever a hint.
-    spins_on: AtomicU32,
-    spins_at: AtomicU64,
-    /// Where the rank last spun for long.
-    pub core: AtomicU32,
-    /// For how many microseconds something else had its core while it spun. The agent takes the count.
-    pub displaced: AtomicU32,
-    /// For how many microseconds it has waited, asleep or spinning. The agent takes this count too.
-    pub waited: AtomicU32,
-    /// How many choices it has made. Those without a record came out as usual.
-    pub choices: ChoiceCount,
-    /// The process that took the berth, or zero once that has ended.
-    pub pid: AtomicU32,
-    /// The rank has waited or polled in vain since the agent last took this.
-    pub has_waited: AtomicBool,
-    /// It shares a core, and does nothing but poll.
-    pub is_polling: AtomicBool,
-}
-
-impl Berth {
-    const ANY: u32 = u32::MAX;
-
-    /// Says where the rank spins until there is more to read, or that it has stopped.
-    #[inline]
-    pub fn set_spinning(&self, on: Option<Cursor>) {
-        self.spins_at.store(on.map_or(0, |cursor| cursor.offset), Relaxed);
-        self.spins_on.store(on.map_or(0, |cursor| cursor.tape.0), Relaxed);
-    }
-
-    /// Whether the rank has no better use for its core than to spin.
-    pub fn spins_in_vain(&self, arena: &Arena) -> bool {
-        let tape = self.spins_on.load(Relaxed);
-        tape != 0 && TapeId(tape).end(arena) == self.spins_at.load(Relaxed)
-    }
-
-    /// Whether the rank sleeps, and so would not call an agent that dozes.
-    pub fn is_asleep(&self) -> bool {
-        self.asleep_on.0.load(Relaxed) != 0
-    }
-
-    /// Sleeps until `tape` (or any, for `None`) grows, mail comes or `timeout` passes; not at all if `ready`.
-    pub fn sleep(&self, tape: Option<TapeId>, timeout: Duration, ready: impl FnOnce() -> bool) {
-        let key = tape.map_or(Self::ANY, |tape| tape.0);
-        self.asleep_on.0.store(key, Relaxed);
-        fence(SeqCst);
-        if !ready() {
-            let timeout = futex::Timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos().into() };
-            let _ = futex::wait(&self.asleep_on.0, futex::Flags::empty(), key, Some(&timeout));
-        }
-        self.asleep_on.0.store(0, Relaxed);
-    }
-
-    /// The address of the futex in [`Self::sleep`], for the rank's other threads to end that early.
-    pub fn futex_address(&self) -> usize {
-        self.asleep_on.0.as_ptr() as usize
-    }
-
-    /// Wakes the rank if it waits for `tape`; with `None`, whatever it waits for. A fence must come first.
-    #[inline]
-    pub(crate) fn wake(&self, tape: Option<TapeId>) {
-        let key = self.asleep_on.0.load(Relaxed);
-        if key != 0 && (key == Self::ANY || tape.is_none_or(|tape| tape.0 == key)) {
-            self.asleep_on.0.store(0, Relaxed);
-            let _ = futex::wake(&self.asleep_on.0, futex::Flags::empty(), 1);
-        }
-    }
+    is_damaged: AtomicBool,
 }
 
 /// What a writer does when the log's memory is used up.
@@ -182,6 +104,8 @@ pub struct Arena {
     memory: OwnedFd,
     spill: OwnedFd,
     doorbell: OwnedFd,
+    /// The block on disk that this process last found sound, with its checksum.
+    pub(crate) last_checked: AtomicU64,
 }
 
 // SAFETY: the mapping is made to be shared; it is reached through atomics, or through blocks that have one writer.
@@ -233,7 +157,7 @@ impl Arena {
             let _ = rustix::mm::madvise(base, SPAN, Advice::LinuxDontDump);
             base
         };
-        Ok(Arena { base: base.cast(), memory, spill, doorbell })
+        Ok(Arena { base: base.cast(), memory, spill, doorbell, last_checked: AtomicU64::new(0) })
     }
 
     /// The memory, spill file and doorbell, for a rank to inherit.
@@ -271,6 +195,22 @@ impl Arena {
     /// For each segment of the spill file, how many of its blocks are in use.
     pub(crate) fn segments(&self) -> &[AtomicU32] {
         self.table(SEGMENTS_AT, SEGMENTS)
+    }
+
+    /// The CRC of each block of the spill file.
+    pub(crate) fn checksums(&self) -> &[AtomicU32] {
+        self.table(CHECKSUMS_AT, BLOCKS / 2)
+    }
+
+    /// Whether some reader has found a block of the spill file changed or unreadable.
+    #[inline]
+    pub fn is_damaged(&self) -> bool {
+        self.header().is_damaged.load(Relaxed)
+    }
+
+    /// Sets [`Self::is_damaged`].
+    pub fn set_damaged(&self, is_damaged: bool) {
+        self.header().is_damaged.store(is_damaged, SeqCst);
     }
 
     pub(crate) fn segments_in_use(&self) -> &AtomicU32 {

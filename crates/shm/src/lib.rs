@@ -3,6 +3,8 @@
 //! A rank may be killed at any instruction, so nothing here takes a lock: the worst that a death leaves is a few lost blocks.
 
 mod arena;
+mod berth;
+mod checksums;
 mod connection;
 mod copying;
 mod doorbell;
@@ -13,7 +15,8 @@ mod stash;
 mod supply;
 mod tape;
 
-pub use arena::{Arena, BLOCK, Berth, BerthId, Pressure, SEGMENT_BLOCKS, Spinning};
+pub use arena::{Arena, BLOCK, Pressure, SEGMENT_BLOCKS, Spinning};
+pub use berth::{Berth, BerthId};
 pub use connection::SharedConnection;
 pub use doorbell::{Attention, Doorbell};
 pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};

@@ -5,7 +5,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
-use crate::arena::{Arena, BerthId, Pressure};
+use crate::arena::{Arena, Pressure};
+use crate::berth::BerthId;
 use crate::connection::SharedConnection;
 use crate::tape::{Cursor, TapeId};
 

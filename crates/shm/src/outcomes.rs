@@ -4,7 +4,8 @@
 //! of them at a consistent cut: never an outcome without those that led to it. Each record, and each rank's count of
 //! choices, is stamped with the arena's round, and the agent starts a new round before it collects the old ones.
 
-use crate::arena::{Arena, Berth};
+use crate::arena::Arena;
+use crate::berth::Berth;
 use crate::tape::Cursor;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*};
 

@@ -1,7 +1,7 @@
 //! Moving old blocks of tapes to the spill file.
 //!
 //! Blocks are written to the file past the page cache, and then their copies take their places in the chain. The file is
-//! mapped, so a cursor reads on through it unawares. The blocks of memory are freed once no reader can be in them.
+//! mapped, so a cursor reads on through it, checking each block. The blocks of memory are freed once no reader can be in them.
 
 use bytes::Bytes;
 use holdfast_protocol::Offset;
@@ -57,7 +57,12 @@ impl Segment {
     /// What to do on another thread. Blocks that are trimmed meanwhile may be copied wrongly, and are not put to use.
     pub fn writer(&self) -> impl FnOnce(&Arena) -> io::Result<()> + use<> {
         let (blocks, mut at) = (self.blocks.clone(), u64::from(self.number) * SEGMENT);
+        let first = (self.number * SEGMENT_BLOCKS) as usize;
         move |arena| {
+            for (block, checksum) in blocks.iter().zip(&arena.checksums()[first..]) {
+                // SAFETY: the block is in memory.
+                checksum.store(unsafe { arena.checksum_of(*block) }, SeqCst);
+            }
             // SAFETY: the blocks are mapped, and only the kernel reads through these slices.
             let bytes = |block: &u32| IoSlice::new(unsafe { std::slice::from_raw_parts(arena.block(*block), BLOCK) });
             let (mut pieces, file) = (blocks.iter().map(bytes).collect::<Vec<_>>(), arena.spill_file());

@@ -9,7 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 
-use crate::arena::{Arena, BLOCK, BerthId, Pressure, prefetch};
+use crate::arena::{Arena, BLOCK, Pressure, prefetch};
+use crate::berth::BerthId;
 use crate::copying::{self, LONG};
 use crate::spill::READ_STEP;
 use crate::stash::Stash;
@@ -158,9 +159,9 @@ impl Cursor {
         arena.tape(self.tape).writer.end.store(self.offset, SeqCst);
     }
 
-    /// Passes the next `length` bytes, which must be available, to `visit` piece by piece.
+    /// Passes the next `length` bytes, which must be available, to `visit` piece by piece. Those on disk are unchecked.
     #[inline]
-    pub fn visit(&mut self, arena: &Arena, mut length: u64, mut visit: impl FnMut(&[u8])) {
+    pub(crate) fn visit(&mut self, arena: &Arena, mut length: u64, mut visit: impl FnMut(&[u8])) {
         while length > 0 {
             let size = length.min((BLOCK - self.within_block()) as u64);
             // SAFETY: published bytes never change, and their block is freed only after every cursor has left it.
@@ -182,7 +183,7 @@ impl Cursor {
         }
         let mut filled = 0;
         self.visit(arena, into.len() as u64, |piece| {
-            into[filled..filled + piece.len()].copy_from_slice(piece);
+            into[filled..filled + piece.len()].copy_from_slice(arena.checked(piece));
             filled += piece.len();
         });
     }
@@ -191,7 +192,7 @@ impl Cursor {
     pub fn read_to_vec(&mut self, arena: &Arena, length: usize) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(length);
         if length < LONG {
-            self.visit(arena, length as u64, |piece| bytes.extend_from_slice(piece));
+            self.visit(arena, length as u64, |piece| bytes.extend_from_slice(arena.checked(piece)));
         } else {
             self.read_long(arena, &mut bytes.spare_capacity_mut()[..length]);
             // SAFETY: that has written every one of them.
@@ -207,7 +208,7 @@ impl Cursor {
             self.visit(arena, piece.len() as u64, |_| {});
             // Lines beyond what is read may be the writer's, and asking for them would slow it down.
             let next = if rest.is_empty() { piece.as_ptr().cast::<u8>() } else { arena.block(self.block) };
-            start.visit(arena, piece.len() as u64, |bytes| copying::read_long(bytes, next, piece));
+            start.visit(arena, piece.len() as u64, |bytes| copying::read_long(arena.checked(bytes), next, piece));
             into = rest;
         }
     }
@@ -219,7 +220,8 @@ impl Cursor {
         self
     }
 
-    /// The next `length` bytes without a copy. They hold what the tape does only until it is trimmed past them.
+    /// The next `length` bytes without a copy. They hold what the tape does only until it is trimmed past them, and
+    /// only if [`Arena::is_sound`] says so.
     pub fn lend(mut self, arena: &Arc<Arena>, length: u64) -> Vec<Bytes> {
         let mut runs: Vec<Range<usize>> = Vec::new();
         self.visit(arena, length, |piece| match (runs.last_mut(), piece.as_ptr() as usize) {

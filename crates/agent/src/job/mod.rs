@@ -141,9 +141,22 @@ impl Job {
             JobNews::Unarchived(serial, result) => self.handle_unarchived(serial, result),
             JobNews::Unpacked(serial, logs, result) => self.handle_unpacked(serial, logs, result),
             JobNews::Loaded(serial, stream) => self.handle_loaded(serial, stream),
+            // The blocks of a parcel that has been withdrawn may have been used again.
+            JobNews::Damaged(parcel) if !self.published.contains(&parcel) => {}
+            JobNews::Damaged(_) => self.arena.iter().for_each(|arena| arena.set_damaged(true)),
             JobNews::Dialled(id, socket) => drop(self.hand_over_socket(id, socket)),
             JobNews::Spilled(serial, result) => self.handle_spilled(serial, result),
         }
+    }
+
+    /// Whether a log on disk has been found damaged.
+    pub fn is_damaged(&self) -> bool {
+        self.arena.as_ref().is_some_and(|arena| arena.is_damaged())
+    }
+
+    /// For when all logs have been closed.
+    pub fn forget_damage(&self) {
+        self.arena.iter().for_each(|arena| arena.set_damaged(false));
     }
 
     pub fn doorbell(&self) -> Option<Doorbell<'_>> {

@@ -243,7 +243,15 @@ impl Storage for Job {
             pieces.extend(log.seek(arena, range.start).lend(arena, range.end - range.start));
         }
         self.spilling.lent.insert(parcel, ranges.to_vec());
-        self.publish(parcel, Source::Ranges(pieces));
+        let (arena, job, mailbox) = (arena.clone(), self.id, self.services.mailbox.clone());
+        let is_sound = move |piece: &[u8]| {
+            let is_sound = arena.is_sound(piece);
+            if !is_sound {
+                mailbox.send(News::Job(job, JobNews::Damaged(parcel)));
+            }
+            is_sound
+        };
+        self.publish(parcel, Source::CheckedRanges(pieces, Box::new(is_sound)));
     }
 
     fn withdraw(&mut self, parcel: Parcel) {

@@ -15,7 +15,6 @@ use super::Mapping;
 pub(super) const STEP: usize = 512 << 10;
 
 /// The bytes of a parcel that is published from memory. They must not change until it is withdrawn.
-#[derive(Debug)]
 pub enum Source {
     /// The start of a memfd or any other file. Its file position is not used.
     File {
@@ -28,7 +27,11 @@ pub enum Source {
     Mapped(Mapping),
     /// These ranges, one after the other. [`Bytes::from_owner`] makes a range of memory that something else owns.
     Ranges(Vec<Bytes>),
+    /// The same, where some may be mapped from a disk. No piece is read unless the function says that it is sound.
+    CheckedRanges(Vec<Bytes>, IsSound),
 }
+
+type IsSound = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 /// A 64-bit CRC that starts with the name, so that one parcel cannot pass for another.
 pub(super) struct Checksum(Digest);
@@ -54,7 +57,7 @@ enum Contents {
     Mapped(Mapping),
     Stored(File),
     /// Each range with the offset at which it ends.
-    Ranges(Vec<(u64, Bytes)>),
+    Ranges(Vec<(u64, Bytes)>, IsSound),
 }
 
 /// A parcel that can be read: a published one, or an open stored one.
@@ -74,13 +77,14 @@ impl Parcel {
                 let length = mapping.bytes().len() as u64;
                 (Contents::Mapped(mapping), length)
             }
-            Source::Ranges(ranges) => {
+            Source::Ranges(ranges) => return Self::published(Source::CheckedRanges(ranges, Box::new(|_| true))),
+            Source::CheckedRanges(ranges, is_sound) => {
                 let mut end = 0;
                 let ranges = ranges.into_iter().filter(|range| !range.is_empty()).map(|range| {
                     end += range.len() as u64;
                     (end, range)
                 });
-                (Contents::Ranges(ranges.collect()), end)
+                (Contents::Ranges(ranges.collect(), is_sound), end)
             }
         };
         Self { contents, length, checksum: OnceLock::new(), withdrawn: AtomicBool::new(false) }
@@ -95,7 +99,7 @@ impl Parcel {
         match &self.contents {
             Contents::File(file) => Some(file),
             Contents::Mapped(mapping) => Some(mapping.file()),
-            Contents::Stored(_) | Contents::Ranges(_) => None,
+            Contents::Stored(_) | Contents::Ranges(..) => None,
         }
     }
 
@@ -130,7 +134,9 @@ impl Parcel {
     pub fn in_place(&self, offset: u64, length: usize) -> Option<&[u8]> {
         match &self.contents {
             Contents::Mapped(mapping) => Some(&mapping.bytes()[offset as usize..][..length]),
-            Contents::Ranges(ranges) => pieces(ranges, offset, length).next().filter(|piece| piece.len() == length),
+            Contents::Ranges(ranges, is_sound) => {
+                pieces(ranges, offset, length).next().filter(|piece| piece.len() == length && is_sound(piece))
+            }
             Contents::File(_) | Contents::Stored(_) => None,
         }
     }
@@ -140,9 +146,9 @@ impl Parcel {
             Contents::File(file) => file.read_exact_at(buffer, offset),
             Contents::Mapped(mapping) => buffer.write_all(&mapping.bytes()[offset as usize..][..buffer.len()]),
             Contents::Stored(file) => super::direct::read(file, buffer, offset),
-            Contents::Ranges(ranges) => {
-                pieces(ranges, offset, buffer.len()).try_for_each(|piece| buffer.write_all(piece))
-            }
+            Contents::Ranges(ranges, is_sound) => pieces(ranges, offset, buffer.len()).try_for_each(|piece| {
+                if is_sound(piece) { buffer.write_all(piece) } else { Err(io::ErrorKind::InvalidData.into()) }
+            }),
         }
     }
 }

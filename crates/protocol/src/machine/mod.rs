@@ -156,14 +156,19 @@ impl Machine {
         self.load_annals(annals);
         if has_missed {
             mark("a machine is too far behind for decrees");
-            self.spec = Arc::new(MachineSpec { process: id, ..MachineSpec::clone(&self.spec) });
-            self.node.become_another(id);
-            self.depart(true, now, host);
-            if self.standing == Standing::Evicted {
-                self.rejoin(id);
-            }
+            self.restart(id, now, host);
         }
         has_missed
+    }
+
+    /// Ends its ranks, and goes on as if it had been restarted, under `id` and with no links.
+    pub fn restart(&mut self, id: MachineId, now: Millis, host: &mut dyn Host) {
+        self.spec = Arc::new(MachineSpec { process: id, ..MachineSpec::clone(&self.spec) });
+        self.node.become_another(id);
+        self.depart(true, now, host);
+        if self.standing == Standing::Evicted {
+            self.rejoin(id);
+        }
     }
 
     /// Whether gossip does not reach this machine, so that the driver should ask any agent it knows for decrees.
