@@ -236,6 +236,8 @@ pub struct Call {
     pub durable: Stamp,
     /// At the last two calls, no rank was replaying.
     pub all_caught_up: bool,
+    /// Nor was any short of the end of its journal. So nothing depends on a choice that a rank has yet to make again.
+    pub all_replayed: bool,
     pub order: Option<Order>,
     /// The time between generations, as the chair has last worked it out.
     pub interval: Millis,
@@ -256,6 +258,8 @@ pub struct Tally {
     pub outcomes_below: Stamp,
     /// A rank has yet to catch up.
     pub replaying: bool,
+    /// A rank has yet to write all that its receivers have, or to come to the end of its journal.
+    pub unreplayed: bool,
     /// A rank is being restored, is starting or is moving.
     pub unsettled: bool,
     /// A rank lacks a holder.
@@ -289,6 +293,7 @@ impl Tally {
     pub(crate) fn merge(&mut self, other: &Tally) {
         self.outcomes_below = self.outcomes_below.max(other.outcomes_below);
         self.replaying |= other.replaying;
+        self.unreplayed |= other.unreplayed;
         self.unsettled |= other.unsettled;
         self.insecure |= other.insecure;
         self.unpledged |= other.unpledged;

@@ -101,6 +101,9 @@ pub struct Start<'a> {
     pub replay: &'a [u8],
     /// As [`Mark::polled`](crate::journal::Mark::polled).
     pub polled: u64,
+    /// The rank has run before, so its receive buffers may hold what it has yet to cause again. It must then serve no
+    /// message out of turn, other than as its journal says, before [`Processes::end_replay`].
+    pub replays: bool,
 }
 
 /// One job's processes on one machine.
@@ -116,6 +119,12 @@ pub trait Processes {
     fn seek_lull(&mut self, _rank: Rank) {}
     /// Lets a rank go on after its snapshot.
     fn carry_on(&mut self, rank: Rank);
+    /// Whether the rank has come to the end of the journal that it was started with.
+    fn has_replayed(&self, _rank: Rank) -> bool {
+        true
+    }
+    /// Lets a rank serve messages out of turn again; see [`Start::replays`].
+    fn end_replay(&mut self, _rank: Rank) {}
     /// Stops or lets run all processes, present and future.
     fn freeze(&mut self, frozen: bool);
     /// Hands over each rank's new outcomes and its `polled`, at a cut that is consistent across the ranks and includes

@@ -42,6 +42,7 @@ struct Chair {
     commit: Option<JobDecree>,
     /// What the last call found.
     none_replaying: bool,
+    none_unreplayed: bool,
     /// A rank has moved since the call that is out was made.
     may_have_missed: bool,
     /// A generation has been committed since then, so a log that was called full may be short now.
@@ -101,6 +102,7 @@ impl RollCall {
             due: due(),
             commit: None,
             none_replaying: false,
+            none_unreplayed: false,
             may_have_missed: false,
             has_committed: false,
         };
@@ -230,6 +232,7 @@ impl RollCall {
         };
         // One call is not enough: a sender may have answered it just before it heard that it is behind.
         let all_caught_up = std::mem::replace(&mut chair.none_replaying, !tally.replaying) && !tally.replaying;
+        let all_replayed = std::mem::replace(&mut chair.none_unreplayed, !tally.unreplayed) && !tally.unreplayed;
         let pause = match () {
             _ if tally.hurry
                 || all_caught_up != chair.next.all_caught_up
@@ -249,6 +252,7 @@ impl RollCall {
             relied_on: self.call.settled,
             durable: chair.closed,
             all_caught_up,
+            all_replayed: all_replayed && all_caught_up,
             order,
             interval,
             haste: schedule::is_hasty(&tally),

@@ -182,7 +182,7 @@ impl Runtime {
     #[inline]
     pub fn route(&mut self, port: Port, payload: usize) -> Route {
         let (arena, direct) = (&self.link.arena, &mut self.direct);
-        let determinants = (self.journal.offset, self.journal.index);
+        let determinants = (self.journal.offset, self.journal.published);
         if direct.counted.replace(determinants) != Some(determinants) && self.link.ticket.journal.is_some() {
             arena.count_dependency();
         }

@@ -25,6 +25,8 @@ const PACE_STEP: u64 = 256 << 10;
 pub(crate) struct Journal {
     /// The index of the next choice or outcome.
     pub index: u64,
+    /// How many of them the agent has been left to hear of.
+    pub published: u64,
     /// Bytes recorded or replayed so far.
     pub offset: Offset,
     /// Where the tape stood when its pace was last looked at, and when.
@@ -95,6 +97,7 @@ impl Runtime {
     fn passed(&mut self, length: usize) {
         self.journal.index += 1;
         self.journal.offset += (OutcomeHeader::SIZE + length) as u64;
+        self.notice_end_of_replay();
     }
 
     #[inline]
@@ -154,7 +157,30 @@ impl Runtime {
     #[inline]
     pub fn chose_as_usual(&mut self) {
         self.journal.index += 1;
+        self.journal.published = self.journal.index;
         self.link.berth().choices.publish(&self.link.arena, self.journal.index);
+        self.notice_end_of_replay();
+    }
+
+    /// Passes a wait that has ended on the port that it named.
+    ///
+    /// No determinant travels directly, so a rank with direct connections leaves these to be counted with its next
+    /// choice. A replay ends them as before even so, since it serves nobody out of turn while anything may depend on them.
+    #[inline]
+    pub fn waited_as_usual(&mut self) {
+        if self.ports.is_watchful() || self.direct.descriptors().next().is_none() {
+            return self.chose_as_usual();
+        }
+        self.journal.index += 1;
+        self.notice_end_of_replay();
+    }
+
+    #[inline]
+    pub fn notice_end_of_replay(&self) {
+        let is_replaying = &self.link.berth().is_replaying;
+        if is_replaying.load(Relaxed) && self.next_record().is_none() && self.journal.index >= self.link.ticket.polled {
+            is_replaying.store(false, SeqCst);
+        }
     }
 
     pub fn diverged(&mut self) -> ! {

@@ -156,6 +156,7 @@ fn join() -> World {
         runtime.inherit(&bequest);
         exec::close_bequest();
     }
+    runtime.notice_end_of_replay();
     // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
     unsafe {
         *SHARED.runtime.get() = Some(runtime);

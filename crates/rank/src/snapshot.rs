@@ -112,6 +112,7 @@ impl Runtime {
         for end in self.ports.logs.all.iter_mut().chain(&mut self.ports.sources.all) {
             (end.cursor, end.connection) = (None, None);
         }
+        self.notice_end_of_replay();
         self.end_busy_wait();
         self.direct.after_restore();
         self.read_mail();

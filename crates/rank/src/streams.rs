@@ -5,6 +5,7 @@ use holdfast_protocol::{Lane, Offset};
 use holdfast_shm::{Arena, Cursor, Note, Port, Pressure, READ_STEP};
 use rustix::time::ClockId;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::direct::Route;
@@ -271,13 +272,17 @@ impl Runtime {
                 Past::Unknown if self.available(source) > 0 => break,
                 Past::Unknown => {}
             }
+            // What waits at another port during a replay may have been caused by what this rank has yet to send again.
+            let may_serve = |runtime: &Self| !runtime.link.berth().keeps_to_turn.load(SeqCst);
             let watchful = self.ports.is_watchful();
             let urgent =
                 |runtime: &Self, other| other != source && (port.lane == Lane::Ack || runtime.is_awaited(other));
             let stirred = |runtime: &Self| {
                 let mut others = 0..runtime.ports.sources.all.len();
                 runtime.available(source) > 0
-                    || (watchful && others.any(|other| runtime.is_ready(other, posted) && urgent(runtime, other)))
+                    || (watchful
+                        && may_serve(runtime)
+                        && others.any(|other| runtime.is_ready(other, posted) && urgent(runtime, other)))
             };
             if self.spin(Some(source), stirred) && (self.available(source) > 0 || self.link.has_mail()) {
                 self.safe_point();
@@ -287,7 +292,8 @@ impl Runtime {
             let waited = Duration::from_secs_f64((now - *began.get_or_insert(now)).max(0.0));
             let impatient = waited >= PATIENCE;
             let overdue = |runtime: &Self, other| {
-                urgent(runtime, other) || (impatient && other != source && runtime.may_hide_synchronous(other))
+                may_serve(runtime)
+                    && (urgent(runtime, other) || (impatient && other != source && runtime.may_hide_synchronous(other)))
             };
             if let Some(other) = self.ready_source(posted, overdue) {
                 self.record_choice(other);
@@ -296,7 +302,7 @@ impl Runtime {
             // Thousands of ranks wait out every recovery, and should leave the cores to those that replay.
             self.sleep((!watchful).then_some(source), (waited / 4).clamp(PATIENCE / 4, 8 * PATIENCE), stirred);
         }
-        self.chose_as_usual();
+        self.waited_as_usual();
         port
     }
 

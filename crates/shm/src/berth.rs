@@ -36,10 +36,23 @@ pub struct Berth {
     pub has_waited: AtomicBool,
     /// It shares a core, and does nothing but poll.
     pub is_polling: AtomicBool,
+    /// It has yet to come to the end of the journal that it was started with.
+    pub is_replaying: AtomicBool,
+    /// It must serve no message out of turn, until the agent finds that no rank of the job replays.
+    pub keeps_to_turn: AtomicBool,
 }
 
 impl Berth {
     const ANY: u32 = u32::MAX;
+
+    /// Readies it for a new process.
+    pub fn reset(&self, replays: bool) {
+        self.pid.store(0, SeqCst);
+        self.choices.reset();
+        self.is_polling.store(false, SeqCst);
+        self.is_replaying.store(replays, SeqCst);
+        self.keeps_to_turn.store(replays, SeqCst);
+    }
 
     /// Says where the rank spins until there is more to read, or that it has stopped.
     #[inline]

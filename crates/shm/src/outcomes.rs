@@ -51,8 +51,7 @@ pub struct ChoiceCount {
 }
 
 impl ChoiceCount {
-    /// For a new process.
-    pub fn reset(&self) {
+    pub(crate) fn reset(&self) {
         self.latest.store(0, SeqCst);
         self.before.store(0, SeqCst);
     }

@@ -58,15 +58,13 @@ impl Job {
         self.services.registry.register(&mut SourceFd(&descriptor.as_raw_fd()), token, Interest::READABLE)
     }
 
-    fn take_berth(&mut self, arena: &Arena) -> io::Result<BerthId> {
+    fn take_berth(&mut self, arena: &Arena, replays: bool) -> io::Result<BerthId> {
         if self.free_berths.is_empty() && self.berths < Arena::BERTHS {
             self.berths += 1;
             self.free_berths.push(BerthId(self.berths));
         }
         let berth = self.free_berths.pop().ok_or_else(|| io::Error::other("too many ranks on one machine"))?;
-        arena.berth(berth).pid.store(0, SeqCst);
-        arena.berth(berth).choices.reset();
-        arena.berth(berth).is_polling.store(false, SeqCst);
+        arena.berth(berth).reset(replays);
         Ok(berth)
     }
 
@@ -79,7 +77,7 @@ impl Job {
         let (sockets_channel, sockets) = std::os::unix::net::UnixDatagram::pair()?;
         let mut process = Process {
             state: if start.manifest.exited { State::Exited } else { State::Spawning(serial) },
-            berth: self.take_berth(&arena)?,
+            berth: self.take_berth(&arena, start.replays)?,
             mail: Channel::new(&arena),
             notes: Channel::new(&arena),
             journal: Cursor::new_tape(&arena, 0),
@@ -360,6 +358,17 @@ impl Processes for Job {
         let Some(process) = self.processes.get_mut(&rank) else { return };
         process.fall_back();
         process.post(made(&self.arena), &Mail::CarryOn);
+    }
+
+    fn has_replayed(&self, rank: Rank) -> bool {
+        let running = self.processes.get(&rank).filter(|process| !matches!(process.state, State::Exited));
+        running.is_none_or(|process| !made(&self.arena).berth(process.berth).is_replaying.load(SeqCst))
+    }
+
+    fn end_replay(&mut self, rank: Rank) {
+        let Some(process) = self.processes.get(&rank) else { return };
+        made(&self.arena).berth(process.berth).keeps_to_turn.store(false, SeqCst);
+        process.berth.wake(made(&self.arena));
     }
 
     fn freeze(&mut self, frozen: bool) {

@@ -62,6 +62,7 @@ impl Share {
             earlier,
             replay: &journal.bytes_from(manifest.journal),
             polled: tip.polled,
+            replays: Tenant::replays(context, post.epoch),
         };
         if let Err(reason) = host.start(start) {
             self.restores.insert(rank, Restore::unfit(rank, post.epoch, reason));

@@ -81,6 +81,8 @@ pub(crate) struct Tenant {
     pub epoch: Epoch,
     life: Life,
     pub caught_up: bool,
+    /// Its process serves no message out of turn, since some rank of the job may still be replaying.
+    keeps_to_turn: bool,
     pub journal: Journal,
     /// The most choices that this process has said its messages may depend on.
     vouched: u64,
@@ -124,6 +126,7 @@ impl Tenant {
             epoch,
             life: Life::Starting(origin, manifest.id),
             caught_up: matches!(origin, Origin::Launch | Origin::Move),
+            keeps_to_turn: Tenant::replays(context, epoch),
             copies: Copies::new(context, rank, epoch, &journal),
             replay_end: journal.end(),
             journal,
@@ -146,6 +149,11 @@ impl Tenant {
             tenant.life = Life::Exited { aborted: false };
         }
         tenant
+    }
+
+    /// As [`Start::replays`](crate::host::Start::replays). A rank that has moved may have been replaying.
+    pub fn replays(context: &Context, epoch: Epoch) -> bool {
+        context.job.spec.protect != Protect::None && (epoch != Epoch(0) || context.job.spec.seeded)
     }
 
     /// The holders lack the journal that this rank was started with.
@@ -364,6 +372,10 @@ impl Tenant {
             self.caught_up = true;
             context.tell_launcher(rank, epoch, RankEvent::CaughtUp);
         }
+        if self.keeps_to_turn && around.call.all_replayed {
+            self.keeps_to_turn = false;
+            around.host.end_replay(rank);
+        }
         if context.job.spec.protect != Protect::None {
             self.advance_move(context, around);
             self.advance_save(context, around);
@@ -388,6 +400,8 @@ impl Tenant {
             progress: Progress { sent: 0, activity },
             outcomes_below: self.journal.outcomes_below(),
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
+            unreplayed: self.keeps_to_turn
+                && (!around.host.has_replayed(self.rank) || around.streams.lagging(around.host, self.rank).is_some()),
             unsettled: starting || self.has_crashed() || self.moving.is_some(),
             insecure: !post.is_secure() && !self.needs_generation(context),
             unpledged: pledge.is_none(),
