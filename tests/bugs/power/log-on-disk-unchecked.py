@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug R4. Expected to fail.
+# Bug R4.
 """One bit flips in a message log that has gone to disk. The receiver is then lost, and replays the damaged message: a wrong
 result, with code 0. (A flipped bit in a checkpoint is found.)
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R7. Expected to fail.
+# Bug R7.
 """A pause for want of machines must not cost any stdout. A slow reader keeps the rank in its write, so that the pause lands there."""
 import sys
 sys.dont_write_bytecode = True

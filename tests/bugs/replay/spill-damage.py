@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R4. Expected to fail.
+# Bug R4.
 """One bit flips in the part of a sender log that is on disk, and the job ends with code 0 and a wrong answer."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R4. Expected to fail.
+# Bug R4.
 """A part of one machine's spill file cannot be read, and the job is ended as if the program had crashed (promise 7).
 
 A read error in a mapped file is SIGBUS. Cutting the file short gives the same signal, and needs no faulty disk.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R3. Expected to fail.
+# Bug R3.
 """What a second thread prints just after a snapshot is counted into the checkpoint, and printed again by the next process."""
 import sys
 sys.dont_write_bytecode = True
