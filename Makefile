@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-restore -p holdfast-libmpi -p holdfast-abi
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball wheel image portability-check deploy-check test site-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
+.PHONY: dist install tarball wheel image portability-check deploy-check test site-check promise-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
 
 dist: build/ocean | packages
 	cargo build --release $(SHIPPED)
@@ -89,6 +89,10 @@ build/site/debian:
 	debootstrap --variant=minbase --include=systemd-sysv,cloud-init,curl,python3-cffi-backend bookworm $@.new
 	printf 'datasource_list: [NoCloud]\nnetwork: {config: disabled}\n' > $@.new/etc/cloud/cloud.cfg.d/90_here.cfg
 	mv $@.new $@
+
+# A verdict for each promise of tests/PROMISES.md that recorded jobs put to the test, from a fresh seed.
+promise-check: dist
+	tests/bugs/histories/history.py $(CHECK)
 
 # Faults from fresh seeds. tests/independent/README.md has the options for CHECK, such as a named pool.
 independent-check: random-check aimed-check archive-check

@@ -1,0 +1,52 @@
+# Checking the promises against recorded jobs
+
+`make promise-check` holds recorded jobs against [the list of promises](../tests/PROMISES.md). It was written by somebody who wrote none of
+the product. A seed fixes the draws, and not the timing, so a rerun may take another course.
+
+Its first form passed code that gives wrong answers. These workloads were added for what it missed, each with faults of its own:
+
+| Workload | Program | Faults |
+| --- | --- | --- |
+| `posted` | Posted wildcard receives, and `MPI_Waitany`, beside a named wait, with synchronous and 3 MiB sends. Only one match is possible. | All ranks of a machine killed together; a pair killed twice; a lost machine |
+| `printer` | A second thread prints while the first is in MPI. | Drains and kills |
+| `damaged` | A ring | Flipped bits in one holder's copy while the other stands still, and in any file of a machine that is off; a holder lost during a restore |
+| `spilled` | A ring whose logs go to disk | Flipped bits in those logs, and then a replay |
+| `paused` | A ring, and wildcards | A rank's three machines destroyed and replaced in turn, while the job is below its minimum |
+
+## dcc7773
+
+All runs shared four cores of a very busy host, up to four at a time. The checker passed stock MPICH on every part of the recorder, and
+noticed 46 of 46 forged records.
+
+| Seed | Run | Broken | Cause |
+| --- | --- | --- | --- |
+| 79556 | The first form, whole | P12: a halt after `restart_a_copyset_in_turn` | H2, by its symptom |
+| 918982 | Whole, 52 faults in long jobs, 19 short jobs and 9 restarted ones | P7 in `posted`; P7, P9, P11 and P51 in `damaged`; P7 and P51 in `spilled`; P7, P9, P11 and P52 in `paused`; P4 in `wild` | R1; S4; R4; S2; a missing event, below |
+| 87426 | `posted`, `printer`, `spilled` | P7 in each: the job was stopped as not deterministic | R1, R3, R4 |
+| 558329 | `damaged`, `paused` | P7, P9, P11, P51, P52: both jobs waited for copies for good | S4, S2 |
+| 827391 | `printer`, three times | P7 and P9 once; P21 once, with doubled lines and code 0 | R3 |
+| 654016 | `damaged` with `damage_a_disk` alone, three times | P7, P9, P11 and P51 in each; P4 in two, as the restored rank crashed | M25, which was not known |
+| 888209 | `damaged` twice, with 15 damaged disks and 15 losses during a restore, but sparing the copy of the program | Nothing | |
+
+A job that is ended breaks P9 as well as P7, which the check did not yet say under the seeds 918982 and 87426.
+Under seed 918982 these held: P1 to P3, P5, P6, P8, P10, P12 to P16, P21, P22, P24, P25, P30 to P37, P40 to P42 and P45. That is a statement about
+these records only: the scripts of [the known bugs](../tests/bugs/README.md) break several of them at the same commit. P28 got no verdict, since
+`posted` never ended. `printer` noticed R3 in three of five jobs.
+
+The new workloads can pass. On early builds with the fixes of R1, R3 and R4, `posted`, `printer` and `spilled` held (seeds 446491 and 962902), and with
+that of S2, `paused` did (276690). `damage_a_copy` has not yet met a build with the fix of S4.
+
+### What was new
+
+- **M25: a restored rank runs the lost machine's copy of the program, unchecked.** The restorer first tries the path in the image, and compares only the
+  build id. Where machines see each other's data folders, one flipped bit there crashes the rank until the job ends, or gives a wrong answer with code 0.
+  `tests/bugs/histories/restore-maps-lost-machines-program.py` printed 43 for 42 in two of two runs, and 42 in its control.
+- **A move can leave no event** (seed 918982, `drain_everything` with SIGTERM to every process; seen once). Two ranks ran on a machine in epoch 1. The machine
+  `left`, and they were `restored` in epoch 3, with no `moved` for epoch 2, which [events.md](../docs/events.md) promises. Probably they were killed as they arrived.
+  The output was right. The checker counts it against P4, since by the events nothing had harmed them.
+
+## Not covered
+
+The check gives no verdict on P17 to P20, P23, P26, P27, P29, P38, P39, P43, P44, P46 to P50, or P53 to P65. `make independent-check` and the scripts of the
+bugs cover some of these. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
+recorded (P8), and P4 is checked for ranks that the pool has not declared lost.
