@@ -43,9 +43,9 @@ impl DataDir {
 
     /// A machine whose folder has been emptied has none of the copies that it is counted on for, so it must leave.
     pub fn check_intact(&self) -> Result<(), Error> {
-        match self.path.join("disk").try_exists() {
-            Ok(false) => Err(Error::DataDirEmptied(self.path.clone())),
-            _ => Ok(()),
+        match ["disk", "parcels"].iter().any(|name| self.path.join(name).try_exists().is_ok_and(|exists| !exists)) {
+            true => Err(Error::DataDirEmptied(self.path.clone())),
+            false => Ok(()),
         }
     }
 

@@ -3,7 +3,6 @@
 use holdfast_net::{Depot, Links, Scribe};
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::MachineSpec;
-use holdfast_protocol::pool::{Decree, JobDecree};
 use holdfast_protocol::{JobId, Machine, MachineId, Millis, Standing};
 use holdfast_wire::{Incoming, Request, Response, Transport, encode, random_id};
 use mio::unix::SourceFd;
@@ -63,7 +62,6 @@ pub(crate) struct Agent {
     news: Receiver<News>,
     started: Instant,
     tidied_at: Millis,
-    terminated: Arc<AtomicBool>,
     terminated_at: Option<Millis>,
     /// When a job or the coordinators last needed this machine while it drained.
     needed_at: Millis,
@@ -190,6 +188,7 @@ impl Agent {
                 mailbox,
                 dying: Default::default(),
                 serials: Default::default(),
+                terminated,
             }),
         };
         tracing::info!(name = spec.name, address = spec.address, slots = spec.slots, "listening");
@@ -206,7 +205,6 @@ impl Agent {
             news,
             started,
             tidied_at: 0,
-            terminated,
             terminated_at: None,
             needed_at: 0,
             twin_since: 0,
@@ -386,13 +384,12 @@ impl Agent {
         self.patience.follow_load(now);
         self.machine.set_patience(self.patience.get());
         self.archiving.tidy();
-        self.retract_refusals();
         self.forget_old_launchers();
         let prompt = self.host.ranks_have_cores();
         if std::mem::replace(&mut self.prompt, prompt) != prompt {
             vigil::set_prompt(prompt);
         }
-        if self.terminated.load(Relaxed) || self.standing == Standing::Left {
+        if self.host.services.terminated.load(Relaxed) || self.standing == Standing::Left {
             self.machine.drain();
             self.terminated_at.get_or_insert(now);
         }
@@ -400,8 +397,7 @@ impl Agent {
         let me = self.machine.spec().id;
         let pool = self.machine.pool();
         let has_successor = || pool.members.live.iter().any(|(id, member)| *id != me && !member.draining);
-        let needed = pool.running().any(|(_, job)| job.roster.contains(&me))
-            || self.host.coordination.is_voting() && has_successor();
+        let needed = pool.counts_on(self.data.disk) || self.host.coordination.is_voting() && has_successor();
         if needed && now < since + if has_successor() { DRAIN_LIMIT } else { HOPELESS_DRAIN_LIMIT } {
             self.needed_at = now;
             return false;
@@ -417,16 +413,6 @@ impl Agent {
         for peer in transport.links.absent_callers().into_iter().map(MachineId) {
             if !pool.members.is_live(peer) && pool.running().all(|(_, job)| job.launcher.1 != peer) {
                 transport.forget(peer);
-            }
-        }
-    }
-
-    /// Tells the pool of the jobs that pass this machine over, although it can run their programs by now.
-    fn retract_refusals(&mut self) {
-        let me = self.machine.spec().id;
-        for (id, _) in self.host.jobs.iter().filter(|(_, job)| job.is_fit_again()) {
-            if self.machine.pool().jobs.get(id).is_some_and(|job| job.unfit.contains_key(&me)) {
-                self.machine.propose(Decree::Job(*id, JobDecree::Fit(me)));
             }
         }
     }

@@ -27,10 +27,8 @@ pub(crate) struct Runnable {
     pub program: Program,
     /// Where this machine's copies are.
     pub folder: PathBuf,
-    /// It has refused to run a rank, and would not now.
-    pub is_fit_again: AtomicBool,
-    /// A restore has failed before for a reason that the check did not find.
-    has_failed_unexplained: AtomicBool,
+    /// It has refused to run a rank, and the check still fails.
+    pub is_unfit: AtomicBool,
     /// Ends the threads that fetch and check.
     pub has_ended: AtomicBool,
     submitter: MachineId,
@@ -38,7 +36,6 @@ pub(crate) struct Runnable {
     stock: Arc<Stock>,
     secrets: Vec<PathBuf>,
     verdict: Mutex<Option<Result<Arc<Checked>, String>>>,
-    is_checking_again: AtomicBool,
 }
 
 /// What a machine that can restore the job's ranks has found.
@@ -75,15 +72,13 @@ impl Runnable {
         let runnable = Arc::new(Runnable {
             program,
             folder: stock.folder_of(submitter),
-            is_fit_again: false.into(),
-            has_failed_unexplained: false.into(),
+            is_unfit: false.into(),
             has_ended: false.into(),
             submitter,
             installation,
             stock,
             secrets,
             verdict: Mutex::default(),
-            is_checking_again: false.into(),
         });
         let early = runnable.clone();
         holdfast_net::spawn(c"fitness", move || {
@@ -107,8 +102,7 @@ impl Runnable {
         let prepared = verdict.get_or_insert_with(|| self.check()).clone().and_then(|checked| {
             checked.cannot_start.clone().filter(|_| !restored).map_or(Ok(checked.program.clone()), Err)
         });
-        if prepared.is_err() && !self.is_checking_again.swap(true, Relaxed) {
-            self.is_fit_again.store(false, Relaxed);
+        if prepared.is_err() && !self.is_unfit.swap(true, Relaxed) {
             let runnable = self.clone();
             holdfast_net::spawn(c"fitness", move || runnable.check_until_fit());
         }
@@ -116,15 +110,12 @@ impl Runnable {
     }
 
     /// The restorer has found a file changed. If the check finds that too, it will also find when it is put right.
-    /// If not, the file may be back already, so the machine offers itself once more.
+    /// If not, only another try can tell.
     pub fn handle_failed_restore(self: &Arc<Self>) {
-        self.is_fit_again.store(false, Relaxed);
         let runnable = self.clone();
         holdfast_net::spawn(c"fitness", move || {
             runnable.verdict.lock().expect("a panic aborts").take();
-            if runnable.prepare(true).is_ok() && !runnable.has_failed_unexplained.swap(true, Relaxed) {
-                runnable.check_until_fit();
-            }
+            runnable.prepare(true).ok();
         });
     }
 
@@ -134,8 +125,7 @@ impl Runnable {
             if let Some(checked) = self.check().ok().filter(|checked| checked.cannot_start.is_none()) {
                 let mut verdict = self.verdict.lock().expect("a panic aborts");
                 *verdict = Some(Ok(checked));
-                self.is_checking_again.store(false, Relaxed);
-                return self.is_fit_again.store(true, Relaxed);
+                return self.is_unfit.store(false, Relaxed);
             }
         }
     }

@@ -6,6 +6,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use crate::child::Dying;
 use crate::janitor::Janitor;
@@ -31,6 +33,8 @@ pub(crate) struct Services {
     /// Killed processes that have not gone yet.
     pub dying: RefCell<Vec<Dying>>,
     pub serials: Cell<u64>,
+    /// The agent has had SIGTERM.
+    pub terminated: Arc<AtomicBool>,
 }
 
 impl Services {

@@ -74,7 +74,7 @@ impl Overview {
                 if let Place::On(machine) = post.place {
                     hosted.entry(machine).or_default().entry(id).or_default().push(rank);
                 }
-                post.sources(members).for_each(|holder| *held.entry(holder).or_default() += 1);
+                post.disks_with_copy(members).into_iter().for_each(|holder| *held.entry(holder).or_default() += 1);
             }
         }
         let mut live: Vec<_> = members.live.values().collect();

@@ -94,6 +94,10 @@ pub enum JobFrame {
     Canvassed { muster: View, rumours: Vec<Rumour> },
     /// Between the holders of a rank that a revival finds stranded: a journal that is whole below `settled`.
     Lend { revival: View, rank: Rank, settled: Stamp, journal: Journal },
+    /// From a new holder of a rank that runs nowhere, to one that has a copy.
+    QueryReplica { rank: Rank, epoch: Epoch },
+    /// The answer.
+    Replica { rank: Rank, epoch: Epoch, replica: Box<Replica> },
     /// Down the tree.
     Call(Call),
     /// Up the tree, to the call of this number.
@@ -310,4 +314,17 @@ impl Tally {
         self.progress.sent = self.progress.sent.saturating_add(other.progress.sent);
         self.progress.activity = self.progress.activity.max(other.progress.activity);
     }
+}
+
+/// What a holder has of a rank that runs nowhere.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replica {
+    /// None unless it could be restored with the journal.
+    pub checkpoint: Option<Manifest>,
+    pub journal: Journal,
+    /// As in a [`Claim`](crate::pool::Claim).
+    pub settled: Stamp,
+    pub relied_on: Stamp,
+    /// The rank could start from this, with all of its outcomes.
+    pub is_whole: bool,
 }

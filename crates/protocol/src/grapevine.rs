@@ -36,7 +36,7 @@ pub(crate) struct Grapevine {
 pub(crate) fn depends_on_outcomes(frame: &JobFrame) -> bool {
     match frame {
         JobFrame::Stream { stream, frame: StreamFrame::Data { .. }, .. } => stream.to != Rank::LAUNCHER,
-        JobFrame::Outcomes { .. } | JobFrame::Lend { .. } => true,
+        JobFrame::Outcomes { .. } | JobFrame::Lend { .. } | JobFrame::Replica { .. } => true,
         JobFrame::FromHost { frame: HostFrame::Handover(_), .. } => true,
         JobFrame::ToHost { frame: Reply::Estate(_), .. } => true,
         _ => false,

@@ -110,6 +110,8 @@ pub struct Start<'a> {
 pub trait Processes {
     /// Fails, with the reason, if this machine cannot run the program.
     fn start(&mut self, start: Start<'_>) -> Result<(), String>;
+    /// Whether this machine has refused a rank for a reason that it knows to hold still.
+    fn is_unfit(&self) -> bool;
     /// Ends the process, and drops any log of it that was never reported. Its other logs and its inboxes are closed next,
     /// and nothing more is reported of it.
     fn stop(&mut self, rank: Rank);

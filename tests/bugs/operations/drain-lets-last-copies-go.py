@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S7. Expected to fail.
+# Bug S7.
 """Two triples of machines crash. One comes back with its disks, and the job waits for the other. Meanwhile the three that
 are back are drained one by one, and each is replaced if `drain` says that it has left. That must not cost the job.
 

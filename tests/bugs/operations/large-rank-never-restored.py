@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S9. Expected to fail.
+# Bug S9.
 """Each rank takes 40% of its machine, and the job runs and saves without a warning. One machine is lost. There are three
 empty ones just like it, so the job must go on.
 

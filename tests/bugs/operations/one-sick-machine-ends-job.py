@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S1. Expected to fail.
+# Bug S1.
 """For 15 s, one machine of six kills any rank that it runs, as its OOM killer would while something else has its memory.
 The other five are sound, and the program is too, so the job must not end."""
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S12. Expected to fail.
+# Bug S12.
 """Machines cannot start a rank for a few seconds, just when another is lost. The job must resume when they can again.
 
 Their agents are at RLIMIT_NOFILE. With the argument `disks`, their disks are full instead; that needs loop mounts and mkfs.ext4."""

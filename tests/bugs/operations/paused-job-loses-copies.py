@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S2. Expected to fail.
+# Bug S2.
 """A job is paused while machines go one at a time, each replaced at once. No rank may lose all its copies for that.
 
 It is below its --min-machines. With the argument `stranded`, it waits after a power cut for three machines that are slow

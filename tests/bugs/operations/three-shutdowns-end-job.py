@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S1. Expected to fail.
+# Bug S1.
 """Three machines are shut down in turn, with SIGTERM to all of their processes, while each has the same rank. That rank
 works and is saved in between, but only receives. The job must not end."""
 import signal

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S12. Expected to fail.
+# Bug S12.
 """A library that ranks have loaded changes on every machine, a rank is lost, and the library is put back 25 s later.
 
 docs/operating.md says that the job pauses, names the file, and goes on when that is put back. The library lies in

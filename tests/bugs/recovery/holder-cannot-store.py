@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S8. Expected to fail.
+# Bug S8.
 """A live holder loses its `parcels` folder, so that every write of a checkpoint fails there, and not for want of room.
 
 The pool has a spare. The holder's ranks must be saved again, or the job must pause. With `--control` the whole data folder

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S1. Expected to fail.
+# Bug S1.
 """A rank that only receives is killed now and then, each time after a newer saved checkpoint. The job is ended (promise 7)."""
 import sys
 sys.dont_write_bytecode = True

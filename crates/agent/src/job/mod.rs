@@ -121,11 +121,6 @@ impl Job {
         Ok(self.arena.clone().expect("made above"))
     }
 
-    /// Whether this machine has refused to run the program, and would not now.
-    pub fn is_fit_again(&self) -> bool {
-        self.runnable.as_ref().is_some_and(|runnable| runnable.is_fit_again.load(Relaxed))
-    }
-
     pub fn processes(&self) -> usize {
         self.processes.len()
     }

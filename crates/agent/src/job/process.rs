@@ -25,6 +25,11 @@ use crate::services::Services;
 /// How much of the end of stderr is kept, to show with a crash.
 const LAST_WORDS: usize = 2048;
 const LAST_LINES: usize = 10;
+/// What a shutdown, an OOM killer, a scheduler or a person sends.
+const FROM_OUTSIDE: [i32; 9] = {
+    use libc::*;
+    [SIGKILL, SIGTERM, SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGXCPU, SIGPWR]
+};
 
 /// Which process's pipes or exit an event of the poll is about.
 #[derive(Clone, Copy)]
@@ -195,7 +200,7 @@ impl Process {
         (status.code() == Some(RESTORE_FAILED) && self.pid.is_none()).then(|| complaint.into())
     }
 
-    /// What an ended child means for the job. `sent` is how much the rank had sent in all.
+    /// What an ended child means for the job. `sent` is how much the rank had sent and read in all.
     pub fn judge(&self, rank: Rank, (status, child): (ExitStatus, u32), sent: u64) -> Result<Exit, Crash> {
         let exit = |code, abort| Ok(Exit { code, abort, ends: Vec::new() });
         if let Some((code, message)) = &self.abort {
@@ -221,7 +226,7 @@ impl Process {
         }
     }
 
-    fn crash(&self, signal: i32, progress: u64, mut description: String) -> Crash {
+    pub fn crash(&self, signal: i32, progress: u64, mut description: String) -> Crash {
         let words = String::from_utf8_lossy(&self.last_words);
         let lines: Vec<_> = words.lines().filter(|line| !line.trim().is_empty()).collect();
         if !lines.is_empty() {
@@ -229,6 +234,6 @@ impl Process {
             description
                 .extend(lines[lines.len().saturating_sub(LAST_LINES)..].iter().flat_map(|line| ["\n    ", line]));
         }
-        Crash { signal, progress, description }
+        Crash { signal, is_from_outside: FROM_OUTSIDE.contains(&signal), progress, description }
     }
 }

@@ -190,7 +190,10 @@ impl Job {
         self.read_notes(rank);
         while self.read_output(rank) {}
         let ends: Vec<_> = self.log_ends(rank).collect();
-        let progress = ends.iter().filter(|(stream, _)| stream.lane != Lane::Stderr).map(|(_, end)| end).sum();
+        let sent = ends.iter().filter(|(stream, _)| stream.lane != Lane::Stderr).map(|(_, end)| *end);
+        let read = self.inboxes.keys().filter(|stream| stream.to == rank).map(|stream| self.read_by_receiver(*stream));
+        let progress = sent.chain(read).sum();
+        let is_shutting_down = self.protected && self.services.terminated.load(SeqCst);
         let process = self.processes.get_mut(&rank).expect("seen above");
         process.pipes.clear();
         if let Some(complaint) = process.restorers_complaint(ended.0) {
@@ -199,6 +202,12 @@ impl Job {
             return self.reports.push_back(Report::CannotRun(rank, complaint));
         }
         match process.judge(rank, ended, progress) {
+            // A program may catch its machine's SIGTERM, and exit. If it fails by itself, it will do so again elsewhere.
+            Ok(exit) if is_shutting_down && exit.abort.is_some() => {
+                process.state = State::Crashed;
+                let crash = process.crash(libc::SIGTERM, progress, "its machine's shutdown".into());
+                self.reports.push_back(Report::Crashed(rank, crash));
+            }
             Err(crash) => {
                 process.state = State::Crashed;
                 self.reports.push_back(Report::Crashed(rank, crash));
@@ -315,6 +324,10 @@ impl Job {
 impl Processes for Job {
     fn start(&mut self, start: Start<'_>) -> Result<(), String> {
         self.try_start(&start).map_err(|error| format!("it cannot start a rank: {error}"))
+    }
+
+    fn is_unfit(&self) -> bool {
+        self.runnable.as_ref().is_none_or(|runnable| runnable.is_unfit.load(SeqCst))
     }
 
     fn stop(&mut self, rank: Rank) {

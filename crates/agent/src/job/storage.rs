@@ -122,7 +122,10 @@ impl Job {
     }
 
     pub fn handle_pulled(&mut self, parcel: Parcel, Pulled { name, into, result }: Pulled) {
+        // A disk that fails for another reason is as little use as a full one, so the machine must not stay a holder.
+        let cannot_store = into == Place::Disk && matches!(result, Err(PullError::Failed(_)));
         let result = result.map_err(|error| transfer_error(&name, error));
+        let result = if cannot_store { Err(TransferError::DiskFull) } else { result };
         result.iter().for_each(|it| tracing::debug!("parcel {name}: received {} bytes for {}", it.received, it.length));
         if into == Place::Disk {
             if self.storing.remove(&parcel) {

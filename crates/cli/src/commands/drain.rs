@@ -1,10 +1,11 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{Decree, Pool};
 
 use crate::console::say;
-use crate::contact::PoolOptions;
+use crate::contact::{PoolOptions, Sight};
 use crate::units::{parse_duration, seconds};
 
 /// Move all ranks, copies and seats off machines, and wait until they have left the pool
@@ -33,21 +34,47 @@ impl Drain {
         let stays = sight.pool.members.live.iter().any(|(id, member)| !member.draining && !machines.contains(id));
         ensure!(stays, "no machine would be left to drain to; to end a pool, kill its agents");
         for machine in &machines {
-            sight.enact(Decree::Drain(*machine), |pool| pool.members.live.get(machine).is_none_or(|it| it.draining))?;
+            start_draining(&mut sight, *machine)?;
         }
-        let gone = |pool: &Pool| machines.iter().all(|machine| !pool.members.is_live(*machine));
-        let names = self.machines.join(", ");
-        ensure!(
-            sight.wait(self.timeout, gone)?,
-            "still draining {names} after {}; the other machines may lack room, see `holdfast status`",
-            seconds(self.timeout.as_secs_f64())
-        );
-        for machine in machines {
-            let lost =
-                sight.history.contains(&Decree::Lost(machine)) && !sight.history.contains(&Decree::Left(machine));
-            let how = if lost { "was lost while it drained" } else { "has left the pool" };
-            say(format!("{} {how}", sight.pool.members.name(machine)));
+        let deadline = Instant::now() + self.timeout;
+        for mut machine in machines {
+            let name = sight.pool.members.name(machine);
+            let disk = sight.pool.members.spec(machine).expect("it has joined").disk;
+            loop {
+                let is_settled = |pool: &Pool| {
+                    let heir = pool.members.heir_to_disk(machine);
+                    !pool.members.is_live(machine) && (!pool.counts_on(disk) || heir.is_some())
+                };
+                let in_time = sight.wait(deadline.saturating_duration_since(Instant::now()), is_settled)?;
+                let waited = seconds(self.timeout.as_secs_f64());
+                ensure!(
+                    in_time || sight.pool.members.is_live(machine),
+                    "{name} was lost while it drained, and after {waited} a job still needs its disk; see `holdfast status`"
+                );
+                ensure!(
+                    in_time,
+                    "still draining {} after {waited}; the other machines may lack room, or a paused job may need the \
+                     copies, see `holdfast status`",
+                    self.machines.join(", ")
+                );
+                // One that was given up for a moment is back under another id.
+                match sight.pool.members.heir_to_disk(machine).filter(|_| was_lost(&sight, machine)) {
+                    Some(heir) => machine = heir,
+                    None => break,
+                }
+                start_draining(&mut sight, machine)?;
+            }
+            let how = if was_lost(&sight, machine) { "was lost while it drained" } else { "has left the pool" };
+            say(format!("{name} {how}"));
         }
         Ok(())
     }
+}
+
+fn start_draining(sight: &mut Sight, machine: MachineId) -> Result<()> {
+    sight.enact(Decree::Drain(machine), |pool| pool.members.live.get(&machine).is_none_or(|it| it.draining))
+}
+
+fn was_lost(sight: &Sight, machine: MachineId) -> bool {
+    !sight.history.contains(&Decree::Left(machine))
 }

@@ -4,6 +4,7 @@ mod deposit;
 mod histories;
 mod message_cache;
 mod own_log;
+mod repair;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use crate::provenance::Provenance;
 use crate::write_numbers::Writes;
 use histories::Source;
 use own_log::OwnLog;
+use repair::Repair;
 
 /// The file of records is written afresh after this many appends, or at a new checkpoint.
 const APPENDS: u32 = 4096;
@@ -53,6 +55,7 @@ struct Estate {
     host: Option<(Epoch, MachineId)>,
     offered: Option<Parcel>,
     seal: Option<Seal>,
+    repair: Option<Repair>,
     /// How much of the journal is on disk, and the `settled` that is.
     written: Option<(Mark, Stamp)>,
     /// The `settled` that the disk has at least, whatever comes of the writes under way.
@@ -77,7 +80,7 @@ impl Estate {
         let provisional = self.checkpoints.provisional.iter().map(|(_, manifest)| manifest);
         let manifests =
             provisional.chain([&self.checkpoints.usable]).chain(self.seal.iter().map(|seal| &seal.manifest));
-        manifests.flat_map(Manifest::parcels).chain(self.offered)
+        manifests.flat_map(Manifest::parcels).chain(self.offered).chain(self.repair.iter().flat_map(Repair::parcels))
     }
 }
 
@@ -183,6 +186,7 @@ impl Keep {
             post.is_on_disk_of(context.me, context.members)
         });
         self.reshaped |= self.estates.len() != before;
+        self.follow_repairs(context);
         self.tidy = false;
     }
 
@@ -429,6 +433,7 @@ impl Keep {
         self.testify(context);
         self.make_deposits(context);
         self.apply_seals();
+        self.advance_repairs(context);
         // One rewrite at a time, so that seals which come together share it.
         let may_write = self.answered >= self.replacing && self.failed_at.is_none_or(|at| context.now >= at + 1_000);
         if self.reshaped && may_write {

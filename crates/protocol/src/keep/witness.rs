@@ -85,7 +85,7 @@ impl Keep {
         Some(Holding { rank, manifest, journal, settled: estate.settled, revivals: job.revivals() })
     }
 
-    fn claim(&self, rank: Rank) -> Claim {
+    pub(super) fn claim(&self, rank: Rank) -> Claim {
         // A holder that lost power before its first write has the program's start, like everybody.
         let blank = Estate::default();
         let estate = self.estates.get(&rank).unwrap_or(&blank);

@@ -18,6 +18,8 @@ const REVIVE_AFTER: Millis = 3_000;
 const BETTER_COPIES_WITHIN: Millis = 45_000;
 /// A rescue that has neither succeeded nor failed this long after the wait for copies is given up.
 const RESCUE_WITHIN: Millis = 10_000;
+/// Most ranks run again sooner than this, also after a power cut, and their machines then see to their copies.
+const REPAIR_AFTER: Millis = 5_000;
 /// A disk that was full is tried again after the first of these, and twice as late each time that it is soon full again.
 const DISK_RETRY: (Millis, Millis) = (2_000, 60_000);
 
@@ -71,7 +73,22 @@ impl Machine {
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));
         self.tend_stranded_jobs(now);
         self.count_machines(now);
+        self.order_repairs(now);
         self.report_stalls(now);
+    }
+
+    /// Has the lost copies of ranks that run nowhere replaced.
+    fn order_repairs(&mut self, now: Millis) {
+        let (before, watching) = (std::mem::take(&mut self.unrepaired_since), self.node.trusts_seat(now));
+        let Node { pool, outbox, .. } = &mut self.node;
+        for (id, job) in pool.running().filter(|_| watching) {
+            let Some(rank) = job.first_to_repair(&pool.members) else { continue };
+            let since = before.get(&(id, rank)).copied().unwrap_or(now);
+            self.unrepaired_since.insert((id, rank), since);
+            if now >= since + REPAIR_AFTER {
+                outbox.proposals.push(Decree::Job(id, JobDecree::Repair));
+            }
+        }
     }
 
     /// Lets jobs that were below their minimum resume, once any accusation has had time to come and be judged.

@@ -62,6 +62,8 @@ pub struct Machine {
     stranded_since: BTreeMap<JobId, Millis>,
     /// Since when this seat has watched jobs have enough machines again, after the given view.
     counting_since: BTreeMap<(JobId, View), Millis>,
+    /// Since when it has watched this rank of each job run nowhere, and lack a copy.
+    unrepaired_since: BTreeMap<(JobId, (Rank, Epoch)), Millis>,
     disk_full_since: Option<Millis>,
     /// When the disk was last taken to be full, and how long it is then left alone.
     disk_retry: Option<(Millis, Millis)>,
@@ -88,6 +90,7 @@ impl Machine {
             membership_changed: (now, 0),
             stranded_since: BTreeMap::new(),
             counting_since: BTreeMap::new(),
+            unrepaired_since: BTreeMap::new(),
             disk_full_since: None,
             disk_retry: None,
         }
@@ -436,7 +439,8 @@ impl Machine {
     }
 
     fn depart(&mut self, lost: bool, now: Millis, host: &mut dyn Host) {
-        self.standing = if lost && !self.draining { Standing::Evicted } else { Standing::Left };
+        let may_go = self.draining && !self.node.pool.counts_on(self.spec.disk);
+        self.standing = if lost && !may_go { Standing::Evicted } else { Standing::Left };
         let machine = self.spec.id;
         for (id, share) in &self.shares {
             let fenced = |(rank, epoch)| (*id, Event::Rank { rank, epoch, machine, what: RankEvent::Fenced });

@@ -36,7 +36,7 @@ struct Choice {
     holders: Vec<MachineId>,
 }
 
-fn can_hold(member: &Member) -> bool {
+pub(super) fn can_hold(member: &Member) -> bool {
     !member.draining && !member.disk_full
 }
 

@@ -160,7 +160,9 @@ pub struct Account {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Crash {
     pub signal: i32,
-    /// Bytes that the rank had sent. A crash that comes no later than the last one is probably the program's own.
+    /// Nothing that the program does by mistake gives this signal.
+    pub is_from_outside: bool,
+    /// Bytes that the rank had sent and read. A crash that comes no later than the last one is probably the program's own.
     pub progress: u64,
     /// The signal's name and the last lines of stderr.
     pub description: String,
@@ -246,11 +248,15 @@ pub enum JobDecree {
     /// Every wanted holder of these ranks, as of the given tenures, has checkpoint and journal.
     /// The generation is that of a checkpoint that is thereby saved alone, or else 0.
     Secured(Vec<(Rank, u32, Generation)>),
+    /// Ranks that run nowhere have been short of copies for some seconds, and are to get further holders.
+    Repair,
+    /// Such a holder's disk has what the others have of these ranks; if so said, with all of their outcomes.
+    Repaired { holder: MachineId, ranks: Vec<(Rank, Epoch, bool)> },
     /// No holder could give the rank's new machine a sound copy.
     Unrestorable { rank: Rank, epoch: Epoch },
     /// The machine cannot run the program, and has not started the given rank.
     Unfit { machine: MachineId, rank: Option<(Rank, Epoch)>, reason: String },
-    /// The machine has found that it can run the program after all.
+    /// The machine may be able to run the program by now.
     Fit(MachineId),
     /// Every rank's checkpoint of this generation is at its holders, so together they are saved. All were taken
     /// in rounds below `settled`, and those rounds are over.

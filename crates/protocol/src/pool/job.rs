@@ -9,7 +9,7 @@ use super::deposits::Deposits;
 use super::inquest::Inquest;
 use super::rescue::{Halt, Rescue};
 use super::revival::Revival;
-use super::{Crash, Ending, JobDecree, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, Stall};
+use super::{Ending, JobDecree, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, Stall};
 use crate::hearsay::Hearsay;
 use crate::ids::*;
 use crate::provenance::Digest;
@@ -43,8 +43,10 @@ pub struct Job {
     pub generation: Generation,
     /// The size of the largest image in the last generation.
     pub image_bytes: u64,
-    /// The view in which it was committed.
-    committed_in: View,
+    /// The most of a machine's memory that its ranks have taken at a commit, in millionths, if each is of that size.
+    pub(super) fullest: u32,
+    /// The view in which the last generation was committed.
+    pub(super) committed_in: View,
     /// The last view in which ranks could be rebalanced, and how much time the machines have lately had to spare.
     pub(super) rebalanced_in: View,
     pub(super) slacks: Slacks,
@@ -110,6 +112,7 @@ impl Job {
             roster: Vec::new(),
             generation: 0,
             image_bytes: 0,
+            fullest: 0,
             committed_in: 0,
             rebalanced_in: 0,
             slacks: Slacks::default(),
@@ -262,7 +265,7 @@ impl Job {
     }
 
     /// The post of a rank that still runs under `epoch`.
-    fn running(&mut self, rank: Rank, epoch: Epoch) -> Option<&mut Post> {
+    pub(super) fn running(&mut self, rank: Rank, epoch: Epoch) -> Option<&mut Post> {
         self.posts.get_mut(rank.0 as usize).filter(|post| post.epoch == epoch && matches!(post.place, Place::On(_)))
     }
 
@@ -300,7 +303,7 @@ impl Job {
                 (self.launcher_state, self.launcher_changes) = (LauncherState::Heard, self.launcher_changes + 1);
                 true
             }
-            JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, view),
+            JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, members, view),
             JobDecree::Moved { ref ranks, to } if members.is_live(to) => {
                 let arrive = |post: &mut Post| post.renew(Place::On(to), Origin::Move, view);
                 ranks.iter().filter_map(|(rank, epoch)| self.running(*rank, *epoch).map(arrive)).count() > 0
@@ -308,6 +311,8 @@ impl Job {
             JobDecree::Secured(ref ranks) => {
                 ranks.iter().filter(|(rank, tenure, saved)| self.secure(*rank, *tenure, *saved)).count() > 0
             }
+            JobDecree::Repair => self.begin_repairs(members),
+            JobDecree::Repaired { holder, ref ranks } => self.end_repairs(holder, ranks, members, view),
             JobDecree::Unrestorable { rank, epoch } => {
                 self.running(rank, epoch).map(|post| (post.place, post.unstarted) = (Place::Stranded, true)).is_some()
             }
@@ -416,22 +421,6 @@ impl Job {
             }
             _ => {}
         }
-    }
-
-    fn crashed(&mut self, rank: Rank, epoch: Epoch, crash: &Crash, view: View) -> bool {
-        let protect = self.spec.protect;
-        let Some(post) = self.running(rank, epoch) else { return false };
-        if post.keeps_crashing(crash) || protect == Protect::None {
-            let again = if protect == Protect::None { "" } else { " at the same point again and again" };
-            let reason = format!("rank {rank} crashed{again}: {}", crash.description);
-            self.end(Ending { code: 128 + crash.signal, reason: Some(reason) });
-        } else if protect == Protect::Global {
-            self.begin_revival(view);
-        } else {
-            post.renew(post.place, Origin::Failure, view);
-            post.crashed_on = if let Place::On(host) = post.place { Some(host) } else { None };
-        }
-        true
     }
 
     /// True if the holders changed.

@@ -5,6 +5,7 @@
 
 mod balancing;
 mod copysets;
+mod crashes;
 mod decree;
 mod deposits;
 mod inquest;
@@ -15,6 +16,7 @@ mod placement;
 mod post;
 mod posts;
 mod recollection;
+mod repairs;
 mod rescue;
 mod revival;
 
@@ -85,9 +87,20 @@ impl Pool {
         self.jobs.iter().find(|(_, job)| job.spec.submitter == launcher).map(|(id, _)| *id)
     }
 
-    /// Whether the machine has no seat, and no part in any job.
+    /// Whether the machine has no seat and no part in any job, and nothing on its disk that a job may need.
     pub fn is_idle(&self, machine: MachineId) -> bool {
-        !self.members.seats.contains(&machine) && self.running().all(|(_, job)| !job.roster.contains(&machine))
+        let is_needed = |spec: &MachineSpec| self.counts_on(spec.disk);
+        !self.members.seats.contains(&machine) && !self.members.spec(machine).is_some_and(is_needed)
+    }
+
+    /// Whether a rank runs on the machine with this disk, or may have to be restored from it. That machine may be away, or
+    /// back under another id.
+    pub fn counts_on(&self, disk: DiskId) -> bool {
+        let has_disk = |machine| self.members.spec(machine).is_some_and(|spec| spec.disk == disk);
+        self.running().any(|(_, job)| {
+            let parts = job.posts.parts().iter().filter(|(_, part)| part.hosts_or_holds()).map(|(machine, _)| machine);
+            parts.chain(job.posts.unplaced().filter_map(|(_, post)| post.last_host())).any(has_disk)
+        })
     }
 
     /// Applies the next decree.
@@ -197,13 +210,17 @@ impl Pool {
         self.running().filter(|(other, _)| *other != id).for_each(|(_, job)| placement::count_homes(job, &mut loads));
         let (job, members) = (self.jobs.get_mut(&id).expect("running"), &self.members);
         // A job that has run before waits for a machine like the ones that it lost.
-        let is_new = || job.losses == 0 && job.posts.iter().all(|post| post.origin == Origin::Launch);
+        let is_unsaved = |post: &Post| post.origin == Origin::Launch && post.saved == 0;
+        let is_new = || job.losses == 0 && job.generation == 0 && job.posts.iter().all(is_unsaved);
         let hopeless = || is_new() && members.live.keys().all(|machine| job.unfit.contains_key(machine));
         if let Some(reason) = job.unfit.values().next().filter(|_| !members.live.is_empty() && hopeless()) {
             job.end(Ending::failure(format!("no machine can run the program: {reason}")));
             return;
         }
 
+        if job.committed_in == self.view {
+            job.note_fullest(members, &loads);
+        }
         let was_stranded = std::mem::take(&mut job.stranded);
         let (view, mut changed) = (self.view, false);
         if job.revival.is_none() {

@@ -9,6 +9,8 @@ use std::iter::repeat;
 use super::{Job, Member, Members, Origin, Place};
 use crate::ids::*;
 
+const PER_MILLION: u128 = 1_000_000;
+
 /// Ranks by machine.
 pub(super) type Loads = BTreeMap<MachineId, u32>;
 
@@ -58,6 +60,16 @@ impl Job {
         !member.draining && !self.unfit.contains_key(&id)
     }
 
+    /// Whether a machine could take one more of its ranks.
+    pub(super) fn has_memory_to_spare(&self, id: MachineId, member: &Member) -> bool {
+        self.can_host(id, member) && self.posts.hosted_by(id).len() < self.memory_limit(member) as usize
+    }
+
+    /// Whether some rank has no machine to live on.
+    pub(crate) fn has_homeless_ranks(&self) -> bool {
+        !self.posts.parts().homeless.is_empty()
+    }
+
     /// Why some ranks wait for a machine.
     pub(super) fn why_unplaced(&self, members: &Members) -> String {
         let waiting = self.posts.unplaced().filter(|(_, post)| post.place == Place::Waiting);
@@ -76,9 +88,23 @@ impl Job {
         }
     }
 
-    /// How many ranks fit in a machine's memory, each with its snapshot, when a quarter is left to the logs.
+    /// How many ranks fit in a machine's memory, each with its snapshot, when a quarter is left to the logs. But what has
+    /// run and been saved on one machine fits on another like it, whose kernel may report a little less.
     pub(super) fn memory_limit(&self, machine: &Member) -> u32 {
-        (machine.spec.memory / 4 * 3 / (2 * self.image_bytes).max(1)).min(u32::MAX.into()) as u32
+        let (memory, each) = (u128::from(machine.spec.memory), u128::from(self.image_bytes.max(1)));
+        let reckoned = memory / 4 * 3 / (2 * each);
+        let proven = (memory + memory / 16) * u128::from(self.fullest) / PER_MILLION / each;
+        reckoned.max(proven).min(u32::MAX.into()) as u32
+    }
+
+    /// Follows a commit. `loads` counts other jobs' ranks, which placement reckons at this job's size too.
+    pub(super) fn note_fullest(&mut self, members: &Members, loads: &Loads) {
+        for (id, part) in self.posts.parts().iter().filter(|(_, part)| !part.hosted.is_empty()) {
+            let ranks = part.hosted.len() as u128 + u128::from(loads.get(&id).copied().unwrap_or(0));
+            let memory = members.spec(id).map_or(u64::MAX, |spec| spec.memory.max(1));
+            let share = (ranks * u128::from(self.image_bytes) * PER_MILLION).div_ceil(memory.into());
+            self.fullest = self.fullest.max(share.min(u64::from(u32::MAX).into()) as u32);
+        }
     }
 
     /// The ranks that have no home among the hosts, or are to give theirs up, and the hosts as those leave them.

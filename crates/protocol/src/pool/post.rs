@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-use super::{Crash, Members};
+use super::Members;
+use super::crashes::Crashes;
+use super::repairs::Repair;
 use crate::ids::*;
-
-const SIGKILL: i32 = 9;
 
 /// Where a rank is.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,8 +72,8 @@ pub struct Post {
     pub(super) borrowed: bool,
     /// It was given its home beyond the machine's slots, so it is the first to leave.
     pub(super) crowding: bool,
-    crashes: u8,
-    crashed_at: u64,
+    pub(super) crashes: Crashes,
+    pub(super) repairs: Vec<Repair>,
 }
 
 impl Post {
@@ -94,8 +94,8 @@ impl Post {
             crashed_on: None,
             borrowed: false,
             crowding: false,
-            crashes: 0,
-            crashed_at: 0,
+            crashes: Crashes::default(),
+            repairs: Vec::new(),
         }
     }
 
@@ -192,15 +192,9 @@ impl Post {
         if origin == Origin::Failure {
             self.failed_in = view;
         }
+        self.repairs.clear();
         self.epoch.0 += 1;
         self.tenure += 1;
         (self.place, self.origin) = (place, origin);
-    }
-
-    /// Whether the program itself seems to be at fault. A kill may come from outside, and gets more tries.
-    pub(super) fn keeps_crashing(&mut self, crash: &Crash) -> bool {
-        self.crashes = if crash.progress > self.crashed_at { 1 } else { self.crashes + 1 };
-        self.crashed_at = self.crashed_at.max(crash.progress);
-        self.crashes >= if crash.signal == SIGKILL { 10 } else { 3 }
     }
 }

@@ -45,7 +45,7 @@ impl Revival {
 
 /// The live machines whose disks should have this rank.
 fn witnesses<'a>(post: &'a Post, members: &'a Members) -> impl Iterator<Item = MachineId> + 'a {
-    post.holders.iter().filter(|holder| holder.ready).filter_map(|holder| members.heir_to_disk(holder.machine))
+    post.holders.iter().filter(|holder| post.has_copy(holder)).filter_map(|holder| members.heir_to_disk(holder.machine))
 }
 
 /// Whether `lender` has a journal that is whole for longer than all of `usable`, and that one of them could borrow.
@@ -124,7 +124,7 @@ impl Job {
         Some(offers)
     }
 
-    pub(super) fn has_saved_checkpoint(&self, claim: &Claim) -> bool {
+    pub(crate) fn has_saved_checkpoint(&self, claim: &Claim) -> bool {
         let floor = self.generation.max(self.posts[claim.rank.0 as usize].saved);
         claim.checkpoint.is_some_and(|(of, _)| of >= floor)
     }

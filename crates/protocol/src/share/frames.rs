@@ -63,6 +63,10 @@ impl Share {
             JobFrame::Lend { revival, rank, settled, journal } => {
                 self.keep.handle_loan(context, revival, rank, settled, journal)
             }
+            JobFrame::QueryReplica { rank, epoch } => self.keep.answer_replica_query(context, from, rank, epoch),
+            JobFrame::Replica { rank, epoch, replica } => {
+                self.keep.handle_replica(context, host, (rank, epoch, from), *replica)
+            }
             JobFrame::Call(call) => self.roll_call.handle_call(context, call),
             JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),
             JobFrame::Hurry => self.roll_call.hurry(context),

@@ -4,6 +4,7 @@ mod account;
 mod arrivals;
 mod caching;
 mod carry;
+mod fitness;
 mod frames;
 mod securing;
 mod unattended;
@@ -32,6 +33,7 @@ use crate::streams::Streams;
 use crate::tenant::{Restore, Surroundings, Tenant};
 use crate::write_numbers::WriteNumbers;
 use caching::Caching;
+use fitness::Fitness;
 use securing::Securing;
 
 /// A spare keeps memory ready for logs of this many times the size of the images.
@@ -63,6 +65,7 @@ pub(crate) struct Share {
     generation: Generation,
     losses: u32,
     frozen: bool,
+    fitness: Fitness,
     securing: Securing,
     caching: Caching,
     /// The gauges when a checkpoint was last saved.
@@ -373,6 +376,7 @@ impl Share {
         }
         self.streams.failure.iter().for_each(|reason| context.propose_failure(reason.clone()));
         self.report_need_of_launcher(context, host);
+        self.fitness.advance(context, host);
         let protected = context.job.spec.protect != Protect::None;
         if protected {
             self.roll_call.advance(context);

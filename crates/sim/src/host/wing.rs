@@ -183,6 +183,10 @@ impl Processes for Wing {
         Ok(())
     }
 
+    fn is_unfit(&self) -> bool {
+        self.unfit
+    }
+
     fn stop(&mut self, rank: Rank) {
         assert!(self.processes.remove(&rank).is_some(), "rank {rank} has no process here");
         self.snapshots.remove(&rank);

@@ -368,6 +368,8 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Crashed { .. } => "decree Crashed",
             JobDecree::Moved { .. } => "decree Moved",
             JobDecree::Secured(_) => "decree Secured",
+            JobDecree::Repair => "decree Repair",
+            JobDecree::Repaired { .. } => "decree Repaired",
             JobDecree::Unrestorable { .. } => "decree Unrestorable",
             JobDecree::Unfit { .. } => "decree Unfit",
             JobDecree::Fit(_) => "decree Fit",

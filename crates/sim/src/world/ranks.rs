@@ -164,7 +164,8 @@ impl World<'_> {
         process.state = State::Killed;
         let (epoch, progress) = (process.epoch, process.image.toy.sent.values().map(|end| end.offset).sum());
         self.see(Sight::Killed { job, rank, epoch });
-        self.report(site, job, Report::Crashed(rank, Crash { signal: 9, progress, description: "killed".into() }));
+        let crash = Crash { signal: 9, is_from_outside: true, progress, description: "killed".into() };
+        self.report(site, job, Report::Crashed(rank, crash));
     }
 }
 

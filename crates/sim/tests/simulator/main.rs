@@ -5,6 +5,7 @@ mod cuts;
 mod full_disks;
 mod global;
 mod model;
+mod pauses;
 mod planted;
 mod races;
 mod rescues;

@@ -1,0 +1,142 @@
+//! Copying a rank that runs nowhere from its other holders (`pool/repairs.rs`). They may differ, so each is asked, and
+//! the latest checkpoint and the longest journal are kept.
+
+use std::collections::BTreeMap;
+
+use super::{Estate, Keep};
+use crate::context::Context;
+use crate::frame::{JobFrame, Replica};
+use crate::host::Storage;
+use crate::ids::*;
+use crate::manifest::{Manifest, Parcel};
+use crate::marks::mark;
+use crate::pool::JobDecree;
+
+/// How often a holder is asked before the others' copies must do.
+const TRIES: u32 = 3;
+const RETRY: Millis = 500;
+
+#[derive(Default)]
+pub(super) struct Repair {
+    epoch: Epoch,
+    tries: BTreeMap<MachineId, u32>,
+    ask_at: Millis,
+    /// The holder that has been asked, and its answer while the parcels come.
+    asked: Option<(MachineId, Option<Replica>)>,
+    /// Set once some holder's copy has been taken in, to whether that had all of the rank's outcomes.
+    is_whole: Option<bool>,
+}
+
+impl Repair {
+    pub fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
+        let replica = self.asked.iter().flat_map(|(_, replica)| replica);
+        replica.flat_map(|replica| &replica.checkpoint).flat_map(Manifest::parcels)
+    }
+}
+
+impl Estate {
+    /// Takes what is better than its own, as long as checkpoint and journal still fit together.
+    fn merge(&mut self, replica: Replica, own_generation: Option<Generation>) {
+        let Replica { checkpoint, journal, settled, relied_on, is_whole } = replica;
+        let takes_journal = is_whole || settled >= self.settled;
+        let checkpoint = checkpoint.filter(|it| is_whole || Some(it.generation) > own_generation);
+        if let Some(manifest) = checkpoint.filter(|it| takes_journal || self.journal.covers(it.journal)) {
+            (self.checkpoints.usable, self.checkpoints.provisional) = (manifest, None);
+        }
+        if takes_journal && journal.covers(self.checkpoints.usable.journal) {
+            (self.journal, self.settled) = (journal, settled);
+        }
+        self.relied_on = self.relied_on.max(relied_on);
+    }
+}
+
+impl Keep {
+    pub(super) fn follow_repairs(&mut self, context: &Context) {
+        for (rank, estate) in &mut self.estates {
+            let post = context.job.post(*rank).filter(|post| post.awaits_copy_at(context.me));
+            let repair = estate.repair.take().filter(|repair| post.is_some_and(|post| post.epoch == repair.epoch));
+            estate.repair = repair.or(post.map(|post| Repair { epoch: post.epoch, ..Repair::default() }));
+        }
+    }
+
+    pub fn answer_replica_query(&self, context: &mut Context, from: MachineId, rank: Rank, epoch: Epoch) {
+        let Some(post) = context.job.post(rank).filter(|post| post.epoch == epoch) else { return };
+        let blank = Estate::default();
+        let estate = self.estates.get(&rank).unwrap_or(&blank);
+        let checkpoint = self.claim(rank).checkpoint.map(|_| estate.checkpoints.usable.clone());
+        let is_source = post.sources(context.members).any(|holder| holder == context.me);
+        let replica = Replica {
+            is_whole: post.is_ready_to_start(context.members) && is_source && estate.following && checkpoint.is_some(),
+            checkpoint,
+            journal: estate.journal.clone(),
+            settled: estate.settled,
+            relied_on: estate.relied_on,
+        };
+        context.send(from, JobFrame::Replica { rank, epoch, replica: Box::new(replica) });
+    }
+
+    pub fn handle_replica(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        (rank, epoch, from): (Rank, Epoch, MachineId),
+        replica: Replica,
+    ) {
+        let repair = self.estates.get_mut(&rank).and_then(|estate| estate.repair.as_mut());
+        let is_awaited = |repair: &&mut Repair| matches!(repair.asked, Some((asked, None)) if asked == from);
+        let Some(repair) = repair.filter(|repair| repair.epoch == epoch).filter(is_awaited) else { return };
+        repair.asked = Some((from, Some(replica)));
+        for parcel in Vec::from_iter(repair.parcels()) {
+            self.store(context, storage, parcel, from);
+            storage.press(parcel);
+        }
+    }
+
+    pub(super) fn advance_repairs(&mut self, context: &mut Context) {
+        let ranks = self.estates.iter().filter(|(_, estate)| estate.repair.is_some()).map(|(rank, _)| *rank);
+        let mut ranks: Vec<_> = ranks.collect();
+        ranks.retain(|rank| context.post(*rank).awaits_copy_at(context.me));
+        let done: Vec<_> = ranks.into_iter().filter_map(|rank| self.advance_repair(context, rank)).collect();
+        if !done.is_empty() && !self.reshaped && self.is_durable(self.replacing) {
+            context.propose(JobDecree::Repaired { holder: context.me, ranks: done });
+        }
+    }
+
+    /// Gives what the ledger is to be told, once there is nothing more to copy.
+    fn advance_repair(&mut self, context: &mut Context, rank: Rank) -> Option<(Rank, Epoch, bool)> {
+        let (post, claim) = (context.post(rank), self.claim(rank));
+        let estate = self.estates.get_mut(&rank)?;
+        let repair = estate.repair.as_mut()?;
+        let is_here = repair.parcels().all(|parcel| self.stored.contains(&parcel));
+        let is_coming = repair.parcels().all(|parcel| self.stored.contains(&parcel) || self.storing.contains(&parcel));
+        match repair.asked.take() {
+            Some((from, Some(replica))) if is_here => {
+                mark("a holder copies a rank that runs nowhere");
+                repair.tries.insert(from, TRIES);
+                repair.is_whole = Some(replica.is_whole);
+                estate.merge(replica, claim.checkpoint.map(|(generation, _)| generation));
+                self.reshaped = true;
+            }
+            Some(asked) if is_coming && context.members.is_live(asked.0) => repair.asked = Some(asked),
+            Some(_) => (repair.ask_at, self.tidy) = (context.now + RETRY, false),
+            None if context.now < repair.ask_at => {}
+            None => {
+                let mut disks = post.disks_with_copy(context.members);
+                disks.retain(|disk| {
+                    repair.is_whole != Some(true) && repair.tries.get(disk).is_none_or(|it| *it < TRIES)
+                });
+                if let Some(disk) = disks.into_iter().min_by_key(|disk| repair.tries.get(disk)) {
+                    *repair.tries.entry(disk).or_default() += 1;
+                    repair.asked = Some((disk, None));
+                    context.send(disk, JobFrame::QueryReplica { rank, epoch: repair.epoch });
+                } else if let Some(is_whole) = repair.is_whole.filter(|_| context.job.has_saved_checkpoint(&claim)) {
+                    return Some((rank, repair.epoch, is_whole));
+                } else {
+                    // A better copy may yet return.
+                    *repair = Repair { epoch: repair.epoch, ask_at: context.now + 10 * RETRY, ..Repair::default() };
+                }
+            }
+        }
+        None
+    }
+}

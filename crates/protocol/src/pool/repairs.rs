@@ -1,0 +1,119 @@
+//! Replacing the lost copies of ranks that run nowhere, however long their job stands still.
+//!
+//! A running rank's own machine has its new holders copy it (`tenant/save.rs`). For any other rank, a new holder copies
+//! what the old ones have (`keep/repair.rs`). Its disk then counts like theirs: a rescue or revival judges it by its claims.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+use super::copysets::can_hold;
+use super::{COPIES, Holder, Job, Members, Origin, Place, Post, Protect};
+use crate::ids::*;
+use crate::marks::mark;
+
+/// How many of the machines that hold least are looked at for one from another zone.
+const SHORTLIST: usize = 64;
+
+/// A holder that was added in this epoch, while the rank ran nowhere.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Repair {
+    holder: MachineId,
+    is_done: bool,
+}
+
+impl Post {
+    /// Whether a holder's disk should have the last saved checkpoint.
+    pub fn has_copy(&self, holder: &Holder) -> bool {
+        holder.ready || self.repairs.contains(&Repair { holder: holder.machine, is_done: true })
+    }
+
+    /// The live machines with such disks.
+    pub fn disks_with_copy(&self, members: &Members) -> BTreeSet<MachineId> {
+        self.holders.iter().filter(|it| self.has_copy(it)).filter_map(|it| members.heir_to_disk(it.machine)).collect()
+    }
+
+    /// Whether `holder` is to copy it from those.
+    pub(crate) fn awaits_copy_at(&self, holder: MachineId) -> bool {
+        self.host().is_none() && self.repairs.contains(&Repair { holder, is_done: false })
+    }
+
+    /// Whether its holders have all of its outcomes, so that a copy of theirs makes another holder ready.
+    pub(crate) fn is_ready_to_start(&self, members: &Members) -> bool {
+        self.place == Place::Waiting && self.sources(members).next().is_some()
+    }
+
+    /// The machines that have or are getting a copy, and can keep it. None unless more are needed, and can be made.
+    fn too_few_keepers(&self, members: &Members) -> Option<BTreeSet<MachineId>> {
+        let mut keepers = Some(self.disks_with_copy(members)).filter(|disks| !disks.is_empty())?;
+        keepers.extend(self.repairs.iter().map(|repair| repair.holder));
+        keepers.retain(|machine| members.live.get(machine).is_some_and(can_hold));
+        let has_run = (self.place, self.origin) != (Place::Waiting, Origin::Launch);
+        Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run)
+    }
+}
+
+impl Job {
+    /// The first rank that runs nowhere, and should have a further holder which the pool could give it.
+    pub(crate) fn first_to_repair(&self, members: &Members) -> Option<(Rank, Epoch)> {
+        let able = || members.live.values().filter(|member| can_hold(member));
+        let is_due = |post: &Post| post.too_few_keepers(members).is_some_and(|it| able().nth(it.len()).is_some());
+        let (rank, post) =
+            self.posts.unplaced().find(|(_, post)| self.spec.protect != Protect::None && is_due(post))?;
+        Some((rank, post.epoch))
+    }
+
+    /// Gives all such ranks further holders. True if there were any.
+    pub(super) fn begin_repairs(&mut self, members: &Members) -> bool {
+        let able = members.live.iter().filter(|(_, member)| can_hold(member));
+        let mut by_load: BTreeSet<_> = able.map(|(id, _)| (self.posts.held_by(*id).len(), *id)).collect();
+        let (zone, mut changed) = (|machine: &MachineId| members.live[machine].spec.zone.as_ref(), false);
+        for rank in Vec::from_iter(self.posts.unplaced().map(|(rank, _)| rank)) {
+            let post = &mut self.posts[rank.0 as usize];
+            while let Some(keepers) = post.too_few_keepers(members) {
+                let others = by_load.iter().filter(|(_, id)| !keepers.contains(id)).take(SHORTLIST);
+                let shares_zone = |id| zone(id).is_some() && keepers.iter().any(|keeper| zone(keeper) == zone(id));
+                let Some(&(load, holder)) = others.min_by_key(|(_, id)| shares_zone(id)) else { break };
+                mark("a rank that runs nowhere gets another holder");
+                by_load.remove(&(load, holder));
+                by_load.insert((load + 1, holder));
+                if !post.names(holder) {
+                    post.holders.push(Holder { machine: holder, ready: false, wanted: true });
+                }
+                post.repairs.push(Repair { holder, is_done: false });
+                (post.tenure, changed) = (post.tenure + 1, true);
+            }
+        }
+        changed
+    }
+
+    /// True if the holder has thereby become ready for any of the ranks.
+    pub(super) fn end_repairs(
+        &mut self,
+        holder: MachineId,
+        ranks: &[(Rank, Epoch, bool)],
+        members: &Members,
+        view: View,
+    ) -> bool {
+        ranks.iter().filter(|repaired| self.end_repair(holder, **repaired, members, view)).count() > 0
+    }
+
+    fn end_repair(
+        &mut self,
+        holder: MachineId,
+        (rank, epoch, is_whole): (Rank, Epoch, bool),
+        members: &Members,
+        view: View,
+    ) -> bool {
+        let post = self.posts.get_mut(rank.0 as usize).filter(|post| post.epoch == epoch);
+        let Some(post) = post.filter(|post| post.awaits_copy_at(holder) && members.is_live(holder)) else {
+            return false;
+        };
+        post.repairs.iter_mut().for_each(|repair| repair.is_done |= repair.holder == holder);
+        if !is_whole || !post.is_ready_to_start(members) {
+            return false;
+        }
+        post.holders.iter_mut().for_each(|it| it.ready |= it.machine == holder);
+        (post.tenure, self.recalled_in) = (post.tenure + 1, view);
+        true
+    }
+}

@@ -1,0 +1,74 @@
+//! Jobs that stand still for long, and lose nothing by it.
+
+use holdfast_sim::{Campaign, DiskFate, Fault::*, Scenario, Store, Target::*, When::At, run_seeds};
+
+use crate::THREADS;
+
+const TIMINGS: u64 = 20;
+
+fn completes(scenario: impl Fn(u64) -> Scenario + Sync) -> Campaign {
+    let patient = |seed| Scenario { limits_wait: false, calm_at: 120_000, ..scenario(seed) };
+    let campaign = run_seeds(0..TIMINGS, THREADS, patient);
+    assert!(campaign.failures.is_empty(), "{} fail: {:?}", campaign.failures.len(), campaign.failures);
+    assert_eq!(campaign.marks.get("a job completes"), Some(&TIMINGS));
+    campaign
+}
+
+/// The machine and then the holders of a rank are destroyed and replaced, at long intervals.
+fn lose_in_turn(scenario: Scenario, rank: u32, from: u64) -> Scenario {
+    let victims = [HostOf(rank), HolderOf(rank, 0), HolderOf(rank, 1)].into_iter().zip((from..).step_by(15_000));
+    victims.fold(scenario, |scenario, (victim, at)| scenario.with(At(at), Destroy(victim)).with(At(at + 3_000), Join))
+}
+
+/// The rank is killed until no machine will have it, and whenever one tries again.
+fn kill_for_a_minute(scenario: Scenario, rank: u32) -> Scenario {
+    let kills = (4_500..64_500).step_by(250);
+    kills.fold(scenario.with(At(4_000), Suspend(70_000)), |scenario, at| scenario.with(At(at), KillRank(rank)))
+}
+
+#[test]
+fn a_rank_that_is_killed_on_every_machine_waits_and_goes_on() {
+    let campaign = completes(|seed| kill_for_a_minute(Scenario::plain(seed, 4, 4), 1));
+    assert!(campaign.marks.contains_key("decree Fit"));
+}
+
+#[test]
+fn a_job_below_its_minimum_replaces_its_copies() {
+    completes(|seed| {
+        let mut scenario = Scenario::plain(seed, 6, 6).with(At(4_000), Destroy(HostOf(5))).with(At(60_000), Join);
+        scenario.jobs[0].min_machines = 6;
+        lose_in_turn(scenario, 0, 10_000)
+    });
+}
+
+#[test]
+fn a_job_that_waits_for_one_rank_replaces_the_copies_of_the_others() {
+    let campaign = completes(|seed| {
+        let late = [HostOf(11), HolderOf(11, 0), HolderOf(11, 1)].map(|it| Restart(it, DiskFate::Same, 70_000));
+        // Nothing is repaired without a majority, which those three may be.
+        let scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 12, 12) };
+        let early = [HostOf(0), HolderOf(0, 0), HolderOf(0, 1)].map(|it| Restart(it, DiskFate::Same, 2_000));
+        let scenario = scenario.with(At(4_000), Burst(late.to_vec())).with(At(10_000), Burst(early.to_vec()));
+        scenario.with(At(25_000), Destroy(HolderOf(0, 0))).with(At(40_000), Destroy(HolderOf(0, 1)))
+    });
+    assert!(campaign.marks.contains_key("a holder copies a rank that runs nowhere"));
+}
+
+#[test]
+fn a_rank_that_no_machine_can_take_keeps_two_copies() {
+    let campaign = completes(|seed| {
+        let scenario = kill_for_a_minute(Scenario::plain(seed, 7, 4), 1);
+        scenario.with(At(27_000), Destroy(HolderOf(1, 0))).with(At(36_000), Destroy(HolderOf(1, 1)))
+    });
+    assert!(campaign.marks.contains_key("decree Repaired"));
+}
+
+#[test]
+fn draining_machines_that_are_given_up_with_the_only_copies_come_back() {
+    completes(|seed| {
+        let copyset = vec![HostOf(11), HolderOf(11, 0), HolderOf(11, 1)];
+        let cut = Isolate { targets: copyset.clone(), outwards: true, inwards: true, lasting: 4_000 };
+        let drains = Burst(copyset.into_iter().map(Drain).collect());
+        Scenario::plain(seed, 12, 12).with(At(4_000), drains).with(At(4_000 + 5 * seed), cut)
+    });
+}
