@@ -16,7 +16,7 @@ A launcher whose records are behind what the ranks have been told leaves with co
 
 **Cost.** On a named pool, each file call that waits for the launcher now waits for its disk too: one sync for a `stat` or a read, about three for an
 `open` that creates, and five for a rename. Writes and stdout still make nobody wait, but go no faster than the disk. Direct writes are synchronous, so
-those under 64 KiB go through the launcher. Output to a pipe or terminal takes a sync for each 4 KiB. The formats of the diary and the spool changed.
+those under 64 KiB go through the launcher. Output to a pipe or terminal takes a sync for each 4 KiB. The formats of the diary and the spool changed, and streams have one more frame.
 `--sync-files auto` now means `always`.
 
 **Not taken.** Syncing every few seconds while replies leave at once. A reply that a cut has lost cannot be made again, because the files have moved on.

@@ -264,7 +264,7 @@ impl JobFolder {
         }
         // A full disk must pause the job, and not refuse it.
         let holder = encode(&Holder { host: host_name(), boot_id: holdfast_files::boot_id() });
-        lock.write_all(&holder).and_then(|()| lock.set_len(holder.len() as u64)).ok();
+        lock.write_all(&holder).and_then(|()| lock.set_len(holder.len() as u64)).and_then(|()| lock.sync_data()).ok();
         self.lock = Some(lock);
         if !is_locked || !is_here {
             std::thread::sleep(FENCING_TIME);

@@ -112,8 +112,6 @@ impl Book {
 
 pub(crate) struct Diary {
     book: Rc<RefCell<Book>>,
-    /// It has no commit yet, and the first must have all that a restarted job begins with.
-    is_blank: bool,
     rewrite_at: u64,
     replies: Vec<Stretch>,
     /// How far each rank's requests are served, as of the last commit.
@@ -122,10 +120,11 @@ pub(crate) struct Diary {
 }
 
 impl Diary {
-    /// Goes on with a diary after its last whole entry. `tapes` are as that leaves them.
+    /// Goes on with a diary after its last whole entry. `tapes` and the `snapshots` of the files are as that leaves them. A
+    /// restarted job's diary begins with those, since it may lose its launcher before the first commit.
     pub fn open(
         place: DiaryPlace,
-        sound_length: u64,
+        (sound_length, snapshots): (u64, &[bytes::Bytes]),
         files: &mut FileService,
         tapes: &mut MemoryTapes,
     ) -> io::Result<Diary> {
@@ -139,17 +138,29 @@ impl Diary {
             file.set_len(sound_length)?;
         }
         let (size, unwritten) = (sound_length, VecDeque::new());
-        let book = Book { path, syncs, file, size, reserved: 0, unwritten, has_doubts: true };
+        let mut book = Book { path, syncs, file, size, reserved: 0, unwritten, has_doubts: true };
         book.sync_folder()?;
+        let requests = tapes.all_published().filter(|(stream, _)| *stream == Stream::file_requests(stream.from));
+        let served: BTreeMap<_, _> = requests.collect();
+        if let (0, [files]) = (sound_length, snapshots) {
+            let (replies, served) = (tapes.stretches().collect(), served.clone().into_iter().collect());
+            // If this fails, so will the first commit.
+            book.append(&Entry::Commit {
+                trimmed: Vec::new(),
+                replies,
+                served,
+                files: files.clone(),
+                doubts: Vec::new(),
+            })
+            .ok();
+        }
         let book = Rc::new(RefCell::new(book));
         let witness = book.clone();
         files.set_witness(folder, syncs, move |doubt| {
             let mut book = witness.borrow_mut();
             book.flush().and_then(|()| book.append(&Entry::Doubt(doubt)))
         });
-        let requests = tapes.all_published().filter(|(stream, _)| *stream == Stream::file_requests(stream.from));
-        let (served, is_blank) = (requests.collect(), sound_length == 0);
-        Ok(Diary { book, is_blank, rewrite_at: 0, replies: Vec::new(), served, relied_on: Reliance::default() })
+        Ok(Diary { book, rewrite_at: 0, replies: Vec::new(), served, relied_on: Reliance::default() })
     }
 
     /// Written at once, since the output that depends on it is about to be.
@@ -187,10 +198,6 @@ impl Diary {
             tapes.store.sync().map_err(Uncommitted::failed)?;
         }
         book.has_doubts = false;
-        if std::mem::take(&mut self.is_blank) {
-            self.rewrite_at = SLACK;
-            return Ok(book.append(&self.whole(files, tapes))?);
-        }
         let Commit { files: changes, doubts } = files.commit(false);
         book.append(&Entry::Commit { trimmed, replies, served, files: changes.into(), doubts })?;
         if book.size >= self.rewrite_at {

@@ -11,7 +11,7 @@ use holdfast_protocol::{Errand, JobId, Lane, MachineId, Offset, Reliance, Stream
 use holdfast_wire::random_id;
 
 use crate::archivist::Checkpoint;
-use crate::diary::Entry;
+use crate::diary::{Diary, DiaryPlace, Entry};
 use crate::tapes::MemoryTapes;
 use crate::undo_folder::UndoFolder;
 use crate::{frames, records};
@@ -36,7 +36,7 @@ pub struct Legacy {
     doubts: Vec<Doubt>,
     /// How much stdout and stderr an archived job had printed.
     pub printed: Vec<(Stream, Offset)>,
-    pub(crate) sound_length: u64,
+    sound_length: u64,
     pub(crate) relied_on: Reliance,
 }
 
@@ -85,6 +85,10 @@ impl Legacy {
                 (MachineId(random_id()), Errand::Attach { job, sent, received, relied_on: self.relied_on })
             }
         }
+    }
+
+    pub(crate) fn open_diary(&mut self, place: DiaryPlace, files: &mut FileService) -> io::Result<Diary> {
+        Diary::open(place, (self.sound_length, &self.files), files, &mut self.tapes)
     }
 
     /// Takes back the appends that will be repeated, and opens the job's files again.

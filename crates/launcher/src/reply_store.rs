@@ -1,7 +1,8 @@
 //! Large replies on disk. A rank may ask for all that it has read since its last checkpoint, which can be far more than
 //! the launcher has memory for. Ranks often read the same input, so equal replies are stored once.
 
-use std::collections::HashMap;
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -31,6 +32,7 @@ pub(crate) struct ReplyStore {
     /// No log has these any more, but the diary may still say so.
     unused: Vec<Extent>,
     is_unsynced: bool,
+    checked: RefCell<HashSet<u128>>,
 }
 
 impl ReplyStore {
@@ -61,14 +63,27 @@ impl ReplyStore {
         *users -= 1;
         if *users == 0 {
             self.extents.remove(&extent.hash);
+            self.checked.get_mut().remove(&extent.hash);
             self.unused.push(extent);
         }
     }
 
+    /// A reply is checked whenever it is read from its start, and the first time that this launcher reads any of it.
     pub fn read(&self, extent: Extent, range: Range<u64>, into: &mut Vec<u8>) -> io::Result<()> {
-        let start = into.len();
-        into.resize(start + (range.end - range.start) as usize, 0);
-        self.file.as_ref().ok_or(io::ErrorKind::NotFound)?.read_exact_at(&mut into[start..], extent.at + range.start)
+        let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        let read = |range: Range<u64>| {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            file.read_exact_at(&mut bytes, extent.at + range.start).map(|()| bytes)
+        };
+        if !self.checked.borrow_mut().insert(extent.hash) && range.start > 0 {
+            return read(range).map(|bytes| into.extend(bytes));
+        }
+        let whole = read(0..extent.length)?;
+        if XxHash3_128::oneshot(&whole) != extent.hash {
+            return Err(io::Error::other("the launcher's copy of what a rank has read is damaged"));
+        }
+        into.extend(&whole[range.start as usize..range.end as usize]);
+        Ok(())
     }
 
     /// Gives back the space of what was released. A file system that cannot make holes gets it back only all at once.

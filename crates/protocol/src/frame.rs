@@ -156,11 +156,13 @@ pub enum StreamFrame {
     Saved(Offset),
     /// From the sender: its machine waits for a direct connection between the two ranks, for both directions.
     Connect(Invitation),
+    /// From the sender: the launcher has asked for bytes that an earlier one had published, and that are gone.
+    Trimmed,
 }
 
 impl StreamFrame {
     pub(crate) fn is_from_sender(&self) -> bool {
-        matches!(self, Self::Ask | Self::Resumed | Self::Data { .. } | Self::Connect(_))
+        matches!(self, Self::Ask | Self::Resumed | Self::Data { .. } | Self::Connect(_) | Self::Trimmed)
     }
 }
 

@@ -134,6 +134,11 @@ impl Launcher {
         (can_tell && !provenance.leads_to(job)).then_some(*id)
     }
 
+    /// Whether earlier launchers had published more than this one knows of, so that it cannot go on.
+    pub fn is_behind(&self) -> bool {
+        self.streams.is_behind
+    }
+
     /// The next thing to tell the user.
     pub fn next_event(&mut self) -> Option<Event> {
         self.news.ready.pop_front()

@@ -58,11 +58,14 @@ impl Reader {
 }
 
 /// How much has been shown, as a file: that count, and how many more bytes are being written to a pipe or terminal,
-/// in 64 bits each; then [`Writing`].
+/// in 64 bits each; a checksum of those; then [`Writing`].
 struct Cursor {
     file: File,
     shown: u64,
 }
+
+/// The size of the counts with their checksum.
+const COUNTS: usize = 24;
 
 /// While a write to a file is under way: that file, and where the write begins.
 type Writing = Option<(PathBuf, u64)>;
@@ -73,17 +76,28 @@ impl Cursor {
         let file = records::open_synced(path, File::options().write(true).create(true), sync)?;
         let bytes = fs::read(path)?;
         let word = |index: usize| bytes.as_chunks().0.get(index).copied().map_or(0, u64::from_le_bytes);
-        let writing = bytes.get(16..).and_then(holdfast_wire::decode).flatten();
-        Ok((Cursor { file, shown: word(0) }, word(1), writing))
+        let (cursor, doubtful) = (Cursor { file, shown: word(0) }, word(1));
+        // A power cut may leave zeros in place of the first record.
+        if bytes.iter().any(|byte| *byte != 0) && !bytes.starts_with(&cursor.counts(doubtful)) {
+            let advice = "`holdfast logs` has all of the output; delete that file to have all of it shown again";
+            return Err(io::Error::other(format!("{} is damaged. {advice}", path.display())));
+        }
+        Ok((cursor, doubtful, bytes.get(COUNTS..).and_then(holdfast_wire::decode).flatten()))
+    }
+
+    /// Allocates nothing.
+    fn counts(&self, doubtful: u64) -> [u8; COUNTS] {
+        let mut counts = [self.shown, doubtful, 0].map(u64::to_le_bytes);
+        counts[2] = u64::from(crc32fast::hash(counts.as_flattened())).to_le_bytes();
+        counts.as_flattened().try_into().expect("the sizes agree")
     }
 
     fn record(&self, writing: Writing) -> io::Result<()> {
-        let counts = [self.shown, 0].map(u64::to_le_bytes);
-        self.file.write_all_at(&[counts.as_flattened(), &holdfast_wire::encode(&writing)].concat(), 0)
+        self.file.write_all_at(&[&self.counts(0)[..], &holdfast_wire::encode(&writing)].concat(), 0)
     }
 
     fn record_doubt(&self, length: usize) -> io::Result<()> {
-        self.file.write_all_at([self.shown, length as u64].map(u64::to_le_bytes).as_flattened(), 0)
+        self.file.write_all_at(&self.counts(length as u64), 0)
     }
 
     /// Writes to a pipe, socket or terminal. Nobody can ask those what they have taken, so each write and its record
@@ -303,5 +317,7 @@ mod tests {
         cursor.record_doubt(6).unwrap();
         let (cursor, doubtful, _) = Cursor::open(&path, false).unwrap();
         assert!(doubt(Path::new("stdout"), cursor.shown, doubtful).contains("bytes 5 to 10 of the job's stdout"));
+        cursor.file.write_all_at(&[5], 0).unwrap();
+        assert!(Cursor::open(&path, false).is_err(), "a flipped bit goes unseen");
     }
 }

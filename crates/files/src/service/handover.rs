@@ -145,6 +145,7 @@ impl FileService {
             self.actions.push_back(Action::Notice(text));
         }
         self.files.doubt_paths();
+        self.files.keep_all_nameless();
         for doubt in doubts {
             if let Doubt::Append { rank, handle, size } = *doubt {
                 self.files.cut_back((rank, handle), size)?;

@@ -8,7 +8,7 @@ use holdfast_files::{Access, Action, Policy};
 use holdfast_protocol::Rank;
 
 use super::*;
-use crate::diary::{Diary, DiaryPlace, take_served};
+use crate::diary::take_served;
 
 const REQUESTS: Stream = Stream::file_requests(Rank(0));
 const REPLIES: Stream = Stream { from: Rank::LAUNCHER, to: Rank(0), lane: Lane::Files };
@@ -28,7 +28,7 @@ impl Launcher {
         let (path, mut files) = (folder.join("diary"), FileService::new(Policy::uniform(Access::Write), || {}));
         let mut legacy = if path.exists() { Legacy::read(&path, false)? } else { Legacy::default() };
         let place = DiaryPlace { path, syncs: false };
-        let diary = Diary::open(place, legacy.sound_length, &mut files, &mut legacy.tapes).unwrap();
+        let diary = legacy.open_diary(place, &mut files).unwrap();
         legacy.restore_files(&mut files)?;
         Ok(Launcher { files, tapes: legacy.tapes, diary, commits_left })
     }
@@ -112,6 +112,26 @@ fn appends_renames_and_removals_happen_once_wherever_two_launchers_in_a_row_are_
         assert!(replies.len() == batches.len() && replies.iter().all(Result::is_ok), "{first}, {second}: {replies:?}");
         assert!(matches!(&replies[6], Ok(wire::Answer::View(view)) if view.bytes.len() == 9003));
     }
+}
+
+#[test]
+fn a_restarted_job_can_be_taken_over_before_its_first_commit() {
+    let (records, mut files) = (tempfile::tempdir().unwrap(), FileService::new(Policy::uniform(Access::Write), || {}));
+    let mut legacy = Legacy { files: vec![files.commit(true).files.into()], ..Legacy::default() };
+    legacy.set_published(REQUESTS, 70);
+    legacy.open_diary(DiaryPlace { path: records.path().join("diary"), syncs: false }, &mut files).unwrap();
+    assert_eq!(Launcher::start(records.path(), 0).unwrap().tapes.published(REQUESTS), 70);
+}
+
+#[test]
+#[should_panic(expected = "damaged")]
+fn a_stored_reply_with_a_flipped_bit_is_not_sent() {
+    let records = tempfile::tempdir().unwrap();
+    let mut launcher = Launcher::start(records.path(), usize::MAX).unwrap();
+    launcher.diary.note_reply(launcher.tapes.append(REPLIES, vec![0; 8192].into()));
+    launcher.commit();
+    fs::write(records.path().join("replies"), [&[0; 8191][..], &[1]].concat()).unwrap();
+    Launcher::start(records.path(), 0).unwrap().tapes.read_log(REPLIES, 100..8192);
 }
 
 #[test]

@@ -180,7 +180,7 @@ impl Session {
         let archivist = known.map(start).transpose()?.flatten();
         let (me, errand) = legacy.errand(spec, wanted);
         let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
-        let open = |place| Diary::open(place, legacy.sound_length, &mut files, &mut legacy.tapes);
+        let open = |place| legacy.open_diary(place, &mut files);
         let diary = settings.diary.map(open).transpose()?;
         if diary.is_none() {
             legacy.tapes.store.file = tempfile::tempfile().ok();
@@ -254,6 +254,7 @@ impl Session {
         if let Some(reason) = self.make_durable().err().or(self.unprinted.take()) {
             match &mut parting {
                 Parting::Ended(ending @ Ending { code: 0, .. }) => *ending = Ending::failure(reason),
+                Parting::Left(job) => parting = Parting::Failed(*job, reason),
                 Parting::Failed(..) => {}
                 _ => self.chronicle.warn(reason),
             }
@@ -328,6 +329,9 @@ impl Session {
         self.read_mail();
         self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
         self.chronicle.follow(&mut self.launcher);
+        if self.launcher.is_behind() {
+            self.give_up("the job's directory here is older than what its last launcher had published".into());
+        }
         self.note_relied_on();
         self.take_arrivals();
         let scripts = self.serve_files();
@@ -480,10 +484,10 @@ impl Session {
         if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.ending.is_none())
             && (!self.exits.is_aborted() || self.has_last_writes(now))
         {
-            // The pool deletes the checkpoints at once.
+            // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
             match self.make_durable() {
                 Ok(()) => self.end(ending),
-                Err(reason) => self.give_up(reason),
+                Err(reason) => self.end(Ending::failure(format!("{reason}; put that right and run the job again"))),
             }
         }
     }

@@ -95,6 +95,8 @@ pub(crate) struct Streams {
     pub relied_on: Stamp,
     /// Why the job must stop.
     pub failure: Option<String>,
+    /// A rank has answered this launcher with [`StreamFrame::Trimmed`].
+    pub is_behind: bool,
 }
 
 impl Streams {
@@ -146,7 +148,8 @@ impl Streams {
             // A receiver that spoke first was taken to need the stream from its start.
             if let Some(flow) = out.flow.take() {
                 mark("a receiver resumes before its sender is restored");
-                let resumed = out.resume(*stream, flow.next, flow.credit, flow.check.into_digests(), flow.cached);
+                let resumed =
+                    out.resume(context, *stream, flow.next..flow.credit, flow.check.into_digests(), flow.cached);
                 self.failure = self.failure.take().or(resumed.err());
             }
             self.wrote(context, *stream);
@@ -296,10 +299,11 @@ impl Streams {
                 if from > 0 || !cached.is_empty() {
                     out.end.send_forward(context, stream, StreamFrame::Resumed);
                 }
-                let resumed = out.resume(stream, from, credit, digests, cached);
+                let resumed = out.resume(context, stream, from..credit, digests, cached);
                 self.failure = self.failure.take().or(resumed.err());
                 self.written.push(stream);
             }
+            StreamFrame::Trimmed => self.is_behind = true,
             StreamFrame::Resumed => self.inbound(context, stream).unconfirmed = false,
             StreamFrame::Credit(credit) => {
                 mark("credit is extended");

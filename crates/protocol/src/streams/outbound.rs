@@ -116,13 +116,17 @@ pub(super) struct Outbound {
 impl Outbound {
     pub fn resume(
         &mut self,
+        context: &mut Context,
         stream: Stream,
-        from: Offset,
-        credit: Offset,
+        Range { start: from, end: credit }: Range<Offset>,
         digests: Vec<Digest>,
         cached: VecDeque<Digest>,
     ) -> Result<(), String> {
-        if from < self.start {
+        // The job waits for a launcher that has the right records.
+        if from < self.start && stream.to == Rank::LAUNCHER && context.job.spec.protect != Protect::None {
+            self.end.send_forward(context, stream, StreamFrame::Trimmed);
+            return Ok(());
+        } else if from < self.start {
             return Err(format!(
                 "rank {} was restored from a copy older than its last saved checkpoint, perhaps on an old disk, and \
                  the messages that it needs are gone. The job must be started again",
