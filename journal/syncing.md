@@ -56,4 +56,4 @@ So syncing is several times slower for a fine-grained program on a busy disk, wh
 - A machine that had restarted heard the number of its own last write from a peer, and wrote it to its old disk, which then passed for whole.
 - I took every departed machine's piggybacks to be covered by its ranks' failure. Not those of a rank that had moved away first: `--blackout` seed 6755.
 - I had hoped for fewer ways to recover. Piggybacking stays, since fine-grained jobs need it, so there is one more source of a log, though no new procedure.
-- The case after a restore or a move is not closed while a job piggybacks. It is closed, but for one write's time, by `--sync-determinants`.
+- The case after a restore or a move was closed later ([H2](h2-stable-starts.md)), as were the turn itself ([H1](h1-turn-to-syncing.md)) and the ending after a short log ([S13](s13-old-disks.md)).

@@ -1,12 +1,15 @@
-/* Every rank reads its clock far more often than survivors can keep up with, and all share what they have read.
- * Their tallies agree only if no rank has seen a history that the others have not. */
+/* Every rank reads its clocks far more often than survivors can keep up with, and all share what they have read.
+ * Their tallies agree only if no rank has seen a history that the others have not.
+ * With a second argument they also exchange, and ignore, something that no replay repeats. */
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { READINGS = 20000 };
+static const clockid_t CLOCKS[] = {CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW, CLOCK_BOOTTIME};
 
 int main(int argc, char **argv)
 {
@@ -16,11 +19,21 @@ int main(int argc, char **argv)
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     for (int lap = 1; lap <= laps; lap++) {
         uint64_t own = 0, all, highest;
-        for (int reading = 0; reading < READINGS; reading++)
+        for (int reading = 0; reading < READINGS; reading += 5) {
             own = own * 31 + (uint64_t)(MPI_Wtime() * 1e9);
+            for (int clock = 0; clock < 4; clock++) {
+                struct timespec now;
+                clock_gettime(CLOCKS[clock], &now);
+                own = own * 31 + (uint64_t)now.tv_nsec;
+            }
+        }
         MPI_Allreduce(&own, &all, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
         tally = tally * 31 + all;
         MPI_Allreduce(&tally, &highest, 1, MPI_UINT64_T, MPI_BOR, MPI_COMM_WORLD);
+        if (argc > 2) {
+            own = __builtin_ia32_rdtsc();
+            MPI_Allreduce(&own, &all, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
+        }
         if (rank == 0) {
             printf("lap %d: %s\n", lap, highest == tally ? "agreed" : "disputed");
             fflush(stdout);

@@ -41,7 +41,13 @@ impl Timed {
         let holders = ranks.iter().flat_map(|rank| self.job().posts[rank.0 as usize].wanted_holders());
         let mut witnesses: BTreeSet<_> = holders.collect();
         while let Some(witness) = witnesses.pop_first() {
-            let testify = JobDecree::Testify { lost, witness, testimony: Testimony::default(), rumours: Vec::new() };
+            let testify = JobDecree::Testify {
+                lost,
+                witness,
+                testimony: Testimony::default(),
+                rumours: Vec::new(),
+                logs: Vec::new(),
+            };
             self.apply(if witnesses.is_empty() { "verdict" } else { "testimony" }, Decree::Job(JOB, testify));
         }
         let insecure = self.job().ranks().filter(|(_, post)| !post.is_secure());
@@ -50,7 +56,10 @@ impl Timed {
         for rank in ranks {
             let post = &self.job().posts[rank.0 as usize];
             if let Some(to) = post.home.filter(|home| post.place != Place::On(*home)) {
-                self.apply("move", Decree::Job(JOB, JobDecree::Moved { ranks: vec![(rank, post.epoch)], to }));
+                self.apply(
+                    "move",
+                    Decree::Job(JOB, JobDecree::Moved { ranks: vec![(rank, post.epoch)], to, depends: 0 }),
+                );
             }
         }
     }

@@ -5,7 +5,7 @@ use crate::frame::{Frame, JobFrame};
 use crate::ids::*;
 use crate::manifest::Manifest;
 use crate::node::{Node, Outbox};
-use crate::pool::{Decree, Ending, Job, JobDecree, Members, Post};
+use crate::pool::{Decree, Job, JobDecree, Members, Post};
 
 pub(crate) struct Context<'a> {
     pub now: Millis,
@@ -66,10 +66,6 @@ impl<'a> Context<'a> {
         if !self.members.has_full_disk(self.me) {
             self.outbox.proposals.push(Decree::DiskFull(self.me, true));
         }
-    }
-
-    pub fn propose_failure(&mut self, reason: String) {
-        self.propose(JobDecree::End(Ending::failure(reason)));
     }
 
     pub fn tell_launcher(&mut self, rank: Rank, epoch: Epoch, what: RankEvent) {

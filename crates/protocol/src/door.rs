@@ -181,17 +181,18 @@ impl Door {
     fn propose_moves(&mut self, context: &mut Context) {
         let all_are_here = self.arrivals.values().all(|arrival| matches!(arrival.step, Step::Fetched { .. }));
         let is_gathered = all_are_here || self.due().is_some_and(|due| due <= context.now);
-        let mut ranks = Vec::new();
+        let (mut ranks, mut depends) = (Vec::new(), 0);
         for (rank, arrival) in &mut self.arrivals {
-            if let Step::Fetched { due, is_proposed, .. } = &mut arrival.step
+            if let Step::Fetched { due, is_proposed, handover } = &mut arrival.step
                 && (*due <= context.now || is_gathered && !*is_proposed)
             {
                 (*due, *is_proposed) = (context.now + PROPOSE_AGAIN, true);
                 ranks.push((*rank, arrival.from.0));
+                depends = handover.manifest.relied_on.max(depends);
             }
         }
         if !ranks.is_empty() {
-            context.propose(JobDecree::Moved { ranks, to: context.me });
+            context.propose(JobDecree::Moved { ranks, to: context.me, depends });
         }
     }
 

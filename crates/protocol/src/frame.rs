@@ -264,7 +264,7 @@ pub struct Tally {
     pub outcomes_below: Stamp,
     /// A rank has yet to catch up.
     pub replaying: bool,
-    /// A rank has yet to write all that its receivers have, or to come to the end of its journal.
+    /// A rank has yet to write all that its receivers have, or to come to the end of its journal; or its replay has failed.
     pub unreplayed: bool,
     /// A rank is being restored, is starting or is moving.
     pub unsettled: bool,

@@ -36,7 +36,8 @@ const QUIET: Millis = 2_000;
 enum Mode {
     #[default]
     Piggybacking,
-    /// No message leaves until all that was piggybacked is stable, since a synced log may depend on that.
+    /// Logs are synced already, but no message leaves until a roll call has found every machine's on its disk, and all that
+    /// was piggybacked stable. Until then a rescue can go by the piggybacks, and from then on by the logs.
     Switching,
     Syncing,
 }
@@ -62,6 +63,8 @@ pub(crate) struct Gate {
     /// The write of that batch to this machine's own disk, until it is durable.
     unsynced: Option<u64>,
     unsynced_arrival: Option<u64>,
+    /// The batch with which logs were first written there.
+    first_synced: Batch,
     /// Some holder lacks something that is in no batch yet.
     unsent: bool,
     /// The last batch that somebody waits for. No other is sent.
@@ -82,7 +85,7 @@ pub(crate) struct Gate {
     has_overflowed: bool,
     /// The first of `held` waits for roll calls.
     awaits_stability: bool,
-    recorded_below: Stamp,
+    pub recorded_below: Stamp,
     /// Where those ended when batch `sent` was made.
     own_sent: Offset,
     /// The batches with the last outcome that may travel, and with the last that may not.
@@ -112,10 +115,10 @@ impl Gate {
         self.wanted
     }
 
-    /// Likewise for only those that others may have heard of.
+    /// Likewise for only those that others may have heard of. If the job has turned to syncing, they are then on this disk too.
     pub fn secure_rumours(&mut self) -> Batch {
         self.wanted = self.wanted.max(self.rumoured);
-        self.rumoured
+        self.rumoured.max(self.first_synced)
     }
 
     pub fn has_passed(&self, barrier: Batch) -> bool {
@@ -142,6 +145,8 @@ impl Gate {
         let piggybacks = job.piggybacked_below.is_none();
         if !piggybacks && self.mode == Mode::Piggybacking && job.spec.protect == Protect::Log {
             self.mode = Mode::Switching;
+            self.close();
+            self.first_synced = self.floor;
         }
         if job.syncs() {
             self.begin_syncing();
@@ -151,8 +156,9 @@ impl Gate {
         self.retention = share(RETENTIONS.min(log_budget / LOG_TO_RUMOURS.1));
     }
 
+    /// Whether this machine writes its ranks' logs to its own disk.
     pub fn syncs(&self) -> bool {
-        self.mode == Mode::Syncing
+        self.mode != Mode::Piggybacking
     }
 
     /// All that was piggybacked in the job is stable.

@@ -43,17 +43,10 @@ pub(crate) fn depends_on_outcomes(frame: &JobFrame) -> bool {
     }
 }
 
-/// Whether anybody may yet need what `origin` has told. What an inquest has not found, nothing depends on.
+/// Whether anybody may yet need what `origin` has told. What a departed machine has told is stable once its ranks may
+/// start again, or else nothing depends on it (`pool/stability.rs`).
 fn matters(context: &Context, origin: MachineId) -> bool {
-    context.members.is_live(origin) || context.job.has_inquest(origin)
-}
-
-/// What must count as untold when the rumour of a departed machine is dropped. Of the ranks that have failed with it or
-/// since, a rescue knows that by itself (`Job::unheard_below`); but others may have moved away before.
-fn untold_without(context: &Context, rumour: &Rumour) -> Stamp {
-    let departed_in = context.members.departed_in(rumour.origin);
-    let moved = rumour.entries().filter(|entry| context.job.post(entry.rank).map(|post| post.failed_in) < departed_in);
-    moved.map(|entry| entry.stamp + 1).max().unwrap_or(0)
+    context.members.is_live(origin) || context.job.has_inquest(origin) || context.job.has_unstable()
 }
 
 impl Grapevine {
@@ -61,7 +54,6 @@ impl Grapevine {
         let told = self.told.entry(from).or_default();
         for rumour in rumours {
             if !matters(context, rumour.origin) {
-                self.untold = self.untold.max(untold_without(context, rumour));
                 continue;
             }
             if rumour.stamp < self.settled.1 {
@@ -123,8 +115,6 @@ impl Grapevine {
     }
 
     pub fn forget_departed(&mut self, context: &Context) {
-        let dropped = self.hearsay.rumours().filter(|rumour| !matters(context, rumour.origin));
-        self.untold = dropped.map(|rumour| untold_without(context, rumour)).fold(self.untold, Stamp::max);
         self.hearsay.retain(|rumour| matters(context, rumour.origin));
         self.untold_at.retain(|peer, _| context.members.is_live(*peer));
         self.told.retain(|peer, told| {

@@ -17,6 +17,13 @@ pub struct Mark {
     pub depends: Stamp,
 }
 
+impl Mark {
+    /// The outcomes up to here are stamped below this.
+    pub fn outcomes_below(&self) -> Stamp {
+        if self.stamp > 0 { self.stamp + 1 } else { 0 }
+    }
+}
+
 /// A window of one rank's outcomes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Journal {
@@ -53,7 +60,7 @@ impl Journal {
 
     /// All of its outcomes are stamped below this.
     pub fn outcomes_below(&self) -> Stamp {
-        Some(self.tip().stamp).filter(|stamp| *stamp > 0).map_or(0, |stamp| stamp + 1)
+        self.tip().outcomes_below()
     }
 
     /// Whether a rank can replay from `offset`.

@@ -14,7 +14,7 @@ use crate::lineage::{Kinship, Lineage};
 use crate::marks::mark;
 use crate::news::News;
 use crate::node::Node;
-use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, LauncherState, Pool};
+use crate::pool::{Change, Decree, Ending, Job, JobDecree, JobSpec, LauncherState, Pool, ReplayFailure};
 use crate::provenance::{Provenance, Reliance};
 use crate::soundings::Soundings;
 use crate::streams::Streams;
@@ -170,6 +170,9 @@ impl Launcher {
         if job.spec.wait_for_copies.is_none() && !job.absent(&self.node.pool.members).is_empty() {
             return None;
         }
+        if job.awaits_verdict(&self.node.pool.members) {
+            return None;
+        }
         // After a power cut the ledger has survivors for some seconds more, and then the job goes on by itself.
         self.heard.iter().any(|machine| !job.posts.hosted_by(*machine).is_empty()).then_some(reason)
     }
@@ -304,8 +307,7 @@ impl Launcher {
         // If every disk that is left is an old one, only the launcher can know.
         if context.job.has_voided(self.streams.relied_on) {
             mark("output has relied on outcomes that no disk has");
-            let reason = "the job was restored from disks that are older than its output so far; start it again";
-            self.ending.get_or_insert(Ending::failure(reason.into()));
+            self.streams.failure = Some(ReplayFailure::Outdated((0..context.job.spec.size).map(Rank).collect()));
             // No stream resumes, or a rank would find its output changed and blame the program.
             return self.disowned = true;
         }
@@ -329,13 +331,14 @@ impl Launcher {
         let (pool, me) = (&self.node.pool, self.node.me);
         let job = self.job.map(|id| &pool.jobs[&id]);
         let coming = if let Some(Errand::Attach { job, .. }) = &self.errand { pool.jobs.get(job) } else { None };
-        let ending = self.ending.clone().or(self.streams.failure.clone().map(Ending::failure));
+        let failure = job.zip(self.streams.failure.as_ref()).and_then(|(job, failure)| job.report(failure));
         // Disks hear of this a call later, or never if they have been given up.
         let needs_disks = |job: &&Job| !job.stranded.is_empty() || job.inventory_of(me).is_some();
         let untold = job.filter(needs_disks).filter(|job| job.relied_on < self.streams.relied_on);
         let relied = untold.map(|_| JobDecree::Relied(self.streams.relied_on));
         let halt = job.and_then(Job::halted_in).filter(|view| self.consents_to == Some(*view));
-        let request = ending.map(JobDecree::End).or(relied).or(halt.map(|halted_in| JobDecree::GoBack { halted_in }));
+        let consent = halt.map(|halted_in| JobDecree::GoBack { halted_in });
+        let request = self.ending.clone().map(JobDecree::End).or(failure).or(relied).or(consent);
         let is_news = job.is_some_and(|job| job.ending.is_none() && job.no_room.get(&me) != self.no_room.as_ref());
         let request = request.or_else(|| is_news.then(|| JobDecree::NoRoom { node: me, reason: self.no_room.clone() }));
         let missed = job.filter(|job| job.launcher.1 == me && job.launcher_state != LauncherState::Heard);

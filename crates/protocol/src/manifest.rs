@@ -7,7 +7,7 @@ use crate::ids::*;
 use crate::journal::Journal;
 
 /// Names an immutable blob of one job: a process image, or the pieces of a log one after another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Parcel {
     pub rank: Rank,
     pub epoch: Epoch,

@@ -40,6 +40,10 @@ struct Chair {
     /// When the next call is due; none while one is out, or while none may be made.
     due: Option<Millis>,
     commit: Option<JobDecree>,
+    /// The `settled` of the muster's second call, once that is complete. All that restored ranks need is stable then.
+    stable: Option<Stamp>,
+    /// Set once a call has found every replay to be over.
+    is_verified: bool,
     /// What the last call found.
     none_replaying: bool,
     none_unreplayed: bool,
@@ -101,6 +105,8 @@ impl RollCall {
             closed: 0,
             due: due(),
             commit: None,
+            stable: None,
+            is_verified: false,
             none_replaying: false,
             none_unreplayed: false,
             may_have_missed: false,
@@ -211,6 +217,9 @@ impl RollCall {
         let interval =
             schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally, &self.replays);
         let number = self.call.number;
+        if chair.closed > 0 {
+            chair.stable.get_or_insert(self.call.settled);
+        }
         let until_due = (self.ordered_at + interval).saturating_sub(context.now);
         let wants_slacks = self.rebalancing.advance(context, &tally, until_due);
         let order = match chair.next.order {
@@ -233,8 +242,10 @@ impl RollCall {
         // One call is not enough: a sender may have answered it just before it heard that it is behind.
         let all_caught_up = std::mem::replace(&mut chair.none_replaying, !tally.replaying) && !tally.replaying;
         let all_replayed = std::mem::replace(&mut chair.none_unreplayed, !tally.unreplayed) && !tally.unreplayed;
+        chair.is_verified |= all_caught_up && all_replayed && !tally.unsettled;
         let pause = match () {
             _ if tally.hurry
+                || job.has_unstable() && chair.stable.is_none()
                 || all_caught_up != chair.next.all_caught_up
                 || all_caught_up == tally.replaying
                 || order != chair.next.order =>
@@ -249,8 +260,8 @@ impl RollCall {
             layout: job.layout,
             // Holders need write nothing for stamps at which there were no outcomes.
             settled: number.min(tally.outcomes_below),
-            relied_on: self.call.settled,
-            durable: chair.closed,
+            relied_on: if job.is_unverified() { 0 } else { self.call.settled },
+            durable: if job.is_unverified() { 0 } else { chair.closed },
             all_caught_up,
             all_replayed: all_replayed && all_caught_up,
             order,
@@ -267,6 +278,12 @@ impl RollCall {
     pub fn advance(&mut self, context: &mut Context) {
         let Some(chair) = &mut self.chair else { return };
         chair.commit.iter().for_each(|commit| context.propose(commit.clone()));
+        if let Some(settled) = chair.stable.filter(|_| context.job.has_unstable()) {
+            context.propose(JobDecree::Stable { muster: context.job.muster, settled });
+        }
+        if chair.is_verified && context.job.is_unverified() && context.job.stranded.is_empty() {
+            context.propose(JobDecree::Verified { muster: context.job.muster });
+        }
         if chair.due.take_if(|due| *due <= context.now).is_some() {
             (chair.next.number, chair.next.layout) = (chair.next.number + 1, context.job.layout);
             chair.may_have_missed = false;

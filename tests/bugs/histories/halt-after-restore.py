@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H2. Expected to fail.
+# Bug H2.
 """A rank's machine and both its holders restart with their own disks. Only their ranks may replay, and the job must not halt.
 
 restore, move: the three go at one instant, just after a rank has been restored or moved. With --same it is that rank's three.

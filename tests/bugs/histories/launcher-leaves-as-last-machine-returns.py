@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H3. Expected to fail.
+# Bug H3.
 """A rank's machine and both its holders lose power. The holders are back at once, and the machine about a minute later,
 with its disk. The job halts meanwhile. Its launcher must stay, since that disk has all that is missing."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug S3. Expected to fail.
+# Bug S3.
 """The whole pool loses power. One bit of one holder's copy is damaged, and the rank's other holder boots 15 s after the rest.
 Its sound copy is deleted as it joins, and the job never goes on.
 

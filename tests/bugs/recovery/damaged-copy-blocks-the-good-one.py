@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S4. Expected to fail.
+# Bug S4.
 """One holder's copy of a rank is damaged. The other holder stands still for a few seconds, and the rank's machine is lost.
 
 That holder then comes back, alive and with the saved checkpoint, so the job must go on. With `--control` the first

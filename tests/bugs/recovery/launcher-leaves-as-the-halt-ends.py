@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H3. Expected to fail.
+# Bug H3.
 """A rank's machine and both holders lose power. The holders come back at once, and the machine, whose disk has the last
 clock readings, only after the job has halted. The launcher stays for just that machine, so it must see the job to its end.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H8. Expected to fail.
+# Bug H8.
 """docs/promises.md sizes a disk for two images of each rank that it holds. This counts the images on each disk while ranks
 are killed between their seal and their generation's commit. With `--control` nothing is killed."""
 

@@ -48,8 +48,9 @@ fn a_restored_rank_repeats_the_wildcards_probes_and_clocks_that_survivors_saw() 
     judge(job.finish(), &expected, &pool);
 }
 
-#[test]
-fn survivors_give_back_the_outcomes_that_an_owner_and_both_holders_lost_with_their_power() {
+/// Cuts the power to a copyset of a job whose ranks act on each other's wildcards, and does `meanwhile`, which is told
+/// the three and the coordinators. Returns how many ranks of other machines were restored.
+fn cut_power_under_wildcards(meanwhile: impl FnOnce(&mut Pool, &mut Job, &[String; 3], &[String])) -> usize {
     const RANKS: usize = 16;
     const GAMES: usize = 500;
     let lane = Lane::take();
@@ -58,12 +59,32 @@ fn survivors_give_back_the_outcomes_that_an_owner_and_both_holders_lost_with_the
     let mut job = pool.holdfast("run", &format!("-n {RANKS} --checkpoint-every 1s {tickets} {GAMES}"));
     job.until_all_saved(RANKS);
     job.until_printed(20);
+    let seats = pool.status().expect("the pool answers").coordinators();
     let (_, victims) = copyset(&pool, &mut job);
     pool.power_off(&victims.each_ref().map(String::as_str));
+    meanwhile(&mut pool, &mut job, &victims, &seats);
     job.until_events("all three given up", |history| history.lost().count() == 3);
     victims.iter().for_each(|victim| pool.power_on(victim));
     let expected: String = (1..=GAMES).map(|game| format!("game {game}: 0 disputes\n")).collect();
-    assert_eq!(judge(job.finish(), &expected, &pool).restorations().count(), 3 * RANKS / MACHINES);
+    judge(job.finish(), &expected, &pool).restorations().count() - 3 * RANKS / MACHINES
+}
+
+#[test]
+fn survivors_give_back_the_outcomes_that_an_owner_and_both_holders_lost_with_their_power() {
+    assert_eq!(cut_power_under_wildcards(|_, _, _, _| {}), 0);
+}
+
+/// No roll call is completed once the three are off, so the two ranks would get new processes from unstable logs.
+#[test]
+fn no_survivor_goes_back_if_one_rank_crashes_and_another_migrates_as_a_copyset_loses_power() {
+    let restored = cut_power_under_wildcards(|pool, job, victims, seats| {
+        let mut others: Vec<_> = job.history().placement().into_values().cloned().collect();
+        others.retain(|process| !victims.contains(&process.machine));
+        others.sort_by_key(|process| seats.contains(&process.machine));
+        pool.terminate(&others[0].machine);
+        pool.kill_rank(others.last().unwrap());
+    });
+    assert_eq!(restored, 1);
 }
 
 const LAPS: usize = 250;
@@ -82,8 +103,8 @@ fn cut_power_under_a_flood(pool: &mut Pool) -> (Job, u32, [String; 3]) {
     (job, rank, victims)
 }
 
-fn all_laps() -> String {
-    (1..=LAPS).map(|lap| format!("lap {lap}: agreed\n")).collect()
+fn laps(count: usize) -> String {
+    (1..=count).map(|lap| format!("lap {lap}: agreed\n")).collect()
 }
 
 #[test]
@@ -92,7 +113,7 @@ fn an_owner_and_both_holders_restart_alone_although_too_much_was_recorded_to_pig
     let mut pool = pool(&lane, MACHINES, hardware(&lane, 1));
     let (job, _, victims) = cut_power_under_a_flood(&mut pool);
     victims.iter().for_each(|victim| pool.power_on(victim));
-    assert_eq!(judge(job.finish(), &all_laps(), &pool).restorations().count(), 3);
+    assert_eq!(judge(job.finish(), &laps(LAPS), &pool).restorations().count(), 3);
 }
 
 #[test]
@@ -128,7 +149,29 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
     }
     let rest = pool.holdfast("attach", "--go-back 1").finish().succeeded();
     assert_eq!(rest.history.restorations().count(), RANKS);
-    assert_eq!(stdout + &rest.stdout, all_laps());
+    assert_eq!(stdout + &rest.stdout, laps(LAPS));
+}
+
+/// To the job this looks like a synced log that has lost its last writes, which a test cannot aim at.
+#[test]
+fn a_replay_that_differs_after_a_rescue_from_synced_logs_halts_the_job_and_going_back_finishes_it() {
+    const LAPS: usize = 100;
+    let lane = Lane::take();
+    let mut pool = pool(&lane, MACHINES, hardware(&lane, 1));
+    let program = programs::compile("tests/programs/stopwatches.c", &pool.site.path("work"));
+    let options = format!("-n {MACHINES} --checkpoint-every 2s --sync-determinants");
+    let mut job = pool.holdfast("run", &format!("{options} {program} {LAPS} unrepeatable"));
+    job.until_all_saved(MACHINES);
+    job.until_printed(3);
+    let (_, victims) = copyset(&pool, &mut job);
+    pool.power_off(&victims.each_ref().map(String::as_str));
+    job.until_events("all three given up", |history| history.lost().count() == 3);
+    victims.iter().for_each(|victim| pool.power_on(victim));
+    let halted = job.finish();
+    assert_eq!(halted.code, Some(69), "{}", halted.stderr);
+    assert!(halted.stderr.contains("has lost its last writes"), "{}", halted.stderr);
+    let rest = pool.holdfast("attach", "--go-back 1").finish().succeeded();
+    assert_eq!(halted.stdout + &rest.stdout, laps(LAPS));
 }
 
 #[test]

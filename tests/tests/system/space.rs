@@ -1,7 +1,7 @@
 //! Logs keep to their limits, and a full disk, on a machine or at the launcher, pauses a job once and ends none.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -201,4 +201,40 @@ fn a_job_waits_for_room_for_its_stdout() {
 #[test]
 fn a_job_waits_for_room_in_the_launchers_own_folder() {
     pause_for_the_launchers_disk("state");
+}
+
+#[test]
+fn a_holder_keeps_two_images_of_each_rank_also_when_a_generation_is_broken_off() {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 3, hardware(&lane, 1));
+    let program = programs::compile("tests/programs/tables.c", &pool.site.path("work"));
+    let mut job = pool.holdfast("run", &format!("-n 3 --checkpoint-every 1ms {program} 4"));
+    job.until_all_saved(3);
+    // With one slow disk, the others mostly have a checkpoint that is not committed yet.
+    let agent = pool.host("m1").processes().into_iter().find(|it| it.name == "holdfast").unwrap();
+    let (draft, id) = (pool.site.path("disks/m1/records/1.draft"), agent.own_id);
+    let delay = format!("-f -P {} -e trace=fdatasync -e inject=fdatasync:delay_enter=400ms -p {id}", draft.display());
+    let strace = pool.site.start("strace", pool.site.command(pool.host("m1"), "strace").args(delay.split(' ')));
+    let (rank, mut image, mut most) = (job.history().ranks_on("m3")[0], 0, 0);
+    let mut measure = |pool: &Pool| {
+        let is_parcel = |(path, _): &(PathBuf, u64)| path.parent().is_some_and(|it| it.ends_with("parcels"));
+        let sizes = Vec::from_iter(pool.files("m2").into_iter().filter(is_parcel).map(|(_, size)| size));
+        (image, most) = (sizes.iter().copied().fold(image, u64::max), most.max(sizes.iter().sum()));
+    };
+    for turn in 0..4 {
+        // Each time at another point of the generation.
+        std::thread::sleep(Duration::from_millis(300 + 150 * turn));
+        pool.kill_rank(job.history().placement()[&rank]);
+        job.until_events("it was restored and saved", |history| {
+            measure(&pool);
+            let saved =
+                |kind: &Kind| matches!(*kind, Kind::Saved { rank: of, epoch, .. } if of == rank && epoch > turn);
+            history.kinds().any(saved)
+        });
+    }
+    assert!(strace.stderr().contains("DELAYED"), "{}", strace.stderr());
+    assert!((3 * image..=4 * image + image / 4).contains(&most), "{most} bytes, for two ranks of {image}");
+    strace.process().signal(Signal::INT);
+    fs::write(pool.site.path("work/stop"), "").unwrap();
+    judge(job.finish(), "right\n", &pool);
 }

@@ -20,7 +20,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::Instant;
 
 use rustix::fs::MemfdFlags;
@@ -85,6 +85,8 @@ struct Shared {
     state: Mutex<State>,
     /// Held while a parcel's file gains or loses its name. Taken before `state`.
     naming: Mutex<()>,
+    /// Signalled, for `state`, when a pull has ended.
+    finished: Condvar,
     report: Box<dyn Fn(Pulled) + Send + Sync>,
 }
 
@@ -117,6 +119,8 @@ struct Pull {
     cancelled: AtomicBool,
     /// Whether its file has taken the parcel's name. Set under the naming lock.
     named: AtomicBool,
+    /// Whether it takes room on the disk. Set under the state's lock.
+    has_draft: AtomicBool,
 }
 
 impl Depot {
@@ -142,6 +146,7 @@ impl Depot {
             network: NetworkCost::default(),
             state: Mutex::new(State { stored, ..State::default() }),
             naming: Mutex::default(),
+            finished: Condvar::new(),
             report: Box::new(report),
         })))
     }
@@ -200,8 +205,8 @@ impl Depot {
     fn enqueue(&self, name: &str, from: Origin, into: Place, urgent: bool, base: Option<Base>) {
         assert_valid(name);
         let (name, asked, base) = (name.to_owned(), Instant::now(), Mutex::new(base));
-        let (pressed, cancelled, named) = Default::default();
-        let pull = Pull { name, from, into, urgent, asked, base, pressed, cancelled, named };
+        let (pressed, cancelled, named, has_draft) = Default::default();
+        let pull = Pull { name, from, into, urgent, asked, base, pressed, cancelled, named, has_draft };
         lock(&self.0.state).waiting.push(Arc::new(pull));
         self.0.start_pulls();
     }
@@ -364,6 +369,7 @@ impl Shared {
     fn copy(&self, pull: &Pull, mut supply: Supply) -> Result<Copied, PullError> {
         let length = supply.length();
         if pull.into == Place::Disk {
+            self.make_room(pull)?;
             let draft = self.shelf.draft(length).map_err(PullError::writing)?;
             let (checksum, hashes) = self.drain(pull, &mut supply, &draft.file)?;
             let received = supply.received();
@@ -384,6 +390,19 @@ impl Shared {
         Ok((Delivery { length, received: supply.received(), file, base }, Vec::new()))
     }
 
+    /// Waits until what has been removed or cancelled is off the disk, so that it and the new parcel never add up.
+    fn make_room(&self, pull: &Pull) -> Result<(), PullError> {
+        let is_leaving = |it: &Arc<Pull>| it.has_draft.load(Ordering::Relaxed) && it.cancelled.load(Ordering::Relaxed);
+        let must_wait =
+            |state: &mut State| puller::check(&pull.cancelled).is_ok() && state.running.iter().any(is_leaving);
+        let state = self.finished.wait_while(lock(&self.state), must_wait).expect("a panic aborts");
+        puller::check(&pull.cancelled)?;
+        pull.has_draft.store(true, Ordering::Relaxed);
+        drop(state);
+        self.sweep();
+        Ok(())
+    }
+
     /// Returns the checksum, and the hashes of the pages.
     fn drain(&self, pull: &Pull, supply: &mut Supply, file: &File) -> Result<(u64, Vec<u64>), PullError> {
         let quick = pull.urgent || self.hasty.load(Ordering::Relaxed);
@@ -395,7 +414,7 @@ impl Shared {
             let until = Instant::now() + server::PATIENCE / 4;
             let can_wait = || pace::can_wait(pull.urgent, pull.asked.elapsed(), length);
             let has_given_way = || self.migration.wait() || !pull.is_pressed() && self.right_of_way.wait();
-            while can_wait() && Instant::now() < until && has_given_way() {}
+            while can_wait() && puller::check(&pull.cancelled).is_ok() && Instant::now() < until && has_given_way() {}
             puller::check(&pull.cancelled)
         })?;
         Ok((checksum, std::mem::take(&mut sink.hashes)))
@@ -428,6 +447,7 @@ impl Shared {
             _ => {}
         }
         drop(state);
+        self.finished.notify_all();
         if wanted {
             (self.report)(pull.outcome(result.map(|(delivery, _)| delivery)));
         }
@@ -444,7 +464,7 @@ impl Shared {
 
     fn sweep(&self) {
         loop {
-            let naming = lock(&self.naming);
+            let _naming = lock(&self.naming);
             let mut state = lock(&self.state);
             let Some(name) = state.doomed.pop() else {
                 state.sweeping = false;
@@ -455,7 +475,6 @@ impl Shared {
             if !needed {
                 self.shelf.retire(&name);
             }
-            drop(naming);
             // Enough for the next generation of what is stored, and nothing once the depot is empty.
             self.shelf.trim_spares(stored_bytes + stored_bytes / 8);
         }

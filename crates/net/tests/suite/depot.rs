@@ -306,6 +306,19 @@ fn a_cancelled_or_removed_pull_leaves_no_report_and_no_file() {
 }
 
 #[test]
+fn a_parcel_takes_no_room_until_one_that_was_cancelled_has_given_up_its_own() {
+    let (owner, holder) = (Machine::new(), Machine::new());
+    let (proxy, origin) = owner.behind_proxy();
+    owner.publish("old", &noise(1, 8 * MB));
+    proxy.faults().hold_at = Some(MB);
+    holder.depot.pull("old", origin, Place::Disk, false);
+    wait_until(|| proxy.faults().forwarded >= MB);
+    holder.depot.remove("old");
+    holder.store("new", b"bytes");
+    assert_eq!(holder.files(), 1);
+}
+
+#[test]
 fn removed_files_are_reused_unless_someone_reads_them_and_go_with_the_last_parcel() {
     let holder = Machine::new();
     holder.store("kept", &noise(0, 40 * MB));

@@ -1,6 +1,7 @@
 //! A holder's side: other machines' checkpoints and journals, for one job.
 
 mod deposit;
+mod fetching;
 mod histories;
 mod message_cache;
 mod own_log;
@@ -20,6 +21,7 @@ use crate::marks::mark;
 use crate::pool::{Holder, Job, Origin, Post, Testimony};
 use crate::provenance::Provenance;
 use crate::write_numbers::Writes;
+use fetching::Deferred;
 use histories::Source;
 use own_log::OwnLog;
 use repair::Repair;
@@ -76,11 +78,16 @@ impl Estate {
         self.trim_cache();
     }
 
-    fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
+    fn manifests(&self) -> impl Iterator<Item = &Manifest> {
         let provisional = self.checkpoints.provisional.iter().map(|(_, manifest)| manifest);
-        let manifests =
-            provisional.chain([&self.checkpoints.usable]).chain(self.seal.iter().map(|seal| &seal.manifest));
-        manifests.flat_map(Manifest::parcels).chain(self.offered).chain(self.repair.iter().flat_map(Repair::parcels))
+        provisional.chain([&self.checkpoints.usable]).chain(self.seal.iter().map(|seal| &seal.manifest))
+    }
+
+    fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
+        self.manifests()
+            .flat_map(Manifest::parcels)
+            .chain(self.offered)
+            .chain(self.repair.iter().flat_map(Repair::parcels))
     }
 }
 
@@ -91,6 +98,8 @@ pub(crate) struct Keep {
     provenance: Option<Provenance>,
     /// The last batch from each machine, and where the journals stood before it.
     last_batches: BTreeMap<MachineId, (Testimony, Tips)>,
+    /// The write that the testimony about each lost machine waits for.
+    testimony_writes: BTreeMap<MachineId, u64>,
     /// The journals of the ranks that crashed here, or ran here when this machine was given up, until those run again.
     own_journals: BTreeMap<Rank, (Epoch, Journal)>,
     own_logs: BTreeMap<Rank, OwnLog>,
@@ -98,10 +107,12 @@ pub(crate) struct Keep {
     own_writes: Writes,
     /// What this machine had heard when it was given up.
     pub last_rumours: Vec<Rumour>,
-    /// In which revival, of which rank and to whom a journal has been sent.
-    lent: BTreeSet<(View, Rank, MachineId)>,
+    /// In which revival, of which rank, from and to which id, and how far settled a journal has been sent. What was sent under an id that
+    /// has been given up may have been fenced.
+    lent: BTreeSet<(View, Rank, MachineId, MachineId, Stamp)>,
     stored: BTreeSet<Parcel>,
     storing: BTreeSet<Parcel>,
+    deferred: BTreeMap<Parcel, Deferred>,
     /// More has changed than journals growing, so the records must be written afresh.
     reshaped: bool,
     /// No parcel has ceased to be wanted since the last were removed.
@@ -161,10 +172,9 @@ impl Keep {
             if entry.is_some_and(|holder| holder.ready) {
                 let estate = self.estates.entry(rank).or_default();
                 let is_back = std::mem::take(&mut estate.lapsed) && !estate.following;
-                let is_relied_on = is_back || context.job.syncs() && estate.following;
-                if is_relied_on && post.origin == Origin::Failure && post.current_since == context.job.muster {
-                    // It is reinstated, or no machine has a synced log of the rank yet. It lacks no outcomes, and its disk
-                    // must say so now: other stranded ranks, or an unnoticed loss, can put the next roll call off for long.
+                if is_back && post.origin == Origin::Failure && post.current_since == context.job.muster {
+                    // It is reinstated. It lacks no outcomes, and its disk must say so now: other stranded ranks, or an
+                    // unnoticed loss, can put the next roll call off for long.
                     (estate.settled, self.reshaped) = (estate.settled.max(first_stamp(post.current_since)), true);
                 }
                 estate.following = true;
@@ -180,6 +190,7 @@ impl Keep {
             let Some(post) = context.job.post(*rank) else { return false };
             let holds = post.holders.iter().any(|holder| holder.machine == context.me);
             let host = context.job.locate(*rank).filter(|_| holds);
+            estate.following &= holds;
             if host != estate.host {
                 (estate.host, estate.offered, estate.seal) = (host, None, None);
             }
@@ -272,7 +283,8 @@ impl Keep {
         self.last_batches.values_mut().for_each(|(_, before)| before.retain(|(rank, ..)| !is_revived(*rank)));
         for (_, estate) in self.estates.iter_mut().filter(|(rank, _)| is_revived(**rank)) {
             estate.journal.cut_below(below);
-            estate.checkpoints.provisional = None;
+            // Only those that are still its holders have all of it, and they follow again with the layout.
+            (estate.checkpoints.provisional, estate.following) = (None, false);
         }
         self.reshaped = true;
     }
@@ -283,20 +295,6 @@ impl Keep {
                 estate.adopt(manifest);
                 self.reshaped = true;
             }
-        }
-    }
-
-    pub fn handle_offer(
-        &mut self,
-        context: &Context,
-        storage: &mut dyn Storage,
-        rank: Rank,
-        from: MachineId,
-        parcel: Parcel,
-    ) {
-        if let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host.is_some()) {
-            estate.offered = Some(parcel);
-            self.store(context, storage, parcel, from);
         }
     }
 
@@ -318,26 +316,14 @@ impl Keep {
             let parcels = manifest.parcels();
             self.tidy = false;
             estate.seal = Some(Seal { number, manifest, source, generation, ticket: None });
-            for parcel in parcels {
-                self.store(context, storage, parcel, source);
-                if generation.is_none() {
-                    storage.press(parcel);
-                }
-            }
+            self.reshaped |= estate.keep_to_two_images();
+            parcels.for_each(|parcel| self.store(context, storage, parcel, source, generation.is_none()));
         }
     }
 
     pub fn answer_query(&self, rank: Rank) -> Reply {
         let estate = self.estates.get(&rank).filter(|estate| estate.following && estate.is_sound());
         Reply::Estate(estate.map(|estate| Box::new((estate.checkpoints.usable.clone(), estate.journal.clone()))))
-    }
-
-    fn store(&mut self, context: &Context, storage: &mut dyn Storage, parcel: Parcel, from: MachineId) {
-        if let Some(source) =
-            context.members.spec(from).filter(|_| !self.stored.contains(&parcel) && self.storing.insert(parcel))
-        {
-            storage.store(parcel, source);
-        }
     }
 
     pub fn handle_stored(&mut self, context: &mut Context, parcel: Parcel, result: Result<(), TransferError>) {
@@ -430,7 +416,7 @@ impl Keep {
     }
 
     pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
-        self.testify(context);
+        self.testify(context, storage);
         self.make_deposits(context);
         self.apply_seals();
         self.advance_repairs(context);
@@ -440,13 +426,7 @@ impl Keep {
             self.persist(storage);
         }
         self.answer_seals(context);
-        // A parcel may go only when no manifest on disk names it.
-        if !self.reshaped && self.is_durable(self.replacing) && !std::mem::replace(&mut self.tidy, true) {
-            let named: BTreeSet<Parcel> = self.estates.values().flat_map(Estate::parcels).collect();
-            for parcels in [&mut self.stored, &mut self.storing] {
-                parcels.extract_if(.., |parcel| !named.contains(parcel)).for_each(|parcel| storage.remove(parcel));
-            }
-        }
+        self.tidy_parcels(context, storage);
     }
 
     fn apply_seals(&mut self) {
@@ -470,7 +450,8 @@ impl Keep {
     fn answer_seals(&mut self, context: &mut Context) {
         for (&rank, estate) in &mut self.estates {
             let (Some(seal), Some((epoch, host))) = (&estate.seal, estate.host) else { continue };
-            let coming = |parcel| self.stored.contains(&parcel) || self.storing.contains(&parcel);
+            let coming =
+                |it| self.stored.contains(&it) || self.storing.contains(&it) || self.deferred.contains_key(&it);
             let done = match seal.ticket {
                 Some(ticket) if self.answered >= ticket => self.failed_at.is_none(),
                 // A checkpoint is of no use without the outcomes that follow it.

@@ -87,8 +87,7 @@ impl Keep {
         let Some(repair) = repair.filter(|repair| repair.epoch == epoch).filter(is_awaited) else { return };
         repair.asked = Some((from, Some(replica)));
         for parcel in Vec::from_iter(repair.parcels()) {
-            self.store(context, storage, parcel, from);
-            storage.press(parcel);
+            self.store(context, storage, parcel, from, true);
         }
     }
 
@@ -108,7 +107,8 @@ impl Keep {
         let estate = self.estates.get_mut(&rank)?;
         let repair = estate.repair.as_mut()?;
         let is_here = repair.parcels().all(|parcel| self.stored.contains(&parcel));
-        let is_coming = repair.parcels().all(|parcel| self.stored.contains(&parcel) || self.storing.contains(&parcel));
+        let comes = |it| self.stored.contains(&it) || self.storing.contains(&it) || self.deferred.contains_key(&it);
+        let is_coming = repair.parcels().all(comes);
         match repair.asked.take() {
             Some((from, Some(replica))) if is_here => {
                 mark("a holder copies a rank that runs nowhere");

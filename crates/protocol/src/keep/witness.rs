@@ -3,21 +3,52 @@
 use super::{Estate, Keep};
 use crate::context::Context;
 use crate::frame::JobFrame;
+use crate::host::Storage;
 use crate::ids::*;
 use crate::journal::Journal;
 use crate::manifest::Holding;
 use crate::marks::mark;
-use crate::pool::{Account, Claim, Job, JobDecree, Origin, whole};
+use crate::pool::{Account, Claim, Job, JobDecree, LogEnd, Place, whole};
 
 impl Keep {
-    pub(super) fn testify(&mut self, context: &mut Context) {
-        let witness = context.me;
-        for lost in context.job.summonses(witness, context.members) {
+    pub(super) fn testify(&mut self, context: &mut Context, storage: &mut dyn Storage) {
+        let (witness, summonses) = (context.me, context.job.summonses(context.me, context.members));
+        self.testimony_writes.retain(|lost, _| summonses.contains(lost));
+        for lost in summonses {
+            if !self.sync_before_testimony(context, storage, lost) {
+                continue;
+            }
+            let logs = self.log_ends(context, lost);
             let testimony = self.last_batches.get(&lost).map(|(said, _)| said.clone()).unwrap_or_default();
             let has_returned = testimony.batch > 0 && testimony.received_as != witness;
             let rumours = if has_returned { self.last_rumours.clone() } else { Vec::new() };
-            context.propose(JobDecree::Testify { lost, witness, testimony, rumours });
+            context.propose(JobDecree::Testify { lost, witness, testimony, rumours, logs });
         }
+    }
+
+    /// In a job that syncs, the verdict ends the use of the lost machine's own disk, so its ranks' logs go to this one
+    /// first. True once they are there.
+    fn sync_before_testimony(&mut self, context: &Context, storage: &mut dyn Storage, lost: MachineId) -> bool {
+        if !context.job.syncs_since(context.job.layout) || !self.can_write() {
+            return true;
+        }
+        if !self.testimony_writes.contains_key(&lost) {
+            self.persist(storage);
+            self.testimony_writes.insert(lost, self.issued);
+        }
+        self.is_durable(self.testimony_writes[&lost])
+    }
+
+    fn log_ends(&self, context: &Context, lost: MachineId) -> Vec<(Rank, LogEnd)> {
+        let whole = self.estates.iter().filter(|(_, estate)| estate.following || estate.lapsed);
+        let end = |estate: &Estate| LogEnd {
+            tip: estate.journal.tip(),
+            is_stable: estate.journal.outcomes_below() <= estate.relied_on,
+        };
+        whole
+            .filter(|(rank, _)| context.post(**rank).place == Place::Lost(lost))
+            .map(|(rank, it)| (*rank, end(it)))
+            .collect()
     }
 
     /// Keeps the journal of a rank that ran here. If its holders are lost too, nobody else may have all of it.
@@ -52,30 +83,9 @@ impl Keep {
             account.journals = self.own_journals.iter().map(|(rank, (_, journal))| (*rank, journal.start())).collect();
             account.rumours = if self.own_journals.is_empty() { Vec::new() } else { self.last_rumours.clone() };
             account.departed_heard_in = context.departed_heard_in;
-            for (rank, depends) in self.to_be_replayed(context) {
-                account.outcomes_below = account.outcomes_below.max(depends);
-                // The journal of a rank in doubt is cut before rumours are added to it. And what that of
-                // a failed rank depends on was piggybacked on its batches.
-                if !context.post(rank).is_in_doubt(members) && context.post(rank).origin != Origin::Failure {
-                    account.untold = account.untold.max(depends);
-                }
-            }
             context.propose(JobDecree::Inventory { revival, witness, claims, account: Box::new(account) });
         }
         self.lend_journals(context, revival, is_summoned);
-    }
-
-    /// What the journals depend on that no running process has added to, and so no other machine may account for.
-    fn to_be_replayed(&self, context: &Context) -> Vec<(Rank, Stamp)> {
-        let followed = self.estates.iter().filter(|(_, estate)| estate.following);
-        let orphaned = followed.filter(|(rank, estate)| {
-            // A rank that has moved is accounted for by its new machine from the decree on. Its stamps would not show
-            // that it has run there, since a move begins no muster.
-            let post = context.post(**rank);
-            let is_unchanged = estate.journal.tip().stamp < first_stamp(post.current_since);
-            estate.host.is_none() || is_unchanged && post.origin != Origin::Move
-        });
-        orphaned.map(|(rank, estate)| (*rank, estate.journal.tip().depends)).collect()
     }
 
     /// What it has of a rank, if that is sound and up to date.
@@ -95,6 +105,7 @@ impl Keep {
             rank,
             checkpoint: (intact && estate.is_sound()).then_some((manifest.generation, manifest.journal)),
             journal_start: estate.journal.start(),
+            tip: estate.journal.tip(),
             settled: estate.settled,
             relied_on: estate.relied_on.max(manifest.relied_on),
         }
@@ -104,16 +115,30 @@ impl Keep {
     fn lend_journals(&mut self, context: &mut Context, revival: View, in_rescue: bool) {
         self.lent.retain(|(during, ..)| *during == revival);
         for &rank in context.job.borrowing() {
+            self.credit_unstarted(context, revival, rank);
             let own = self.own_journals.get(&rank).filter(|_| in_rescue).map(|(_, journal)| (journal, whole(revival)));
             let synced = self.own_logs.get(&rank).filter(|_| in_rescue && context.job.trusts_log(context.me, rank));
             let own = own.or(synced.map(|log| (&log.journal, whole(revival))));
             let held = self.estates.get(&rank).map(|estate| (&estate.journal, estate.settled));
             let Some((journal, settled)) = own.or(held) else { continue };
             for other in context.post(rank).heirs(context.members) {
-                if (other != context.me || own.is_some()) && self.lent.insert((revival, rank, other)) {
+                if (other != context.me || own.is_some())
+                    && self.lent.insert((revival, rank, context.me, other, settled))
+                {
                     context.send(other, JobFrame::Lend { revival, rank, settled, journal: journal.clone() });
                 }
             }
+        }
+    }
+
+    /// The log that a rank was to start from lacks nothing if it never did. A rescue has it lent as such, and not replaced.
+    fn credit_unstarted(&mut self, context: &Context, revival: View, rank: Rank) {
+        let post = context.post(rank);
+        let is_source = post.sources(context.members).any(|source| source == context.me);
+        let is_whole = |it: &&mut Estate| it.following && is_source || post.log_tip == Some(it.journal.tip());
+        let estate = self.estates.get_mut(&rank).filter(|_| post.is_idle() && !context.job.is_reviving());
+        if let Some(estate) = estate.filter(is_whole).filter(|estate| estate.settled < whole(revival)) {
+            (estate.settled, self.reshaped) = (whole(revival), true);
         }
     }
 
@@ -121,6 +146,7 @@ impl Keep {
         if context.job.inventory_of(context.me).is_none_or(|(began, _)| began != revival) {
             return;
         }
+        self.credit_unstarted(context, revival, rank);
         let estate = self.estates.entry(rank).or_default();
         let manifest = &estate.checkpoints.usable;
         if estate.settled < settled && journal.covers(manifest.journal) {

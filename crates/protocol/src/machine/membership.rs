@@ -9,6 +9,7 @@ use crate::detector::overlay;
 use crate::frame::{Frame, JobFrame};
 use crate::host::Network;
 use crate::ids::*;
+use crate::marks::mark;
 use crate::node::{Node, RECOUNT};
 use crate::pool::{Decree, JobDecree};
 
@@ -122,7 +123,11 @@ impl Machine {
             // A halted job is never overdue, whichever machines come and go. Its wait begins again with the user's word.
             // Nor is one that has no limit, until every rank has a copy again.
             let limit = job.spec.wait_for_copies;
-            let is_open_ended = job.halted_in().is_some() || limit.is_none() && !job.can_revive(&pool.members);
+            let lacks_copy = || !job.can_revive(&pool.members) || job.rollback_would_wait();
+            let is_open_ended = job.halted_in().is_some() || limit.is_none() && lacks_copy();
+            if is_open_ended && job.rollback_would_wait() {
+                mark("a global rollback would wait");
+            }
             if is_open_ended {
                 *since = now.saturating_sub(REVIVE_AFTER).max(*since);
             }

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Crash, Ending, Job, Members, Origin, Place, Protect};
+use super::{Crash, Ending, Job, Members, Origin, Place, Protect, ReplayFailure};
 use crate::ids::*;
 
 /// So many deaths at one point are no chance.
@@ -38,7 +38,10 @@ impl Job {
         if protect == Protect::None || !crash.is_from_outside && count >= REPEATS {
             let again = if protect == Protect::None { "" } else { " at the same point again and again" };
             let reason = format!("rank {rank} crashed{again}: {}", crash.description);
-            self.end(Ending { code: 128 + crash.signal, reason: Some(reason) });
+            match self.is_unverified() {
+                true => _ = self.failure.get_or_insert(ReplayFailure::Differs(reason)),
+                false => self.end(Ending { code: 128 + crash.signal, reason: Some(reason) }),
+            }
             return true;
         }
         // Without a holder, only this machine has the journal.

@@ -97,6 +97,14 @@ pub struct Testimony {
     pub received_as: MachineId,
 }
 
+/// Where a holder's copy of a lost rank's determinant log ends. In a job that syncs, all of it is on the holder's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub tip: Mark,
+    /// A roll call has found all of it on disk, with all that it depends on.
+    pub is_stable: bool,
+}
+
 /// What a holder that is back alive has of a rank's journal, and does not know to be on its disk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Deposit {
@@ -114,10 +122,10 @@ pub struct Deposit {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub rank: Rank,
-
     /// The generation and the journal's offset in its manifest, if it has a checkpoint that can be restored.
     pub checkpoint: Option<(Generation, Offset)>,
     pub journal_start: Offset,
+    pub tip: Mark,
     /// The journal has every outcome stamped below this.
     pub settled: Stamp,
     /// Outcomes stamped below this are known to have been relied on.
@@ -183,6 +191,15 @@ pub enum Stall {
     Stopped(Rank),
 }
 
+/// Why a rank cannot be brought back to where others have seen it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReplayFailure {
+    /// It does something else than at first. This says what, and blames the program.
+    Differs(String),
+    /// These ranks were restored from copies that are older than what has been published or saved.
+    Outdated(Vec<Rank>),
+}
+
 /// How a job ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ending {
@@ -236,15 +253,19 @@ pub enum JobDecree {
         testimony: Testimony,
         /// From a holder that has come back, and so is in no canvass: what its journals may depend on.
         rumours: Vec<Rumour>,
+        logs: Vec<(Rank, LogEnd)>,
     },
     /// Comes before the holder is reinstated.
     Deposit { holder: MachineId, deposits: Vec<Deposit> },
     /// All that the machines of this muster have heard from those that were lost before it.
     Canvassed { muster: View, rumours: Vec<Rumour> },
-    /// The rank's process died, and all of its outcomes are at its holders.
-    Crashed { rank: Rank, epoch: Epoch, crash: Crash },
-    /// These ranks stand still, and `to` has all that they need to go on from there.
-    Moved { ranks: Vec<(Rank, Epoch)>, to: MachineId },
+    /// A round of this muster has put every determinant that is stamped below `settled` on its replicas' disks.
+    Stable { muster: View, settled: Stamp },
+    /// The rank's process died. All of its determinants are stamped below `depends`, and are stable.
+    Crashed { rank: Rank, epoch: Epoch, crash: Crash, depends: Stamp },
+    /// These ranks stand still, and `to` has all that they need to go on from there. What they depend on is stamped below
+    /// `depends`, and is stable.
+    Moved { ranks: Vec<(Rank, Epoch)>, to: MachineId, depends: Stamp },
     /// Every wanted holder of these ranks, as of the given tenures, has checkpoint and journal.
     /// The generation is that of a checkpoint that is thereby saved alone, or else 0.
     Secured(Vec<(Rank, u32, Generation)>),
@@ -269,6 +290,10 @@ pub enum JobDecree {
     Revive { layout: View },
     /// Only a revival would help, and there are survivors. The job stands still until its user decides.
     Halt { layout: View },
+    /// A round of this muster has found that the rescued ranks have replayed their logs, and repeated all that they sent.
+    Verified { muster: View },
+    /// Ends the job if the program is at fault, and otherwise has it stand still.
+    ReplayFailed { layout: View, failure: ReplayFailure },
     /// The user consents that the survivors of this halt go back.
     GoBack { halted_in: View },
     /// What a machine has and depends on, for the revival or rescue that began in that view.

@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-use super::{Change, Holder, Job, Members, Origin, Place, Post, Testimony};
+use super::{Change, Holder, Job, LogEnd, Members, Place, Post, Testimony};
 use crate::hearsay::{Entry, Hearsay, Rumour};
 use crate::ids::*;
 use crate::marks::mark;
@@ -18,6 +18,7 @@ use crate::marks::mark;
 pub(super) struct Inquest {
     ranks: Vec<Rank>,
     heard: BTreeMap<MachineId, Testimony>,
+    logs: BTreeMap<(Rank, MachineId), LogEnd>,
 }
 
 enum Finding {
@@ -46,8 +47,11 @@ impl Inquest {
         self.heard.values().any(|testimony| testimony.warning)
     }
 
-    pub fn hear(&mut self, witness: MachineId, testimony: &Testimony) {
-        self.heard.entry(witness).or_insert_with(|| testimony.clone());
+    pub fn hear(&mut self, witness: MachineId, testimony: &Testimony, logs: &[(Rank, LogEnd)]) {
+        self.heard.entry(witness).or_insert_with(|| {
+            self.logs.extend(logs.iter().map(|(rank, end)| ((*rank, witness), *end)));
+            testimony.clone()
+        });
     }
 
     fn posts<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a Post> {
@@ -115,7 +119,7 @@ impl Job {
         if self.inquests.is_empty() {
             self.hearsay = Hearsay::default();
         }
-        self.inquests.insert(lost, Inquest { ranks, heard: BTreeMap::new() });
+        self.inquests.insert(lost, Inquest { ranks, heard: BTreeMap::new(), logs: BTreeMap::new() });
         self.canvass_from = Some(view);
     }
 
@@ -167,24 +171,35 @@ impl Job {
             .collect()
     }
 
-    pub(super) fn enforce(&mut self, verdict: Verdict, id: JobId, view: View, changes: &mut Vec<Change>) {
+    pub(super) fn enforce(
+        &mut self,
+        verdict: Verdict,
+        id: JobId,
+        members: &Members,
+        view: View,
+        changes: &mut Vec<Change>,
+    ) {
         let Verdict { lost, last, ranks, holders } = verdict;
-        let heard = self.inquests.remove(&lost).expect("a verdict is of an open inquest").heard;
+        let Inquest { heard, logs, .. } = self.inquests.remove(&lost).expect("a verdict is of an open inquest");
         let is_last =
             |entry: &Entry| ranks.contains(&entry.rank) && self.posts[entry.rank.0 as usize].epoch == entry.epoch;
         let rumour = self.hearsay.take(lost).unwrap_or_default().only(is_last);
+        let mut ends = Vec::new();
         for (rank, holders) in ranks.into_iter().zip(holders) {
             let post = &mut self.posts[rank.0 as usize];
             for holder in holders.iter().filter(|holder| holder.wanted && !post.holders.contains(holder)) {
                 let void = heard[&holder.machine].batch > last;
                 self.deposits.accept((rank, post.epoch), holder, void, &rumour, view);
             }
-            if !rumour.text.is_empty() || post.holders != holders {
-                self.recalled_in = view;
-            }
-            post.holders = holders;
-            post.renew(Place::Waiting, Origin::Failure, view);
+            // A holder that has nothing to take back or to add has the log that counts.
+            let is_exact = |holder: &&Holder| {
+                holder.ready && rumour.text.is_empty() && heard.get(&holder.machine).is_some_and(|it| it.batch <= last)
+            };
+            let exact = holders.iter().filter(is_exact).filter_map(|holder| logs.get(&(rank, holder.machine)));
+            ends.push((rank, exact.max_by_key(|end| end.is_stable).copied()));
+            post.replace_holders(holders, members);
         }
+        self.restore_lost(ends, view);
         changes.push(Change::InquestConcluded { job: id, lost, last });
         changes.push(Change::Recalled { job: id, rumour });
     }
@@ -214,7 +229,7 @@ impl Job {
                 Finding::Stranded(ranks) => self.stranded.extend(ranks),
                 Finding::Concluded(verdict) if must_wait && self.inquests[&verdict.lost].is_warned() => {}
                 Finding::Concluded(verdict) => {
-                    self.enforce(verdict, id, view, changes);
+                    self.enforce(verdict, id, members, view, changes);
                     concluded = true;
                 }
             }

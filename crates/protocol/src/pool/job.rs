@@ -9,7 +9,10 @@ use super::deposits::Deposits;
 use super::inquest::Inquest;
 use super::rescue::{Halt, Rescue};
 use super::revival::Revival;
-use super::{Ending, JobDecree, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, Stall};
+use super::verification::Unverified;
+use super::{
+    Ending, JobDecree, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, ReplayFailure, Stall,
+};
 use crate::hearsay::Hearsay;
 use crate::ids::*;
 use crate::provenance::Digest;
@@ -84,11 +87,16 @@ pub struct Job {
     pub(crate) piggybacked_below: Option<Stamp>,
     /// The machines that have been excused from syncing since the last commit, because their disks were full.
     pub(super) unsynced: BTreeSet<MachineId>,
-    /// The last view in which a determinant log was completed from piggybacks, or taken from a holder that had been away.
-    pub(super) recalled_in: View,
+    /// The last view in which a rank was restored, until the logs of all such ranks are stable.
+    pub(super) unstable_since: Option<View>,
+    /// All that a process which may have started has inherited from its rank's earlier ones is stamped below this.
+    pub(crate) inherited_below: Stamp,
     pub(super) deposits: Deposits,
     pub(super) rescue: Option<Rescue>,
     pub(super) revival: Option<Revival>,
+    pub(super) unverified: Option<Unverified>,
+    /// Why a replay cannot go on, if the program may not be at fault. It lasts until a revival begins.
+    pub(super) failure: Option<ReplayFailure>,
     /// It lasts while ranks are stranded, and until a revival begins.
     pub(super) halt: Option<Halt>,
     /// The stamps whose outcomes revivals have discarded.
@@ -104,7 +112,8 @@ impl Job {
             posts: vec![Post::new(); spec.size as usize].into(),
             piggybacked_below: spec.sync_determinants.then_some(0),
             unsynced: BTreeSet::new(),
-            recalled_in: 0,
+            unstable_since: None,
+            inherited_below: 0,
             spec,
             layout: 0,
             muster: 0,
@@ -134,6 +143,8 @@ impl Job {
             deposits: Deposits::default(),
             rescue: None,
             revival: None,
+            unverified: None,
+            failure: None,
             halt: None,
             void: Vec::new(),
         }
@@ -169,6 +180,11 @@ impl Job {
     /// Whether every machine syncs its determinants, and none that was piggybacked matters any more.
     pub(crate) fn syncs(&self) -> bool {
         self.piggybacked_below == Some(0) && self.spec.protect == Protect::Log
+    }
+
+    /// Whether every machine that has come to this view syncs the logs of the ranks that it is given.
+    pub(crate) fn syncs_since(&self, view: View) -> bool {
+        self.piggybacked_below.is_some_and(|below| below <= first_stamp(view)) && self.spec.protect == Protect::Log
     }
 
     /// Whether the user has suspended it, and not resumed it.
@@ -261,6 +277,7 @@ impl Job {
         self.ending.get_or_insert(ending);
         (self.posts, self.roster, self.stranded, self.halt, self.musters) = Default::default();
         (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
+        (self.unverified, self.failure) = (None, None);
         (self.slacks, self.offloaded, self.unfit, self.hearsay, self.stall) = Default::default();
     }
 
@@ -303,8 +320,12 @@ impl Job {
                 (self.launcher_state, self.launcher_changes) = (LauncherState::Heard, self.launcher_changes + 1);
                 true
             }
-            JobDecree::Crashed { rank, epoch, ref crash } => self.crashed(rank, epoch, crash, members, view),
-            JobDecree::Moved { ref ranks, to } if members.is_live(to) => {
+            JobDecree::Crashed { rank, epoch, ref crash, depends } => {
+                self.inherited_below = self.inherited_below.max(depends);
+                self.crashed(rank, epoch, crash, members, view)
+            }
+            JobDecree::Moved { ref ranks, to, depends } if members.is_live(to) => {
+                self.inherited_below = self.inherited_below.max(depends);
                 let arrive = |post: &mut Post| post.renew(Place::On(to), Origin::Move, view);
                 ranks.iter().filter_map(|(rank, epoch)| self.running(*rank, *epoch).map(arrive)).count() > 0
             }
@@ -312,9 +333,9 @@ impl Job {
                 ranks.iter().filter(|(rank, tenure, saved)| self.secure(*rank, *tenure, *saved)).count() > 0
             }
             JobDecree::Repair => self.begin_repairs(members),
-            JobDecree::Repaired { holder, ref ranks } => self.end_repairs(holder, ranks, members, view),
+            JobDecree::Repaired { holder, ref ranks } => self.end_repairs(holder, ranks, members),
             JobDecree::Unrestorable { rank, epoch } => {
-                self.running(rank, epoch).map(|post| (post.place, post.unstarted) = (Place::Stranded, true)).is_some()
+                self.running(rank, epoch).map(|post| post.strand(members)).is_some()
             }
             JobDecree::Unfit { machine, rank, ref reason } => {
                 let new = self.unfit.insert(machine, reason.clone()).is_none();
@@ -324,23 +345,14 @@ impl Job {
                 post.map(|post| post.renew(Place::Waiting, origin(post), post.current_since)).is_some() || new
             }
             JobDecree::Fit(machine) => self.unfit.remove(&machine).is_some(),
-            JobDecree::Rescue { layout } if layout == self.layout && self.revival.is_none() => {
-                self.rescue.get_or_insert_with(|| Rescue::new(view, self.roster.clone()));
-                true
-            }
-            JobDecree::Revive { layout } if layout == self.layout && self.revival.is_none() && self.may_go_back() => {
-                self.begin_revival(view);
-                true
-            }
-            JobDecree::Halt { layout } if layout == self.layout && self.revival.is_none() && !self.may_go_back() => {
-                self.halt.get_or_insert(Halt::Since(view));
-                false
-            }
-            JobDecree::GiveUp { layout } if layout == self.layout && !self.stranded.is_empty() => {
-                let ranks = name_ranks(&self.stranded);
-                self.end(Ending::failure(format!(
-                    "every sound copy of {ranks} is lost, so the job cannot go on; start it again, or from its archive"
-                )));
+            JobDecree::Rescue { layout }
+            | JobDecree::Revive { layout }
+            | JobDecree::Halt { layout }
+            | JobDecree::GiveUp { layout } => layout == self.layout && self.apply_remedy(decree, view),
+            JobDecree::ReplayFailed { layout, ref failure }
+                if layout == self.layout && self.revival.is_none() && self.is_news(failure) =>
+            {
+                self.fail_replay(failure.clone());
                 true
             }
             JobDecree::NoRoom { node, ref reason } => {
@@ -362,18 +374,18 @@ impl Job {
                 true
             }
             _ => {
-                self.take_note(decree, view);
+                self.take_note(decree, members, view);
                 false
             }
         }
     }
 
     /// Applies a decree that leaves the layout as it is.
-    fn take_note(&mut self, decree: &JobDecree, view: View) {
+    fn take_note(&mut self, decree: &JobDecree, members: &Members, view: View) {
         match *decree {
-            JobDecree::Testify { lost, witness, ref testimony, ref rumours } => {
+            JobDecree::Testify { lost, witness, ref testimony, ref rumours, ref logs } => {
                 if let Some(inquest) = self.inquests.get_mut(&lost) {
-                    inquest.hear(witness, testimony);
+                    inquest.hear(witness, testimony, logs);
                     self.hear_rumours(rumours);
                 }
             }
@@ -384,6 +396,7 @@ impl Job {
                 self.canvass_from = None;
                 self.hear_rumours(rumours);
             }
+            JobDecree::Stable { muster, settled } => self.stabilise(muster, settled, members),
             JobDecree::Commit { generation, settled, layout, image_bytes }
                 if layout == self.layout && generation > self.generation =>
             {
@@ -404,6 +417,7 @@ impl Job {
                 let current = self.rescue.iter_mut().filter(|rescue| rescue.inventories.began == revival);
                 current.for_each(|rescue| rescue.recollection.enter(from, piece, untold));
             }
+            JobDecree::Verified { muster } => self.verify(muster),
             JobDecree::GoBack { halted_in } if self.halted_in() == Some(halted_in) => {
                 self.halt = Some(Halt::Consented);
             }
@@ -434,6 +448,7 @@ impl Job {
             return false;
         }
         post.holders.retain(|holder| holder.wanted);
+        (post.former_holders, post.unsound) = Default::default();
         post.holders.iter_mut().for_each(|holder| holder.ready = true);
         post.tenure += 1;
         true
@@ -448,23 +463,5 @@ impl Job {
             self.unsynced.clear();
         }
         self.unsynced.extend(members.live.iter().filter(|(_, member)| member.disk_full).map(|(id, _)| *id));
-    }
-
-    /// Keeps every machine's position where it can, so that a loss changes few links of the tree. True if any changed.
-    pub(super) fn update_roster(&mut self, members: &Members) -> bool {
-        let (mut part_of, mut involved) = (self.posts.parts().in_turn(), Vec::with_capacity(self.roster.len()));
-        involved.extend(members.live.keys().filter(|id| part_of(**id).hosts_or_holds()).map(|id| (*id, true)));
-        let mut is_gone = |machine| match involved.binary_search_by_key(&machine, |(id, _)| *id) {
-            Ok(at) => !std::mem::replace(&mut involved[at].1, false),
-            Err(_) => true,
-        };
-        let gone: Vec<usize> = (0..self.roster.len()).filter(|at| is_gone(self.roster[*at])).collect();
-        involved.retain(|(_, is_new)| *is_new);
-        let changed = !gone.is_empty() || !involved.is_empty();
-        self.roster.extend(involved.into_iter().map(|(id, _)| id));
-        for at in gone.into_iter().rev() {
-            self.roster.swap_remove(at);
-        }
-        changed
     }
 }

@@ -19,6 +19,9 @@ mod recollection;
 mod repairs;
 mod rescue;
 mod revival;
+mod roster;
+mod stability;
+mod verification;
 
 pub use decree::*;
 pub use job::Job;
@@ -99,7 +102,8 @@ impl Pool {
         let has_disk = |machine| self.members.spec(machine).is_some_and(|spec| spec.disk == disk);
         self.running().any(|(_, job)| {
             let parts = job.posts.parts().iter().filter(|(_, part)| part.hosts_or_holds()).map(|(machine, _)| machine);
-            parts.chain(job.posts.unplaced().filter_map(|(_, post)| post.last_host())).any(has_disk)
+            let others = job.posts.unplaced().flat_map(|(_, post)| post.all_holders().chain(post.last_host()));
+            parts.chain(others).any(has_disk)
         })
     }
 
@@ -140,6 +144,8 @@ impl Pool {
                     decree,
                     JobDecree::Testify { .. }
                         | JobDecree::Canvassed { .. }
+                        | JobDecree::Stable { .. }
+                        | JobDecree::Verified { .. }
                         | JobDecree::Secured(_)
                         | JobDecree::Moved { .. }
                 ) {
@@ -235,7 +241,9 @@ impl Pool {
             job.rescue = None;
         }
         changed |= job.conclude_rescue(id, members, view, changes) | job.conclude_revival(id, members, view, changes);
+        job.stranded.extend(job.failed_ranks().to_vec());
         job.stranded.sort();
+        job.stranded.dedup();
         changed |= job.stranded != was_stranded;
         job.halt.take_if(|_| job.stranded.is_empty());
 
@@ -244,6 +252,8 @@ impl Pool {
         if !enough {
             job.short_in = Some(self.view);
         }
+        job.posts.reindex();
+        job.excuse_full_disks(members, view);
         // Ranks of an unprotected job cannot move, having no snapshots.
         job.posts.reindex();
         let is_waiting = |(_, post): (Rank, &Post)| post.place == Place::Waiting;

@@ -280,7 +280,7 @@ mod tests {
         pool.apply(&Decree::Lost(lost));
         for witness in holders {
             let (testimony, rumours) = (Testimony::default(), Vec::new());
-            pool.apply(&Decree::Job(id, JobDecree::Testify { lost, witness, testimony, rumours }));
+            pool.apply(&Decree::Job(id, JobDecree::Testify { lost, witness, testimony, rumours, logs: Vec::new() }));
         }
         let hosts = [0, 1, 2].map(|rank| pool.jobs[&id].locate(Rank(rank)).expect("restored").1);
         assert_eq!(hosts[..], chosen);

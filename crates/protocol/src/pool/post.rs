@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use super::Members;
 use super::crashes::Crashes;
 use super::repairs::Repair;
+use super::stability::Unstable;
 use crate::ids::*;
+use crate::journal::Mark;
 
 /// Where a rank is.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +55,10 @@ pub struct Post {
     /// Where it should be. It moves there once it has caught up.
     pub home: Option<MachineId>,
     pub holders: Vec<Holder>,
+    /// The holders that a recovery has gone on without. They keep their copies, and are asked again, until the rank is secure.
+    pub former_holders: Vec<MachineId>,
+    /// The holders whose checkpoint could not be read. Their logs still count, and after a restart they are tried again.
+    pub(super) unsound: Vec<MachineId>,
     /// Rises whenever `holders` or the epoch changes.
     pub tenure: u32,
     /// The generation in the manifest of the last checkpoint that it saved alone.
@@ -62,8 +68,10 @@ pub struct Post {
     /// It has no outcomes from this view on, but those of its present process. Epochs in which it did not start leave
     /// this as it is.
     pub(super) ran_until: View,
-    /// The last view in which a process of it was found to have failed.
-    pub(crate) failed_in: View,
+    /// Set from a restore until its determinant log is stable. No process of it starts meanwhile.
+    pub(super) unstable: Option<Unstable>,
+    /// Where its determinant log ended when it was restored, if a holder has said so.
+    pub(crate) log_tip: Option<Mark>,
     /// It is stranded, and has not started in this epoch.
     pub(super) unstarted: bool,
     /// Where its last process crashed, if that began this epoch. That machine remembers the journal.
@@ -85,11 +93,14 @@ impl Post {
             origin: Origin::Launch,
             home: None,
             holders: Vec::new(),
+            former_holders: Vec::new(),
+            unsound: Vec::new(),
             tenure: 0,
             saved: 0,
             current_since: 0,
             ran_until: 0,
-            failed_in: 0,
+            unstable: None,
+            log_tip: None,
             unstarted: false,
             crashed_on: None,
             borrowed: false,
@@ -101,7 +112,7 @@ impl Post {
 
     /// Whether exactly the wanted holders have its copies. Only then can a checkpoint be saved.
     pub fn is_secure(&self) -> bool {
-        self.holders.iter().all(|holder| holder.ready && holder.wanted)
+        self.former_holders.is_empty() && self.holders.iter().all(|holder| holder.ready && holder.wanted)
     }
 
     /// Whether it is secure with two holders, and neither is where it runs or is to run.
@@ -135,14 +146,34 @@ impl Post {
         self.origin == Origin::Failure && self.place != self.home.map_or(Place::Waiting, Place::On)
     }
 
-    /// The live machines that have its holders' disks.
-    pub fn heirs(&self, members: &Members) -> BTreeSet<MachineId> {
-        self.holders.iter().filter_map(|holder| members.heir_to_disk(holder.machine)).collect()
+    /// Its holders, and the former ones.
+    pub(super) fn all_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.holders.iter().map(|holder| holder.machine).chain(self.former_holders.iter().copied())
     }
 
-    /// Whether `machine` is one of the holders, or has the disk of one.
+    /// The live machines that have the disks of those.
+    pub fn heirs(&self, members: &Members) -> BTreeSet<MachineId> {
+        self.all_holders().filter_map(|holder| members.heir_to_disk(holder)).collect()
+    }
+
+    /// Whether `machine` is one of them.
     pub fn is_on_disk_of(&self, machine: MachineId, members: &Members) -> bool {
-        self.holders.iter().any(|holder| members.heir_to_disk(holder.machine) == Some(machine))
+        self.all_holders().any(|holder| members.heir_to_disk(holder) == Some(machine))
+    }
+
+    /// Goes on with these holders. None has been read yet, so no other copy is given up.
+    pub(super) fn replace_holders(&mut self, holders: Vec<Holder>, members: &Members) {
+        let mut earlier = std::mem::replace(&mut self.holders, holders);
+        earlier.retain(|holder| self.has_copy(holder));
+        self.former_holders.extend(earlier.iter().map(|holder| holder.machine));
+        let disk = |machine| members.spec(machine).map(|spec| spec.disk);
+        let ready = self.holders.iter().filter(|holder| holder.ready);
+        let mut listed: Vec<_> = ready.map(|holder| disk(holder.machine)).collect();
+        self.former_holders.retain(|former| {
+            let is_new = !listed.contains(&disk(*former));
+            listed.push(disk(*former));
+            is_new
+        });
     }
 
     /// Whether a holder was given up in this epoch, and so has all outcomes of the earlier ones.
@@ -170,6 +201,11 @@ impl Post {
         }
     }
 
+    /// Whether a rescue decides its determinant log.
+    pub(super) fn needs_rescue(&self, members: &Members) -> bool {
+        self.is_in_doubt(members) || self.is_unstable()
+    }
+
     /// The machine whose memory may have the whole journal of a rank that runs nowhere.
     pub(crate) fn last_host(&self) -> Option<MachineId> {
         if let Place::Lost(host) = self.place { Some(host) } else { self.crashed_on }
@@ -181,16 +217,22 @@ impl Post {
     }
 
     /// Whether it is known not to have started in this epoch.
-    pub(super) fn is_idle(&self) -> bool {
-        self.unstarted || self.place == Place::Waiting
+    pub(crate) fn is_idle(&self) -> bool {
+        self.unstarted || self.is_unstable() || self.place == Place::Waiting
+    }
+
+    /// It could not be restored from any holder that is live.
+    pub(super) fn strand(&mut self, members: &Members) {
+        self.unsound.extend(Vec::from_iter(self.sources(members)));
+        (self.place, self.unstarted) = (Place::Stranded, true);
     }
 
     /// Fences the present process for good.
     pub(super) fn renew(&mut self, place: Place, origin: Origin, view: View) {
         (self.current_since, self.borrowed) = (view, false);
-        (self.ran_until, self.unstarted, self.crashed_on) = (view, false, None);
-        if origin == Origin::Failure {
-            self.failed_in = view;
+        (self.unstarted, self.crashed_on) = (false, None);
+        if !self.is_unstable() {
+            (self.ran_until, self.log_tip) = (view, None);
         }
         self.repairs.clear();
         self.epoch.0 += 1;

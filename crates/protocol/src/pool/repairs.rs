@@ -87,14 +87,8 @@ impl Job {
     }
 
     /// True if the holder has thereby become ready for any of the ranks.
-    pub(super) fn end_repairs(
-        &mut self,
-        holder: MachineId,
-        ranks: &[(Rank, Epoch, bool)],
-        members: &Members,
-        view: View,
-    ) -> bool {
-        ranks.iter().filter(|repaired| self.end_repair(holder, **repaired, members, view)).count() > 0
+    pub(super) fn end_repairs(&mut self, holder: MachineId, ranks: &[(Rank, Epoch, bool)], members: &Members) -> bool {
+        ranks.iter().filter(|repaired| self.end_repair(holder, **repaired, members)).count() > 0
     }
 
     fn end_repair(
@@ -102,7 +96,6 @@ impl Job {
         holder: MachineId,
         (rank, epoch, is_whole): (Rank, Epoch, bool),
         members: &Members,
-        view: View,
     ) -> bool {
         let post = self.posts.get_mut(rank.0 as usize).filter(|post| post.epoch == epoch);
         let Some(post) = post.filter(|post| post.awaits_copy_at(holder) && members.is_live(holder)) else {
@@ -113,7 +106,7 @@ impl Job {
             return false;
         }
         post.holders.iter_mut().for_each(|it| it.ready |= it.machine == holder);
-        (post.tenure, self.recalled_in) = (post.tenure + 1, view);
+        post.tenure += 1;
         true
     }
 }

@@ -8,7 +8,8 @@
 //! - the rank's own machine, back with the journal in memory or synced to its disk, which it lends to a holder;
 //! - a disk that is whole up to the latest of those outcomes that no survivor has heard as a rumour.
 //!
-//! All such ranks are brought back at once or not at all, since their journals must fit together.
+//! All such ranks are brought back at once or not at all, since their journals must fit together. So are those that have
+//! been restored and have yet to start (`stability.rs`).
 //!
 //! Without a proof the job *halts*: it stands still with all that it has, and survivors go back only if the user says so.
 
@@ -17,8 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::recollection::Recollection;
-use super::revival::{Offers, Revival};
-use super::{Account, Change, Claim, Job, JobDecree, Members, Origin, Place, Post, Protect};
+use super::revival::{Offers, Revival, can_borrow};
+use super::{Account, Change, Claim, Ending, Job, JobDecree, Members, Origin, Place, Post, Protect};
 use crate::hearsay::Rumour;
 use crate::ids::*;
 use crate::marks::mark;
@@ -30,19 +31,19 @@ pub(super) struct Rescue {
     roster: Vec<MachineId>,
     accounts: BTreeMap<MachineId, Account>,
     pub recollection: Recollection,
-    /// The ranks whose holders are to borrow journals.
-    pub borrowing: Vec<Rank>,
     /// The synced logs that lack nothing, by machine and rank, with where they start.
     whole_logs: BTreeMap<(MachineId, Rank), Offset>,
     /// Everybody has been heard, and some outcome may be missing.
     falls_short: bool,
+    /// Of some rank there is then not even a copy that a global rollback could use.
+    lacks_copy: bool,
 }
 
 impl Rescue {
     pub fn new(began: View, roster: Vec<MachineId>) -> Rescue {
         let inventories = Revival::new(began, Vec::new());
-        let (accounts, recollection, whole_logs) = Default::default();
-        Rescue { inventories, roster, accounts, recollection, borrowing: Vec::new(), whole_logs, falls_short: false }
+        let (accounts, recollection, whole_logs, falls_short, lacks_copy) = Default::default();
+        Rescue { inventories, roster, accounts, recollection, whole_logs, falls_short, lacks_copy }
     }
 
     pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim], account: &Account) {
@@ -58,6 +59,21 @@ impl Rescue {
     /// The most that any machine knows to have been relied on.
     fn relied_on(&self) -> Stamp {
         self.accounts.values().map(|account| account.relied_on).fold(self.inventories.relied_on(), Stamp::max)
+    }
+
+    /// Where the journals start that a rank's own machine has in memory or on its disk, and that lack nothing.
+    fn whole_journals(&self, rank: Rank) -> impl Iterator<Item = Offset> {
+        let own = self.accounts.values().flat_map(|account| &account.journals).filter(move |(of, _)| *of == rank);
+        let synced = self.whole_logs.iter().filter(move |((_, of), _)| *of == rank);
+        own.map(|(_, start)| *start).chain(synced.map(|(_, start)| *start))
+    }
+
+    /// How far all the logs are whole that have not been found to be old, by their disks' own word.
+    fn sound_below(&self, relied_on: Stamp) -> Stamp {
+        let synced = self.accounts.values().flat_map(|account| &account.synced_logs).map(|log| log.settled);
+        let relied_on = relied_on.max(self.relied_on());
+        let current = synced.chain(self.inventories.settled()).filter(|settled| *settled >= relied_on);
+        current.min().unwrap_or(relied_on)
     }
 }
 
@@ -91,10 +107,40 @@ impl Job {
             false => self.halt.is_none().then_some(JobDecree::Halt { layout }),
         };
         match &self.rescue {
-            _ if !self.can_revive(members) => overdue.then_some(JobDecree::GiveUp { layout }),
-            _ if stuck || !self.has_survivors() || self.halt == Some(Halt::Consented) => last_resort,
+            _ if !self.can_revive(members) || self.rollback_would_wait() => {
+                overdue.then_some(JobDecree::GiveUp { layout })
+            }
+            _ if stuck || self.has_diverged() || !self.has_survivors() || self.halt == Some(Halt::Consented) => {
+                last_resort
+            }
             None => Some(JobDecree::Rescue { layout }),
             Some(rescue) => last_resort.filter(|_| rescue.falls_short && (all_are_back || overdue)),
+        }
+    }
+
+    /// Applies such a decree, which was proposed in the present layout. True if that changed.
+    pub(super) fn apply_remedy(&mut self, decree: &JobDecree, view: View) -> bool {
+        match decree {
+            JobDecree::Rescue { .. } if self.revival.is_none() => {
+                self.rescue.get_or_insert_with(|| Rescue::new(view, self.roster.clone()));
+                true
+            }
+            JobDecree::Revive { .. } if self.revival.is_none() && self.may_go_back() => {
+                self.begin_revival(view);
+                true
+            }
+            JobDecree::Halt { .. } if self.revival.is_none() && !self.may_go_back() => {
+                self.halt.get_or_insert(Halt::Since(view));
+                false
+            }
+            JobDecree::GiveUp { .. } if !self.stranded.is_empty() => {
+                let ranks = name_ranks(&self.stranded);
+                self.end(Ending::failure(format!(
+                    "every sound copy of {ranks} is lost, so the job cannot go on; start it again, or from its archive"
+                )));
+                true
+            }
+            _ => false,
         }
     }
 
@@ -104,10 +150,15 @@ impl Job {
         is_open && matches!(self.stall, Some((_, super::Stall::Disk)))
     }
 
+    /// Whether going back would only give the survivors up, and then wait for the same machines as the rescue does.
+    pub(crate) fn rollback_would_wait(&self) -> bool {
+        self.rescue.as_ref().is_some_and(|rescue| rescue.falls_short && rescue.lacks_copy)
+    }
+
     /// The machines that ran or held the stranded ranks, and have not returned with their disks.
     pub(crate) fn absent(&self, members: &Members) -> BTreeSet<MachineId> {
         let posts = self.stranded.iter().map(|rank| &self.posts[rank.0 as usize]);
-        let machines = posts.flat_map(|post| post.holders.iter().map(|holder| holder.machine).chain(post.last_host()));
+        let machines = posts.flat_map(|post| post.all_holders().chain(post.last_host()));
         machines.filter(|machine| members.heir_to_disk(*machine).is_none()).collect()
     }
 
@@ -120,7 +171,9 @@ impl Job {
         let away = if absent.is_empty() { String::new() } else { format!(" (away: {})", members.name_all(absent)) };
         Some(match self.why_halted() {
             Some(why) => format!("{why}{away}. Only `--go-back` takes the survivors back to their saved checkpoints"),
-            None => format!("waiting for a machine with a copy of {} to return{away}", name_ranks(&self.stranded)),
+            None => self.describe_failure().unwrap_or_else(|| {
+                format!("waiting for a machine with a copy of {} to return{away}", name_ranks(&self.stranded))
+            }),
         })
     }
 
@@ -137,13 +190,19 @@ impl Job {
 
     /// Why it does, with the lost ranks. Once the survivors are lost too, it waits only for copies.
     pub(crate) fn why_halted(&self) -> Option<String> {
-        self.halted_in().filter(|_| self.has_survivors()).map(|_| {
-            format!(
-                "the machine and both holders of {} were lost together, and the copies that are left may lack clock \
-                 readings or other outcomes that surviving ranks have acted on",
-                name_ranks(&self.stranded)
-            )
-        })
+        self.halted_in().filter(|_| self.has_survivors())?;
+        self.describe_failure().or(Some(format!(
+            "the machine and both holders of {} were lost together, and the copies that are left may lack clock \
+             readings or other outcomes that surviving ranks have acted on",
+            name_ranks(&self.stranded)
+        )))
+    }
+
+    /// Whether the copies that are there now have yet to be judged, so that a halt may be over in a moment.
+    pub(crate) fn awaits_verdict(&self, members: &Members) -> bool {
+        self.can_revive(members)
+            && !self.has_diverged()
+            && self.rescue.as_ref().is_none_or(|rescue| !rescue.falls_short)
     }
 
     pub(super) fn has_survivors(&self) -> bool {
@@ -153,7 +212,7 @@ impl Job {
     /// The ranks that a rescue is about, if one is under way.
     pub(crate) fn in_rescue(&self, members: &Members) -> Option<Vec<Rank>> {
         self.rescue.as_ref()?;
-        Some(self.ranks().filter(|(_, post)| post.is_in_doubt(members)).map(|(rank, _)| rank).collect())
+        Some(self.ranks().filter(|(_, post)| post.needs_rescue(members)).map(|(rank, _)| rank).collect())
     }
 
     pub(crate) fn rescue_hears(&self, machine: MachineId) -> bool {
@@ -203,13 +262,25 @@ impl Job {
     /// Whether the machine that a rank was lost with is back, and shows that it had not started there: it has no journal
     /// of it in memory, or no log on its disk although it would have synced one first.
     fn never_started(&self, rescue: &Rescue, rank: Rank, members: &Members) -> bool {
-        let Place::Lost(host) = self.posts[rank.0 as usize].place else { return false };
+        let Post { place: Place::Lost(host), current_since, .. } = self.posts[rank.0 as usize] else { return false };
         let account = |heir: Option<MachineId>| rescue.accounts.get(&heir?);
         let synced = members
             .heir_to_disk(host)
-            .filter(|heir| self.syncs() && self.has_synced(rescue, *heir, Some(host), members));
+            .filter(|heir| self.syncs_since(current_since) && self.has_synced(rescue, *heir, Some(host), members));
         account(members.heir_to_memory(host)).is_some_and(|it| it.journals.iter().all(|(of, _)| *of != rank))
             || account(synced).is_some_and(|it| it.synced_logs.iter().all(|log| log.rank != rank))
+    }
+
+    /// Whether nobody has some rank's saved checkpoint, or nobody has what has been relied on of its determinant log.
+    /// They need not be on one machine, since a log can be lent.
+    fn lacks_copy(&self, rescue: &Rescue, ranks: &[Rank], members: &Members) -> bool {
+        let Some(offers) = self.offers(&rescue.inventories, ranks, members) else { return false };
+        let relied_on = super::revival::relied_on(&offers).max(self.relied_on);
+        offers.iter().any(|(rank, claims)| {
+            let has_own_log = rescue.whole_journals(*rank).next().is_some();
+            !claims.iter().any(|(_, claim)| self.has_saved_checkpoint(claim))
+                || !has_own_log && claims.iter().all(|(_, claim)| claim.settled < relied_on)
+        })
     }
 
     /// Frees the ranks in doubt if their copies are proved to be enough. True if so.
@@ -223,7 +294,8 @@ impl Job {
         let Some(ranks) = self.in_rescue(members) else { return false };
         let witnesses = self.rescue_witnesses(&ranks, members);
         let is_pending = self.has_pending_inquest(members) || self.awaits_deposit(ranks.iter().copied(), members);
-        let Some(mut rescue) = self.rescue.take().filter(|_| !ranks.is_empty()) else { return false };
+        let is_needed = ranks.iter().any(|rank| self.posts[rank.0 as usize].is_in_doubt(members));
+        let Some(mut rescue) = self.rescue.take().filter(|_| is_needed) else { return false };
         rescue.falls_short = false;
         if is_pending || !witnesses.iter().all(|witness| rescue.accounts.contains_key(witness)) {
             self.rescue = Some(rescue);
@@ -239,8 +311,8 @@ impl Job {
         let remembered = self.verdicts(members, Some(heard_in));
         let mut others = ranks.clone();
         others.retain(|rank| !remembered.iter().any(|verdict| verdict.ranks.contains(rank)));
-        let (heard, untold) = self.rumours_of(&rescue, members);
-        let untold = untold.max(depended_on.min(self.unheard_below(&ranks)));
+        let (heard, untold) = (self.rumours_of(&rescue, members), rescue.recollection.untold);
+        rescue.lacks_copy = self.lacks_copy(&rescue, &ranks, members);
         let plans = [
             (remembered, others, whole(began), Some(Vec::new())),
             (Vec::new(), ranks.clone(), depended_on, Some(Vec::new())),
@@ -253,20 +325,24 @@ impl Job {
             None => rescue.falls_short = true,
             Some((Prospect::MustBorrow(ranks), ..)) => {
                 ranks.iter().for_each(|rank| self.posts[rank.0 as usize].borrowed = true);
-                rescue.borrowing = ranks;
+                rescue.inventories.borrowing = ranks;
             }
             Some((Prospect::Ready(..), _, _, None)) => rescue.recollection.is_wanted = true,
             Some((Prospect::Ready(offers, below), verdicts, _, Some(heard))) => {
                 for verdict in verdicts {
                     mark("one holder's memory is proved to be enough");
-                    self.enforce(verdict, id, view, changes);
+                    self.enforce(verdict, id, members, view, changes);
                 }
                 if !offers.is_empty() {
                     mark("ranks are rescued from disks");
                     for lost in std::mem::take(&mut self.inquests).into_keys() {
                         changes.push(Change::InquestConcluded { job: id, lost, last: Batch::MAX });
                     }
-                    self.restart_from(offers, below..first_stamp(began), view);
+                    if below == whole(began) && (self.syncs() || !rescue.whole_logs.is_empty()) {
+                        let ranks = offers.iter().map(|(rank, _)| *rank).collect();
+                        self.await_verification(ranks, rescue.sound_below(self.relied_on), view);
+                    }
+                    self.restart_from(offers, below..first_stamp(began), members, view);
                     changes.push(Change::Revived { job: id, below });
                     for rumour in heard {
                         mark("journals are completed from what survivors have heard");
@@ -281,54 +357,49 @@ impl Job {
         false
     }
 
-    /// Survivors drop what they have heard from a lost machine once its ranks are restored. That matters only if those are
-    /// the `ranks` to be rescued, or if logs were completed with determinants whose causes their holders never heard.
-    pub(crate) fn unheard_below(&self, ranks: &[Rank]) -> Stamp {
-        let restored_in = ranks.iter().map(|rank| self.posts[rank.0 as usize].failed_in);
-        first_stamp(restored_in.fold(self.recalled_in, View::max))
+    /// What survivors have heard of the last processes of the ranks to be rescued, once that is in the ledger. The
+    /// determinants of earlier processes are stamped below [`Job::inherited_below`].
+    fn rumours_of(&self, rescue: &Rescue, members: &Members) -> Option<Vec<Rumour>> {
+        let recorded_by = |rank| self.post(rank).filter(|post| post.needs_rescue(members))?.recorded_by();
+        let last = |rumour: &Rumour| rumour.only(|entry| recorded_by(entry.rank) == Some((entry.epoch, rumour.origin)));
+        Some(rescue.recollection.rumours()?.map(last).collect())
     }
 
-    /// What survivors have heard of the last processes of the ranks in doubt, and a stamp that all else lies below which
-    /// they may need of those ranks. Until the rumours are in the ledger there is only the stamp, which may yet rise.
-    fn rumours_of(&self, rescue: &Rescue, members: &Members) -> (Option<Vec<Rumour>>, Stamp) {
-        let (mut heard, mut untold) = (Vec::new(), rescue.recollection.untold);
-        let Some(rumours) = rescue.recollection.rumours() else { return (None, untold) };
-        for rumour in rumours {
-            heard.push(rumour.only(|entry| {
-                let Some(post) = self.post(entry.rank).filter(|post| post.is_in_doubt(members)) else { return false };
-                let is_last = (post.epoch, post.place) == (entry.epoch, Place::Lost(rumour.origin));
-                untold = untold.max(if is_last { 0 } else { entry.stamp + 1 });
-                is_last
-            }));
+    /// Credits the copies of a rank that has not started in this epoch, and so has no determinant that they lack.
+    fn credit_unstarted(&self, rescue: &Rescue, post: &Post, claims: &mut [(MachineId, Claim)], members: &Members) {
+        let returners = post.holders.iter().filter_map(|holder| post.returned_as(holder, members));
+        let in_memory: Vec<_> = post.sources(members).chain(returners).collect();
+        // The host's disk may lack a log because it is old, but then the replicas' disks show that the rank has run.
+        let need = rescue.relied_on().max(self.relied_on).max(self.inherited_below);
+        let furthest = claims.iter().map(|(_, claim)| claim.tip.polled).max();
+        let is_on_disk = |claim: &Claim| {
+            let is_inherited = claim.tip.depends <= self.inherited_below && Some(claim.tip.polled) == furthest;
+            let is_current =
+                self.syncs_since(post.current_since) && is_inherited && self.before_voids(claim.settled) >= need;
+            post.is_idle() && post.log_tip == Some(claim.tip) || is_current && !post.is_unstable()
+        };
+        for (_, claim) in claims.iter_mut().filter(|(witness, claim)| in_memory.contains(witness) || is_on_disk(claim))
+        {
+            claim.settled = whole(rescue.inventories.began);
         }
-        (Some(heard), untold)
     }
 
     /// None unless `ranks` can all be had with every outcome that is stamped below `need`.
     fn prospect(&self, rescue: &Rescue, ranks: &[Rank], members: &Members, need: Stamp) -> Option<Prospect> {
         let whole = whole(rescue.inventories.began);
         let mut offers = self.offers(&rescue.inventories, ranks, members)?;
-        let need = need.max(super::revival::relied_on(&offers)).max(self.relied_on);
+        let need = need.max(super::revival::relied_on(&offers)).max(self.relied_on).max(self.inherited_below);
         let (mut present, mut possible, mut borrowing) = (whole, whole, Vec::new());
         for (rank, claims) in &mut offers {
             let post = &self.posts[rank.0 as usize];
             // A holder that borrows gives up its own journal, which may be longer though it is settled less far.
-            let is_as_held = self.never_started(rescue, *rank, members) && !post.borrowed;
+            let is_as_held = (post.is_idle() || self.never_started(rescue, *rank, members)) && !post.borrowed;
             if is_as_held {
                 mark("a rank that was lost before it started lacks nothing");
-                let returners = post.holders.iter().filter_map(|holder| post.returned_as(holder, members));
-                let current: Vec<_> = post.sources(members).chain(returners).collect();
-                // The host's disk may lack the log because it is old, but then roll calls have been completed since.
-                let began = first_stamp(post.current_since);
-                let is_recent = post.origin != Origin::Move && rescue.relied_on().max(self.relied_on) <= began;
-                let has_all = |claim: &Claim| self.syncs() && is_recent && self.before_voids(claim.settled) >= began;
-                let current = claims.iter_mut().filter(|(witness, claim)| current.contains(witness) || has_all(claim));
-                current.for_each(|(_, claim)| claim.settled = whole);
+                self.credit_unstarted(rescue, post, claims, members);
             }
-            let own = rescue.accounts.values().flat_map(|account| &account.journals).filter(|(of, _)| of == rank);
             let mut journals: Vec<_> = claims.iter().map(|(_, claim)| (claim.journal_start, claim.settled)).collect();
-            let synced = rescue.whole_logs.iter().filter(|((_, of), _)| of == rank).map(|(_, start)| start);
-            journals.extend(own.map(|(_, start)| start).chain(synced).map(|start| (*start, whole)));
+            journals.extend(rescue.whole_journals(*rank).map(|start| (start, whole)));
             claims.retain(|(_, claim)| self.has_saved_checkpoint(claim));
             let fits = |start: Offset| claims.iter().any(|(_, claim)| claim.checkpoint.is_some_and(|it| start <= it.1));
             let best = claims.iter().map(|(_, claim)| claim.settled).max()?;
@@ -337,10 +408,17 @@ impl Job {
             possible =
                 possible.min(journals.iter().filter(|(start, _)| fits(*start)).map(|(_, settled)| *settled).max()?);
         }
-        match self.sound_cut(present) {
-            below if below >= need => Some(Prospect::Ready(offers, below)),
-            _ => (self.sound_cut(possible) >= need).then_some(Prospect::MustBorrow(borrowing)),
+        let below = self.sound_cut(present);
+        if below < need {
+            return (self.sound_cut(possible) >= need).then_some(Prospect::MustBorrow(borrowing));
         }
+        let lagging = offers.iter().filter(|(rank, claims)| {
+            let from_host = |it| rescue.whole_journals(*rank).any(|start| can_borrow(it, start, members));
+            let mut behind = claims.iter().filter(|(_, claim)| claim.settled < below);
+            behind.any(|it| from_host(it) || rescue.inventories.has_lender(it, below, members))
+        });
+        let lagging: Vec<_> = lagging.map(|(rank, _)| *rank).collect();
+        Some(if lagging.is_empty() { Prospect::Ready(offers, below) } else { Prospect::MustBorrow(lagging) })
     }
 
     /// Gives holders that are back alive to the ranks that lost them while being restored, and so had not run since.
@@ -359,11 +437,13 @@ impl Job {
                 for holder in &returners {
                     self.deposits.accept((rank, post.epoch), holder, false, &Rumour::default(), view);
                 }
-                let ran_until = post.ran_until;
-                post.renew(Place::Waiting, Origin::Failure, view);
-                (post.holders, post.ran_until) = (returners, ran_until);
+                let (ran_until, tip) = (post.ran_until, post.log_tip);
+                self.restore(rank, Origin::Failure, tip, view);
+                let post = &mut self.posts[rank.0 as usize];
+                post.replace_holders(returners, members);
+                post.ran_until = ran_until;
                 // What their journals depend on, they may be the only ones to have heard.
-                (self.canvass_from, self.recalled_in, changed) = (Some(view), view, true);
+                (self.canvass_from, changed) = (Some(view), true);
             }
         }
         changed

@@ -17,6 +17,8 @@ pub(super) struct Revival {
     heard: BTreeMap<MachineId, Vec<Claim>>,
     /// The ranks for whose sake survivors go back, if any do.
     cause: Vec<Rank>,
+    /// The ranks whose holders are to borrow journals.
+    pub borrowing: Vec<Rank>,
 }
 
 /// What each holder claims to have of each rank.
@@ -28,12 +30,25 @@ pub(super) fn relied_on(offers: &Offers) -> Stamp {
 
 impl Revival {
     pub fn new(began: View, cause: Vec<Rank>) -> Revival {
-        Revival { began, heard: BTreeMap::new(), cause }
+        Revival { began, heard: BTreeMap::new(), cause, borrowing: Vec::new() }
     }
 
     /// The most that any disk knows to have been relied on.
     pub fn relied_on(&self) -> Stamp {
         self.heard.values().flatten().map(|claim| claim.relied_on).max().unwrap_or(0)
+    }
+
+    /// How far each copy is settled.
+    pub fn settled(&self) -> impl Iterator<Item = Stamp> {
+        self.heard.values().flatten().map(|claim| claim.settled)
+    }
+
+    /// Whether a holder can borrow a journal that is whole below this stamp. It must before the rank is freed, or that would
+    /// go on with one copy.
+    pub fn has_lender(&self, holder: &(MachineId, Claim), below: Stamp, members: &Members) -> bool {
+        let mut lenders = self.heard.values().flatten().filter(|it| it.rank == holder.1.rank && it.settled >= below);
+        let reaches = |lender: &Claim| holder.1.checkpoint.is_some_and(|(_, offset)| offset <= lender.tip.end);
+        lenders.any(|lender| reaches(lender) && can_borrow(holder, lender.journal_start, members))
     }
 
     pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim]) {
@@ -43,9 +58,15 @@ impl Revival {
     }
 }
 
+/// Whether a holder can take a journal that begins at `start`, and write it down.
+pub(super) fn can_borrow((holder, claim): &(MachineId, Claim), start: Offset, members: &Members) -> bool {
+    !members.has_full_disk(*holder) && claim.checkpoint.is_some_and(|(_, offset)| start <= offset)
+}
+
 /// The live machines whose disks should have this rank.
 fn witnesses<'a>(post: &'a Post, members: &'a Members) -> impl Iterator<Item = MachineId> + 'a {
-    post.holders.iter().filter(|holder| post.has_copy(holder)).filter_map(|holder| members.heir_to_disk(holder.machine))
+    let ready = post.holders.iter().filter(|holder| post.has_copy(holder)).map(|holder| holder.machine);
+    ready.chain(post.former_holders.iter().copied()).filter_map(|holder| members.heir_to_disk(holder))
 }
 
 /// Whether `lender` has a journal that is whole for longer than all of `usable`, and that one of them could borrow.
@@ -54,20 +75,39 @@ fn could_improve(lender: &Claim, usable: &[(MachineId, Claim)]) -> bool {
     usable.iter().all(|(_, claim)| claim.settled < lender.settled) && usable.iter().any(|(_, claim)| fits(claim))
 }
 
+/// A stamp that all of a rank's outcomes lie below that may have been relied on. The holders that reach it are kept.
+///
+/// One that has stayed in the pool has taken part in every roll call that was completed, so the least of those will do.
+/// Any other disk may be an old one, and learns what has been relied on only afterwards, so then the cut is as late as
+/// can be.
+fn safe_cut(post: &Post, claims: &[(MachineId, Claim)], members: &Members) -> Option<Stamp> {
+    let stayed = claims.iter().filter(|(witness, _)| post.sources(members).any(|source| source == *witness));
+    stayed.map(|(_, claim)| claim.settled).min().or(claims.iter().map(|(_, claim)| claim.settled).max())
+}
+
 impl Job {
     pub(super) fn begin_revival(&mut self, view: View) {
         let is_news = self.has_survivors() && self.spec.protect == Protect::Log;
-        (self.inquests, self.rescue, self.halt) = Default::default();
-        self.posts.iter_mut().for_each(|post| (post.unstarted, post.place) = (post.is_idle(), Place::Stranded));
+        (self.inquests, self.rescue, self.halt, self.failure) = Default::default();
+        for post in self.posts.iter_mut() {
+            // No piggyback completes a log any more, since it may depend on what a survivor now takes back.
+            (post.unstarted, post.unstable, post.place) = (post.is_idle(), None, Place::Stranded);
+        }
         self.revival = Some(Revival::new(view, if is_news { self.stranded.clone() } else { Vec::new() }));
     }
 
     /// Whether a revival has not begun, and would find a disk for every stranded rank.
     pub(crate) fn can_revive(&self, members: &Members) -> bool {
-        let has_disk = |rank: &Rank| witnesses(&self.posts[rank.0 as usize], members).next().is_some();
-        // Ranks whose copies proved unsound would only fail in the same way.
-        let unsound = |post: &Post| post.place == Place::Stranded && post.sources(members).next().is_some();
-        self.revival.is_none() && self.stranded.iter().all(has_disk) && !self.posts.iter().any(unsound)
+        let has_disk = |rank: &Rank| {
+            let post = &self.posts[rank.0 as usize];
+            witnesses(post, members).any(|witness| !post.unsound.contains(&witness))
+        };
+        self.revival.is_none() && !self.is_outdated() && self.stranded.iter().all(has_disk)
+    }
+
+    /// Whether every rank is being taken back.
+    pub(crate) fn is_reviving(&self) -> bool {
+        self.revival.is_some()
     }
 
     /// Whether a revival has discarded outcomes that were stamped below `relied_on`, and durable by then.
@@ -94,7 +134,8 @@ impl Job {
 
     /// The ranks whose journals are to be lent to their holders.
     pub(crate) fn borrowing(&self) -> &[Rank] {
-        self.rescue.as_ref().map_or(&self.stranded, |rescue| &rescue.borrowing)
+        let revival = self.revival.as_ref().or(self.rescue.as_ref().map(|rescue| &rescue.inventories));
+        revival.map_or(&[], |revival| &revival.borrowing)
     }
 
     /// A journal that was whole when its rank last ran lacks nothing, however many roll calls its disk has missed since.
@@ -117,7 +158,9 @@ impl Job {
                 // A holder that was not ready yet may have all that it takes, once it has been sent the journal.
                 let counts =
                     |claim: &&Claim| claim.settled > 0 || witnesses(post, members).any(|ready| ready == witness);
-                claims.extend(claim.filter(counts).map(|claim| (witness, self.credit(post, *claim, revival.began))));
+                let Some(mut claim) = claim.filter(counts).copied() else { continue };
+                claim.checkpoint.take_if(|_| post.unsound.contains(&witness));
+                claims.push((witness, self.credit(post, claim, revival.began)));
             }
             offers.push((rank, claims));
         }
@@ -131,7 +174,7 @@ impl Job {
 
     /// How far a disk that says `settled` is whole. It may have lost power again before it had recorded an earlier cut.
     pub(crate) fn before_voids(&self, settled: Stamp) -> Stamp {
-        self.void.iter().find(|void| void.contains(&settled)).map_or(settled, |void| void.start)
+        self.void.iter().filter(|void| void.contains(&settled)).map(|void| void.start).fold(settled, Stamp::min)
     }
 
     pub(super) fn sound_cut(&self, settled: Stamp) -> Stamp {
@@ -142,18 +185,26 @@ impl Job {
     }
 
     /// Frees ranks to be restored from the holders that have all outcomes up to the `void`.
-    pub(super) fn restart_from(&mut self, offers: Offers, void: Range<Stamp>, view: View) {
+    pub(super) fn restart_from(&mut self, offers: Offers, void: Range<Stamp>, members: &Members, view: View) {
         for (rank, claims) in offers {
             let post = &mut self.posts[rank.0 as usize];
             let whole = claims.iter().filter(|(_, claim)| claim.settled >= void.start);
-            post.holders = whole.map(|&(machine, _)| Holder { machine, ready: true, wanted: true }).collect();
+            let holders = whole.map(|&(machine, _)| Holder { machine, ready: true, wanted: true }).collect();
+            post.former_holders.extend(claims.iter().map(|(machine, _)| machine));
+            post.replace_holders(holders, members);
             let is_uncut = post.is_idle() && post.ran_until > 0 && first_stamp(post.ran_until) <= void.start;
             let ran_until = if is_uncut { post.ran_until } else { view };
-            post.renew(Place::Waiting, Origin::Revival, view);
-            post.ran_until = ran_until;
+            let tip = claims.iter().find(|(_, claim)| claim.settled >= void.start).map(|(_, claim)| claim.tip);
+            self.restore(
+                rank,
+                Origin::Revival,
+                tip.filter(|tip| self.syncs_since(view) && tip.stamp < void.start),
+                view,
+            );
+            self.posts[rank.0 as usize].ran_until = ran_until;
         }
+        self.inherited_below = self.inherited_below.min(void.start);
         self.void.push(void);
-        self.recalled_in = view;
     }
 
     /// Frees every rank if all have a sound copy. True if so.
@@ -170,26 +221,33 @@ impl Job {
         // An old disk shows itself by a checkpoint from before the last saved one, or by a journal that stops short of
         // what others know was relied on.
         let relied_on = relied_on(&offers).max(self.relied_on);
-        for (_, claims) in &mut offers {
+        let (mut stranded, mut cut) = (Vec::new(), self.sound_below());
+        for (rank, claims) in &mut offers {
             let all = claims.clone();
-            claims.retain(|(_, claim)| self.has_saved_checkpoint(claim) && claim.settled >= relied_on);
-            if all.iter().any(|(_, lender)| could_improve(lender, claims)) {
-                claims.clear();
+            claims.retain(|(_, claim)| self.has_saved_checkpoint(claim));
+            let usable = Vec::from_iter(claims.iter().copied().filter(|(_, claim)| claim.settled >= relied_on));
+            let is_best = !all.iter().any(|(_, lender)| could_improve(lender, &usable));
+            match safe_cut(&self.posts[rank.0 as usize], &usable, members).filter(|_| is_best) {
+                Some(safe) => cut = cut.min(safe),
+                None => stranded.push(*rank),
             }
         }
-        self.stranded = offers.iter().filter(|(_, claims)| claims.is_empty()).map(|(rank, _)| *rank).collect();
-        if !self.stranded.is_empty() {
+        let (below, began) = (self.before_voids(cut), revival.began);
+        let lags = |it: &(MachineId, Claim)| it.1.settled < below && revival.has_lender(it, below, members);
+        let lagging = offers.iter().filter(|(_, claims)| claims.iter().any(lags)).map(|(rank, _)| *rank);
+        let borrowing = if stranded.is_empty() { lagging.collect() } else { stranded.clone() };
+        self.stranded = stranded;
+        if let Some(revival) = self.revival.as_mut().filter(|_| !borrowing.is_empty()) {
+            mark("ranks wait while their holders borrow journals");
+            revival.borrowing = borrowing;
             return false;
         }
-        // As late as can be: a disk learns what has been relied on only afterwards.
-        let best = offers.iter().filter_map(|(_, claims)| claims.iter().map(|(_, claim)| claim.settled).max());
-        let below = self.sound_cut(best.min().unwrap_or(0));
-        self.restart_from(offers, below..first_stamp(revival.began), view);
+        self.restart_from(offers, self.sound_cut(cut)..first_stamp(began), members, view);
         // As a pool goes down and comes back, homes are handed round at random. Start with neighbours together.
         if self.spec.protect != Protect::Global {
             self.posts.iter_mut().for_each(|post| post.home = None);
         }
-        self.revival = None;
+        (self.revival, self.unverified) = (None, None);
         changes.push(Change::Revived { job: id, below });
         true
     }

@@ -83,12 +83,13 @@ impl Share {
         let slack = self.slack.with(context.job.posts.residents_of(context.me).len()).filter(|_| is_asked);
         let is_outgrown = self.is_outgrown(context, host);
         let mut tally = Tally {
-            outcomes_below: self.streams.depends.max(self.keep.outcomes_below()),
+            outcomes_below: self.streams.depends.max(self.keep.outcomes_below()).max(self.gate.recorded_below),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
             wants_generation: is_outgrown
                 || gauges.log_bytes > schedule::log_limit(self.quota.capacity, log_floor, self.meter.sent_while_saving)
                 || self.quota.wants_generation(),
+            unreplayed: self.streams.failure.is_some(),
             computing: self.quota.is_computing,
             hurry: self.gate.is_awaited(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
@@ -106,9 +107,8 @@ impl Share {
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values().for_each(|tenant| tally.merge(&tenant.tally(context, around)));
         });
-        // A rescue asks for disks that reach the last restore, even if nothing has been recorded since.
-        let restored = context.job.unheard_below(&self.tenants.keys().copied().collect::<Vec<_>>());
-        tally.outcomes_below = context.job.past_voids(tally.outcomes_below.max(restored));
+        // A rescue asks for disks that reach what has been inherited, even if nothing has been recorded since.
+        tally.outcomes_below = context.job.past_voids(tally.outcomes_below.max(context.job.inherited_below));
         self.roll_call.answer(context, &tally);
     }
 }

@@ -51,10 +51,7 @@ impl Share {
         let (post, tip) = (context.post(rank), journal.tip());
         self.keep.forget(rank);
         self.sync_arrival(context, host, rank, post.epoch, &journal);
-        // Even if it cannot start, since its holders leave a moved rank to this machine's account.
         self.streams.inherit(tip.depends.max(manifest.relied_on));
-        // After a failure it comes from a holder, which has heard and passed on what it depends on (`pool/rescue.rs`).
-        self.grapevine.lack(if post.origin == Origin::Failure { 0 } else { tip.depends.max(manifest.relied_on) });
         let start = Start {
             rank,
             epoch: post.epoch,
@@ -76,9 +73,14 @@ impl Share {
                 earlier.and_then(|earlier| earlier.range_of(*stream)).map_or(range.start, |first| first.start);
         }
         self.streams.open_rank(context, host, rank, &sent, &manifest.received);
+        // A migration does not wait for what only its snapshot rests on.
+        let has_unstable_tip = post.origin == Origin::Move && journal.outcomes_below() > manifest.relied_on;
         let mut tenant = Tenant::new(context, rank, post.origin, manifest, base, journal);
         self.with_tenants(context, host, |tenants, context, around| {
             tenant.follow_layout(context, around);
+            if has_unstable_tip {
+                tenant.piggyback_from(tip.end, around);
+            }
             tenants.insert(rank, tenant);
         });
     }
@@ -92,15 +94,30 @@ impl Share {
     ) {
         if self.door.expects(rank) {
             self.door.handle_fetched(context, host, rank, result);
-        } else if let Some(restore) = self.restores.get_mut(&rank)
-            && let Some((manifest, journal)) = restore.handle_fetched(result, context.now)
-        {
+        } else if let Some(restore) = self.restores.get_mut(&rank) {
+            restore.handle_fetched(result, context.now);
+        }
+    }
+
+    /// Starts the ranks that have been fetched, and whose determinant logs are stable.
+    pub(super) fn advance_restores(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        let fetched = self.restores.iter_mut().filter(|(rank, _)| !context.post(**rank).is_unstable());
+        let fetched: Vec<_> = fetched.filter_map(|(rank, restore)| Some((*rank, restore.take_fetched()?))).collect();
+        for (rank, (manifest, journal)) in fetched {
             self.restores.remove(&rank);
             if context.is_seed(&manifest) {
-                return self.sow(context, host, rank, manifest, journal);
+                self.sow(context, host, rank, manifest, journal);
+            } else {
+                self.start(
+                    context,
+                    host,
+                    rank,
+                    None,
+                    Handover { number: 0, base: manifest.clone(), manifest, journal },
+                );
             }
-            self.start(context, host, rank, None, Handover { number: 0, base: manifest.clone(), manifest, journal });
         }
+        self.restores.values_mut().for_each(|restore| restore.advance(context, host));
     }
 
     /// Starts a rank from the archive. The outcomes that come with it are the first of its journal, and under one stamp,
@@ -110,8 +127,8 @@ impl Share {
         let is_empty = journal.end() == 0 && journal.tip().polled == 0;
         let untold = is_empty && journal.record(self.streams.stamp, &outcomes, polled);
         self.start(context, host, rank, None, Handover { number: 0, base, manifest, journal });
-        if let Some(tenant) = self.tenants.get_mut(&rank).filter(|_| untold) {
-            tenant.retell_journal(context, &mut self.gate);
+        if untold {
+            self.with_tenant(context, host, rank, |tenant, context, around| tenant.retell_journal(context, around));
         }
     }
 }

@@ -197,6 +197,7 @@ impl Share {
     /// Brings this machine in line with the pool's state, after each decree.
     pub fn follow(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         self.stirred = true;
+        self.streams.failure.take_if(|_| context.job.is_reviving());
         let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.roll_call.committed(context.now, self.meter.cost(|| 0));
@@ -276,20 +277,14 @@ impl Share {
         if self.tenants.iter().any(|(rank, tenant)| closes(*rank, tenant.epoch, context)) {
             self.caching = Caching::default();
         }
-        let before = self.tenants.len();
         self.with_tenants(context, host, |tenants, context, around| {
             for (rank, tenant) in tenants.extract_if(.., |rank, tenant| closes(*rank, tenant.epoch, context)) {
                 let replays = tenant.has_crashed();
-                // Its outcomes are no longer this machine's own, but its neighbours here may have acted on them.
-                around.streams.inherit(around.streams.depends);
                 tenant.close(around);
                 around.streams.close_rank(around.host, rank, replays);
                 around.gate.drop_rank(rank);
             }
         });
-        if self.tenants.len() < before {
-            self.grapevine.lack(self.streams.depends);
-        }
     }
 
     /// This machine has been given up. Only what it holds for others is worth keeping.
@@ -358,7 +353,7 @@ impl Share {
                 self.with_tenant(context, host, rank, |tenant, _, _| tenant.handle_exited(aborted))
             }
             Report::Crashed(rank, crash) => {
-                self.with_tenant(context, host, rank, |tenant, _, around| tenant.handle_crashed(crash, around.gate))
+                self.with_tenant(context, host, rank, |tenant, _, around| tenant.handle_crashed(crash, around))
             }
             Report::CannotRun(rank, reason) => self.with_tenant(context, host, rank, |tenant, context, around| {
                 tenant.handle_cannot_run(context, reason, around.gate);
@@ -374,7 +369,7 @@ impl Share {
         if std::mem::replace(&mut self.frozen, paused) != paused {
             host.freeze(paused);
         }
-        self.streams.failure.iter().for_each(|reason| context.propose_failure(reason.clone()));
+        self.streams.failure.iter().filter_map(|it| context.job.report(it)).for_each(|it| context.propose(it));
         self.report_need_of_launcher(context, host);
         self.fitness.advance(context, host);
         let protected = context.job.spec.protect != Protect::None;
@@ -401,7 +396,7 @@ impl Share {
         }
         let is_quiet = self.roll_call.call.all_caught_up && self.roll_call.call.activity == Activity::Quiet && !paused;
         self.slack.sample(context.now, self.tenants.keys().copied().take(if is_quiet { usize::MAX } else { 0 }), host);
-        self.restores.values_mut().for_each(|restore| restore.advance(context, host));
+        self.advance_restores(context, host);
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });

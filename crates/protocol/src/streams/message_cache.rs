@@ -17,6 +17,7 @@ use crate::frame::{CachedMessages, Digest};
 use crate::host::Tapes;
 use crate::ids::*;
 use crate::marks::mark;
+use crate::pool::ReplayFailure;
 
 /// A longer message takes about as long to carry as a round trip does.
 const SMALL_MESSAGE: u64 = 4 << 10;
@@ -120,7 +121,7 @@ impl Flow {
     }
 
     /// Checks and passes over what the receiver has from the cache, before `end`. Returns how far may be sent next.
-    pub fn skip_cached(&mut self, tapes: &mut dyn Tapes, stream: Stream, end: Offset) -> Result<Offset, String> {
+    pub fn skip_cached(&mut self, tapes: &mut dyn Tapes, stream: Stream, end: Offset) -> Result<Offset, ReplayFailure> {
         while let Some(run) =
             self.cached.pop_front_if(|run| run.start == self.next && run.start + u64::from(run.length) <= end)
         {

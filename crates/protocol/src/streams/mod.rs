@@ -19,7 +19,7 @@ use crate::frame::{JobFrame, StreamFrame};
 use crate::host::Tapes;
 use crate::ids::*;
 use crate::marks::mark;
-use crate::pool::Protect;
+use crate::pool::{Protect, ReplayFailure};
 use direct::Direct;
 use inbound::{Inbound, Payload, REPORT_EVERY};
 use outbound::Outbound;
@@ -94,7 +94,7 @@ pub(crate) struct Streams {
     /// Outcomes stamped below this are known to be durable, and output may depend on them.
     pub relied_on: Stamp,
     /// Why the job must stop.
-    pub failure: Option<String>,
+    pub failure: Option<ReplayFailure>,
     /// A rank has answered this launcher with [`StreamFrame::Trimmed`].
     pub is_behind: bool,
 }

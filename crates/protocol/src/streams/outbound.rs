@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::frame::{Digest, StreamFrame};
 use crate::host::Tapes;
 use crate::ids::*;
-use crate::pool::Protect;
+use crate::pool::{Protect, ReplayFailure};
 
 /// The most payload in one frame, so that one stream does not hold up the others on its link.
 const FRAME: u64 = 128 << 10;
@@ -121,17 +121,13 @@ impl Outbound {
         Range { start: from, end: credit }: Range<Offset>,
         digests: Vec<Digest>,
         cached: VecDeque<Digest>,
-    ) -> Result<(), String> {
+    ) -> Result<(), ReplayFailure> {
         // The job waits for a launcher that has the right records.
         if from < self.start && stream.to == Rank::LAUNCHER && context.job.spec.protect != Protect::None {
             self.end.send_forward(context, stream, StreamFrame::Trimmed);
             return Ok(());
         } else if from < self.start {
-            return Err(format!(
-                "rank {} was restored from a copy older than its last saved checkpoint, perhaps on an old disk, and \
-                 the messages that it needs are gone. The job must be started again",
-                stream.to
-            ));
+            return Err(ReplayFailure::Outdated(vec![stream.to]));
         }
         let check = ReplayCheck::new(stream, digests, self.restored_at, self.start);
         let sent_directly = VecDeque::new();
@@ -147,7 +143,7 @@ impl Outbound {
         tapes: &mut dyn Tapes,
         stream: Stream,
         (stamp, depends): (Stamp, Stamp),
-    ) -> Result<(), String> {
+    ) -> Result<(), ReplayFailure> {
         let is_local = self.end.is_local(context);
         let Some(flow) = self.flow.as_mut().filter(|flow| flow.check.is_done() && !is_local) else { return Ok(()) };
         let protected = context.job.spec.protect != Protect::None;

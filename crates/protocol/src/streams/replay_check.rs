@@ -7,6 +7,7 @@ use crate::envelope::Envelope;
 use crate::frame::Digest;
 use crate::host::Tapes;
 use crate::ids::*;
+use crate::pool::ReplayFailure;
 
 const FROM_DISK: u64 = 2 << 20;
 /// A receiver keeps at most this many digests of a stream; beyond that, only a sample is checked.
@@ -72,7 +73,7 @@ impl ReplayCheck {
     }
 
     /// Checks as much as the log, which now ends at `end`, allows. An error names what differs.
-    pub fn advance(&mut self, tapes: &mut dyn Tapes, stream: Stream, end: Offset) -> Result<(), String> {
+    pub fn advance(&mut self, tapes: &mut dyn Tapes, stream: Stream, end: Offset) -> Result<(), ReplayFailure> {
         while let Some(&digest) = self.digests.front() {
             let stretch = digest.start..digest.start + u64::from(digest.length);
             if stretch.end > end {
@@ -106,7 +107,7 @@ impl ReplayCheck {
     }
 }
 
-fn describe(stream: Stream, offset: Offset, first: Option<(u64, i32)>, last: Option<(u64, i32)>) -> String {
+fn describe(stream: Stream, offset: Offset, first: Option<(u64, i32)>, last: Option<(u64, i32)>) -> ReplayFailure {
     let to = stream.to;
     let what = match (first, last) {
         (Some((first, _)), Some((last, _))) if last > first => {
@@ -127,9 +128,9 @@ pub(super) fn name_contents(stream: Stream) -> String {
     }
 }
 
-pub(super) fn not_deterministic(rank: Rank, problem: &str) -> String {
-    format!(
+pub(super) fn not_deterministic(rank: Rank, problem: &str) -> ReplayFailure {
+    ReplayFailure::Differs(format!(
         "rank {rank} is not deterministic: on replay, {problem}. Look for uninitialised data, a race between threads, \
          or a source of randomness that Holdfast does not record"
-    )
+    ))
 }

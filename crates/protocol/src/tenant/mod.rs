@@ -20,7 +20,7 @@ use crate::ids::*;
 use crate::journal::{Journal, Piece};
 use crate::manifest::{Manifest, Parcel, Snapshot};
 use crate::marks::mark;
-use crate::pool::{Crash, JobDecree, Origin, Protect};
+use crate::pool::{Crash, JobDecree, Origin, Protect, ReplayFailure};
 use crate::streams::Streams;
 use copies::Copies;
 use moving::Move;
@@ -48,6 +48,16 @@ pub(crate) struct Surroundings<'a> {
     pub secured: Vec<(Rank, u32, Generation)>,
 }
 
+impl Surroundings<'_> {
+    /// Whether a rank that `depends` on determinants below this may get a new process (`pool/stability.rs`). If not, the
+    /// roll calls are hurried.
+    fn await_stable(&mut self, context: &Context, depends: Stamp) -> bool {
+        let is_stable = context.job.spec.protect != Protect::Log || depends <= self.streams.relied_on;
+        self.hurry |= !is_stable;
+        is_stable
+    }
+}
+
 enum Life {
     /// The process has not reached the library yet. The event is for when it does.
     Starting(Origin, CheckpointId),
@@ -55,8 +65,8 @@ enum Life {
     Exited {
         aborted: bool,
     },
-    /// It is replaced once the batch with its last outcomes is held.
-    Crashed(JobDecree, Batch),
+    /// It is replaced once the batch with its last outcomes is held, and those below the stamp are stable.
+    Crashed(JobDecree, Batch, Stamp),
 }
 
 /// A snapshot that is not saved yet.
@@ -66,6 +76,8 @@ struct Draft {
     /// The batch and the stamp that cover the outcomes before it.
     barrier: Batch,
     stamp: Stamp,
+    /// What the rank depends on there is stamped below this.
+    depends: Stamp,
     /// The generation whose other ranks have been told to count on it.
     pledged: Option<Generation>,
     packed: Option<Packed>,
@@ -157,10 +169,19 @@ impl Tenant {
     }
 
     /// The holders lack the journal that this rank was started with.
-    pub fn retell_journal(&mut self, context: &Context, gate: &mut Gate) {
+    pub fn retell_journal(&mut self, context: &Context, around: &mut Surroundings) {
         self.copies = Copies::new(context, self.rank, self.epoch, &Journal::default());
-        self.copies.follow_layout(context, gate);
-        gate.close();
+        self.copies.follow_layout(context, around.gate);
+        self.piggyback_from(self.journal.start(), around);
+        around.gate.close();
+    }
+
+    /// Has the journal travel from `start` on as if this process had just recorded it.
+    pub fn piggyback_from(&mut self, start: Offset, around: &mut Surroundings) {
+        let (stamp, bytes, polled) = (around.streams.stamp, &self.journal.bytes_from(start), self.journal.tip().polled);
+        let entry = Entry { rank: self.rank, epoch: self.epoch, stamp, start, bytes, polled };
+        around.gate.record(entry, self.copies.holders());
+        around.gate.end_cut(stamp);
     }
 
     /// The machines that this rank needs, beside its peers.
@@ -245,14 +266,16 @@ impl Tenant {
     }
 
     /// The rank's outcomes must have been collected.
-    pub fn handle_crashed(&mut self, crash: Crash, gate: &mut Gate) {
-        self.life = Life::Crashed(JobDecree::Crashed { rank: self.rank, epoch: self.epoch, crash }, gate.barrier());
+    pub fn handle_crashed(&mut self, crash: Crash, around: &mut Surroundings) {
+        let depends = self.journal.outcomes_below();
+        let decree = JobDecree::Crashed { rank: self.rank, epoch: self.epoch, crash, depends };
+        self.life = Life::Crashed(decree, around.gate.barrier(), depends);
     }
 
     /// As after a crash, the rank's streams stay open until the decree fences it, since peers go on sending till then.
     pub fn handle_cannot_run(&mut self, context: &Context, reason: String, gate: &mut Gate) {
         let decree = JobDecree::Unfit { machine: context.me, rank: Some((self.rank, self.epoch)), reason };
-        self.life = Life::Crashed(decree, gate.barrier());
+        self.life = Life::Crashed(decree, gate.barrier(), 0);
     }
 
     fn request_snapshot(&mut self, context: &Context, around: &mut Surroundings) {
@@ -264,11 +287,8 @@ impl Tenant {
 
     /// The rank's outcomes must have been collected.
     pub fn handle_snapshotted(&mut self, context: &Context, around: &mut Surroundings, snapshot: Snapshot) {
-        let (rank, epoch, stamp, polled) = (self.rank, self.epoch, around.streams.stamp, snapshot.polled);
-        if self.journal.record_snapshot(stamp, polled, around.streams.depends) {
-            let entry = Entry { rank, epoch, stamp, start: self.journal.end(), bytes: &[], polled };
-            around.gate.record(entry, self.copies.holders());
-            around.gate.end_cut(stamp);
+        if self.journal.record_snapshot(around.streams.stamp, snapshot.polled, around.streams.depends) {
+            self.piggyback_from(self.journal.end(), around);
         }
         if self.moving.is_none() && snapshot.journal < self.replay_end {
             mark("a snapshot is dropped since its rank has outcomes to replay");
@@ -285,6 +305,7 @@ impl Tenant {
             image,
             barrier,
             stamp,
+            depends: around.streams.depends,
             pledged: None,
             packed: None,
             sealed: false,
@@ -360,11 +381,19 @@ impl Tenant {
     pub fn advance(&mut self, context: &mut Context, around: &mut Surroundings) {
         let (rank, epoch) = (self.rank, self.epoch);
         match &self.life {
-            Life::Crashed(decree, barrier) if around.gate.has_passed(*barrier) => {
-                return context.propose(decree.clone());
+            Life::Crashed(decree, barrier, depends) => {
+                // Nothing is called stable while a replay is unverified. Such a job syncs, so the log is on this disk.
+                let is_stable = context.job.is_unverified() || around.await_stable(context, *depends);
+                if is_stable && around.gate.has_passed(*barrier) {
+                    context.propose(decree.clone());
+                }
+                return;
             }
-            Life::Crashed(..) => return,
             Life::Exited { aborted: false } => around.streams.check_complete(around.host, rank),
+            // The library aborts a rank whose log does not fit what it does.
+            Life::Exited { aborted: true } if context.job.is_unverified() && self.keeps_to_turn => {
+                around.streams.failure.get_or_insert(ReplayFailure::Differs(format!("rank {rank} aborted on replay")));
+            }
             _ => {}
         }
         // A rank whose peers were all lost with it cannot tell by itself how far it had come.

@@ -43,13 +43,19 @@ impl Move {
 
 impl Tenant {
     pub(super) fn advance_move(&mut self, context: &mut Context, around: &mut Surroundings) {
-        if self.moving.as_ref().is_some_and(|moving| !context.members.is_live(moving.to)) {
+        // The checksums that an unverified replay is compared with would not migrate with their receiver.
+        let must_stay = |moving: &Move| context.job.is_unverified() && !matches!(moving.step, Step::SendingRest(_));
+        if self.moving.as_ref().is_some_and(|moving| !context.members.is_live(moving.to) || must_stay(moving)) {
             self.call_off_move(around);
         }
         let Some(moving) = &self.moving else { return self.begin_move(context, around) };
         match (moving.step, &moving.draft) {
             (Step::Halting, None) => self.request_snapshot(context, around),
-            (Step::Halting, Some(draft)) if around.gate.has_passed(draft.barrier) => self.hand_over(context, around),
+            (Step::Halting, Some(draft))
+                if around.await_stable(context, draft.depends) && around.gate.has_passed(draft.barrier) =>
+            {
+                self.hand_over(context, around);
+            }
             _ => {}
         }
     }
@@ -73,7 +79,7 @@ impl Tenant {
     }
 
     fn begin_move(&mut self, context: &mut Context, around: &mut Surroundings) {
-        let Some(to) = self.destination(context) else { return };
+        let Some(to) = self.destination(context).filter(|_| !context.job.is_unverified()) else { return };
         // A checkpoint that holders may already have must be seen through, since the next machine would not know of it.
         let sealing = self.draft.as_ref().is_some_and(|draft| draft.packed.is_some());
         let leaving = context.members.live[&context.me].draining;
@@ -105,8 +111,7 @@ impl Tenant {
             // Pinned all along, so the log goes on from where the first part ended, even if that is no longer owed.
             range.start = moving.manifests[0].range_of(*stream).map_or(range.start, |first| first.end);
         }
-        let mut manifest = self.manifest(context, around, draft, self.base.id, sent);
-        manifest.relied_on = manifest.relied_on.max(around.streams.depends);
+        let manifest = self.manifest(context, around, draft, self.base.id, sent);
         let number = self.next_parcel().serial;
         let handover =
             Handover { number, manifest: manifest.clone(), base: self.base.clone(), journal: self.journal.clone() };

@@ -15,9 +15,13 @@ use crate::pool::{Job, JobDecree};
 const TRIES: u32 = 2;
 
 enum Step {
-    Choosing { after: Millis },
+    Choosing {
+        after: Millis,
+    },
     Asking(MachineId),
     Fetching(MachineId, Box<(Manifest, Journal)>),
+    /// It starts once its determinant log is stable.
+    Fetched(Box<(Manifest, Journal)>),
     Unfit(String),
 }
 
@@ -47,7 +51,7 @@ impl Restore {
 
     /// The determinant log that the rank is to start with, once a holder has given it.
     pub fn journal(&self) -> Option<&Journal> {
-        if let Step::Fetching(_, estate) = &self.step { Some(&estate.1) } else { None }
+        if let Step::Fetching(_, estate) | Step::Fetched(estate) = &self.step { Some(&estate.1) } else { None }
     }
 
     /// Whether it waits for the archive.
@@ -83,16 +87,19 @@ impl Restore {
         }
     }
 
-    /// The checkpoint and journal, once the rank can start from them.
-    pub fn handle_fetched(&mut self, result: Result<(), TransferError>, now: Millis) -> Option<(Manifest, Journal)> {
-        let Step::Fetching(holder, estate) = &mut self.step else { return None };
+    pub fn handle_fetched(&mut self, result: Result<(), TransferError>, now: Millis) {
+        let Step::Fetching(holder, estate) = &mut self.step else { return };
         let holder = *holder;
         match result {
-            Ok(()) => return Some(std::mem::take(estate)),
+            Ok(()) => self.step = Step::Fetched(std::mem::take(estate)),
             Err(TransferError::Unfit(reason)) => self.step = Step::Unfit(reason),
             Err(error) => self.failed(holder, error == TransferError::Unsound, now),
         }
-        None
+    }
+
+    /// The checkpoint and journal, once both are here.
+    pub fn take_fetched(&mut self) -> Option<(Manifest, Journal)> {
+        if let Step::Fetched(estate) = &mut self.step { Some(std::mem::take(estate)) } else { None }
     }
 
     pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
@@ -106,6 +113,8 @@ impl Restore {
             Step::Asking(holder) | Step::Fetching(holder, _) if !context.members.is_live(*holder) => {
                 storage.discard(rank)
             }
+            // Only replicas can make the log stable.
+            Step::Fetched(_) if context.post(rank).sources(context.members).next().is_none() => storage.discard(rank),
             _ => return,
         }
         let failures = |holder: &MachineId| self.failures.get(holder).copied().unwrap_or_default();

@@ -2,14 +2,18 @@
 
 use super::{Sight, Verdict};
 
-/// An image and a log for each of the usable checkpoint, the provisional one, one that is being sealed, and one that
-/// the records on disk still name.
-const MOST_PARCELS: usize = 8;
+/// The usable checkpoint's and the next one's.
+const MOST_IMAGES: usize = 2;
+/// A log for each of those, and one more if the rank goes on alone while its generation may yet be committed.
+const MOST_LOGS: usize = 3;
 
 pub(super) fn see(sight: &Sight) -> Verdict {
     let Sight::Stock { site, parcels } = *sight else { return Ok(()) };
-    match parcels.chunk_by(|a, b| a.rank == b.rank).find(|alike| alike.len() > MOST_PARCELS) {
-        Some(alike) => Err(format!("site {site} has {} parcels of rank {}", alike.len(), alike[0].rank)),
-        None => Ok(()),
+    for alike in parcels.chunk_by(|(a, _), (b, _)| a.rank == b.rank) {
+        let images = alike.iter().filter(|(_, is_image)| *is_image).count();
+        if images > MOST_IMAGES || alike.len() > MOST_IMAGES + MOST_LOGS {
+            return Err(format!("site {site} has {images} images of one rank, among {alike:?}"));
+        }
     }
+    Ok(())
 }

@@ -1,12 +1,12 @@
 //! Promise 7, at its end: once faults stop, every job ends; and it fails only if it is unprotected, could never run, or has a rank that
-//! has lost all of its copies, which one loss cannot do in a pool of three. The user may cancel it, and it may stop as
-//! not deterministic after a rescue from a synced log that has lost its last writes.
+//! has lost all of its copies, which one loss cannot do in a pool of three, and its user has stopped waiting for one.
+//! A replay may differ only after a rescue from a synced log that has lost its last writes, and that ends no job.
 
 use holdfast_protocol::JobId;
-use holdfast_protocol::pool::{Decree, Protect};
+use holdfast_protocol::pool::{Decree, JobDecree, Protect, ReplayFailure};
 use rustc_hash::FxHashSet;
 
-use super::{CANCELLED, GIVEN_UP, NOT_DETERMINISTIC, Sight, Verdict};
+use super::{CANCELLED, GIVEN_UP, Sight, Verdict};
 
 #[derive(Default)]
 pub(super) struct Liveness {
@@ -16,6 +16,8 @@ pub(super) struct Liveness {
     unsound: FxHashSet<JobId>,
     /// Ranks of these may replay from a synced log that has lost its last writes.
     short_logs: FxHashSet<JobId>,
+    /// These have gone on from such disks, and found out.
+    outdated: FxHashSet<JobId>,
     any_machine_gone: bool,
 }
 
@@ -25,6 +27,11 @@ impl Liveness {
             Sight::Survey { overdue: true } => return Err("a job has not ended, long after the last fault".into()),
             Sight::RevivedFromHarmedDisks(job) => _ = self.unsound.insert(job),
             Sight::RevivedFromShortLog(job) => _ = self.short_logs.insert(job),
+            Sight::Decreed { decree: Decree::Job(job, JobDecree::ReplayFailed { failure, .. }), .. } => match failure {
+                ReplayFailure::Differs(_) if self.short_logs.contains(job) => {}
+                ReplayFailure::Outdated(_) if self.unsound.contains(job) => _ = self.outdated.insert(*job),
+                _ => return Err(format!("a replay of job {job} fails without a cause: {failure:?}")),
+            },
             Sight::Ran { job, .. } => _ = self.started.insert(job),
             Sight::Killed { job, .. } => _ = self.killed.insert(job),
             Sight::Died(_) | Sight::Decreed { decree: Decree::Lost(_), .. } => self.any_machine_gone = true,
@@ -42,15 +49,12 @@ impl Liveness {
                 let reason = ending.reason.as_deref().unwrap_or_default();
                 let unprotected =
                     plan.protect == Protect::None && (self.any_machine_gone || self.killed.contains(&job));
-                let too_old =
-                    ["older than its output", "older than its last saved"].iter().any(|it| reason.contains(it));
                 let gave_up = reason == GIVEN_UP || reason.contains("every sound copy") && has_limit;
-                let lost = gave_up && !copies_remain || too_old && self.unsound.contains(&job);
+                let lost = gave_up && (!copies_remain || self.outdated.contains(&job));
                 let burst = lost && !single_loss && (harmed_disks > 0 || cut_too_long);
                 let never_could = reason.contains("no machine can run") && !fit_machine && !self.started.contains(&job);
                 let stopped = reason == CANCELLED;
-                let diverged = self.short_logs.contains(&job) && reason.contains(NOT_DETERMINISTIC);
-                if !unprotected && !burst && !never_could && !stopped && !diverged {
+                if !unprotected && !burst && !never_could && !stopped {
                     return Err(format!("job {job} fails with {harmed_disks} disks harmed: {reason}"));
                 }
             }

@@ -102,7 +102,8 @@ pub(crate) enum Sight<'a> {
     /// The parcels of one job on one disk.
     Stock {
         site: SiteId,
-        parcels: &'a [Parcel],
+        /// With whether each is an image.
+        parcels: &'a [(Parcel, bool)],
     },
     Said {
         job: JobId,

@@ -69,6 +69,11 @@ pub(crate) struct Process {
 }
 
 impl Process {
+    /// Whether it has come to the end of the journal that it was started with, or never will.
+    pub fn has_replayed(&self) -> bool {
+        self.recorder.replay.is_empty() || self.state == State::Exited
+    }
+
     /// Lets the program run. `entropy` decides the outcomes that are not replayed.
     pub fn run(&mut self, memory: &mut Memory, entropy: &mut fastrand::Rng) -> Yield {
         let Image { toy, index, journal } = &mut self.image;

@@ -252,6 +252,10 @@ impl Processes for Wing {
         }
     }
 
+    fn has_replayed(&self, rank: Rank) -> bool {
+        self.processes.get(&rank).is_none_or(Process::has_replayed)
+    }
+
     fn state_bytes(&self) -> u64 {
         0
     }

@@ -141,7 +141,7 @@ impl World<'_> {
             Some(Standing::Evicted) => self.rejoin(site),
             Some(Standing::Left) if !self.ledger.voters.contains(&site) => {
                 self.trace(site, || "LEAVES".into());
-                self.sites[site].harmed = true;
+                (self.sites[site].harmed, self.sites[site].harmed_at) = (true, self.now);
                 self.halt(site);
             }
             Some(_) => {}

@@ -41,6 +41,7 @@ impl World<'_> {
             backed_up = backed_up.max(log);
             if is_old && log.is_some() {
                 (place.disk, place.harmed) = (Disk { id: place.disk.id, old_log: log, ..old.clone() }, true);
+                place.harmed_at = self.now;
                 self.see(Sight::Reverted(site));
             }
         }

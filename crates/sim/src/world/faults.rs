@@ -7,7 +7,9 @@ use holdfast_protocol::{DiskId, Millis, Rank};
 use super::{Cut, Event, Outcome, SiteId, Usage, World};
 use crate::check::Sight;
 use crate::disk::Disk;
+use crate::host::Blob;
 use crate::scenario::{DiskFate, Fault, Target};
+use holdfast_protocol::manifest::Parcel;
 
 /// How many surveys old an old disk may be.
 const BACKUPS: usize = 4;
@@ -85,6 +87,7 @@ impl World<'_> {
                 self.outcome.destroyed += 1;
                 self.halt(site);
                 (self.sites[site].disk, self.sites[site].harmed) = (Disk::default(), true);
+                self.sites[site].harmed_at = self.now;
             }
             Fault::Restart(_, fate, lasting) => self.restart(site, fate, lasting),
             Fault::PowerCut(lasting) => self.cut_power(lasting),
@@ -111,7 +114,7 @@ impl World<'_> {
             Fault::StallDisk(_, lasting) => self.sites[site].stalled_until = self.now + lasting,
             Fault::Corrupt(_) => {
                 self.sites[site].disk.corrupt(&mut self.rng);
-                self.sites[site].harmed = true;
+                (self.sites[site].harmed, self.sites[site].harmed_at) = (true, self.now);
             }
             Fault::Join => {
                 let site = self.add_site();
@@ -203,7 +206,7 @@ impl World<'_> {
             DiskFate::Empty => place.disk = Disk { id: DiskId(self.rng.u64(..)), ..Disk::default() },
         }
         if fate != DiskFate::Same {
-            place.harmed = true;
+            (place.harmed, place.harmed_at) = (true, self.now);
             self.see(Sight::Reverted(site));
         }
         self.sites[site].boots_at = self.now + after;
@@ -228,7 +231,8 @@ impl World<'_> {
                 folders.clone().flat_map(|folder| &folder.records).filter_map(|record| record.journal.as_ref());
             usage.journal_bytes +=
                 pieces.map(|(Piece::Whole(it) | Piece::More(it))| it.end() - it.start()).sum::<u64>();
-            let parcels: Vec<_> = folders.map(|folder| folder.parcels.keys().copied().collect::<Vec<_>>()).collect();
+            let kind = |(parcel, blob): (&Parcel, &Option<Blob>)| (*parcel, matches!(blob, Some(Blob::Image(_))));
+            let parcels: Vec<_> = folders.map(|folder| folder.parcels.iter().map(kind).collect::<Vec<_>>()).collect();
             if keeps_backups {
                 place.backups.insert(0, place.disk.clone());
                 place.backups.truncate(BACKUPS);

@@ -76,6 +76,7 @@ impl World<'_> {
             exiles.push(Exile { site, machine, body, has_seat: turn < seats });
             let place = &mut self.sites[site];
             (place.disk, place.harmed) = (Disk { id: place.disk.id, ..Disk::default() }, true);
+            place.harmed_at = self.now;
             self.bury(site, id);
             self.see(Sight::Reverted(site));
         }

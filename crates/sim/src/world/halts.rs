@@ -1,36 +1,31 @@
 //! A job may not halt, or take survivors back, if the lost ranks' machines and holders have come back with their disks.
 //! The exceptions are those of docs/promises.md, and no others.
 
-use holdfast_protocol::frame::Call;
 use holdfast_protocol::pool::{Decree, Job, JobDecree, Place, Pool, Post, Protect};
-use holdfast_protocol::{Epoch, JobId, MachineId, Rank, Stamp, View};
+use holdfast_protocol::{Epoch, Generation, JobId, MachineId, Millis, Rank, Stamp, View};
 use rustc_hash::FxHashMap;
 
-use super::World;
+use super::{SiteId, World};
 use crate::check::Promise;
 
-/// When a job's ranks were given their epochs, and how far its roll calls have come since.
+/// When a job's ranks were given their epochs.
 #[derive(Default)]
 pub(super) struct Epochs {
     began: FxHashMap<Rank, (Epoch, View)>,
-    last_call: Stamp,
-    /// The last call before the latest new epoch, until a later one has found all before it stable.
-    unstable: Option<Stamp>,
     /// Set once the job has been told to sync its determinants.
     syncs: bool,
+    generation: Generation,
+    /// When the last two generations were committed. No rank needs anything that was written before the first.
+    committed_at: [Millis; 2],
+    /// Until when the pool has taken each site's disk to be full.
+    full_until: FxHashMap<SiteId, Millis>,
 }
 
 impl Epochs {
-    pub fn see_call(&mut self, call: &Call) {
-        self.last_call = self.last_call.max(call.number);
-        self.unstable.take_if(|before| call.durable > *before);
-    }
-
     fn follow(&mut self, job: &Job, view: View) {
         for (rank, post) in job.posts.changed().iter().filter_map(|rank| Some((*rank, job.post(*rank)?))) {
             if post.epoch > self.began.get(&rank).map_or(Epoch(0), |(epoch, _)| *epoch) {
                 self.began.insert(rank, (post.epoch, view));
-                self.unstable = Some(self.last_call.max(job.muster << 32));
             }
         }
     }
@@ -48,34 +43,34 @@ impl World<'_> {
         if job.spec.protect != Protect::Log || job.stranded.is_empty() || !has_survivors {
             return;
         }
+        // Whether that had a cause is judged when it happens.
+        if job.has_diverged() {
+            return self.mark(0, "a job halts since a replay differs");
+        }
         let host = |rank, post: &Post| match post.place {
             Place::Lost(host) => Some(host),
             _ => self.ledger.hosts.get(&(id, rank)).copied(),
         };
         let is_whole = |(rank, post): (Rank, &Post)| {
-            post.holders.iter().map(|holder| holder.machine).chain(host(rank, post)).all(|it| self.is_back_whole(it))
+            post.holders
+                .iter()
+                .map(|holder| holder.machine)
+                .chain(host(rank, post))
+                .all(|it| self.is_back_whole(id, it))
         };
-        let lacks_log = |(rank, post): (Rank, &Post)| {
-            let log = host(rank, post).and_then(|host| self.synced_log(host, id, rank, post.epoch));
-            log.is_none()
-        };
-        let is_unstable = self.epochs.get(&id).is_some_and(|epochs| epochs.unstable.is_some());
-        let excuse = if !job.posts.unplaced().all(is_whole) {
-            "a job halts since a disk is gone, old or full"
-        } else if is_unstable && !job.spec.sync_determinants {
-            "a job halts since a rank had just been restored or moved"
-        } else if is_unstable && job.posts.unplaced().any(lacks_log) {
-            "a job halts since a rank's new machine had yet to sync its log"
-        } else {
+        if job.posts.unplaced().all(is_whole) {
             let what = format!("job {id} halts, though the machines and holders of {:?} are back", job.stranded);
             return self.violate(Promise::Saved, what);
-        };
-        self.mark(0, excuse);
+        }
+        self.mark(0, "a job halts since a disk is gone, old or full");
     }
 
-    fn is_back_whole(&self, machine: MachineId) -> bool {
-        let site = &self.sites[self.directory[&machine]];
-        !site.harmed && site.full_until == 0 && self.ledger.pool.members.heir_to_disk(machine).is_some()
+    /// Whether its disk is in the pool, and has been neither harmed nor full while it took anything that is still needed.
+    fn is_back_whole(&self, job: JobId, machine: MachineId) -> bool {
+        let (at, epochs) = (self.directory[&machine], &self.epochs[&job]);
+        let excused_until = epochs.full_until.get(&at).copied().unwrap_or(0);
+        let troubled_at = self.sites[at].harmed_at.max(self.sites[at].full_until).max(excused_until);
+        troubled_at <= epochs.committed_at[0] && self.ledger.pool.members.heir_to_disk(machine).is_some()
     }
 
     /// How far the log is settled that a machine's disk has of a process which ran there.
@@ -88,9 +83,23 @@ impl World<'_> {
     }
 
     /// After a decree has been applied.
-    pub(super) fn follow_epochs(&mut self) {
-        let Pool { view, .. } = self.ledger.pool;
-        self.ledger.pool.running().for_each(|(id, job)| self.epochs.entry(id).or_default().follow(job, view));
+    pub(super) fn follow_epochs(&mut self, decree: &Decree) {
+        let Pool { view, ref members, .. } = self.ledger.pool;
+        for (id, job) in self.ledger.pool.running() {
+            let epochs = self.epochs.entry(id).or_default();
+            epochs.follow(job, view);
+            if let Decree::Job(of, JobDecree::Commit { generation, .. }) = *decree
+                && (of, generation) == (id, job.generation)
+                && std::mem::replace(&mut epochs.generation, generation) != generation
+            {
+                epochs.committed_at = [epochs.committed_at[1], self.now];
+                let full = members.live.iter().filter(|(_, member)| member.disk_full);
+                epochs.full_until.extend(full.map(|(machine, _)| (self.directory[machine], self.now + 1)));
+            }
+            if let Decree::DiskFull(machine, _) = decree {
+                epochs.full_until.insert(self.directory[machine], self.now);
+            }
+        }
     }
 
     /// The jobs of which a rescue may now trust a disk that has gone back by less than a roll call, which nothing shows.

@@ -37,8 +37,8 @@ pub(super) struct Console {
     predecessor: Option<JobId>,
     /// Since when the user has seen the job wait for copies, with no fault under way.
     waited_since: Option<Millis>,
-    /// The launcher has said `paused`, and not `resumed`.
-    pub says_paused: bool,
+    /// Why the launcher has said `paused`, if it has not said `resumed` since.
+    pub pause: Option<String>,
 }
 
 /// What a launcher keeps for the next: on its disk, or in an archive.
@@ -158,7 +158,7 @@ impl World<'_> {
             generation: None,
             predecessor,
             waited_since: None,
-            says_paused: false,
+            pause: None,
         }));
         let body = Body { folds: self.ledger.folds.clone(), ..Body::default() };
         self.sites[site].node = Some(Node { id, role, body, poll_at: None, scout_at: 0 });
@@ -212,7 +212,7 @@ impl World<'_> {
             status_says_running: !self.ledger.in_touch.is_empty() && job.why_waiting(&pool.members).is_none(),
             launcher_says_running: matches!(
                 &self.sites[job.spec.program[0] as usize].node,
-                Some(Node { role: Role::Launcher(console), .. }) if console.job.is_some() && !console.says_paused
+                Some(Node { role: Role::Launcher(console), .. }) if console.job.is_some() && console.pause.is_none()
             ),
         };
         pool.running().map(ask).collect::<Vec<_>>().into_iter().for_each(|sight| self.see(sight));
@@ -222,12 +222,12 @@ impl World<'_> {
     /// told to go back, and any other is cancelled.
     pub(super) fn stop_waiting_if_need_be(&mut self, site: SiteId) {
         let Some(Node { role: Role::Launcher(console), .. }) = &self.sites[site].node else { return };
-        let Some((_, job)) = console.launcher.job().filter(|(_, job)| job.spec.wait_for_copies.is_none()) else {
+        if console.launcher.job().is_none_or(|(_, job)| job.spec.wait_for_copies.is_some()) {
             return;
-        };
-        let reason = job.pause(&console.launcher.pool().members).unwrap_or_default();
+        }
+        let reason = console.pause.as_deref().unwrap_or_default();
         let is_halted = reason.contains("--go-back");
-        let (now, waits) = (self.now, (is_halted || reason.contains("with a copy of")) && self.is_whole());
+        let (now, waits) = (self.now, (is_halted || reason.contains("copy of")) && self.is_whole());
         let since = &mut self.console(site).waited_since;
         *since = waits.then(|| since.unwrap_or(now));
         match since.take_if(|since| now >= *since + if is_halted { 10_000 } else { WAIT_FOR_COPIES }) {
@@ -273,11 +273,11 @@ impl World<'_> {
             self.trace(site, || format!("TELLS {event:?}"));
             self.see(Sight::Told { job, event: &event });
             match event {
-                holdfast_protocol::event::Event::Paused(_) => {
-                    self.console(site).says_paused = true;
+                holdfast_protocol::event::Event::Paused(reason) => {
+                    self.console(site).pause = Some(reason);
                     self.mark(site, "a job pauses");
                 }
-                holdfast_protocol::event::Event::Resumed => self.console(site).says_paused = false,
+                holdfast_protocol::event::Event::Resumed => self.console(site).pause = None,
                 _ => {}
             }
         }

@@ -2,7 +2,9 @@
 //!
 //! A vote belongs to a disk, and an old or empty one has none. That etcd's seats behave so is tested where they are run.
 
-use holdfast_protocol::pool::{Change, Decree, Ending, Holder, Job, JobDecree, LauncherState, Place, Pool, Post};
+use holdfast_protocol::pool::{
+    Change, Decree, Ending, Holder, Job, JobDecree, LauncherState, Place, Pool, Post, ReplayFailure,
+};
 use holdfast_protocol::{Era, JobId, MachineId, Millis, Rank};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -45,6 +47,8 @@ pub(super) struct Ledger {
     was_small: bool,
     /// Where each rank last ran.
     pub hosts: FxHashMap<(JobId, Rank), MachineId>,
+    /// The machines that each rank was last said to be saved on, unless a repair has replaced them since.
+    pub saved_on: FxHashMap<(JobId, Rank), Vec<MachineId>>,
 }
 
 impl World<'_> {
@@ -162,7 +166,8 @@ impl World<'_> {
         self.check_halt(&decree);
         let short_logs = self.may_trust_short_logs(&decree);
         let changes = self.ledger.pool.apply(&decree);
-        self.follow_epochs();
+        self.follow_epochs(&decree);
+        self.follow_repairs(&decree);
         if self.scenario.machines >= SHARE_FOLDS_FROM {
             let mut folds = self.ledger.folds.borrow_mut();
             folds.insert(view, (self.ledger.pool.clone().into(), changes.clone()));
@@ -255,27 +260,6 @@ impl World<'_> {
         struck.len() <= 1 && !self.ledger.was_small
     }
 
-    /// Whether a rank has a holder in the pool whose disk has come to no harm, and which was not
-    /// given up while the rank or its other holder went on without it.
-    fn has_current_copy(&self, job: JobId, rank: Rank) -> bool {
-        let Pool { jobs, members, .. } = &self.ledger.pool;
-        let is_sound = |site: SiteId| {
-            !self.sites[site].harmed && self.sites[site].node.as_ref().is_some_and(|node| members.is_live(node.id))
-        };
-        let Ledger { given_up, silenced, .. } = &self.ledger;
-
-        let ready = || {
-            jobs[&job].posts[rank.0 as usize].holders.iter().filter(|holder| holder.ready).map(|holder| holder.machine)
-        };
-        let others = ready().chain(self.ledger.hosts.get(&(job, rank)).copied());
-        let last_word = others.map(|other| silenced.get(&other).copied().unwrap_or(self.now)).max().unwrap_or(0);
-        ready().any(|holder| {
-            is_sound(self.directory[&holder])
-                && !self.ledger.overflowed.contains(&holder)
-                && given_up.get(&holder).is_none_or(|at| *at >= last_word)
-        })
-    }
-
     pub(super) fn read_ledger(&mut self, site: SiteId) {
         let known = self.node(site).role.view();
         if self.ledger.in_touch.contains(&site) && known < self.ledger.decrees.len() as u64 {
@@ -365,6 +349,10 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Testify { .. } => "decree Testify",
             JobDecree::Deposit { .. } => "decree Deposit",
             JobDecree::Canvassed { .. } => "decree Canvassed",
+            JobDecree::Stable { .. } => "decree Stable",
+            JobDecree::Verified { .. } => "decree Verified",
+            JobDecree::ReplayFailed { failure: ReplayFailure::Differs(_), .. } => "a replay differs",
+            JobDecree::ReplayFailed { .. } => "a job has gone on from outdated copies",
             JobDecree::Crashed { .. } => "decree Crashed",
             JobDecree::Moved { .. } => "decree Moved",
             JobDecree::Secured(_) => "decree Secured",

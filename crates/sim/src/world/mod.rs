@@ -3,6 +3,7 @@
 mod agent;
 mod archive;
 mod cold_start;
+mod copies;
 mod direct;
 mod faults;
 mod fork;
@@ -20,7 +21,6 @@ mod strangers;
 mod trace;
 
 use fastrand::Rng;
-use holdfast_protocol::frame::JobFrame;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::{Decree, Ending};
 use holdfast_protocol::survey::Survey;
@@ -93,6 +93,8 @@ struct Site {
     /// When it was last switched on, or is next to be.
     boots_at: Millis,
     clock_has_jumped: bool,
+    /// When its disk last came to harm.
+    harmed_at: Millis,
     full_until: Millis,
     stalled_until: Millis,
     paused_until: Millis,
@@ -398,9 +400,7 @@ impl<'a> World<'a> {
     }
 
     fn see(&mut self, sight: Sight) {
-        if let Sight::Said { job, frame: JobFrame::Call(call), .. } = sight {
-            self.epochs.entry(job).or_default().see_call(call);
-        }
+        self.follow_saves(&sight);
         if let Err((promise, what)) = self.checkers.see(self.now, &sight) {
             self.violate(promise, what);
         }

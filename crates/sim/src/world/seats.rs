@@ -97,6 +97,10 @@ impl World<'_> {
     }
 
     pub(super) fn hand_in_serving(&mut self, site: SiteId, serving: bool) {
+        let is_voting = serving && self.scenario.store != Some(Store::Site);
+        if let Role::Agent(machine) = &mut self.node(site).role {
+            machine.handle_voting(is_voting);
+        }
         if self.sites[site].office.is_none() {
             return self.tell_agent(site, |machine, now| machine.handle_serving(serving, now));
         }

@@ -4,7 +4,7 @@ use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Target, Target
 
 use crate::THREADS;
 
-const TIMINGS: u64 = 60;
+pub const TIMINGS: u64 = 60;
 /// The last of twelve, whose machine and holders have no seats.
 const RANK: u32 = 11;
 const COPYSET: [Target; 3] = [HostOf(RANK), HolderOf(RANK, 0), HolderOf(RANK, 1)];
@@ -27,7 +27,7 @@ fn complete(scenario: impl Fn(u64) -> Scenario + Sync) -> Campaign {
     campaign
 }
 
-fn assert_nobody_else_goes_back(scenario: impl Fn(u64) -> Scenario + Sync, mark: &str) {
+pub fn assert_nobody_else_goes_back(scenario: impl Fn(u64) -> Scenario + Sync, mark: &str) {
     let marks = complete(scenario).marks;
     assert_eq!((marks.get("decree Revive"), marks.get("decree Halt")), (None, None));
     assert!(marks.contains_key(mark), "no timing came to: {mark}");
@@ -161,6 +161,19 @@ fn a_job_halts_first_unless_its_user_has_consented_in_advance() {
         let must_halt = marks.contains_key("survivors go back") && !scenario.consents_in_advance();
         assert_eq!(marks.contains_key("a launcher leaves a halted job"), must_halt, "seed {seed}");
     }
+}
+
+#[test]
+fn a_launcher_stays_for_the_verdict_when_the_last_machine_brings_what_was_missing() {
+    let marks = complete(|seed| {
+        let last = Restart(COPYSET[0], DiskFate::Same, 60_000);
+        let scenario =
+            Scenario { sync_determinants: true, limits_wait: false, ..Scenario::plain(5 * seed + 2, 12, 12) };
+        scenario.with(At(5_000 + 7 * seed), Burst(vec![last, reboot(COPYSET[1]), reboot(COPYSET[2])]))
+    })
+    .marks;
+    assert!(marks["decree Halt"] > TIMINGS / 2);
+    assert_eq!((marks.get("a launcher leaves a halted job"), marks.get("decree Revive")), (None, None));
 }
 
 #[test]

@@ -7,7 +7,8 @@ use std::path::Path;
 use crate::THREADS;
 
 /// These are reached in fewer than one seed in a thousand. `make simulate` shows how often.
-const TOO_RARE: [&str; 5] = [
+const TOO_RARE: [&str; 6] = [
+    "a global rollback would wait",
     "a disk is completed from the ledger",
     "a machine is too far behind for decrees",
     "a rank that was lost before it started lacks nothing",
@@ -106,7 +107,7 @@ fn every_promise_holds_when_a_whole_copyset_loses_power() {
     let campaign = run_seeds(0..600, THREADS, Scenario::blackout);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --blackout\n{:#?}", campaign.failures);
     assert!(campaign.marks["journals are completed from what survivors have heard"] > 300);
-    assert_eq!(campaign.marks.get(DIVERGED), None);
+    assert_eq!([DIVERGED, "a replay differs"].map(|mark| campaign.marks.get(mark)), [None; 2]);
 }
 
 #[test]

@@ -1,0 +1,108 @@
+//! When a holder fetches a parcel. It keeps two checkpoints of a rank, so a third waits until the first is deleted.
+
+use std::collections::BTreeSet;
+
+use super::{Estate, Keep};
+use crate::context::Context;
+use crate::host::Storage;
+use crate::ids::*;
+use crate::manifest::Parcel;
+use crate::marks::mark;
+
+/// A parcel that is wanted, and waits for room.
+pub(super) struct Deferred {
+    from: MachineId,
+    is_pressed: bool,
+}
+
+impl Estate {
+    fn wants_three_images(&self) -> bool {
+        let manifests = self.manifests().filter_map(|manifest| manifest.image);
+        manifests.chain(self.offered).collect::<BTreeSet<_>>().len() > 2
+    }
+
+    /// A stale copy may be repaired while the rank is being saved. The repair comes first, and the next seal fetches the rest.
+    /// True if the records have changed.
+    pub(super) fn keep_to_two_images(&mut self) -> bool {
+        self.offered = self.offered.filter(|_| !self.wants_three_images());
+        self.wants_three_images() && self.checkpoints.provisional.take().is_some()
+    }
+}
+
+impl Keep {
+    pub fn handle_offer(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        rank: Rank,
+        from: MachineId,
+        parcel: Parcel,
+    ) {
+        if let Some(estate) = self.estates.get_mut(&rank).filter(|estate| estate.host.is_some()) {
+            // A rank gives up a snapshot only when its generation can no longer be committed.
+            let abandoned = estate.checkpoints.provisional.take_if(|(_, manifest)| manifest.image != Some(parcel));
+            self.reshaped |= abandoned.is_some();
+            (estate.offered, self.tidy) = (Some(parcel), false);
+            self.reshaped |= estate.keep_to_two_images();
+            if estate.offered.is_some() {
+                self.store(context, storage, parcel, from, false);
+            }
+        }
+    }
+
+    pub(super) fn store(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        parcel: Parcel,
+        from: MachineId,
+        is_pressed: bool,
+    ) {
+        let is_pressed = is_pressed | self.deferred.remove(&parcel).is_some_and(|it| it.is_pressed);
+        let is_new = !self.stored.contains(&parcel) && !self.storing.contains(&parcel);
+        if let Some(source) = context.members.spec(from).filter(|_| is_new) {
+            if self.has_obsolete_parcel(parcel.rank) {
+                mark("a parcel waits until an older one is deleted");
+                // While the records cannot be written nothing will be deleted, so its seal fails.
+                self.deferred.extend(self.can_write().then_some((parcel, Deferred { from, is_pressed })));
+                return;
+            }
+            self.storing.insert(parcel);
+            storage.store(parcel, source);
+        }
+        if is_pressed {
+            storage.press(parcel);
+        }
+    }
+
+    fn has_obsolete_parcel(&self, rank: Rank) -> bool {
+        let first = Parcel { rank, ..Parcel::default() };
+        let parcels = [&self.stored, &self.storing].map(|all| all.range(first..).take_while(|it| it.rank == rank));
+        parcels.into_iter().flatten().any(|parcel| !self.wants(*parcel))
+    }
+
+    fn wants(&self, parcel: Parcel) -> bool {
+        self.estates.get(&parcel.rank).is_some_and(|estate| estate.parcels().any(|wanted| wanted == parcel))
+    }
+
+    /// Deletes the parcels that are no longer wanted, and fetches those that have waited for that.
+    pub(super) fn tidy_parcels(&mut self, context: &Context, storage: &mut dyn Storage) {
+        // A parcel may go only when no manifest on disk names it.
+        let tidies = !self.reshaped && self.is_durable(self.replacing) && !std::mem::replace(&mut self.tidy, true);
+        if tidies {
+            let obsolete = Vec::from_iter(self.stored.union(&self.storing).copied().filter(|it| !self.wants(*it)));
+            for parcel in obsolete {
+                self.stored.remove(&parcel);
+                self.storing.remove(&parcel);
+                storage.remove(parcel);
+            }
+        }
+        if tidies || !self.can_write() {
+            for (parcel, Deferred { from, is_pressed }) in std::mem::take(&mut self.deferred) {
+                if self.wants(parcel) {
+                    self.store(context, storage, parcel, from, is_pressed);
+                }
+            }
+        }
+    }
+}

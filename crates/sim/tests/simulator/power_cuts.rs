@@ -1,0 +1,128 @@
+//! Machines lose power and come back with their disks. No job halts, and no sound copy is passed over.
+
+use holdfast_sim::{DiskFate, Fault, Fault::*, Scenario, Target, Target::*, When, When::At, run_seeds};
+
+use crate::THREADS;
+
+fn after(mark: &'static str, count: u64, delay: u64) -> When {
+    When::After { mark, count, delay }
+}
+
+fn reboot(target: Target) -> Fault {
+    Restart(target, DiskFate::Same, 4_000)
+}
+
+fn reboot_copyset(rank: u32) -> Fault {
+    Burst([HostOf(rank), HolderOf(rank, 0), HolderOf(rank, 1)].map(reboot).into())
+}
+
+/// Its user neither limits the wait for copies, nor consents to go back.
+fn plain(timing: u64, machines: usize, ranks: u32) -> Scenario {
+    Scenario::plain(15 * timing + 3, machines, ranks)
+}
+
+/// The job completes without a halt under each timing, and some of those come to `mark`.
+fn completes(timings: u64, mark: &str, scenario: impl Fn(u64) -> Scenario + Sync) {
+    let campaign = run_seeds(0..timings, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{} fail: {:?}", campaign.failures.len(), campaign.failures);
+    assert_eq!((campaign.marks.get("a job completes"), campaign.marks.get("decree Halt")), (Some(&timings), None));
+    assert!(campaign.marks.contains_key(mark), "no timing came to: {mark}");
+}
+
+/// The first machine to be given up may have its rank placed on one that is dead as well.
+#[test]
+fn to_a_copyset_of_a_job_that_seldom_records() {
+    completes(800, "decree Rescue", |timing| {
+        let mut scenario = plain(timing, 7, 7);
+        let program = &mut scenario.jobs[0].program;
+        (program.clock_rate, program.wildcard_rate, program.rounds) = (5, 0, 50);
+        scenario.with(At(3_000 + 7 * timing % 2_000), reboot_copyset(timing as u32 / 5))
+    });
+}
+
+#[test]
+fn to_a_copyset_at_any_moment_of_the_turn_to_syncing() {
+    const BEGINS: &str = "a machine begins to sync its determinants";
+    for (timings, mark, count, step) in
+        [(240, BEGINS, 12, 1), (60, BEGINS, 1, 4), (60, "decree SyncDeterminants", 1, 12)]
+    {
+        completes(timings, "decree Rescue", |timing| {
+            let mut scenario = plain(timing, 12, 12);
+            (scenario.log_budget, scenario.delays.disk, scenario.jobs[0].program.clock_rate) = (1_000, 150, 100);
+            scenario.with(after(mark, count, timing % 120 * step), reboot_copyset(11))
+        });
+    }
+}
+
+/// The last holder has testified, so the rank has a new epoch when its holders are found to be gone.
+#[test]
+fn to_a_copyset_one_by_one_during_the_turn_to_syncing() {
+    completes(90, "decree Rescue", |timing| {
+        let mut scenario = plain(timing, 12, 12);
+        (scenario.log_budget, scenario.delays.disk, scenario.jobs[0].program.clock_rate) = (1_000, 150, 100);
+        let holders = Burst([HolderOf(11, 0), HolderOf(11, 1)].map(reboot).into());
+        let turn = after("decree SyncDeterminants", 1, timing % 30 * 33);
+        scenario.with(turn, reboot(HostOf(11))).with(after("decree Testify", 2, timing / 30 * 60), holders)
+    });
+}
+
+#[test]
+fn to_a_copyset_just_after_a_rank_elsewhere_has_crashed() {
+    completes(60, "decree Rescue", |timing| {
+        let scenario = plain(timing, 12, 12).with(At(4_000 + 7 * timing), KillRank(2));
+        scenario.with(after("decree Crashed", 1, 5 * timing), reboot_copyset(11))
+    });
+}
+
+#[test]
+fn to_a_copyset_while_a_restarted_job_waits_for_its_archive() {
+    const DRAWN: u64 = 221_226;
+    let campaign =
+        run_seeds(0..300, THREADS, |timing| Scenario { seed: DRAWN + 15 * timing, ..Scenario::random(DRAWN) });
+    assert!(campaign.failures.is_empty(), "{} fail: {:?}", campaign.failures.len(), campaign.failures);
+    assert!(campaign.marks.contains_key("decree Rescue"));
+}
+
+#[test]
+fn to_the_pool_after_one_holder_and_the_other_is_then_lost() {
+    completes(60, "ranks wait while their holders borrow journals", |timing| {
+        let (mut scenario, at) = (plain(timing, 6, 6), 5_000 + 7 * timing);
+        scenario.delays.transfer = 600;
+        scenario
+            .with(At(at), Restart(HolderOf(5, 1), DiskFate::Same, 2_000))
+            .with(At(at + 300), PowerCut(1_000))
+            .with(after("a holder is queried", 1, 0), Destroy(HolderOf(5, 0)))
+    });
+}
+
+#[test]
+fn to_a_copyset_of_which_a_holder_is_then_lost() {
+    for sync_determinants in [false, true] {
+        completes(60, "ranks are rescued from disks", |timing| {
+            let mut scenario = Scenario { sync_determinants, ..plain(timing, 12, 12) };
+            (scenario.delays.transfer, scenario.delays.disk, scenario.jobs[0].program.clock_rate) = (600, 60, 100);
+            let holder = HolderOf(11, timing as usize % 2);
+            scenario
+                .with(At(5_000 + 7 * timing), reboot_copyset(11))
+                .with(after("a holder is queried", 1, 0), Destroy(holder))
+        });
+    }
+}
+
+#[test]
+fn to_a_machine_while_one_holder_is_damaged_and_the_other_stands_still() {
+    for sync_determinants in [false, true] {
+        completes(120, "decree Unrestorable", |timing| {
+            let faults = vec![Corrupt(HolderOf(11, 0)), Pause(HolderOf(11, 1), 6_000), reboot(HostOf(11))];
+            Scenario { sync_determinants, ..plain(timing, 12, 12) }.with(At(5_000 + 7 * timing), Burst(faults))
+        });
+    }
+}
+
+#[test]
+fn to_the_pool_while_one_holder_is_damaged_and_the_other_returns_late() {
+    completes(60, "decree Unrestorable", |timing| {
+        let faults = vec![Corrupt(HolderOf(5, 0)), Restart(HolderOf(5, 1), DiskFate::Same, 20_000), PowerCut(1_000)];
+        Scenario { calm_at: 40_000, ..plain(timing, 6, 6) }.with(At(5_000 + 7 * timing), Burst(faults))
+    });
+}

@@ -1,0 +1,9 @@
+# H3: the launcher of a halted job left just as the halt ended
+
+**How it showed.** The last machine returned with the missing log. The launcher exited with code 69, and the job went on without it.
+
+**Cause.** It left once no machine was away, which is so from that machine's `Join`, a moment before its inventory is judged.
+
+**Fix.** It stays until the rescue has heard everybody and still falls short (`Job::awaits_verdict`). That costs nothing.
+
+**Tests.** `tests/bugs/run.py H3`, and `a_launcher_stays_for_the_verdict_…` in the simulator.

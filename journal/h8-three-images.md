@@ -1,0 +1,15 @@
+# H8: a holder kept three images of a rank
+
+**How it showed.** Ranks were killed between seal and commit, and a disk that held two ranks had five files as large as an image.
+
+**Causes.** The provisional checkpoint of a generation that was broken off stayed beside the usable one and the next offer. A new parcel was fetched before the records
+let the old one go. And in the depot three things lagged on other threads: the removal of a file, the deletion of spares, and the draft of a pull that had been cancelled.
+
+**Fix.** An offer ends the provisional checkpoint, and a parcel waits until the rank's obsolete ones are removed (`keep/fetching.rs`). A pull takes no room on the disk until
+cancelled pulls have given up theirs and removed files are gone (`make_room` in `net/src/depot`).
+
+**Tests.** `a_holder_keeps_two_images_of_each_rank_…`, `tests/bugs/run.py H8`, the depot's `a_parcel_takes_no_room_until_…`, and the simulator's bound, which was four images and is now two.
+
+**Cost.** A checkpoint's transfer may wait for one write of the records, or a quarter of a second for a cancelled pull to notice.
+
+**What failed.** The change to the protocol alone left the test failing now and then. The cancelled drafts and the spares were found by reading.

@@ -1,0 +1,38 @@
+# S13: disks that proved to be old ended the job and deleted its checkpoints
+
+## The problem
+
+A rescue takes a [synced log](syncing.md) to be whole. If more than one copyset loses power and a disk loses its last writes, nothing may show that until the replay
+differs. The job then ended as "not deterministic", which blames the program and breaks promise 7. It also ended when all disks proved older than its output.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Find every old disk beforehand | Takes a vector of all machines, or a sync at every hop. |
+| Halt whenever more than three machines have lost power | Halts jobs whose disks are sound. |
+| Halt when the replay differs, and change nothing else | Wrong, on paper. Survivors may by then have published or saved what depends on a lost determinant, and no rollback takes that back. |
+| **Call nothing stable until the replay is over, and halt if it differs** | Chosen (`pool/verification.rs`). |
+
+## The decision
+
+After a rescue from synced logs the job is *unverified*. Roll calls go on, but their watermarks of stability stand still, so nothing is published, sealed or cached.
+It is verified once every rank has caught up and has reached the end of its log, which a snapshot shows. A replay that differs, aborts or keeps crashing until then halts the job.
+`--go-back` cuts every log where the least complete of the trusted disks stood. No lost determinant lies below that, and nothing published or saved lies above.
+A program that truly differs thus halts once, and is stopped and named at its next replay.
+
+If a job has gone on from disks that are older than its output or its saved checkpoints, no rollback helps: every current copy is gone. It now pauses and says so, as when no
+copy has returned, and ends when its user cancels it or its `--wait-for-copies` is over.
+
+The cost is that output waits for one replay, after a power cut to a whole copyset of a job that syncs.
+
+## How it was tested
+
+The case arose by itself in 1 of 600 seeds that aimed at it. So `old_disks.rs` withholds the write numbers, and then 23 of 150 timings differ, halt, go back and give the right bytes.
+With a crash, a drain, a loss or a power cut added, 2,500 of 2,500 completed. On real processes a program that sends its cycle counter stands in for the short log; it ended with code 1 before.
+
+## What I had wrong, and what is left
+
+- *Ranks may migrate meanwhile.* A receiver's checksums stay behind when it moves, so the difference went unseen: **wrong messages** in 2 of 150 timings. No rank now migrates until the job is verified.
+- A replay from a short log that sends the same bytes is not noticed, and one that waits for a message which now never comes says `running`. Neither has been seen.
+- In a local pool a halt still ends the job, since the pool ends with its launcher.

@@ -1,4 +1,0 @@
-#!/bin/bash
-# Bug H2. Expected to fail.
-# The script of this name in scenarios.rs.
-exec "$(dirname "$(readlink -f "$0")")/simulate.sh" halt-after-a-restart-from-an-archive "$@"
