@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::handles::Global;
 use crate::header::{Context, Header, PROBE, Pattern, Traffic};
-use crate::matching::{Matcher, Message};
+use crate::matching::Matcher;
+use crate::unexpected::Message;
 
 /// What a rank waits for.
 pub struct Waits {

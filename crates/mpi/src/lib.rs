@@ -41,4 +41,5 @@ mod request;
 mod session;
 mod synchronous;
 mod topology;
+mod unexpected;
 mod window;

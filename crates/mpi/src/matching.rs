@@ -14,13 +14,7 @@ use crate::buffer::Buffer;
 use crate::error::{Error, error};
 use crate::header::{Context, Header, PROBE, Pattern, Traffic};
 use crate::synchronous::{Signal, Tokens};
-
-/// A message that was taken from its port before a receive wanted it.
-pub struct Message {
-    pub header: Header,
-    pub payload: Vec<u8>,
-    arrival: u64,
-}
+use crate::unexpected::{Message, Unexpected};
 
 /// Names an operation from its start until its receipt is collected.
 #[derive(Clone, Copy, PartialEq)]
@@ -76,7 +70,7 @@ pub struct Matcher {
     operations: Slab<Operation>,
     named: FxHashMap<u32, VecDeque<Posted>>,
     wildcards: VecDeque<Posted>,
-    unexpected: BTreeMap<u32, VecDeque<Message>>,
+    pub unexpected: Unexpected,
     /// One-sided requests that have arrived and are yet to be served.
     pub requests: Vec<Message>,
     pub probes: Vec<Message>,
@@ -95,7 +89,7 @@ impl Matcher {
             operations: Slab::new(),
             named: FxHashMap::with_hasher(FxBuildHasher),
             wildcards: VecDeque::new(),
-            unexpected: BTreeMap::new(),
+            unexpected: Unexpected::new(),
             requests: Vec::new(),
             probes: Vec::new(),
             unacknowledged: BTreeMap::new(),
@@ -205,7 +199,7 @@ impl Matcher {
 
     /// Posts a receive. Without a buffer it takes a message of any length, into the receipt.
     pub fn post(&mut self, pattern: Pattern, into: Option<Buffer>) -> Ticket {
-        if let Some(message) = self.take_unexpected(pattern) {
+        if let Some(message) = self.unexpected.take(pattern) {
             return self.receive_matched(message, into);
         }
         let posted = Posted { pattern, order: self.tick(), ticket: Ticket(self.operations.vacant_key()) };
@@ -213,7 +207,7 @@ impl Matcher {
         self.open(State::Receiving(posted, into))
     }
 
-    /// Receives a message that [`Matcher::take_unexpected`] gave out.
+    /// Receives a message that [`Unexpected::take`] gave out.
     pub fn receive_matched(&mut self, message: Message, into: Option<Buffer>) -> Ticket {
         let receipt = self.consume(message, into);
         self.open(State::Done(receipt))
@@ -236,43 +230,6 @@ impl Matcher {
             Some(peer) => self.named.entry(peer).or_default(),
             None => &mut self.wildcards,
         }
-    }
-
-    /// The peer and place of the unexpected message that arrived first among those that match.
-    fn find_unexpected(&self, pattern: Pattern) -> Option<(u32, usize)> {
-        if self.unexpected.is_empty() {
-            return None;
-        }
-        let peers = pattern.peer.map_or(0..=u32::MAX, |peer| peer..=peer);
-        let firsts = self.unexpected.range(peers).filter_map(|(&peer, queue)| {
-            let place = queue.iter().position(|message| pattern.accepts(&message.header))?;
-            Some((queue[place].arrival, peer, place))
-        });
-        firsts.min().map(|(_, peer, place)| (peer, place))
-    }
-
-    pub fn peek_unexpected(&self, pattern: Pattern) -> Option<Header> {
-        self.find_unexpected(pattern).map(|(peer, place)| self.unexpected[&peer][place].header)
-    }
-
-    pub fn take_unexpected(&mut self, pattern: Pattern) -> Option<Message> {
-        let (peer, place) = self.find_unexpected(pattern)?;
-        self.remove_unexpected(peer, place)
-    }
-
-    /// True if there was such a message.
-    fn drop_unexpected(&mut self, peer: u32, token: u32) -> bool {
-        let place = self.unexpected.get(&peer).and_then(|queue| queue.iter().position(|it| it.header.token == token));
-        place.and_then(|place| self.remove_unexpected(peer, place)).is_some()
-    }
-
-    fn remove_unexpected(&mut self, peer: u32, place: usize) -> Option<Message> {
-        let queue = self.unexpected.get_mut(&peer)?;
-        let message = queue.remove(place);
-        if queue.is_empty() {
-            self.unexpected.remove(&peer);
-        }
-        message
     }
 
     /// Removes the earliest posted receive that accepts a message, and gives its ticket and buffer.
@@ -311,7 +268,7 @@ impl Matcher {
     #[inline]
     pub fn uncontested(&self, pattern: Pattern) -> Option<Port> {
         let port = Port { peer: pattern.peer?, lane: Lane::Data };
-        (port.peer != self.me && !self.expects(port) && self.find_unexpected(pattern).is_none()).then_some(port)
+        (port.peer != self.me && !self.expects(port) && self.unexpected.peek(pattern).is_none()).then_some(port)
     }
 
     /// As [`Matcher::deliver`], for a receive that is [`Matcher::uncontested`]. Gives a receipt if it matched.
@@ -373,7 +330,7 @@ impl Matcher {
             }
             None if header.context.carries(Traffic::Request) && header.tag == PROBE => self.probes.push(message),
             None if header.context.carries(Traffic::Request) => self.requests.push(message),
-            None => self.unexpected.entry(header.peer).or_default().push_back(message),
+            None => self.unexpected.push(message),
         }
     }
 
@@ -401,7 +358,7 @@ impl Matcher {
     fn handle_signal(&mut self, peer: u32, signal: Signal, token: u32) {
         if let Signal::Recall = signal {
             // Any other message has been matched, and its sender hears that instead.
-            if self.drop_unexpected(peer, token) || self.tokens.withdraw(peer, token) {
+            if self.unexpected.withdraw(peer, token) || self.tokens.withdraw(peer, token) {
                 self.signal(peer, Signal::Withdrawn, token);
             }
             return;
@@ -411,6 +368,10 @@ impl Matcher {
         }
         let ticket = self.unacknowledged.remove(&(peer, token)).expect("a synchronous send is answered once");
         self.complete(ticket, Receipt { cancelled: matches!(signal, Signal::Withdrawn), ..Receipt::default() });
+    }
+
+    pub fn has_operations(&self) -> bool {
+        !self.operations.is_empty()
     }
 
     /// Whether an unfinished operation, this rank's or the peer's, could use a message from this port.
@@ -449,7 +410,7 @@ impl Matcher {
     }
 
     pub fn need_to_probe(&self, pattern: Pattern) -> Need {
-        if self.find_unexpected(pattern).is_some() { Need::Nothing } else { self.need_to_match(pattern, u64::MAX) }
+        if self.unexpected.peek(pattern).is_some() { Need::Nothing } else { self.need_to_match(pattern, u64::MAX) }
     }
 
     /// An earlier wildcard could take the very message that a named receive waits for, so other ports get their chance.

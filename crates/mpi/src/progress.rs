@@ -220,6 +220,8 @@ fn poll_freed() {
 
 pub fn wait(ticket: Ticket) {
     loop {
+        // A task's message may have come from this rank itself, by another thread.
+        advance();
         let (awaited, alone) = match TASKS.borrow().as_slice() {
             [] => (ticket, true),
             [only] if only.ticket == ticket => (only.awaited, true),
@@ -231,6 +233,22 @@ pub fn wait(ticket: Ticket) {
             need => step(Awaited::Operation(ticket), need, alone, &expected, &|| is_done(ticket)),
         }
     }
+}
+
+/// Before a send: waits while the logs are full. Their receivers may be waiting for this rank to take a message of theirs.
+#[inline]
+pub fn wait_for_room() {
+    // Among threads, only the one that watches the ports may wait for them.
+    if !runtime::among_threads() {
+        while let Some(port) = runtime::wait_for_room(has_operations(), &expected) {
+            deliver(port);
+        }
+    }
+}
+
+#[inline]
+fn has_operations() -> bool {
+    MATCHER.borrow().has_operations()
 }
 
 /// A blocking receive. Most have no rival for their port, and go there directly.
@@ -260,7 +278,7 @@ pub fn receive(pattern: Pattern, into: Buffer) -> Receipt {
 }
 
 fn is_here(pattern: Pattern) -> bool {
-    MATCHER.borrow().peek_unexpected(pattern).is_some()
+    MATCHER.borrow().unexpected.peek(pattern).is_some()
 }
 
 /// Blocks until an unexpected message matches.
@@ -282,12 +300,16 @@ pub fn wait_until(done: impl Fn() -> bool) {
 }
 
 fn poll_ports(probed: Option<Pattern>, wanted: &dyn Fn(Port) -> bool, done: impl Fn() -> bool) -> bool {
+    let is_backlogged = |port: Port| port.lane == Lane::Data && MATCHER.borrow().unexpected.is_backlogged(port.peer);
     while !done() {
         chase(Awaited::Any(probed));
         if serve() {
             continue;
         }
-        let Some(port) = runtime::choose(wanted, false) else { return false };
+        let Some(port) = runtime::choose(&|port| wanted(port) && !is_backlogged(port), false) else {
+            matcher().unexpected.note_vain_poll();
+            return false;
+        };
         deliver(port);
     }
     true

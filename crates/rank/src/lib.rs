@@ -108,6 +108,14 @@ pub fn wait_for(port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
     enter().wait_for(port, posted)
 }
 
+/// Waits until the logs have room, and gives none. If the rank `has_posted` operations or expects requests, it may
+/// instead give a `posted` port as [`wait_for`] does. Otherwise the waiting is left to [`send`].
+#[inline]
+pub fn wait_for_room(has_posted: bool, posted: &dyn Fn(Port) -> bool) -> Option<Port> {
+    let mut runtime = under_agent().then(enter)?;
+    (has_posted || runtime.ports.expects_requests).then(|| runtime.wait_for_room(posted)).flatten()
+}
+
 /// Says whether other ranks may at any time send requests on the `Ack` lane, for which [`wait_for`] must then watch.
 pub fn expect_requests(expected: bool) {
     if under_agent() {

@@ -272,8 +272,6 @@ impl Runtime {
                 Past::Unknown if self.available(source) > 0 => break,
                 Past::Unknown => {}
             }
-            // What waits at another port during a replay may have been caused by what this rank has yet to send again.
-            let may_serve = |runtime: &Self| !runtime.link.berth().keeps_to_turn.load(SeqCst);
             let watchful = self.ports.is_watchful();
             let urgent =
                 |runtime: &Self, other| other != source && (port.lane == Lane::Ack || runtime.is_awaited(other));
@@ -281,7 +279,7 @@ impl Runtime {
                 let mut others = 0..runtime.ports.sources.all.len();
                 runtime.available(source) > 0
                     || (watchful
-                        && may_serve(runtime)
+                        && runtime.may_serve_out_of_turn()
                         && others.any(|other| runtime.is_ready(other, posted) && urgent(runtime, other)))
             };
             if self.spin(Some(source), stirred) && (self.available(source) > 0 || self.link.has_mail()) {
@@ -292,7 +290,7 @@ impl Runtime {
             let waited = Duration::from_secs_f64((now - *began.get_or_insert(now)).max(0.0));
             let impatient = waited >= PATIENCE;
             let overdue = |runtime: &Self, other| {
-                may_serve(runtime)
+                runtime.may_serve_out_of_turn()
                     && (urgent(runtime, other) || (impatient && other != source && runtime.may_hide_synchronous(other)))
             };
             if let Some(other) = self.ready_source(posted, overdue) {
@@ -304,6 +302,36 @@ impl Runtime {
         }
         self.waited_as_usual();
         port
+    }
+
+    #[inline]
+    pub fn wait_for_room(&mut self, posted: &dyn Fn(Port) -> bool) -> Option<Port> {
+        let mut has_slept = false;
+        loop {
+            match self.past_choice() {
+                Past::Chose(port) => return Some(port),
+                Past::Unknown if self.link.arena.is_full() => {}
+                Past::Unknown | Past::Usual => break,
+            }
+            let overdue = |runtime: &Self, source| {
+                runtime.may_serve_out_of_turn()
+                    && (runtime.is_awaited(source) || has_slept && runtime.may_hide_synchronous(source))
+            };
+            if let Some(port) = self.ready_source(posted, overdue) {
+                self.record_choice(port);
+                return Some(port);
+            }
+            self.sleep(None, PATIENCE, |runtime| !runtime.link.arena.is_full());
+            has_slept = true;
+        }
+        self.waited_as_usual();
+        None
+    }
+
+    /// What waits at a port during a replay may have been caused by what this rank has yet to send again.
+    #[inline]
+    fn may_serve_out_of_turn(&self) -> bool {
+        !self.link.berth().keeps_to_turn.load(SeqCst)
     }
 
     pub fn choose(&mut self, wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {

@@ -136,6 +136,11 @@ fn testany(count: i32, mut requests: Array<i32>, index: Out<i32>, flag: Out<i32>
 
 fn some(requests: &mut [i32], block: bool, ended: Out<i32>, indices: Array<i32>, statuses: Statuses) -> Result {
     statuses.check(requests.len())?;
+    // These calls must be fair, and a send that is done at once would keep every receive from being looked at.
+    if requests.iter().any(|&handle| is(Phase::Done, handle)) {
+        let left = Cell::new(requests.iter().filter(|&&handle| is(Phase::Pending, handle)).count());
+        progress::poll(|| left.replace(left.get().saturating_sub(1)) == 0);
+    }
     let Some(places) = done_among(requests, block) else { return ended.set(abi::UNDEFINED) };
     ended.put(places.len() as i32);
     indices.fill(places.len(), places.iter().map(|&place| place as i32))?;

@@ -14,9 +14,9 @@ use crate::communicator::Comm;
 use crate::error::{Result, ensure, error};
 use crate::handles::Global;
 use crate::header::{Header, Pattern};
-use crate::matching::Message;
 use crate::progress::{self, matcher};
 use crate::request::{self, Outcome, Work};
+use crate::unexpected::Message;
 
 /// A send whose arguments are checked. It has no header if it goes to `MPI_PROC_NULL`.
 struct Outgoing {
@@ -36,6 +36,7 @@ impl Outgoing {
     #[inline]
     fn standard(&self) -> Result<Work> {
         if let Some(header) = self.header {
+            progress::wait_for_room();
             matcher().send(header, &self.data);
         }
         Ok(Work::SENT)
@@ -57,6 +58,7 @@ impl Outgoing {
     }
 
     fn synchronous(&self) -> Result<Work> {
+        progress::wait_for_room();
         Ok(self.header.map_or(Work::SENT, |header| Work::Ticket(matcher().send_synchronously(header, &self.data))))
     }
 }
@@ -195,7 +197,7 @@ fn look(from: i32, tag: i32, comm: &Comm, block: bool, status: Statuses) -> Resu
     } else {
         progress::poll_for_message(pattern);
     }
-    let header = matcher().peek_unexpected(pattern);
+    let header = matcher().unexpected.peek(pattern);
     Ok(header.map(|header| {
         status.put(0, comm.status(&header));
         Some(pattern)
@@ -218,7 +220,7 @@ const FIRST_MESSAGE: i32 = 0xae00_0000_u32 as i32;
 
 fn claim(found: Option<Option<Pattern>>, comm: Comm) -> i32 {
     let Some(pattern) = found else { return abi::MESSAGE_NULL };
-    let message = pattern.and_then(|pattern| matcher().take_unexpected(pattern));
+    let message = pattern.and_then(|pattern| matcher().unexpected.take(pattern));
     message.map_or(abi::MESSAGE_NO_PROC, |message| FIRST_MESSAGE + MATCHED.borrow_mut().insert((comm, message)) as i32)
 }
 

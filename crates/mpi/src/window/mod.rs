@@ -11,7 +11,7 @@ mod passive;
 mod server;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 pub use memory::{Memory, flavor};
@@ -67,8 +67,6 @@ enum Epoch {
 
 /// The windows by their communicators' identities.
 static WINDOWS: Global<RefCell<BTreeMap<u64, Win>>> = Global::new(RefCell::new(BTreeMap::new()));
-/// Those that have been freed. Another thread of an origin may have done that after its request was sent.
-static FREED: Global<RefCell<BTreeSet<u64>>> = Global::new(RefCell::new(BTreeSet::new()));
 
 fn edit_windows(edit: impl FnOnce(&mut BTreeMap<u64, Win>) -> Option<Win>) {
     let mut windows = WINDOWS.borrow_mut();
@@ -108,7 +106,6 @@ impl Window {
         self.require_no_access()?;
         ensure!(!self.active.is_exposed(), RmaSync, "the window is posted; call MPI_Win_wait first");
         progress::run(Round::next(&self.comm).run(spread::barrier))?;
-        FREED.borrow_mut().insert(self.identity());
         edit_windows(|windows| windows.remove(&self.identity()));
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! done, and it comes after all that they fetched.
 
 use super::server::{Kind, Lock, Request};
-use super::{Epoch, Operation, WINDOWS, Window};
+use super::{Epoch, Operation, Window};
 use crate::buffer::Buffer;
 use crate::error::{Result, ensure, error};
 use crate::header::Traffic;
@@ -75,12 +75,7 @@ impl Window {
 
     fn acquire(&self, target: u32, lock: Lock) -> Result {
         self.targets.borrow_mut().insert(target, Target::default());
-        let fences = || {
-            let windows = WINDOWS.borrow();
-            let common = windows.iter().filter(|(_, window)| window.comm.local.contains(target));
-            common.map(|(&identity, window)| (identity, window.active.fences.get())).collect()
-        };
-        self.round_trips(&[target], || Kind::Lock { lock, fences: fences() })
+        self.round_trips(&[target], || Kind::Lock { lock, fences: self.active.fences.get() })
     }
 
     pub fn lock(&self, target: Option<u32>, exclusive: bool) -> Result {

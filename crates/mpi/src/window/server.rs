@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{FREED, Operation, WINDOWS, Window};
+use super::{Operation, WINDOWS, Window};
 use crate::error::Error;
 use crate::header::Traffic;
-use crate::matching::Message;
 use crate::progress::matcher;
+use crate::unexpected::Message;
 
 #[derive(Serialize, Deserialize)]
 pub struct Request<'a> {
@@ -20,10 +20,10 @@ pub struct Request<'a> {
 
 #[derive(Serialize, Deserialize)]
 pub enum Kind<'a> {
-    /// It waits until the target has these windows, and has returned from so many fences on each.
+    /// It waits until the target has returned from so many fences on the window.
     Lock {
         lock: Lock,
-        fences: Vec<(u64, u64)>,
+        fences: u64,
     },
     Access(#[serde(borrow)] Operation<'a>),
     Flush,
@@ -86,10 +86,7 @@ fn try_to_serve(Message { header, payload, .. }: &Message) -> Option<()> {
     let mut origins = window.origins.borrow_mut();
     match kind {
         Kind::Lock { lock, fences } => {
-            let is_passed = |(id, count): &(u64, u64)| {
-                FREED.borrow().contains(id) || windows.get(id).is_some_and(|it| it.active.fences.get() >= *count)
-            };
-            fences.iter().all(is_passed).then(|| origins.waiting.push_back((origin, lock)))?;
+            (window.active.fences.get() >= fences).then(|| origins.waiting.push_back((origin, lock)))?;
         }
         Kind::Access(operation) => {
             if let Err(failure) = window.apply(&operation, data, Traffic::Reply, origin, 0) {
