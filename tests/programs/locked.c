@@ -1,18 +1,23 @@
 /* Two threads hold one lock across their sends. Once the file that the argument names exists, they take it in the other
- * order, as timing might have it in a replay. It never ends by itself. */
+ * order, as timing might have it in a replay. They block on it, or with a second argument `spin` or `poll` on a timer.
+ * It never ends by itself. */
 
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static int me, first;
+static const char *how;
 
 static void *work(void *thread) {
   if ((long)thread != first) usleep(300000);
-  pthread_mutex_lock(&lock);
+  if (*how == 0) pthread_mutex_lock(&lock);
+  while (*how != 0 && pthread_mutex_trylock(&lock) != 0)
+    if (strcmp(how, "poll") == 0) usleep(1000);
   MPI_Send(NULL, 0, MPI_INT, 2, (long)thread, MPI_COMM_WORLD);
   pthread_mutex_unlock(&lock);
   return NULL;
@@ -31,7 +36,7 @@ int main(int argc, char **argv) {
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
   if (me == 0) {
-    first = exists(argv[1]);
+    first = exists(argv[1]), how = argc > 2 ? argv[2] : "";
     pthread_create(&other, NULL, work, (void *)1);
     work(0);
     pthread_join(other, NULL);

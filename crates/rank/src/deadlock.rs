@@ -1,23 +1,132 @@
-//! Finding that a replay cannot go on, because the thread whose turn it is waits for one whose turn is later.
+//! Finding that a replay cannot go on, because the thread whose turn it is never comes.
+//!
+//! That is certain if all threads are blocked. One that spins, or wakes on a timer, looks like one that computes or sleeps.
+//! But it cannot need much longer than the first run took from the checkpoint to that turn, so turns record that time.
 
 use std::sync::atomic::AtomicU32;
 
 use rustix::fs::{Dir, Mode, OFlags};
+use rustix::time::ClockId;
 
-/// Whether each other thread waits on `turns`, or on some futex with no time limit.
-pub(crate) fn all_others_wait(turns: &AtomicU32) -> bool {
+use crate::link::seconds;
+
+/// A replay may wait for one turn for so many seconds, and for so many times what the first run took.
+const LEAST_PATIENCE: f64 = 10.0;
+const SLOWDOWN: f64 = 2.0;
+/// The processor time is read no more often than this, and a thread that waits looks at the others no more often than that.
+const READ_EVERY: f64 = 0.1;
+const LOOK_EVERY: f64 = 1.0;
+/// Time beyond this between two looks is not counted, since the process must have been paused.
+const LOOK_GAP_MAX: f64 = 3.0;
+
+/// The wall clock and the processor time of all threads, in seconds.
+#[derive(Clone, Copy)]
+struct Reading {
+    wall: f64,
+    processor: f64,
+}
+
+impl Reading {
+    fn now() -> Reading {
+        Reading { wall: seconds(ClockId::Monotonic), processor: seconds(ClockId::ProcessCPUTime) }
+    }
+
+    fn is_older_than(self, age: f64) -> bool {
+        seconds(ClockId::MonotonicCoarse) >= self.wall + age
+    }
+}
+
+/// Wall and processor time added up, which bounds both a thread's sleep and its work, on any number of cores.
+pub(crate) struct Elapsed {
+    /// Since the rank's start, up to `read`.
+    total: f64,
+    read: Reading,
+    /// The total in the checkpoint that this process was restored from.
+    restored_at: f64,
+    stall: Option<Stall>,
+}
+
+/// A replay's wait for one turn.
+struct Stall {
+    index: u64,
+    seconds: f64,
+    looked: Reading,
+    were_all_blocked: bool,
+}
+
+impl Elapsed {
+    pub fn start() -> Elapsed {
+        Elapsed { total: 0.0, read: Reading::now(), restored_at: 0.0, stall: None }
+    }
+
+    /// In whole seconds.
+    pub fn total(&mut self) -> u32 {
+        if self.read.is_older_than(READ_EVERY) {
+            let before = std::mem::replace(&mut self.read, Reading::now());
+            self.total += (self.read.wall - before.wall) + (self.read.processor - before.processor);
+        }
+        self.total as u32
+    }
+
+    /// Goes on from a replayed total.
+    pub fn set(&mut self, total: u32) {
+        (self.total, self.read) = (total.into(), Reading::now());
+    }
+
+    pub fn after_restore(&mut self) {
+        *self = Elapsed { total: self.total, restored_at: self.total, ..Elapsed::start() };
+    }
+
+    /// Whether the turn with this index will never be taken. The first run took it when the total was `first_taken_at`, and
+    /// threads wait for theirs on `turns`.
+    pub fn is_deadlocked(&mut self, index: u64, first_taken_at: u32, turns: &AtomicU32) -> bool {
+        let Some(stall) = self.stall.as_mut().filter(|stall| stall.index == index) else {
+            self.stall = Some(Stall { index, seconds: 0.0, looked: Reading::now(), were_all_blocked: false });
+            return false;
+        };
+        if !stall.looked.is_older_than(LOOK_EVERY) {
+            return false;
+        }
+        let (before, others) = (std::mem::replace(&mut stall.looked, Reading::now()), other_threads(turns));
+        stall.seconds += stall.looked.processor - before.processor;
+        // A thread that waits for a core is not held against the replay.
+        if !others.contains(&State::Runnable) {
+            stall.seconds += (stall.looked.wall - before.wall).min(LOOK_GAP_MAX);
+        }
+        let are_all_blocked = others.iter().all(|state| *state == State::Blocked);
+        (std::mem::replace(&mut stall.were_all_blocked, are_all_blocked) && are_all_blocked)
+            || stall.seconds > LEAST_PATIENCE + SLOWDOWN * (f64::from(first_taken_at) - self.restored_at).max(0.0)
+    }
+}
+
+#[derive(PartialEq)]
+enum State {
+    /// For its turn, or on some futex with no time limit.
+    Blocked,
+    Runnable,
+    Other,
+}
+
+fn other_threads(turns: &AtomicU32) -> Vec<State> {
     let open = |path: &str| rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok();
     let (me, turns) = (rustix::thread::gettid().as_raw_nonzero().to_string(), format!("{turns:p}"));
-    let waits = |thread: &str| {
+    let state = |thread: &str| {
         let mut text = [0; 256];
         let length = rustix::io::read(open(&format!("/proc/self/task/{thread}/syscall"))?, &mut text).ok()?;
-        let words: Vec<&str> = str::from_utf8(&text[..length]).ok()?.split(' ').collect();
-        let [call, address, _, _, timeout, ..] = words[..] else { return None };
-        Some(call.parse() == Ok(libc::SYS_futex) && (address == turns || timeout == "0x0"))
+        match str::from_utf8(&text[..length]).ok()?.split_whitespace().collect::<Vec<_>>()[..] {
+            ["running"] => Some(State::Runnable),
+            [call, address, _, _, timeout, ..] if call.parse() == Ok(libc::SYS_futex) => {
+                (address == turns || timeout == "0x0").then_some(State::Blocked)
+            }
+            _ => None,
+        }
     };
-    let Some(threads) = open("/proc/self/task").and_then(|folder| Dir::new(folder).ok()) else { return false };
+    let Some(threads) = open("/proc/self/task").and_then(|folder| Dir::new(folder).ok()) else {
+        return vec![State::Other];
+    };
     let threads: Vec<String> = threads.flatten().map(|entry| entry.file_name().to_string_lossy().into()).collect();
-    threads.iter().filter(|name| !name.starts_with('.') && **name != me).all(|thread| waits(thread) == Some(true))
+    let others = threads.iter().filter(|name| !name.starts_with('.') && **name != me);
+    others.map(|thread| state(thread).unwrap_or(State::Other)).collect()
 }
 
 pub(crate) fn explanation() -> String {

@@ -31,8 +31,28 @@ pub(crate) struct Journal {
     pub offset: Offset,
     /// Where the tape stood when its pace was last looked at, and when.
     pub paced: (Offset, f64),
-    /// The thread that had the last turn.
-    pub thread: Option<u64>,
+    pub last_turn: Option<Turn>,
+}
+
+/// A thread's turn. One that equals the last leaves no record.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Turn {
+    pub thread: u64,
+    /// The total of [`crate::deadlock::Elapsed`] when it was first taken.
+    pub elapsed: u32,
+}
+
+impl Turn {
+    const SIZE: usize = 12;
+
+    fn encode(self) -> [u8; Turn::SIZE] {
+        let [bytes @ .., _, _, _, _] = (u128::from(self.elapsed) << 64 | u128::from(self.thread)).to_le_bytes();
+        bytes
+    }
+
+    fn decode([thread @ .., a, b, c, d]: [u8; Turn::SIZE]) -> Turn {
+        Turn { thread: u64::from_le_bytes(thread), elapsed: u32::from_le_bytes([a, b, c, d]) }
+    }
 }
 
 impl Journal {
@@ -122,28 +142,31 @@ impl Runtime {
         self.journal.index < self.next_record().map_or(self.link.ticket.polled, |header| header.index)
     }
 
-    /// The thread that had the next turn, unless that is yet to be decided.
-    pub fn past_turn(&mut self) -> Option<u64> {
+    /// The next turn, unless that is yet to be decided.
+    pub fn past_turn(&mut self) -> Option<Turn> {
         if self.was_usual() {
-            return self.journal.thread.or_else(|| self.diverged());
+            return self.journal.last_turn.or_else(|| self.diverged());
         }
-        let mut name = [0; 8];
-        if self.replayed(TURN)? != name.len() {
+        let mut bytes = [0; Turn::SIZE];
+        if self.replayed(TURN)? != bytes.len() {
             self.diverged();
         }
         let mut replay = self.link.ticket.replay;
         OutcomeHeader::read(&mut replay, &self.link.arena);
-        replay.read(&self.link.arena, &mut name);
-        Some(u64::from_le_bytes(name))
+        replay.read(&self.link.arena, &mut bytes);
+        Some(Turn::decode(bytes))
     }
 
-    pub fn pass_turn_to(&mut self, thread: u64) {
-        if self.journal.thread.replace(thread) == Some(thread) {
+    /// `past` is what [`Self::past_turn`] has just given.
+    pub fn pass_turn_to(&mut self, thread: u64, past: Option<Turn>) {
+        let turn = past.unwrap_or_else(|| Turn { thread, elapsed: self.elapsed.total() });
+        if self.journal.last_turn.replace(turn) == Some(turn) {
             self.chose_as_usual();
-        } else if self.replayed(TURN).is_some() {
-            self.read_replayed(&mut [0; 8]);
+        } else if past.is_some() {
+            self.read_replayed(&mut [0; Turn::SIZE]);
+            self.elapsed.set(turn.elapsed);
         } else {
-            self.record(TURN, &thread.to_le_bytes());
+            self.record(TURN, &turn.encode());
         }
     }
 

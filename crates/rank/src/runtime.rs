@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::time::Duration;
 
+use crate::deadlock::Elapsed;
 use crate::direct::Direct;
 use crate::journal::Journal;
 use crate::link::Link;
@@ -32,6 +33,7 @@ pub(crate) struct Runtime {
     pub ports: Ports,
     pub direct: Direct,
     pub journal: Journal,
+    pub elapsed: Elapsed,
     pub readings: Readings,
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
@@ -142,6 +144,7 @@ fn join() -> World {
         ports: Ports::default(),
         direct: Direct::default(),
         journal: Journal::default(),
+        elapsed: Elapsed::start(),
         readings: Readings::default(),
         rerun: Rerun::from_environment(world.rank),
         busy_wait: BusyWait::default(),

@@ -67,6 +67,7 @@ impl Runtime {
         hooks::run(|hooks| (hooks.before_snapshot)());
         let descriptors: Vec<_> = descriptors::ALL.into_iter().chain(self.direct.descriptors()).collect();
         let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors };
+        self.elapsed.total();
         let began = seconds(ClockId::ThreadCPUTime);
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {
@@ -115,6 +116,7 @@ impl Runtime {
         self.notice_end_of_replay();
         self.end_busy_wait();
         self.direct.after_restore();
+        self.elapsed.after_restore();
         self.read_mail();
         if self.finalized {
             self.link.note(&Note::Finalized);

@@ -1,7 +1,8 @@
 //! `MPI_THREAD_MULTIPLE`: threads take turns in the library, and a replay gives them their turns in the same order.
 //!
 //! One lock guards the library. A call that sends, receives or records also needs a *turn*, which is a choice like any
-//! other. Its default result is the thread that had the last one, so only a change of thread leaves a record. A thread
+//! other. Its default result is the thread that had the last one, so only a change of thread leaves a record, and the
+//! passing of a second. A thread
 //! that must wait for a message gives up both, and one such thread watches the ports for all.
 //!
 //! Nothing is recorded until the program has started a second thread, other than a worker of OpenBLAS.
@@ -194,33 +195,35 @@ impl Thread {
             }
             let mut runtime = visit();
             match runtime.past_turn() {
-                Some(thread) if thread != me => {
+                Some(turn) if turn.thread != me => {
+                    let index = runtime.journal.index;
+                    let is_deadlocked = runtime.elapsed.is_deadlocked(index, turn.elapsed, &CHANGES);
                     drop(runtime);
-                    if !self.sleep() && deadlock::all_others_wait(&CHANGES) && !self.sleep() {
-                        visit().abort(1, &deadlock::explanation());
+                    if is_deadlocked {
+                        let explanation = deadlock::explanation();
+                        visit().abort(1, &explanation);
                     }
+                    self.sleep();
                 }
                 None if !is_done && runtime.sources_of(wanted).all(|source| runtime.available(source) == 0) => {
                     self.watch(runtime, wanted);
                 }
-                _ => break runtime.pass_turn_to(me),
+                past => break runtime.pass_turn_to(me, past),
             }
         }
         self.has_turn.set(true);
         self.is_recorded.set(true);
     }
 
-    /// Lets go of the lock until some turn ends. False if none has for some seconds.
-    fn sleep(&self) -> bool {
+    /// Lets go of the lock until some turn ends, or for some seconds.
+    fn sleep(&self) {
         let seen = CHANGES.load(SeqCst);
         self.prepare_to_block();
         SLEEPERS.fetch_add(1, SeqCst);
         self.unlock();
-        let slept =
-            futex::wait(&CHANGES, futex::Flags::PRIVATE, seen, Some(&futex::Timespec { tv_sec: 2, tv_nsec: 0 }));
+        let _ = futex::wait(&CHANGES, futex::Flags::PRIVATE, seen, Some(&futex::Timespec { tv_sec: 2, tv_nsec: 0 }));
         SLEEPERS.fetch_sub(1, SeqCst);
         self.lock();
-        slept != Err(rustix::io::Errno::TIMEDOUT) || CHANGES.load(SeqCst) != seen
     }
 
     /// Lets go of the lock until a message comes. A turn needs the runtime, so any other thread's ends this too.

@@ -108,16 +108,39 @@ fn a_replay_serves_no_request_before_what_caused_it() {
     }
 }
 
-#[test]
-fn threads_whose_lock_forbids_their_recorded_order_are_stopped_and_named() {
+fn threads_that_cannot_replay_are_stopped_and_named(how: &str) {
     let mut stage = Stage::new();
     let marker = stage.pool.site.path("work/other-order");
-    let mut job = until_first_line(&stage, "locked", &marker.display().to_string());
+    let mut job = until_first_line(&stage, "locked", &format!("{} {how}", marker.display()));
     fs::write(marker, "").expect("the folder is ours");
     destroy_first_two_ranks(&mut stage, &mut job);
     let outcome = job.finish();
     assert_ne!(outcome.code, Some(0));
     assert!(outcome.stderr.contains("rank 0 is not deterministic: on replay, its threads"), "{}", outcome.stderr);
+}
+
+#[test]
+fn threads_whose_lock_forbids_their_recorded_order_are_stopped_and_named() {
+    threads_that_cannot_replay_are_stopped_and_named("");
+}
+
+#[test]
+fn threads_that_spin_on_such_a_lock_are_stopped_and_named() {
+    threads_that_cannot_replay_are_stopped_and_named("spin");
+}
+
+#[test]
+fn threads_that_poll_such_a_lock_on_a_timer_are_stopped_and_named() {
+    threads_that_cannot_replay_are_stopped_and_named("poll");
+}
+
+#[test]
+fn a_replay_waits_for_a_thread_that_was_slow_the_first_time_too() {
+    let mut stage = Stage::new();
+    let mut job = until_first_line(&stage, "slow_thread", "");
+    destroy_first_two_ranks(&mut stage, &mut job);
+    fs::write(stage.pool.site.path("work/enough"), "").expect("the folder is ours");
+    assert_eq!(stage.finish(job).stdout, "sent\n");
 }
 
 #[test]
