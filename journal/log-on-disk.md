@@ -83,9 +83,14 @@ in memory. A machine that was lost 8 s later had caught up after 4.8 s. By the s
 - That nothing relied on the tries of a full disk. A restored process was stopped at its birth while the job was paused, and had said `restored` only during a try.
 - That copying was what a cold log loses on. The median message was already faster than MPICH's.
 
+## Long logs that arrive
+
+A rank that migrates, or was saved without the others, brings its whole log. That was fetched into memory and then copied there, whatever the budget: a test with
+a budget of 16 MiB and a log of 200 was stopped at 183 MiB. Logs that would exceed the budget are now fetched into a file without a name, and the thread that unpacks them
+writes each MiB to the spill file at once. What is read back from that file is held against the parcel's checksum. Shorter ones go as before, since a rank may be standing still for them. Without room on the disk, memory is still taken.
+
 ## What remains
 
-- A rank that moves, or is saved without the others, takes its whole log along, and the receiving machine holds that in memory. With logs on disk it can be several budgets.
 - A machine whose disk has no room for the job's program is passed over.
 
 ## Appendix: raw runs

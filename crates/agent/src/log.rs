@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_protocol::Offset;
-use holdfast_shm::{Arena, BLOCK, Cursor, Extent, Pressure, Segment};
+use holdfast_shm::{Arena, BLOCK, Cursor, Extent, Pressure, SEGMENT_BLOCKS, Segment};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -102,6 +102,19 @@ impl Log {
         }
         self.spilled = spilled;
         true
+    }
+
+    /// Moves its oldest blocks of memory to the next of `segments`, if they fill one. Only for a log that has no reader yet.
+    pub fn spill_now(&mut self, arena: &Arena, segments: &mut impl Iterator<Item = Segment>) {
+        let (mut after, end) = (self.spilled(), self.tail.offset);
+        let is_enough = after.whole_blocks_before(end) >= SEGMENT_BLOCKS.into();
+        if let Some(mut segment) = is_enough.then(|| segments.next()).flatten()
+            && let Some(extent) = segment.add(arena, &mut after, end)
+            && segment.writer()(arena).is_ok()
+            && self.replace(arena, &extent, &segment)
+        {
+            extent.free(arena);
+        }
     }
 
     pub fn seek(&mut self, arena: &Arena, offset: Offset) -> Cursor {

@@ -31,7 +31,9 @@ mod worker;
 pub use bytes::Bytes;
 pub use channel::BulkStream;
 pub use client::{AskError, ask};
-pub use depot::{Base, Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage};
+pub use depot::{
+    Base, Checksum, Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage,
+};
 pub use direct::dial_direct;
 pub use links::{LinkEvent, Links, RequestId};
 pub use relay::Routes;

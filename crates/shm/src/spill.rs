@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use rustix::mm::Advice;
 use std::io::{self, IoSlice};
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crate::arena::{Arena, BLOCK, FIRST_ON_DISK, SEGMENT_BLOCKS, SEGMENTS};
@@ -19,9 +20,12 @@ use crate::tape::Cursor;
 pub const SEGMENT: u64 = SEGMENT_BLOCKS as u64 * BLOCK as u64;
 /// A rank reports how far it has come after reading at most this much, so that the agent knows which blocks it may be in.
 pub const READ_STEP: usize = 128 << 10;
+/// Set in a segment's count of blocks while there is a [`Segment`] for it.
+const CLAIMED: u32 = 1 << 31;
 
-/// A part of the spill file that is written at once, and is free again when all of its blocks are.
+/// A part of the spill file that is written at once, and is free again when this is dropped and all of its blocks are.
 pub struct Segment {
+    arena: Arc<Arena>,
     number: u32,
     /// The blocks of memory that it is a copy of.
     blocks: Vec<u32>,
@@ -34,6 +38,12 @@ pub struct Extent {
     first: u32,
     last: u32,
     place: u32,
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        self.arena.segments()[self.number as usize].fetch_and(!CLAIMED, SeqCst);
+    }
 }
 
 impl Segment {
@@ -133,7 +143,7 @@ impl Cursor {
         let last = first + extent.blocks() - 1;
         (first..last).for_each(|block| links[block as usize].store(block + 1, Relaxed));
         links[last as usize].store(links[extent.last as usize].load(Relaxed), Relaxed);
-        if arena.segments()[segment.number as usize].fetch_add(extent.blocks(), Relaxed) == 0 {
+        if arena.segments()[segment.number as usize].fetch_add(extent.blocks(), Relaxed) == CLAIMED {
             arena.segments_in_use().fetch_add(1, Relaxed);
         }
         links[self.block as usize].store(first, SeqCst);
@@ -152,14 +162,16 @@ pub fn load(pieces: &[Bytes]) {
 }
 
 impl Arena {
-    /// The free segments within the first `limit` bytes of the spill file, lowest first.
-    pub fn free_segments(&self, limit: u64) -> impl Iterator<Item = Segment> {
+    /// Claims the free segments within the first `limit` bytes of the spill file, lowest first, as they are taken.
+    pub fn free_segments(self: &Arc<Self>, limit: u64) -> impl Iterator<Item = Segment> {
         let segments = self.segments()[..SEGMENTS.min((limit / SEGMENT) as usize)].iter().zip(0..);
-        segments.filter(|(used, _)| used.load(Relaxed) == 0).map(|(_, number)| Segment { number, blocks: Vec::new() })
+        let free = segments.filter(|(used, _)| used.load(Relaxed) == 0);
+        let claimed = free.filter(|(used, _)| used.compare_exchange(0, CLAIMED, SeqCst, Relaxed).is_ok());
+        claimed.map(|(_, number)| Segment { arena: self.clone(), number, blocks: Vec::new() })
     }
 
     pub(crate) fn give_back_spilled(&self, block: u32) {
-        if self.segments()[((block - FIRST_ON_DISK) / SEGMENT_BLOCKS) as usize].fetch_sub(1, Relaxed) == 1 {
+        if self.segments()[((block - FIRST_ON_DISK) / SEGMENT_BLOCKS) as usize].fetch_sub(1, Relaxed) & !CLAIMED == 1 {
             self.segments_in_use().fetch_sub(1, Relaxed);
         }
     }
@@ -180,7 +192,7 @@ impl Arena {
         segments.iter().rposition(|used| used.load(Relaxed) > 0).map_or(0, |last| (last as u64 + 1) * SEGMENT)
     }
 
-    /// Cuts the spill file to `length`, which is at least [`Self::spill_end`]. This takes a while.
+    /// Cuts the spill file to `length`, which is at least [`Self::spill_end`]. Nobody may write meanwhile. This takes a while.
     pub fn cut_spill(&self, length: u64) -> io::Result<()> {
         Ok(rustix::fs::ftruncate(self.spill_file(), length)?)
     }

@@ -238,3 +238,26 @@ fn a_holder_keeps_two_images_of_each_rank_also_when_a_generation_is_broken_off()
     fs::write(pool.site.path("work/stop"), "").unwrap();
     judge(job.finish(), "right\n", &pool);
 }
+
+#[test]
+fn a_rank_with_a_long_log_migrates_and_is_restored_within_the_budget_of_memory() {
+    let lane = Lane::take();
+    let mut pool = pool(&lane, 5, hardware(&lane, 1));
+    let options = "--log-budget 16M --log-disk 2G --checkpoint-every 2s";
+    let mut job = pool.holdfast("run", &format!("-n 2 {options} {} stop 200", flood(&pool)));
+    job.until("all was sent", |job| job.stdout().lines().count() == 200);
+    let until_epoch = |pool: &Pool, job: &mut Job, epoch| {
+        job.until_events("the sender had a new process", |history| {
+            let memory = pool.machines().iter().map(|machine| pool.host(machine).memory()).max().unwrap();
+            assert!(memory < 150 * MIB, "a machine has {} MiB in memory", memory / MIB);
+            history.placement()[&0].epoch == epoch
+        });
+    };
+    let _drain = pool.holdfast("drain", &job.history().machine_of(0));
+    until_epoch(&pool, &mut job, 1);
+    pool.kill_rank(job.history().placement()[&0]);
+    until_epoch(&pool, &mut job, 2);
+    let receiver = job.history().placement()[&1].clone();
+    pool.host(&receiver.machine).process(receiver.pid).expect("it is only stopped").signal(Signal::CONT);
+    assert_eq!(judge(job.finish(), &printed_by_flood(200), &pool).restorations().count(), 1);
+}

@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
 use super::Job;
@@ -43,6 +43,8 @@ pub(super) struct Spilling {
     pub limits: Option<LogLimits>,
     /// The stretches of logs that published parcels are made of.
     pub lent: BTreeMap<Parcel, Vec<(Stream, Range<Offset>)>>,
+    /// Held for reading by the threads that unpack logs into the file, and for writing by the one that cuts it.
+    pub file_lock: Arc<RwLock<()>>,
     /// What a thread is doing to the file, with its serial.
     writing: Option<(u64, Vec<Filled>)>,
     /// Blocks of memory that are on disk now, and that a rank or a transfer may still be reading.
@@ -230,9 +232,11 @@ impl Job {
         self.free_replaced();
         let limit = self.limits().on_disk;
         if self.spilling.writing.is_none() && arena.spill_length() > limit + BATCH {
-            let length = arena.spill_end().max(limit);
-            if length < arena.spill_length() {
-                self.change_file(Vec::new(), move |arena| arena.cut_spill(length));
+            let lock = self.spilling.file_lock.clone();
+            if arena.spill_end().max(limit) < arena.spill_length() {
+                self.change_file(Vec::new(), move |arena| {
+                    lock.try_write().map_or(Ok(()), |_alone| arena.cut_spill(arena.spill_end().max(limit)))
+                });
             }
         }
         self.make_room();

@@ -1,7 +1,7 @@
 //! A job's parcels in the depot, and its records on disk.
 
 use holdfast_archive::{Archive, Unpacked, settings_in, through_outages};
-use holdfast_net::{Base, Mapping, Origin, Place, PullError, Pulled, Source};
+use holdfast_net::{Base, Checksum, Mapping, Origin, Place, PullError, Pulled, Source};
 use holdfast_protocol::host::{Record, Report, Storage, TransferError};
 use holdfast_protocol::manifest::{Manifest, Parcel, Seed};
 use holdfast_protocol::pool::MachineSpec;
@@ -74,14 +74,21 @@ fn transfer_error(name: &str, error: PullError) -> TransferError {
     }
 }
 
-/// Adds the stretches in `owed` to `logs`, beginning those that are new.
+fn length_of(sent: &[(Stream, Range<Offset>)]) -> u64 {
+    sent.iter().map(|(_, range)| range.end - range.start).sum()
+}
+
+/// Adds the stretches in `owed` to `logs`, beginning those that are new. They go to the first `on_disk` bytes of the spill file.
 fn unpack(
-    arena: &Arena,
+    arena: &Arc<Arena>,
+    on_disk: u64,
     logs: &mut Vec<(Stream, Log)>,
     sent: &[(Stream, Range<Offset>)],
     owed: Option<File>,
+    mut note_read: impl FnMut(&[u8]),
 ) -> io::Result<()> {
     let (mut buffer, mut at) = (vec![0; if owed.is_some() { 128 << 10 } else { 0 }], 0);
+    let mut segments = arena.free_segments(on_disk);
     let earlier: HashMap<_, _> = logs.iter().enumerate().map(|(index, (stream, _))| (*stream, index)).collect();
     for (stream, range) in sent {
         let index = earlier.get(stream).copied().unwrap_or_else(|| {
@@ -93,7 +100,9 @@ fn unpack(
         while let Some(file) = owed.as_ref().filter(|_| log.tail.offset < range.end) {
             let length = buffer.len().min((range.end - log.tail.offset) as usize);
             file.read_exact_at(&mut buffer[..length], at)?;
+            note_read(&buffer[..length]);
             log.append(arena, &buffer[..length]);
+            log.spill_now(arena, &mut segments);
             at += length as u64;
         }
     }
@@ -146,7 +155,10 @@ impl Job {
             return;
         };
         match result {
-            Ok(delivery) if fetch.manifest.owed == Some(parcel) => self.begin_unpacking(rank, delivery.file),
+            Ok(delivery) if fetch.manifest.owed == Some(parcel) => {
+                let check = (into == Place::Scratch).then(|| (Checksum::new(&name), delivery.checksum));
+                self.begin_unpacking(rank, delivery.file, check)
+            }
             Ok(delivery) if fetch.image.is_none() => {
                 fetch.image = delivery.file;
                 self.report_if_fetched(rank);
@@ -162,34 +174,59 @@ impl Job {
             Ok(Unpacked { seed, image, owed }) => {
                 (fetch.manifest, fetch.image) = (seed.manifest.clone(), image.map(OwnedFd::from));
                 fetch.seed = Some(seed);
-                self.begin_unpacking(rank, owed.map(OwnedFd::from));
+                self.begin_unpacking(rank, owed.map(OwnedFd::from), None);
             }
             // Another machine may be able to read it. If none is, the job ends with this reason.
             Err(error) => self.fail_fetch(rank, TransferError::Unfit(format!("the archive is of no use: {error}"))),
         }
     }
 
-    fn begin_unpacking(&mut self, rank: Rank, owed: Option<OwnedFd>) {
+    /// The bytes of the logs that are on their way here, if they would take the machine beyond its budget of memory.
+    fn long_arrivals(&self) -> Option<u64> {
+        let coming = self.fetches.values().filter(|fetch| fetch.logs.is_none());
+        let length: u64 = coming.map(|fetch| length_of(&fetch.manifest.sent)).sum();
+        let in_memory = self.arena.as_ref().map_or(0, |arena| arena.in_memory());
+        // Each is there twice while it is unpacked.
+        (length > SHORT_LOG && in_memory + 2 * length > self.log_budget()).then_some(length)
+    }
+
+    /// How much of the spill file those may be unpacked into.
+    fn disk_for_arrivals(&self) -> u64 {
+        let (Some(length), Some(arena)) = (self.long_arrivals(), &self.arena) else { return 0 };
+        (arena.on_disk() + length).min(arena.spill_length() + self.services.depot.usage().free)
+    }
+
+    /// If `owed` may lie on the disk, it comes with a fresh checksum and the value that this must reach.
+    fn begin_unpacking(&mut self, rank: Rank, owed: Option<OwnedFd>, mut check: Option<(Checksum, u64)>) {
         let arena = match self.make_arena() {
             Ok(arena) => arena,
             Err(error) => {
                 return self.fail_fetch(rank, TransferError::Unfit(format!("it has no room for logs: {error}")));
             }
         };
+        let (on_disk, file_lock) = (self.disk_for_arrivals(), self.spilling.file_lock.clone());
         let (job, mailbox, fetch) =
             (self.id, self.services.mailbox.clone(), self.fetches.get_mut(&rank).expect("under way"));
         let mut logs = std::mem::take(&mut fetch.earlier);
         let (serial, sent, runnable) = (fetch.serial, fetch.manifest.sent.clone(), self.runnable.clone());
         holdfast_net::spawn(c"unpack", move || {
             // At the agent's own priority, a long log would hold up the ranks that are here already.
-            if sent.iter().map(|(_, range)| range.end - range.start).sum::<u64>() > SHORT_LOG {
+            if length_of(&sent) > SHORT_LOG {
                 let _ = rustix::process::nice(10);
             }
             // A moving rank gives up its old process once this succeeds, so an unfit machine must say so now.
             let fit =
                 runnable.map_or(Ok(()), |runnable| runnable.prepare(true).map(drop)).map_err(TransferError::Unfit);
-            let unpacked = |()| unpack(&arena, &mut logs, &sent, owed.map(File::from)).or(Err(TransferError::Unsound));
-            let result = fit.and_then(unpacked);
+            let _uncut = (on_disk > 0).then(|| file_lock.read());
+            let result = fit.and_then(|()| {
+                let note_read = |bytes: &[u8]| check.iter_mut().for_each(|(checksum, _)| checksum.add(bytes));
+                let unpacked = unpack(&arena, on_disk, &mut logs, &sent, owed.map(File::from), note_read);
+                match check {
+                    // This machine's disk is at fault, and not the source's copy.
+                    Some((checksum, expected)) if checksum.value() != expected => Err(TransferError::Unreachable),
+                    _ => unpacked.or(Err(TransferError::Unsound)),
+                }
+            });
             mailbox.send(News::Job(job, JobNews::Unpacked(serial, logs, result)))
         });
     }
@@ -287,11 +324,13 @@ impl Storage for Job {
         if let Some((base, image)) = base.and_then(|base| Some((base, missing_image.take()?))) {
             self.services.depot.pull_over(&name(self.id, image), self.origin(from), base);
         }
-        missing_image.into_iter().chain(manifest.owed).for_each(|parcel| {
-            self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Memory, urgent)
-        });
-        if manifest.owed.is_none() {
-            self.begin_unpacking(rank, None);
+        if let Some(image) = missing_image {
+            self.services.depot.pull(&name(self.id, image), self.origin(from), Place::Memory, urgent);
+        }
+        let for_log = if self.long_arrivals().is_some() { Place::Scratch } else { Place::Memory };
+        match manifest.owed {
+            Some(owed) => self.services.depot.pull(&name(self.id, owed), self.origin(from), for_log, urgent),
+            None => self.begin_unpacking(rank, None, None),
         }
     }
 

@@ -33,7 +33,7 @@ pub use self::mapping::Mapping;
 pub use self::outcome::{Delivery, Origin, Place, PullError, Pulled};
 use self::pace::RightOfWay;
 use self::parcel::Parcel;
-pub use self::parcel::Source;
+pub use self::parcel::{Checksum, Source};
 use self::protocol::Order;
 use self::puller::{Remote, Supply};
 use self::server::Turnstiles;
@@ -376,18 +376,20 @@ impl Shared {
             drop(supply);
             draft.seal(length, checksum).map_err(PullError::writing)?;
             self.shelve(pull, draft)?;
-            return Ok((Delivery { length, received, file: None, base: None }, hashes));
+            return Ok((Delivery { length, checksum, received, file: None, base: None }, hashes));
         }
-        let memory = rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING);
-        let memory = File::from(memory.map_err(|error| PullError::Failed(error.to_string()))?);
-        let (_, hashes) = self.drain(pull, &mut supply, &memory)?;
+        let create = || rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING);
+        let scratch = (pull.into == Place::Scratch).then(|| self.shelf.scratch(length)).flatten();
+        let memory = scratch.map_or_else(|| create().map(File::from), Ok);
+        let memory = memory.map_err(|error| PullError::Failed(error.to_string()))?;
+        let (checksum, hashes) = self.drain(pull, &mut supply, &memory)?;
         let (file, base) = if pull.into == Place::Base {
             let parcel = Parcel::published(Source::File { file: memory.into(), length });
             (None, Some(Base { name: pull.name.clone(), parcel, hashes: Arc::new(hashes) }))
         } else {
             (Some(memory.into()), None)
         };
-        Ok((Delivery { length, received: supply.received(), file, base }, Vec::new()))
+        Ok((Delivery { length, checksum, received: supply.received(), file, base }, Vec::new()))
     }
 
     /// Waits until what has been removed or cancelled is off the disk, so that it and the new parcel never add up.

@@ -21,6 +21,8 @@ pub enum Place {
     Disk,
     /// Into a new memfd for the caller.
     Memory,
+    /// Likewise, but into a file without a name if the disk has room.
+    Scratch,
     /// Into memory, as a [`Base`] for [`Depot::pull_over`](super::Depot::pull_over).
     Base,
 }
@@ -41,9 +43,11 @@ pub struct Pulled {
 pub struct Delivery {
     /// Its length in bytes.
     pub length: u64,
+    /// Its [`Checksum`](super::Checksum), for checking what is read back from [`Place::Scratch`].
+    pub checksum: u64,
     /// How many bytes crossed the network for it: fewer if pages were here already, or were compressed.
     pub received: u64,
-    /// Holds it from offset 0, allows seals, and is closed on exec. Only for [`Place::Memory`].
+    /// Holds it from offset 0, and is closed on exec. Only for [`Place::Scratch`] and [`Place::Memory`], where it allows seals.
     pub file: Option<OwnedFd>,
     /// Only for [`Place::Base`].
     pub base: Option<Base>,

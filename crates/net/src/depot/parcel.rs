@@ -34,19 +34,22 @@ pub enum Source {
 type IsSound = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 /// A 64-bit CRC that starts with the name, so that one parcel cannot pass for another.
-pub(super) struct Checksum(Digest);
+pub struct Checksum(Digest);
 
 impl Checksum {
+    /// Of the parcel of this name, before its first byte.
     pub fn new(name: &str) -> Self {
         let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
         digest.update(&[&[name.len() as u8], name.as_bytes()].concat());
         Self(digest)
     }
 
+    /// Takes in the next bytes.
     pub fn add(&mut self, bytes: &[u8]) {
         self.0.update(bytes);
     }
 
+    /// The sum so far.
     pub fn value(&self) -> u64 {
         self.0.finalize()
     }

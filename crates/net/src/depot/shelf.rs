@@ -128,6 +128,13 @@ impl Shelf {
         draft
     }
 
+    /// A file without a name, if the disk has room for `length` bytes there and for the caller's copy of them.
+    pub fn scratch(&self, length: u64) -> Option<File> {
+        (self.free_bytes().ok()? / 2 >= length).then_some(())?;
+        let (path, mut options) = (self.scratch_path(), OpenOptions::new());
+        options.read(true).write(true).create_new(true).mode(0o600).open(&path).inspect(|_| discard(&path)).ok()
+    }
+
     /// How many more bytes of parcels the disk takes, beside those that fit in spares.
     pub fn free_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&self.folder)?;

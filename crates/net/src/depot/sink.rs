@@ -59,7 +59,7 @@ impl<'a> Sink<'a> {
 
     pub fn advance(&mut self) -> io::Result<()> {
         let length = self.room().len();
-        if self.place != Place::Memory && self.length >= delta::LENGTH_MIN {
+        if matches!(self.place, Place::Disk | Place::Base) && self.length >= delta::LENGTH_MIN {
             self.hashes.extend(delta::hashes(&self.buffer[self.waiting..][..length]));
         }
         self.waiting += length;
@@ -71,7 +71,7 @@ impl<'a> Sink<'a> {
         self.written += bytes.len() as u64;
         match self.place {
             Place::Disk => direct::write(self.file, bytes, offset),
-            Place::Memory | Place::Base => self.file.write_all_at(bytes, offset),
+            Place::Memory | Place::Scratch | Place::Base => self.file.write_all_at(bytes, offset),
         }
     }
 }
