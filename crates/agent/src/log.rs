@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_protocol::Offset;
+use holdfast_protocol::frame::Digest;
 use holdfast_shm::{Arena, BLOCK, Cursor, Extent, Pressure, SEGMENT_BLOCKS, Segment};
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ pub(crate) struct Log {
     /// What has been read back from the disk, and the serial and the end of the read that is under way.
     loaded: Range<Offset>,
     loading: Option<(u64, Offset)>,
+    /// Of all of it, if it is long and its writer has crashed.
+    pub digests: Vec<Digest>,
 }
 
 impl Log {
@@ -37,6 +40,7 @@ impl Log {
             is_spilling: false,
             loaded: 0..0,
             loading: None,
+            digests: Vec::new(),
         }
     }
 
@@ -82,6 +86,11 @@ impl Log {
         let end = disk_end.min(from + LOAD);
         self.loading = Some((serial, end));
         (from, Some(self.seek(arena, start).at(arena, from).lend(arena, end - from)))
+    }
+
+    /// The serial of the read from the disk that is under way.
+    pub fn awaited_load(&self) -> Option<u64> {
+        self.loading.map(|(serial, _)| serial)
     }
 
     /// False if that load is no longer wanted.

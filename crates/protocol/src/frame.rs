@@ -251,6 +251,8 @@ pub struct Call {
     pub haste: bool,
     /// As the last call found.
     pub computing: bool,
+    /// Likewise: full logs may be waiting for a rank that computes, or for a recovery.
+    pub backlogged: bool,
     /// What the last round found going on.
     pub activity: Activity,
     /// Each machine is to say how idle it has been.
@@ -278,6 +280,8 @@ pub struct Tally {
     pub wants_generation: bool,
     /// A rank needs no other for now, or is being restored or repaired. So the job is not deadlocked.
     pub computing: bool,
+    /// A rank that computes has much to read, so full logs may be waiting for it.
+    pub backlogged: bool,
     /// Somebody waits for the next call.
     pub hurry: bool,
     /// What the last checkpoint cost a core.
@@ -306,6 +310,7 @@ impl Tally {
         self.unsealed |= other.unsealed;
         self.wants_generation |= other.wants_generation;
         self.computing |= other.computing;
+        self.backlogged |= other.backlogged;
         self.hurry |= other.hurry;
         self.cost = self.cost.max(other.cost);
         self.image_bytes = self.image_bytes.max(other.image_bytes);

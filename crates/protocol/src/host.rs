@@ -69,9 +69,9 @@ pub trait Tapes: Connections {
     fn load_log(&mut self, _stream: Stream, _start: Offset) -> Offset {
         Offset::MAX
     }
-    /// All of the log from here on is in memory.
-    fn log_spilled(&mut self, _stream: Stream) -> Offset {
-        0
+    /// Digests of the whole log of a rank that has crashed, in order, if it is too long for [`Tapes::read_log`].
+    fn take_digests(&mut self, _stream: Stream) -> Vec<Digest> {
+        Vec::new()
     }
     /// No receiver will need the earlier bytes again.
     fn trim_log(&mut self, stream: Stream, before: Offset);
@@ -180,6 +180,10 @@ pub struct Space {
     pub is_full: bool,
     /// Some rank has neither waited nor polled for the last [`COMPUTING_AFTER`].
     pub is_computing: bool,
+    /// Some such rank has much to read, or has printed much that is yet to be published.
+    pub is_backlogged: bool,
+    /// The number of a write or read of the logs that ranks wait for.
+    pub awaited_transfer: Option<u64>,
     /// A rank that somebody else has stopped with a signal.
     pub stopped: Option<Rank>,
 }

@@ -3,7 +3,8 @@
 //! Checkpoints come first. The logs get their memory, and of the rest of the disk at most what they are meant to keep to.
 //! At that limit ranks wait before they send, until a checkpoint trims the logs. If every rank of the job waits and a
 //! checkpoint has not helped, the program needs more messages in transit than that, so the limit doubles. When the disk
-//! allows no more, the job says that it is paused.
+//! allows no more, the job says that it is paused. A rank that computes, and has little to read, may be waiting in its own
+//! way; it only makes the doubling slower.
 
 use crate::context::Context;
 use crate::event::RankEvent;
@@ -16,6 +17,8 @@ use crate::pool::{COPIES, JobDecree, Protect};
 const MEASURE_EVERY: Millis = 100;
 /// For so long every rank must have waited, with the logs full, before that is taken for a deadlock.
 const DEADLOCK_AFTER: Millis = COMPUTING_AFTER + 500;
+/// The same while only ranks compute that have little to read. It doubles with the limit.
+const PROBABLE_DEADLOCK_AFTER: Millis = 15_000;
 /// So many generations are waited for first. The snapshots of the first may be older than the wait.
 const TRIES: u32 = 2;
 /// A holder has a rank's last checkpoint until the next is saved.
@@ -45,12 +48,16 @@ pub(crate) struct Quota {
     /// The memory that the logs can have touched by now, at a cost that does not show.
     pub warm: u64,
     pub is_computing: bool,
+    pub is_backlogged: bool,
+    pub awaited_transfer: Option<u64>,
     pub stopped: Option<Rank>,
     began_at: Option<Millis>,
     next_at: Millis,
     doublings: u32,
     /// Since when the logs have been full, with no rank computing and no checkpoint on its way.
     blocked_since: Option<Millis>,
+    /// Since when they have been full at this limit, with no rank computing that has much to read.
+    full_since: Option<Millis>,
     /// How many generations have been committed since the logs have been full and no rank has computed.
     tries: u32,
     /// The disk does not allow the limit to be raised.
@@ -126,6 +133,7 @@ impl Quota {
             (context.members.live[&context.me].spec.cores, context.now - *self.began_at.get_or_insert(context.now));
         self.warm = WARM_AT_FIRST + WARMED_A_MILLISECOND * u64::from(cores) * age;
         (self.is_computing, self.stopped) = (space.is_computing, space.stopped);
+        (self.is_backlogged, self.awaited_transfer) = (space.is_backlogged, space.awaited_transfer);
         // In need, the logs take the room of the next checkpoints, and their memory a second time.
         let most = for_logs(0) + 2 * space.log_budget;
         let before = self.doublings;
@@ -163,8 +171,13 @@ impl Quota {
             }
             // Each step stalls the job for seconds, so a limit that has proved far too low grows by more at once.
             let step = if is_at_most { 0 } else { 1 + self.doublings / 2 };
-            (self.is_exhausted, self.doublings) = (is_at_most, self.doublings + step);
+            (self.is_exhausted, self.doublings, self.full_since) = (is_at_most, self.doublings + step, None);
         }
+        let may_be_stuck = space.is_full && !space.is_backlogged && !call.backlogged && !situation.paused;
+        self.full_since = may_be_stuck.then(|| self.full_since.unwrap_or(now));
+        let can_raise = !all_wait && !is_at_most && call.order.is_none_or(|order| !order.pack);
+        let patience = PROBABLE_DEADLOCK_AFTER << self.doublings.min(8);
+        self.doublings += u32::from(self.full_since.take_if(|since| can_raise && now >= *since + patience).is_some());
     }
 
     fn tell_of_pause(&self, context: &mut Context, limit: u64) {

@@ -268,6 +268,7 @@ impl RollCall {
             interval,
             haste: schedule::is_hasty(&tally),
             computing: tally.computing || tally.unsettled || tally.insecure && !tally.replaying,
+            backlogged: tally.backlogged || tally.unsettled || tally.insecure,
             activity: tally.progress.activity,
             wants_slacks,
         };

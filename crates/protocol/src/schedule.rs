@@ -15,6 +15,8 @@ const LONGEST_AT_FIRST: Millis = 30_000;
 /// A byte of checkpoint costs about as much as this many bytes of log.
 const LOG_TO_STATE: u64 = 48;
 const SMALL_LOG: u64 = 512 << 20;
+/// A machine's journals order a checkpoint at this size, whatever the interval. A holder sends each in one packet.
+pub(crate) const JOURNALS_MAX: u64 = 128 << 20;
 /// The share of the ideal speed-up that ranks reach when they replay spread over idle cores: 0.9 on one host, and 0.6
 /// across a slow network.
 const SPREAD_EFFICIENCY: f64 = 0.8;

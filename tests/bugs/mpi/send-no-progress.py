@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M16. Expected to fail.
+# Bug M16.
 """No fault. A rank that waits for room in its log serves no posted receive, so the logs must hold its whole stream.
 The stream here is 400 MiB for logs of 32 + 32 MiB. One that is larger than the disk pauses the job for good."""
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M17. Expected to fail.
+# Bug M17.
 """No fault. A lock on one window is held back until its target has passed another thread's collective call on another."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M17. Expected to fail.
+# Bug M17.
 """No fault. MPI_Win_wait panics if another thread has just put to its own rank."""
 import sys
 

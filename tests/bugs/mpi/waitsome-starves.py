@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M16. Expected to fail.
+# Bug M16.
 """No fault. MPI_Waitsome and MPI_Testsome never complete a receive while the list also has a fresh send."""
 import sys
 

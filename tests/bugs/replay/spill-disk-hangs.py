@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H6. Expected to fail.
+# Bug H6.
 """One machine's disk stops completing writes while its logs spill. The job stands still, and says `running` (promise 7).
 
 It needs root, for a loop device and fsfreeze. The machine is the only one with ranks, so it holds no copies.

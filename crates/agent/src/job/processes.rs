@@ -210,7 +210,7 @@ impl Job {
             }
             Err(crash) => {
                 process.state = State::Crashed;
-                self.reports.push_back(Report::Crashed(rank, crash));
+                self.report_crash(rank, crash);
             }
             Ok(exit) => {
                 process.state = State::Exited;
@@ -332,6 +332,7 @@ impl Processes for Job {
 
     fn stop(&mut self, rank: Rank) {
         let Some(process) = self.processes.remove(&rank) else { return };
+        self.unreported_crashes.remove(&rank);
         // A rank that has crashed may have scribbled on its buffer.
         if let Some(image) = process.image.filter(|_| self.rolls_back && !matches!(process.state, State::Crashed)) {
             self.left_images.extend(process.snapshot.0.try_clone().map(|file| (image, file.into())));

@@ -5,7 +5,7 @@ use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::{Lane, Offset, Rank, Stream};
 use holdfast_shm::{Arena, Cursor, Extent, SEGMENT, SEGMENT_BLOCKS, Segment, TapeId};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,6 +26,8 @@ const WORKING_SET: u64 = 96 << 20;
 const RETRY: Duration = Duration::from_secs(1);
 /// While the logs are full, a rank's pipes are left unread once the launcher is this far behind.
 const UNPUBLISHED: u64 = 4 << 20;
+/// With this much left to read, ranks that compute may be why the logs are full.
+const BACKLOG: u64 = 1 << 20;
 
 /// Bytes of a log, from those that are least likely to be read again.
 #[derive(Clone, Copy, PartialEq)]
@@ -203,6 +205,7 @@ impl Job {
                 || self.abandoned.contains_key(&tape);
             let mut loans = lent.iter().filter(|(parcel, _)| parcel.rank == stream.from).flat_map(|(_, loans)| loans);
             has_reader && tape.may_be_reading(arena, range)
+                || self.unreported_crashes.contains_key(&stream.from)
                 || loans.any(|(of, loan)| *of == stream && loan.start < range.end && range.start < loan.end)
         };
         let unused = replaced.extract_if(.., |(stream, tape, extent)| !is_in_use(*stream, *tape, &extent.range));
@@ -245,9 +248,27 @@ impl Job {
         }
     }
 
+    /// What these ranks have yet to read, and what the launcher has yet to take from them.
+    fn backlog_of(&self, ranks: &BTreeSet<Rank>) -> u64 {
+        let Some(arena) = self.arena.as_ref().filter(|_| !ranks.is_empty()) else { return 0 };
+        let inboxes = self.inboxes.iter().filter(|(stream, _)| ranks.contains(&stream.to));
+        let unread = inboxes.map(|(_, inbox)| inbox.cursor().tape.end(arena).saturating_sub(inbox.consumed(arena)));
+        let output = self.logs.iter().filter(|(stream, _)| stream.to == Rank::LAUNCHER && ranks.contains(&stream.from));
+        unread.chain(output.map(|(_, log)| log.head.available(arena))).sum()
+    }
+
+    /// The serial of a write that ranks wait for, or else of the oldest read.
+    fn awaited_transfer(&self) -> Option<u64> {
+        let is_used_up = self.arena.as_ref()?.in_memory() >= self.log_budget();
+        let write = self.spilling.writing.as_ref().filter(|_| is_used_up).map(|(serial, _)| *serial);
+        write.or_else(|| self.logs.values().filter_map(Log::awaited_load).min())
+    }
+
     pub(super) fn measure_space(&self) -> Space {
         let (usage, arena) = (self.services.depot.usage(), self.arena.as_ref());
-        let mut running = self.processes.values().filter(|process| !matches!(process.state, State::Exited));
+        let running = self.processes.iter().filter(|(_, process)| !matches!(process.state, State::Exited));
+        let computing = running.filter(|(_, it)| it.waited_at.elapsed() > Duration::from_millis(COMPUTING_AFTER));
+        let computing: BTreeSet<Rank> = computing.map(|(rank, _)| *rank).collect();
         Space {
             log_budget: self.log_budget(),
             log_disk: self.log_disk(),
@@ -256,7 +277,9 @@ impl Job {
             logs: arena.map_or(0, |arena| arena.spill_length()),
             refused: usage.refused,
             is_full: arena.is_some_and(|arena| arena.is_full()),
-            is_computing: running.any(|process| process.waited_at.elapsed() > Duration::from_millis(COMPUTING_AFTER)),
+            is_computing: !computing.is_empty(),
+            is_backlogged: self.backlog_of(&computing) >= BACKLOG,
+            awaited_transfer: self.awaited_transfer(),
             stopped: self.processes.iter().find(|(_, it)| !self.frozen && it.is_stopped()).map(|(rank, _)| *rank),
         }
     }

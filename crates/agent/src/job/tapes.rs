@@ -1,6 +1,7 @@
 //! Logs and inboxes, as tapes in the job's shared memory.
 
 use bytes::Bytes;
+use holdfast_protocol::frame::Digest;
 use holdfast_protocol::host::Tapes;
 use holdfast_protocol::{Offset, Stream};
 use holdfast_shm::{Arena, Cursor, Mail, Port};
@@ -65,11 +66,11 @@ impl Tapes for Job {
     }
 
     fn load_log(&mut self, stream: Stream, start: Offset) -> Offset {
-        if start >= self.log_spilled(stream) { Offset::MAX } else { self.load(stream, start) }
+        if start >= self.logs[&stream].disk_end() { Offset::MAX } else { self.load(stream, start) }
     }
 
-    fn log_spilled(&mut self, stream: Stream) -> Offset {
-        self.logs[&stream].disk_end()
+    fn take_digests(&mut self, stream: Stream) -> Vec<Digest> {
+        std::mem::take(&mut self.logs.get_mut(&stream).expect("open").digests)
     }
 
     fn trim_log(&mut self, stream: Stream, before: Offset) {

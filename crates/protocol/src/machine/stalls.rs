@@ -23,6 +23,8 @@ struct Waits {
     silence: (u32, Millis),
     /// The write that the disk is at, and for how long it has been.
     write: (Option<u64>, Millis),
+    /// The same for the write or read of message logs.
+    logs: (Option<u64>, Millis),
     /// Whether a rank waits for the archive, and for how long that has been so.
     archive: (bool, Millis),
     /// A rank that a signal has stopped, and for how long.
@@ -59,6 +61,7 @@ impl Machine {
             let write = self.shares.get(&id).and_then(|share| share.awaited_write());
             let reads = self.shares.get(&id).is_some_and(|share| share.reads_archive(job));
             let stopped = self.shares.get(&id).and_then(|share| share.quota.stopped);
+            let logs = self.shares.get(&id).and_then(|share| share.quota.awaited_transfer);
             let stopped_for = prolong(&mut waits.stopped, stopped, elapsed);
             let has_part = !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty();
             // The launcher pings a spare only once that has been given a part.
@@ -66,6 +69,7 @@ impl Machine {
             let waited = [
                 self.detector.longest_silence().map(|(waited, peer)| (waited, Stall::Link(peer))),
                 write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk))),
+                logs.and(Some((prolong(&mut waits.logs, logs, elapsed), Stall::Disk))),
                 Some((prolong(&mut waits.launcher, job.launcher.1, unpinged), Stall::Launcher)),
                 Some((prolong(&mut waits.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
                 stopped.map(|rank| (stopped_for, Stall::Stopped(rank))),

@@ -87,10 +87,12 @@ impl Share {
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
             wants_generation: is_outgrown
+                || self.journal_bytes() > schedule::JOURNALS_MAX
                 || gauges.log_bytes > schedule::log_limit(self.quota.capacity, log_floor, self.meter.sent_while_saving)
                 || self.quota.wants_generation(),
             unreplayed: self.streams.failure.is_some(),
             computing: self.quota.is_computing,
+            backlogged: self.quota.is_backlogged,
             hurry: self.gate.is_awaited(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
             busiest_rank: self.slack.busiest_rank(),

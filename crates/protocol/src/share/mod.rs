@@ -119,9 +119,12 @@ impl Share {
 
     /// Journals count as log, since they too grow until a checkpoint is saved.
     fn gauges(&self, host: &mut dyn JobHost) -> Gauges {
-        let journals: u64 = self.tenants.values().map(|tenant| tenant.journal.end() - tenant.journal.start()).sum();
         let gauges = host.gauges();
-        Gauges { log_bytes: gauges.log_bytes + journals, ..gauges }
+        Gauges { log_bytes: gauges.log_bytes + self.journal_bytes(), ..gauges }
+    }
+
+    fn journal_bytes(&self) -> u64 {
+        self.tenants.values().map(|tenant| tenant.journal.end() - tenant.journal.start()).sum()
     }
 
     /// Whether the job waits for a rank here, whose messages should not queue behind images.

@@ -9,7 +9,6 @@ use crate::host::Tapes;
 use crate::ids::*;
 use crate::pool::ReplayFailure;
 
-const FROM_DISK: u64 = 2 << 20;
 /// A receiver keeps at most this many digests of a stream; beyond that, only a sample is checked.
 const MOST_DIGESTS: usize = 1 << 18;
 
@@ -30,16 +29,17 @@ impl Digests {
         self.0.insert(self.0.len() - later, digest);
     }
 
-    /// Digests a log that the receiver read in place, now that its writer has crashed. Of what is on disk, that is
-    /// only the start: the machine would be given up while it read gigabytes.
+    /// Digests a log that the receiver read in place, now that its writer has crashed.
     pub fn of_log(tapes: &mut dyn Tapes, stream: Stream, range: Range<Offset>) -> Digests {
-        let step = ((range.end - range.start) / 4096).clamp(Envelope::SIZE as u64, 1 << 20);
-        let on_disk = range.start + FROM_DISK..tapes.log_spilled(stream);
+        let mut made = tapes.take_digests(stream);
+        made.retain(|digest| range.contains(&digest.start));
+        let end = made.first().map_or(range.end, |first| first.start);
+        let step = ((end - range.start) / 4096).clamp(Envelope::SIZE as u64, 1 << 20);
         let digest = |start: Offset| {
-            let bytes = tapes.read_log(stream, start..range.end.min(start + step));
+            let bytes = tapes.read_log(stream, start..end.min(start + step));
             Digest { start, length: bytes.len() as u32, checksum: crc32fast::hash(&bytes) }
         };
-        Digests(range.clone().step_by(step as usize).filter(|start| !on_disk.contains(start)).map(digest).collect())
+        Digests((range.start..end).step_by(step as usize).map(digest).chain(made).collect())
     }
 }
 
