@@ -46,6 +46,11 @@ impl Exits {
         }
     }
 
+    /// The job is cut short as by an abort.
+    pub fn fail(&mut self, ending: Ending, now: Instant) {
+        self.aborted.get_or_insert((ending, now + LAST_WORDS));
+    }
+
     pub fn is_aborted(&self) -> bool {
         self.aborted.is_some()
     }

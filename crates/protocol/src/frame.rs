@@ -10,7 +10,7 @@ use crate::ids::*;
 use crate::journal::{Journal, Piece};
 use crate::lineage::Lineage;
 use crate::manifest::{Manifest, Parcel};
-use crate::pool::Decree;
+use crate::pool::{Decree, Ending};
 use crate::slack::Slacks;
 use crate::write_numbers::Writes;
 
@@ -110,6 +110,8 @@ pub enum JobFrame {
     Hurry,
     /// To the launcher.
     Event(Event),
+    /// To the launcher, again and again: this process has crashed for the last time, so fetch what ranks have written, and end the job.
+    Failing { rank: Rank, epoch: Epoch, ending: Ending },
 }
 
 /// The checksum of a stretch of a stream, as it was first sent.

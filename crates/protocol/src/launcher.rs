@@ -48,6 +48,7 @@ pub struct Launcher {
     soundings: Soundings,
     news: News,
     ending: Option<Ending>,
+    failing: Option<Ending>,
     /// The job has gone back beyond what its output relied on.
     disowned: bool,
     /// The history in which its output last came to rely on more.
@@ -87,6 +88,7 @@ impl Launcher {
             soundings: Soundings::default(),
             news: News::default(),
             ending: None,
+            failing: None,
             disowned: false,
             provenance,
             offers_consent: false,
@@ -148,6 +150,11 @@ impl Launcher {
     pub fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         self.next_tick = 0;
+    }
+
+    /// How a crash is about to end the job. The driver has some seconds to publish what ranks have written, and [`Self::end`] it.
+    pub fn take_failing(&mut self) -> Option<Ending> {
+        self.failing.take()
     }
 
     /// Pauses the job for this reason while the driver has no room for its output.
@@ -254,6 +261,9 @@ impl Launcher {
                 }
                 (JobFrame::Event(Event::Relayed(from, peer)), Some(_)) => self.handle_relayed(from, peer),
                 (JobFrame::Event(event @ Event::Progress(_)), Some(_)) => self.news.ready.push_back(event),
+                (JobFrame::Failing { rank, epoch, ending }, Some(context)) if context.is_current(rank, epoch, from) => {
+                    self.failing = Some(ending);
+                }
                 (JobFrame::Sounded { rank, epoch, serial, end }, _) => {
                     self.soundings.handle_end(rank, epoch, serial, end)
                 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L16. Expected to fail.
+# Bug L16.
 """What ranks had written before a barrier must be in their files when the job ends by the program's own crash, closed or not."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,6 @@
 //! The launcher's event loop.
 
+mod ending;
 mod serving;
 
 use std::collections::BTreeMap;
@@ -268,12 +269,6 @@ impl Session {
         Ok(parting)
     }
 
-    /// Syncs the job's files, as far as no commit has.
-    fn make_durable(&mut self) -> Result<(), String> {
-        let _guard = Guard::enter();
-        self.files.sync()
-    }
-
     fn millis(&self) -> Millis {
         self.began.elapsed().as_millis() as Millis
     }
@@ -455,39 +450,6 @@ impl Session {
                 // An exit is never called published, so its rank keeps it for any later launcher.
                 Lane::Exit => self.exits.feed(stream.from, &bytes),
                 Lane::Data | Lane::Ack => unreachable!("{stream:?} runs between ranks"),
-            }
-        }
-    }
-
-    fn look_for_the_end(&mut self) {
-        let Some(size) = self.launcher.job().map(|(_, job)| job.spec.size) else { return };
-        let published = |from, lane| self.tapes.published(Stream::to_launcher(from, lane));
-        for (&rank, exit) in &self.exits.unpublished {
-            let printed = exit.ends.iter().find(|(lane, _)| *lane == Lane::Stdout).map_or(0, |(_, end)| *end);
-            let rest = self.archivist.as_mut().and_then(|archivist| archivist.echoes.finish(rank.0, printed));
-            rest.into_iter().for_each(|rest| self.stdout.lines.push(rank.0, &rest));
-            for &(lane, end) in &exit.ends {
-                let lines = match lane {
-                    Lane::Stdout => &mut self.stdout.lines,
-                    Lane::Stderr => &mut self.stderr.lines,
-                    _ => continue,
-                };
-                // The rank's last line has no end.
-                if published(rank, lane) + lines.held(rank.0) as u64 >= end {
-                    lines.finish(rank.0);
-                }
-            }
-        }
-        let now = Instant::now();
-        self.exits.settle(published, now);
-        let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
-        if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.ending.is_none())
-            && (!self.exits.is_aborted() || self.has_last_writes(now))
-        {
-            // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
-            match self.make_durable() {
-                Ok(()) => self.end(ending),
-                Err(reason) => self.end(Ending::failure(format!("{reason}; put that right and run the job again"))),
             }
         }
     }

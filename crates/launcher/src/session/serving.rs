@@ -1,16 +1,11 @@
 //! Serves the ranks' file requests, and lets no rank hear of one before the diary has it.
 
-use std::time::{Duration, Instant};
-
 use holdfast_files::Action;
 use holdfast_protocol::pool::Ending;
 use holdfast_protocol::{Lane, Rank, Stream};
 
 use super::Session;
 use crate::diary::{Uncommitted, take_served};
-
-/// How long an abort waits for the writes of a rank that does not answer, because it is lost or replays.
-const LAST_WRITES: Duration = Duration::from_secs(10);
 
 impl Session {
     /// Returns the ranks whose scripts are to be started.
@@ -40,22 +35,6 @@ impl Session {
         }
         self.commit();
         scripts
-    }
-
-    /// Whether all has been written that ranks wrote before an abort. Files that they had closed are whole in any case.
-    pub(super) fn has_last_writes(&mut self, now: Instant) -> bool {
-        if self.flushing_since.is_none() {
-            self.flushing_since = Some(now);
-            self.files.flush_writers();
-            self.remote.wake();
-        }
-        let ranks = self.files.unflushed();
-        let is_late = self.flushing_since.is_some_and(|since| now >= since + LAST_WRITES);
-        if let Some(rank) = ranks.first().filter(|_| is_late) {
-            let count = ranks.len();
-            self.chronicle.warn(format!("the open files of {count} ranks, such as {rank}, may lack their last writes"));
-        }
-        is_late || ranks.is_empty() && self.shortage.is_over(&self.files)
     }
 
     fn reply(&mut self, rank: Rank, bytes: Vec<u8>) {

@@ -30,17 +30,24 @@ impl Crashes {
 }
 
 impl Job {
+    /// How the job ends at this crash, if it is the last.
+    pub(crate) fn ending_by(&self, rank: Rank, crash: &Crash) -> Option<Ending> {
+        let is_unprotected = self.spec.protect == Protect::None;
+        let repeats = !crash.is_from_outside && self.post(rank)?.crashes.clone().count(crash) >= REPEATS;
+        let again = if is_unprotected { "" } else { " at the same point again and again" };
+        let reason = format!("rank {rank} crashed{again}: {}", crash.description);
+        (is_unprotected || repeats).then_some(Ending { code: 128 + crash.signal, reason: Some(reason) })
+    }
+
     /// True if the layout changed.
     pub(super) fn crashed(&mut self, rank: Rank, epoch: Epoch, crash: &Crash, members: &Members, view: View) -> bool {
-        let protect = self.spec.protect;
+        let (protect, ending) = (self.spec.protect, self.ending_by(rank, crash));
         let Some(post) = self.running(rank, epoch) else { return false };
         let (count, host) = (post.crashes.count(crash), post.host().expect("it runs"));
-        if protect == Protect::None || !crash.is_from_outside && count >= REPEATS {
-            let again = if protect == Protect::None { "" } else { " at the same point again and again" };
-            let reason = format!("rank {rank} crashed{again}: {}", crash.description);
+        if let Some(ending) = ending {
             match self.is_unverified() {
-                true => _ = self.failure.get_or_insert(ReplayFailure::Differs(reason)),
-                false => self.end(Ending { code: 128 + crash.signal, reason: Some(reason) }),
+                true => _ = self.failure.get_or_insert(ReplayFailure::Differs(ending.reason.unwrap_or_default())),
+                false => self.end(ending),
             }
             return true;
         }

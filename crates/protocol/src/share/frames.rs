@@ -77,7 +77,8 @@ impl Share {
                     context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
                 }
             }
-            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::Event(_) | JobFrame::Sounded { .. } => {}
+            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } => {}
+            JobFrame::Event(_) | JobFrame::Sounded { .. } | JobFrame::Failing { .. } => {}
         }
     }
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use crate::context::Context;
 use crate::event::{Activity, Progress, RankEvent};
-use crate::frame::{Call, Reply, Tally};
+use crate::frame::{Call, JobFrame, Reply, Tally};
 use crate::gate::Gate;
 use crate::hearsay::Entry;
 use crate::host::JobHost;
@@ -20,7 +20,7 @@ use crate::ids::*;
 use crate::journal::{Journal, Piece};
 use crate::manifest::{Manifest, Parcel, Snapshot};
 use crate::marks::mark;
-use crate::pool::{Crash, JobDecree, Origin, Protect, ReplayFailure};
+use crate::pool::{Crash, JobDecree, LauncherState, Origin, Protect, ReplayFailure};
 use crate::streams::Streams;
 use copies::Copies;
 use moving::Move;
@@ -28,6 +28,9 @@ use save::Packed;
 
 const SNAPSHOT_RETRY: Millis = 1_000;
 const REPLAY_RETRY: Millis = 200;
+/// How long a crash that ends the job is left to the launcher, and how often that is told.
+const FAILING_TIME: Millis = 15_000;
+const FAILING_RETRY: Millis = 100;
 
 /// The parts of a machine that its ranks share.
 pub(crate) struct Surroundings<'a> {
@@ -92,6 +95,8 @@ pub(crate) struct Tenant {
     rank: Rank,
     pub epoch: Epoch,
     life: Life,
+    /// When the launcher was first and last told that the job ends by this process's crash.
+    failing: Option<(Millis, Millis)>,
     pub caught_up: bool,
     /// Its process serves no message out of turn, since some rank of the job may still be replaying.
     keeps_to_turn: bool,
@@ -137,6 +142,7 @@ impl Tenant {
             rank,
             epoch,
             life: Life::Starting(origin, manifest.id),
+            failing: None,
             caught_up: matches!(origin, Origin::Launch | Origin::Move),
             keeps_to_turn: Tenant::replays(context, epoch),
             copies: Copies::new(context, rank, epoch, &journal),
@@ -195,7 +201,7 @@ impl Tenant {
 
     /// Whether this process has done all that any survivor has seen the rank do.
     pub fn is_abreast(&self, streams: &Streams, host: &mut dyn JobHost) -> bool {
-        self.epoch == Epoch(0) || self.caught_up && streams.is_abreast(host, self.rank)
+        self.epoch == Epoch(0) || self.failing.is_some() || self.caught_up && streams.is_abreast(host, self.rank)
     }
 
     pub fn is_saving(&self) -> bool {
@@ -378,6 +384,26 @@ impl Tenant {
         }
     }
 
+    /// The decree of the program's last crash would end the job at once, while what ranks have written is still on its way.
+    fn report_crash(&mut self, context: &mut Context, decree: JobDecree) {
+        let (rank, epoch, now) = (self.rank, self.epoch, context.now);
+        let ending = match &decree {
+            JobDecree::Crashed { crash, .. } if !crash.is_from_outside && !context.job.is_unverified() => {
+                context.job.ending_by(rank, crash)
+            }
+            _ => None,
+        };
+        let since = self.failing.map_or(now, |(since, _)| since);
+        match ending.filter(|_| context.job.launcher_state == LauncherState::Heard && now < since + FAILING_TIME) {
+            Some(_) if self.failing.is_some_and(|(_, told)| now < told + FAILING_RETRY) => {}
+            Some(ending) => {
+                self.failing = Some((since, now));
+                context.send(context.job.launcher.1, JobFrame::Failing { rank, epoch, ending });
+            }
+            None => context.propose(decree),
+        }
+    }
+
     pub fn advance(&mut self, context: &mut Context, around: &mut Surroundings) {
         let (rank, epoch) = (self.rank, self.epoch);
         match &self.life {
@@ -385,7 +411,7 @@ impl Tenant {
                 // Nothing is called stable while a replay is unverified. Such a job syncs, so the log is on this disk.
                 let is_stable = context.job.is_unverified() || around.await_stable(context, *depends);
                 if is_stable && around.gate.has_passed(*barrier) {
-                    context.propose(decree.clone());
+                    self.report_crash(context, decree.clone());
                 }
                 return;
             }

@@ -1,0 +1,70 @@
+//! Ends a job once all that its ranks have written is published and durable.
+
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::pool::Ending;
+use holdfast_protocol::{Lane, Stream};
+
+use super::Session;
+use crate::fence::Guard;
+
+/// How long an abort waits for the writes of a rank that does not answer, because it is lost or replays.
+const LAST_WRITES: Duration = Duration::from_secs(10);
+
+impl Session {
+    pub(super) fn look_for_the_end(&mut self) {
+        let Some(size) = self.launcher.job().map(|(_, job)| job.spec.size) else { return };
+        let published = |from, lane| self.tapes.published(Stream::to_launcher(from, lane));
+        for (&rank, exit) in &self.exits.unpublished {
+            let printed = exit.ends.iter().find(|(lane, _)| *lane == Lane::Stdout).map_or(0, |(_, end)| *end);
+            let rest = self.archivist.as_mut().and_then(|archivist| archivist.echoes.finish(rank.0, printed));
+            rest.into_iter().for_each(|rest| self.stdout.lines.push(rank.0, &rest));
+            for &(lane, end) in &exit.ends {
+                let lines = match lane {
+                    Lane::Stdout => &mut self.stdout.lines,
+                    Lane::Stderr => &mut self.stderr.lines,
+                    _ => continue,
+                };
+                // The rank's last line has no end.
+                if published(rank, lane) + lines.held(rank.0) as u64 >= end {
+                    lines.finish(rank.0);
+                }
+            }
+        }
+        let now = Instant::now();
+        self.exits.settle(published, now);
+        self.launcher.take_failing().into_iter().for_each(|ending| self.exits.fail(ending, now));
+        let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
+        if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.ending.is_none())
+            && (!self.exits.is_aborted() || self.has_last_writes(now))
+        {
+            // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
+            match self.make_durable() {
+                Ok(()) => self.end(ending),
+                Err(reason) => self.end(Ending::failure(format!("{reason}; put that right and run the job again"))),
+            }
+        }
+    }
+
+    /// Whether all has been written that ranks wrote before an abort or a crash. Files that they had closed are whole in any case.
+    fn has_last_writes(&mut self, now: Instant) -> bool {
+        if self.flushing_since.is_none() {
+            self.flushing_since = Some(now);
+            self.files.flush_writers();
+            self.remote.wake();
+        }
+        let ranks = self.files.unflushed();
+        let is_late = self.flushing_since.is_some_and(|since| now >= since + LAST_WRITES);
+        if let Some(rank) = ranks.first().filter(|_| is_late) {
+            let count = ranks.len();
+            self.chronicle.warn(format!("the open files of {count} ranks, such as {rank}, may lack their last writes"));
+        }
+        is_late || ranks.is_empty() && self.shortage.is_over(&self.files)
+    }
+
+    /// Syncs the job's files, as far as no commit has.
+    pub(super) fn make_durable(&mut self) -> Result<(), String> {
+        let _guard = Guard::enter();
+        self.files.sync()
+    }
+}
