@@ -59,21 +59,33 @@ fn kill(launcher: Job) -> Outcome {
     launcher.finish()
 }
 
-#[test]
-fn a_scripts_redirection_outlives_its_launcher_and_its_lost_commands_are_named() {
+/// Kills the launcher of a job with this script, and has another finish it.
+fn outlive_the_launcher(script: &str) -> Outcome {
     let logbook = Logbook::new();
     let work = logbook.pool.site.path("work");
-    fs::write(work.join("wrapper"), "./logbook > out.$PMI_RANK; touch after").unwrap();
+    fs::write(work.join("wrapper"), script).unwrap();
     let mut launcher = logbook.pool.holdfast("run", &format!("-n {RANKS} sh wrapper"));
     let printed = |rank| fs::read_to_string(work.join(format!("out.{rank}"))).unwrap_or_default();
     launcher.until("every rank has printed", |_| (0..RANKS).all(|rank| printed(rank).lines().count() > 50));
     kill(launcher);
     let launcher = logbook.pool.holdfast("attach", "1");
     logbook.stop();
-    let outcome = launcher.finish().succeeded();
+    let outcome = launcher.finish();
     logbook.assert_complete(&String::from_iter((0..RANKS).map(printed)));
-    assert!(outcome.stderr.contains("commands after the program have not been run"), "{}", outcome.stderr);
     assert!(!work.join("after").exists());
+    outcome
+}
+
+#[test]
+fn a_scripts_redirection_outlives_its_launcher_and_its_lost_commands_are_named() {
+    let outcome = outlive_the_launcher("./logbook > out.$PMI_RANK; touch after");
+    assert!(outcome.stderr.contains("commands after the program have not been run"), "{}", outcome.stderr);
+    assert_eq!(outcome.code, Some(1), "{}", outcome.stderr);
+}
+
+#[test]
+fn a_script_that_ends_with_its_program_loses_nothing_with_its_launcher() {
+    outlive_the_launcher("cd .\n./logbook > out.$PMI_RANK\n").succeeded();
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex};
 
@@ -47,6 +48,8 @@ impl Groups {
 pub(super) struct Script {
     child: Child,
     groups: Groups,
+    /// Where it began.
+    folder: PathBuf,
     /// Readable once the script has ended.
     pidfd: OwnedFd,
     /// Its stdout and stderr, until their ends, and what has come on each since the last cue.
@@ -70,7 +73,9 @@ impl Script {
             streams.push(Some(disk::status(rustix::fs::fstat(pipe)?).id));
         }
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
-        let mut script = Script { child, groups, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
+        let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
+        let mut script =
+            Script { child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
         let reached = script.await_program(listener, &streams)?;
         let progress = script.progress(reached);
         Ok((script, progress))
@@ -116,7 +121,20 @@ impl Script {
             self.stand_in.take().expect("just put").write_all(&frame(&Cue::Exit { code: 0 }))?;
             self.await_end()?;
         }
-        Ok(Reached::Program(Box::new(invocation), Setting { folder, descriptors, awaited, late }))
+        let is_last = awaited
+            && self
+                .text()
+                .zip(invocation.arguments.first())
+                .is_some_and(|(text, name)| ends_with_program(&text, &String::from_utf8_lossy(name)));
+        Ok(Reached::Program(Box::new(invocation), Setting { folder, descriptors, awaited, is_last, late }))
+    }
+
+    /// Of the file that is its interpreter's first argument but for options.
+    fn text(&self) -> Option<String> {
+        let words = std::fs::read_to_string(format!("/proc/{}/cmdline", self.child.id())).ok()?;
+        let path = self.folder.join(words.split('\0').skip(1).find(|word| !word.starts_with('-'))?);
+        path.metadata().ok().filter(|it| it.is_file() && it.len() < 1 << 20)?;
+        std::fs::read_to_string(path).ok()
     }
 
     fn await_end(&mut self) -> io::Result<Reached> {
@@ -156,6 +174,15 @@ impl Script {
     }
 }
 
+/// Whether the last line of a shell script does nothing but start `program`. In doubt it is not so.
+fn ends_with_program(text: &str, program: &str) -> bool {
+    let name = |path: &str| path.trim_matches(['"', '\'']).rsplit('/').next().map(String::from);
+    let mut lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let last = lines.next_back().unwrap_or_default().replace(">&", ">").replace("&>", ">");
+    let command = last.split_whitespace().find(|word| !word.contains('='));
+    command.and_then(name) == name(program) && !last.contains([';', '&', '|']) && !lines.any(|it| it.contains("trap "))
+}
+
 fn id_at_launcher(descriptor: i32) -> Option<FileId> {
     disk::status_at(format!("/proc/self/fd/{descriptor}").as_bytes(), true).ok().map(|status| status.id)
 }
@@ -175,4 +202,13 @@ fn origins(found: &[Inherited], streams: &[Option<FileId>]) -> Vec<(i32, Origin)
     // Whatever leaked from the user's shell into the launcher is none of the program's business.
     let is_meant = |it: &&Inherited| it.number < 3 || id_at_launcher(it.number) != Some(it.id);
     found.iter().filter(is_meant).map(|it| (it.number, origin(it))).collect()
+}
+
+#[test]
+fn a_program_is_a_scripts_last_command_only_if_nothing_can_follow_it() {
+    let is_last = |text| ends_with_program(text, "../bin/model");
+    assert!(is_last("cd run\nN=2 \"$BIN/model\" < in > log 2>&1\n\n# done\n"));
+    let others =
+        ["./model\nmv log ..", "./model; ls", "./model | tee log", "trap 'rm x' EXIT\n./model", "sh inner ./model"];
+    assert!(!others.into_iter().any(is_last));
 }

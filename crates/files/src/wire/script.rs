@@ -76,6 +76,8 @@ pub struct Setting {
     pub descriptors: Vec<(i32, Origin)>,
     /// The script waits for [`Cue::Exit`].
     pub awaited: bool,
+    /// The program is its last command, so nothing is lost with it.
+    pub is_last: bool,
     /// It was not seen to be the MPI program until it called `MPI_Init`.
     pub late: bool,
 }

@@ -18,6 +18,7 @@ const LOST: &str = "its script is gone, as it is after a launcher has been repla
 pub(super) struct Awaiting {
     /// The rank's own stdout and stderr, which the script prints to.
     output: [OwnedFd; 2],
+    is_last: bool,
 }
 
 impl Files {
@@ -39,7 +40,7 @@ impl Files {
             );
         }
         self.folder = setting.folder.into_vec();
-        self.script = setting.awaited.then_some(Awaiting { output });
+        self.script = setting.awaited.then_some(Awaiting { output, is_last: setting.is_last });
     }
 
     fn inherit(&mut self, number: c_int, origin: &Origin, output: &[OwnedFd; 2]) -> Result<()> {
@@ -87,7 +88,11 @@ impl Files {
     pub(super) fn finish_script(&mut self, code: c_int) -> c_int {
         match self.script.is_some().then(|| self.cue(Cue::Exit { code })) {
             Some(Some(Reached::End { code })) => return code,
-            Some(_) => self.report(format!("has ended, but {LOST}. Any commands after the program have not been run")),
+            Some(_) if self.script.as_ref().is_some_and(|script| script.is_last) => {}
+            Some(_) => {
+                self.report(format!("has ended, but {LOST}. Any commands after the program have not been run"));
+                return if code == 0 { 1 } else { code };
+            }
             None => {}
         }
         code
