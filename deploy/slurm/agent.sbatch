@@ -15,5 +15,7 @@ set -euo pipefail
 
 # Several of these may share a node, and each takes ten ports.
 port=$((10000 + SLURM_JOB_ID % 2000 * 10))
+# Any user can see the job's id, and could make a folder of that name first.
+data=$(mktemp -d "${TMPDIR:-/tmp}/holdfast-$SLURM_JOB_ID-XXXXXXXX")
 exec holdfast agent --name "$SLURMD_NODENAME-$SLURM_JOB_ID" --listen "0.0.0.0:$port" --join "$HOLDFAST_POOL" \
-  --slots "$SLURM_CPUS_ON_NODE" --data-dir "${TMPDIR:-/tmp}/holdfast-$SLURM_JOB_ID"
+  --slots "$SLURM_CPUS_ON_NODE" --data-dir "$data"

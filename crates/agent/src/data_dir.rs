@@ -18,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::Error;
@@ -34,6 +34,7 @@ impl DataDir {
         let failed = |error| Error::DataDir(path.into(), error);
         DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
         let lock = File::open(path).map_err(failed)?;
+        close_to_others(path, &lock).map_err(failed)?;
         lock.try_lock().map_err(|_| Error::DataDirInUse(path.into()))?;
         let path = path.canonicalize().map_err(failed)?;
         let _ = fs::remove_dir_all(path.join("scratch"));
@@ -58,8 +59,7 @@ impl DataDir {
 
     /// The same for all agents of one computer whose folders are on one file system.
     pub fn volume(&self) -> u64 {
-        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().zip(fs::metadata(&self.path).ok());
-        boot.map_or(0, |(boot, folder)| u64::from(crc32fast::hash(&boot)) << 32 ^ folder.dev())
+        volume_of(&self.path)
     }
 
     pub fn records(&self) -> Vec<(JobId, Vec<Record>)> {
@@ -67,6 +67,28 @@ impl DataDir {
         let read =
             |file: fs::DirEntry| Some((JobId(file.file_name().to_str()?.parse().ok()?), fs::read(file.path()).ok()?));
         files.filter_map(read).map(|(job, bytes)| (job, unpack_records(&bytes))).collect()
+    }
+}
+
+/// The volume that an agent of this computer would state for a data folder at `path`.
+pub fn volume_of(path: &Path) -> u64 {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().zip(fs::metadata(path).ok());
+    boot.map_or(0, |(boot, folder)| u64::from(crc32fast::hash(&boot)) << 32 ^ folder.dev())
+}
+
+/// Another user may have made the folder first, or put something in it. Root may have made it for this user.
+fn close_to_others(path: &Path, folder: &File) -> io::Result<()> {
+    const STICKY: u32 = 0o1000;
+    let (user, found) = (rustix::process::geteuid().as_raw(), folder.metadata()?);
+    // A sticky one, such as /tmp, is not the agent's alone.
+    if found.uid() == user && found.mode() & STICKY == 0 && found.mode() & 0o077 != 0 {
+        folder.set_permissions(fs::Permissions::from_mode(found.mode() & !0o077))?;
+    }
+    let entries = fs::read_dir(path)?.flatten().flat_map(|entry| entry.metadata());
+    let mut owners = [found, path.symlink_metadata()?].into_iter().chain(entries).map(|it| it.uid());
+    match owners.find(|owner| ![0, user].contains(owner)) {
+        Some(owner) => Err(io::Error::other(format!("it, or something in it, belongs to another user ({owner})"))),
+        None => Ok(()),
     }
 }
 

@@ -114,7 +114,7 @@ fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> Machi
         slots: config.slots.unwrap_or(cores),
         cores,
         memory: config.memory.unwrap_or(system.totalram * u64::from(system.mem_unit)),
-        processor: encode(&processor).into(),
+        processor: encode(&(processor, data.path.as_os_str())).into(),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use holdfast_platform::Environment;
 use holdfast_protocol::JobId;
-use holdfast_sandbox::{Access, Grants, Policy};
+use holdfast_sandbox::{Access, Grants, Policy, resolved};
 use holdfast_wire::Program;
 use std::ffi::{OsStr, OsString};
 use std::io;
@@ -69,6 +69,11 @@ impl Installation {
             policy.allow(&part, Access::Read);
             policy.restrict(&part, Access::Read);
         }
+        // Unless the job is launched in there.
+        let folders = ["bin", "include"].map(|name| resolved(&self.libraries.with_file_name(name)));
+        let kept =
+            folders.iter().filter(|folder| !grants.0.contains(&(folder.into(), Access::Write)) && folder.exists());
+        kept.for_each(|folder| policy.restrict(folder, Access::Read));
         Ok(policy)
     }
 

@@ -4,6 +4,7 @@
 mod archiving;
 mod binding;
 mod child;
+mod confinement;
 mod coordination;
 mod crowding;
 mod data_dir;
@@ -27,6 +28,7 @@ mod vigil;
 mod vitals;
 
 pub use child::Invocation;
+pub use data_dir::volume_of;
 pub use installation::Installation;
 pub use loader::Loader;
 
@@ -63,10 +65,13 @@ pub struct Config {
     pub slots: Option<u32>,
     /// Machines of one zone may fail together.
     pub zone: Option<String>,
-    /// The pool's. If it is empty, the agent listens only on loopback.
+    /// The pool's. It must not be empty.
     pub secret: Vec<u8>,
     /// The file that it was read from, which ranks are kept from.
     pub token_file: Option<PathBuf>,
+    /// Whether the pool may open more to a rank than temporary folders and what is not private. Any machine can claim any
+    /// grant, so that gives it this user's account.
+    pub takes_grants: bool,
     /// Where the ledger is.
     pub store: Store,
     /// Memory for each job's logs; by default a quarter of the machine's.

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use crate::confinement::Confinement;
 use crate::installation::{Installation, prepend};
 use crate::loader::Loader;
 use crate::staging::Stock;
@@ -34,7 +35,7 @@ pub(crate) struct Runnable {
     submitter: MachineId,
     installation: Arc<Installation>,
     stock: Arc<Stock>,
-    secrets: Vec<PathBuf>,
+    confinement: Confinement,
     verdict: Mutex<Option<Result<Arc<Checked>, String>>>,
 }
 
@@ -67,7 +68,7 @@ impl Runnable {
         program: Program,
         installation: Arc<Installation>,
         stock: Arc<Stock>,
-        secrets: Vec<PathBuf>,
+        confinement: Confinement,
     ) -> Arc<Runnable> {
         let runnable = Arc::new(Runnable {
             program,
@@ -77,7 +78,7 @@ impl Runnable {
             submitter,
             installation,
             stock,
-            secrets,
+            confinement,
             verdict: Mutex::default(),
         });
         let early = runnable.clone();
@@ -154,7 +155,8 @@ impl Runnable {
     }
 
     fn check_files(&self, program: &Program, excused: &[&str]) -> Result<(), String> {
-        let mut policy = self.installation.policy(&program.all_grants(), &self.secrets).map_err(|it| it.to_string())?;
+        let mut policy =
+            self.confinement.policy(&self.installation, program.all_grants()).map_err(|it| it.to_string())?;
         policy.allow(&self.folder, Access::Read);
         program.apps.iter().try_for_each(|app| {
             let Some(needs) = &app.needs else { return Ok(()) };

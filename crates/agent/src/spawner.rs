@@ -15,6 +15,7 @@ use std::sync::mpsc::{Sender, channel};
 
 use crate::Config;
 use crate::child::{Child, Invocation};
+use crate::confinement::Confinement;
 use crate::installation::Installation;
 use crate::mailbox::{JobNews, Mailbox, News};
 use crate::runnable::Runnable;
@@ -41,7 +42,7 @@ pub(crate) struct Spawner {
     queue: Sender<Spawn>,
     installation: Arc<Installation>,
     stock: Arc<Stock>,
-    secrets: Vec<PathBuf>,
+    confinement: Confinement,
 }
 
 impl Spawner {
@@ -53,25 +54,31 @@ impl Spawner {
         niceness: i32,
         mailbox: Mailbox,
     ) -> Spawner {
-        let secrets: Vec<_> = config.token_file.iter().chain([&config.data_dir]).cloned().collect();
+        let confinement = Confinement::of(config);
         let (sender, receiver) = channel::<Spawn>();
-        let spawner =
-            Spawner { queue: sender, installation: Arc::new(installation.clone()), stock, secrets: secrets.clone() };
+        let spawner = Spawner {
+            queue: sender,
+            installation: Arc::new(installation.clone()),
+            stock,
+            confinement: confinement.clone(),
+        };
         std::thread::spawn(move || {
-            if let Err(error) = check_confinement(&installation, &secrets) {
+            if let Err(error) = check_confinement(&installation, &confinement) {
                 tracing::warn!("{error}");
             }
             for spawn in receiver {
                 let (job, serial) = (spawn.job, spawn.serial);
-                mailbox
-                    .send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, &secrets, niceness))));
+                mailbox.send(News::Job(
+                    job,
+                    JobNews::Spawned(serial, launch(spawn, &installation, &confinement, niceness)),
+                ));
             }
         });
         spawner
     }
 
     pub fn runnable(&self, submitter: MachineId, program: Program) -> Arc<Runnable> {
-        Runnable::new(submitter, program, self.installation.clone(), self.stock.clone(), self.secrets.clone())
+        Runnable::new(submitter, program, self.installation.clone(), self.stock.clone(), self.confinement.clone())
     }
 
     pub fn spawn(&self, spawn: Spawn) {
@@ -79,9 +86,9 @@ impl Spawner {
     }
 }
 
-fn check_confinement(installation: &Installation, secrets: &[PathBuf]) -> io::Result<()> {
+fn check_confinement(installation: &Installation, confinement: &Confinement) -> io::Result<()> {
     let support = Support::here()?;
-    if let Some(shortfall) = support.shortfall(&installation.policy(&Grants::default(), secrets)?, "ranks") {
+    if let Some(shortfall) = support.shortfall(&confinement.policy(installation, Grants::default())?, "ranks") {
         tracing::warn!("{shortfall}");
     }
     if !support.mounts && !support.landlock {
@@ -92,9 +99,9 @@ fn check_confinement(installation: &Installation, secrets: &[PathBuf]) -> io::Re
 }
 
 /// Of the data folder, a rank sees only its private folder and its job's staged files.
-fn sandbox(spawn: &Spawn, installation: &Installation, secrets: &[PathBuf]) -> io::Result<Sandbox> {
+fn sandbox(spawn: &Spawn, installation: &Installation, confinement: &Confinement) -> io::Result<Sandbox> {
     let program = &spawn.runnable.program;
-    let mut policy = installation.policy(&program.all_grants(), secrets)?;
+    let mut policy = confinement.policy(installation, program.all_grants())?;
     policy.allow(&spawn.scratch, Access::Write);
     policy.allow(&spawn.runnable.folder, Access::Read);
     let (_, app) = program.app_of(spawn.rank);
@@ -103,7 +110,12 @@ fn sandbox(spawn: &Spawn, installation: &Installation, secrets: &[PathBuf]) -> i
     Sandbox::new(&policy, if is_here { &directory } else { &spawn.scratch })
 }
 
-fn launch(spawn: Spawn, installation: &Installation, secrets: &[PathBuf], niceness: i32) -> Result<Child, String> {
+fn launch(
+    spawn: Spawn,
+    installation: &Installation,
+    confinement: &Confinement,
+    niceness: i32,
+) -> Result<Child, String> {
     let program = &*spawn.runnable.prepare(spawn.restored)?;
     let (_, app) = program.app_of(spawn.rank);
     let failed = |error: io::Error| format!("{} cannot be started: {error}", app.path.display());
@@ -120,7 +132,7 @@ fn launch(spawn: Spawn, installation: &Installation, secrets: &[PathBuf], nicene
     }
     let (stdin, [stdout, stderr]) = (File::open("/dev/null").map_err(failed)?, &spawn.output);
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
-    let mut sandbox = sandbox(&spawn, installation, secrets).map_err(failed)?;
+    let mut sandbox = sandbox(&spawn, installation, confinement).map_err(failed)?;
     let agent = std::process::id() as i32;
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };

@@ -27,7 +27,8 @@ use holdfast_wire::{Place, StoreSettings};
 use crate::bucket::Bucket;
 use crate::store::{Folder, Store};
 
-const JOB: &str = "job";
+/// The name of the object that says whose archive it is.
+pub const MARK: &str = "job";
 const GENERATION: &str = "generation-";
 /// How long one request to an object store may take: one for a part of a checkpoint, and one for a few bytes.
 const TRANSFER_TIME: Duration = Duration::from_secs(120);
@@ -54,7 +55,7 @@ impl Archive {
     /// Marks the place as the archive with this `id`, unless it is another. That shows that it can be read and written.
     pub fn claim(place: &Place, settings: &StoreSettings, id: u64) -> io::Result<()> {
         let (archive, mark) = (Archive::with_timeout(place, settings, ANSWER_TIME)?, format!("{id:016x}\n"));
-        match archive.0.get(JOB).and_then(io::read_to_string) {
+        match archive.0.get(MARK).and_then(io::read_to_string) {
             // What is left of our own mark may have been cut short.
             Ok(found) if !mark.starts_with(&found) => {
                 let advice = "it is another job's archive; go on with that by `holdfast restart`, or delete it";
@@ -63,7 +64,7 @@ impl Archive {
             Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => return Err(error),
             _ => {}
         }
-        archive.0.put(JOB, &mut |sink| sink.write_all(mark.as_bytes()))
+        archive.0.put(MARK, &mut |sink| sink.write_all(mark.as_bytes()))
     }
 
     /// The numbers of its sets, whole or not, with the newest first.

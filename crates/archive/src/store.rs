@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+
+use rustix::fs::{AtFlags, Mode, OFlags, open, openat, renameat, unlinkat};
 
 /// Writes the contents of an object.
 pub(crate) type Contents<'a> = &'a mut dyn FnMut(&mut dyn Write) -> io::Result<()>;
@@ -33,15 +35,25 @@ impl Store for Folder {
     fn put(&self, key: &str, contents: Contents) -> io::Result<()> {
         let (path, part) = (self.0.join(key), self.0.join(format!("{key}.{:x}.part", holdfast_wire::random_id())));
         let folder = path.parent().expect("it is in the archive");
+        if folder != self.0 && folder.is_symlink() {
+            fs::remove_file(folder).ok();
+        }
         // A machine that has not mounted the archive must not fill its own disk, so only the top's files make the top.
         match DirBuilder::new().recursive(folder == self.0).mode(0o700).create(folder) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
             _ => {}
         }
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&part)?;
-        let written = contents(&mut file).and_then(|()| file.sync_all()).and_then(|()| fs::rename(&part, &path));
-        written.inspect_err(|_| _ = fs::remove_file(&part))?;
-        [folder, &self.0].into_iter().try_for_each(|folder| File::open(folder)?.sync_all())
+        // The job may write here too, so a set that is a link is not followed.
+        let flags =
+            OFlags::DIRECTORY | OFlags::CLOEXEC | if folder == self.0 { OFlags::empty() } else { OFlags::NOFOLLOW };
+        let folder = File::from(open(folder, flags, Mode::empty())?);
+        let [name, part] = [&path, &part].map(|path| path.file_name().expect("a key has a name"));
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let mut file = File::from(openat(&folder, part, flags, Mode::RUSR | Mode::WUSR)?);
+        let written = contents(&mut file).and_then(|()| file.sync_all());
+        let renamed = written.and_then(|()| Ok(renameat(&folder, part, &folder, name)?));
+        renamed.inspect_err(|_| _ = unlinkat(&folder, part, AtFlags::empty()))?;
+        folder.sync_all().and_then(|()| File::open(&self.0)?.sync_all())
     }
 
     fn get(&self, key: &str) -> io::Result<Box<dyn Read + '_>> {

@@ -4,11 +4,11 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use holdfast_archive::{Archive, is_outage, own_settings};
+use holdfast_archive::{Archive, MARK, is_outage, own_settings};
 use holdfast_launcher::UndoFolder;
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{JobSpec, Protect};
-use holdfast_sandbox::Access;
+use holdfast_sandbox::{Access, resolved};
 use holdfast_wire::{ArchiveTerms, Place, Program, decode, encode, random_id};
 use serde::de::DeserializeOwned;
 
@@ -39,6 +39,10 @@ impl ArchiveOptions {
         let (id, every, keep) = (random_id(), self.archive_every, self.archive_keep);
         program.archive = self.archive.clone().map(|place| ArchiveTerms { id, place, every, keep, seed: None });
         program.grants.0.extend(UndoFolder::of(program).map(|folder| (folder.0, Access::Hidden)));
+        if let Some(Place::Folder(folder)) = &self.archive {
+            // What leads to a rule cannot be replaced, so the job cannot put a link in the archive's place.
+            program.grants.0.push((resolved(folder).join(MARK), Access::Hidden));
+        }
     }
 }
 

@@ -1,15 +1,18 @@
 //! What a job may read and write. The launcher takes that from its user alone, and never from the pool.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use holdfast_agent::Installation;
+use holdfast_platform::Processor;
+use holdfast_protocol::pool::{Member, Pool};
 use holdfast_sandbox::{Access, Grants, Policy, Support, resolved};
 use holdfast_wire::{App, Program};
 
 use crate::console::say;
-use crate::job_folder;
+use crate::{job_folder, remembered};
 
 /// A job writes in its own directory and in temporary folders, and reads all that is not private.
 #[derive(clap::Args, Clone)]
@@ -40,7 +43,8 @@ impl Confinement {
     pub fn vet(&self, program: &Program, source: &str, force: bool) -> Result<Grants> {
         let claimed = program.all_grants().0;
         let hidden = claimed.iter().filter(|(_, access)| *access == Access::Hidden).cloned();
-        let own = hidden.chain(grants_of_this_computer()).chain([(program.directory.clone(), Access::Write)]);
+        let basis = policy(&program.all_grants(), None)?;
+        let own = hidden.chain(grants_of_this_computer(&basis)).chain([(program.directory.clone(), Access::Write)]);
         let grants = Grants(own.chain(self.grants()?.0).collect());
         let policy = policy(&grants, None)?;
         let lacking = claimed.iter().filter(|(path, access)| policy.access(path) < *access && path.exists());
@@ -59,24 +63,43 @@ impl Confinement {
     }
 }
 
-/// What `program` needs to start and the user's temporary folder, but not other jobs' records.
-pub fn implied_grants(program: &Program) -> Grants {
-    let of = |app: &App| holdfast_sandbox::software(&app.path, &program.environment_of(app));
-    let software = BTreeSet::from_iter(program.apps.iter().flat_map(of));
-    Grants(software.into_iter().map(|path| (path, Access::Read)).chain(grants_of_this_computer()).collect())
+/// The grants of a new job: what `program` needs to start, the user's temporary folder, and what the user has `given`, but
+/// neither other jobs' records nor a pool's secret.
+pub fn grants_of(program: &Program, given: Grants) -> Result<Grants> {
+    let basis = policy(&Grants([program.all_grants().0, given.0.clone()].concat()), None)?;
+    let of = |app: &App| holdfast_sandbox::software(&app.path, &program.environment_of(app), &basis);
+    let software = BTreeSet::from_iter(program.apps.iter().flat_map(of)).into_iter().map(|path| (path, Access::Read));
+    let mut grants = Grants(software.chain(grants_of_this_computer(&basis)).chain(given.0).collect());
+    token_files().for_each(|file| grants.hide(&file));
+    Ok(grants)
 }
 
-/// Those that depend on no program.
-pub fn grants_of_this_computer() -> impl Iterator<Item = (PathBuf, Access)> {
-    let software = holdfast_sandbox::software("/bin/sh".as_ref(), &std::env::vars_os().collect());
+/// Those that depend on no program. `basis` tells where the job may write.
+pub fn grants_of_this_computer(basis: &Policy) -> impl Iterator<Item = (PathBuf, Access)> + use<> {
+    let software = holdfast_sandbox::software("/bin/sh".as_ref(), &std::env::vars_os().collect(), basis);
     let records = job_folder::root().map(|root| (resolved(&root), Access::Hidden));
     let temporary = (resolved(&std::env::temp_dir()), Access::Write);
     software.into_iter().map(|path| (path, Access::Read)).chain(records).chain([temporary])
+}
+
+/// Those that the environment names and that `holdfast use` remembers, whether or not the job runs on their pool.
+fn token_files() -> impl Iterator<Item = PathBuf> {
+    let named = std::env::var_os("HOLDFAST_TOKEN_FILE").filter(|path| !path.is_empty()).map(PathBuf::from);
+    named.into_iter().chain(remembered::read().and_then(|it| it.token_file))
+}
+
+/// The data folders of the pool's agents on this computer. To hide more on the pool's word is safe.
+pub fn data_folders(pool: &Pool) -> BTreeSet<PathBuf> {
+    let here = |member: &Member| {
+        let (_, folder): (Processor, OsString) = holdfast_wire::decode(&member.spec.processor)?;
+        Some(PathBuf::from(folder)).filter(|folder| holdfast_agent::volume_of(folder) == member.spec.volume)
+    };
+    pool.members.live.values().filter_map(here).collect()
 }
 
 /// The policy for a job's file requests, scripts and commands on this computer.
 pub fn policy(grants: &Grants, secrets: impl IntoIterator<Item = PathBuf>) -> Result<Policy> {
     // Before the job runs, which could use up what it takes to find out.
     Support::here()?;
-    Ok(Installation::find()?.policy(grants, &Vec::from_iter(secrets))?)
+    Ok(Installation::find()?.policy(grants, &Vec::from_iter(secrets.into_iter().chain(token_files())))?)
 }

@@ -16,7 +16,7 @@ use holdfast_launcher::fence::{FENCING_TIME, Marker};
 use holdfast_launcher::{DiaryPlace, Legacy, records};
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Lane, MachineId};
-use holdfast_sandbox::{Grants, OWN_PREFIX, Policy};
+use holdfast_sandbox::{Grants, OWN_PREFIX, Policy, RECORD_LINKS};
 use holdfast_wire::{Program, decode, encode};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
@@ -77,6 +77,14 @@ pub fn make_private(folder: &Path) -> std::io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }
 
+/// Has the user's other jobs cover these records, and forgets those that are gone.
+pub fn hide_from_other_jobs(records: &Path) {
+    let Some((links, name)) = root().ok().map(|root| root.join(RECORD_LINKS)).zip(records.file_name()) else { return };
+    let known = fs::read_dir(&links).into_iter().flatten().flatten().map(|link| link.path());
+    known.filter(|link| link.try_exists().is_ok_and(|exists| !exists)).for_each(|link| _ = fs::remove_file(link));
+    make_private(&links).and_then(|()| std::os::unix::fs::symlink(records, links.join(name))).ok();
+}
+
 impl JobFolder {
     fn at(home: PathBuf) -> JobFolder {
         JobFolder { live: fs::read_link(home.join("live")).unwrap_or(home.clone()), home, lock: None, is_new: false }
@@ -130,6 +138,7 @@ impl JobFolder {
     }
 
     fn link_home(&self) -> std::io::Result<()> {
+        hide_from_other_jobs(&self.live);
         make_private(&self.home).and_then(|()| std::os::unix::fs::symlink(&self.live, self.home.join("live")))
     }
 

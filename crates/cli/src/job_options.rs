@@ -8,7 +8,7 @@ use holdfast_launcher::Task;
 use holdfast_platform::{Level, Processor};
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{COPIES, JobSpec, Protect};
-use holdfast_sandbox::{Grants, Policy};
+use holdfast_sandbox::Policy;
 use holdfast_wire::{Program, random_id};
 
 use crate::confinement::{self, Confinement};
@@ -83,7 +83,7 @@ enum Protection {
 impl JobOptions {
     pub fn program(&self) -> Result<Program> {
         let program = program::describe(&self.programs)?;
-        let grants = Grants([confinement::implied_grants(&program).0, self.confinement.grants()?.0].concat());
+        let grants = confinement::grants_of(&program, self.confinement.grants()?)?;
         Ok(Program { log_budget: self.log_budget, log_disk: self.log_disk, grants, ..program })
     }
 

@@ -1,6 +1,7 @@
 //! Sees a job through, with the user's signals and progress on the terminal.
 
 use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use holdfast_launcher::event::Record;
 use holdfast_launcher::fence::TAKEN_OVER;
 use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task};
@@ -48,8 +49,18 @@ impl Telling {
     }
 }
 
+/// The file often lies in the job's directory, where the job may have put a link in its place.
 fn append_to(path: &Path) -> Result<File> {
-    File::options().append(true).create(true).open(path).with_context(|| format!("cannot write {}", path.display()))
+    let is_the_kernels = path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm");
+    let follows = is_the_kernels || path.canonicalize().is_ok_and(|it| it == Path::new("/dev/null"));
+    ensure!(
+        follows || !path.is_symlink(),
+        "{} is a link, which a job may have made; give --events a file",
+        path.display()
+    );
+    let opened =
+        File::options().append(true).create(true).custom_flags(if follows { 0 } else { libc::O_NOFOLLOW }).open(path);
+    opened.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Where a job's output goes.

@@ -16,6 +16,7 @@ mod local;
 mod overview;
 mod program;
 mod progress;
+mod remembered;
 mod report;
 mod spool;
 mod staging;

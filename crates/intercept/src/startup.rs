@@ -57,9 +57,10 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         return;
     }
     wrappers::meet();
-    if is_python || !early {
+    // A rank's child has no ticket, and so nothing to tell it from the next.
+    if let Some(launched) = holdfast_rank::launched().filter(|_| is_python || !early) {
         // It may yet be the MPI program, and Python seeds its hashes and its `random` module before anything else.
-        random::derive_from((holdfast_rank::launched().map(f64::to_bits), rank, arguments()));
+        random::derive_from((launched.to_bits(), rank, arguments()));
         // SAFETY: the handler only stores a number.
         unsafe { libc::pthread_atfork(None, None, Some(random::stop_deriving)) };
     }

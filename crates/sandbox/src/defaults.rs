@@ -8,13 +8,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::policy::{Access, Grants, Policy, entries, resolved, unless_absent};
+use crate::policy::{Access, Grants, OWN_PREFIX, Policy, entries, resolved, unless_absent};
 
 /// How the folder of a local pool begins, which holds that pool's secret.
 pub const LOCAL_POOL_PREFIX: &str = "holdfast-pool-";
-
-/// How the names of Holdfast's own files begin, in the folders that a job is granted.
-pub const OWN_PREFIX: &str = ".holdfast-";
 
 pub(crate) const TEMPORARY: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 /// Credentials, and sockets that act as the user, which programs leave in temporary folders.
@@ -40,6 +37,8 @@ const PRIVATE: [&str; 17] = [
 ];
 /// How the names of consoles, their screens and serial lines begin in `/dev`.
 const TERMINALS: [&str; 4] = ["console", "hvc", "tty", "vcs"];
+/// Keepers of dotfiles fill these with links to the keys.
+const KEYS_AT_HOME: [&str; 4] = [".aws", ".gnupg", ".kube", ".ssh"];
 /// Where package managers install software among the hidden files of a home folder.
 const SOFTWARE_AT_HOME: [&str; 11] = [
     ".cache/pypoetry/virtualenvs",
@@ -70,13 +69,14 @@ impl Policy {
         let temporary: Vec<_> = temporary.map(|folder| resolved(&folder)).collect();
         for folder in &temporary {
             policy.allow(folder, Access::Write);
+            policy.hide_names(folder, OWN_PREFIX);
             PRIVATE_TEMPORARY.iter().for_each(|prefix| policy.hide_names(folder, prefix));
         }
         for home in homes() {
             if !temporary.contains(&home) {
                 policy.restrict(&home, Access::Read);
             }
-            policy.hide_private_files(&home, grants.0.contains(&(home.clone(), Access::Write)))?;
+            policy.hide_private_files(&home, grants)?;
         }
         // Outer folders first, and of two grants for one path the wider last.
         for (path, access) in BTreeSet::from_iter(&grants.0) {
@@ -103,18 +103,32 @@ impl Policy {
         ))
     }
 
-    fn hide_private_files(&mut self, home: &Path, is_the_jobs: bool) -> io::Result<()> {
+    fn hide_private_files(&mut self, home: &Path, grants: &Grants) -> io::Result<()> {
         self.hide_names(home, ".");
+        let is_the_jobs = grants.0.contains(&(home.into(), Access::Write));
+        // With a umask of 077 every folder is closed, also the project in which the job has its inputs.
+        let writable = grants.0.iter().filter(|(_, access)| *access == Access::Write).map(|(path, _)| path.clone());
+        let in_use: Vec<_> = writable.chain(std::env::current_exe()).collect();
+        let (is_temporary, mut links) = (self.access(home) == Access::Write, Vec::new());
         for entry in entries(home)? {
-            let Some(found) = unless_absent(&entry.path(), entry.metadata())? else { continue };
-            let is_key = found.is_file() && found.permissions().mode() & 0o077 == 0 && !is_the_jobs;
+            let (path, is_hidden) = (entry.path(), entry.file_name().as_bytes().starts_with(b"."));
+            let Some(found) = unless_absent(&path, entry.metadata())? else { continue };
+            let is_closed =
+                (found.is_file() || found.is_dir() && !is_temporary) && found.permissions().mode() & 0o077 == 0;
+            if is_closed && !is_the_jobs && !in_use.iter().any(|it| it.starts_with(&path)) {
+                self.restrict(&path, Access::Hidden);
+            }
             // Such as a `.ssh` that is kept on another disk.
-            let is_hidden_link = found.is_symlink() && entry.file_name().as_bytes().starts_with(b".");
-            let target = resolved(&entry.path());
+            links.extend((found.is_symlink() && is_hidden).then_some(path));
+        }
+        for folder in KEYS_AT_HOME {
+            links.extend(entries(&home.join(folder))?.iter().map(DirEntry::path).filter(|path| path.is_symlink()));
+        }
+        for target in links.iter().map(|link| resolved(link)) {
             let is_shared = ["/dev", "/nix", "/opt", "/usr"].iter().any(|it| target.starts_with(it))
                 || TEMPORARY.map(Path::new).contains(&&*target)
                 || home.starts_with(&target);
-            if is_key || is_hidden_link && !is_shared {
+            if !is_shared {
                 self.restrict(&target, Access::Hidden);
             }
         }
@@ -145,17 +159,18 @@ fn homes() -> Vec<PathBuf> {
     homes
 }
 
-/// What must be readable, wherever it is installed, for `program` to run in `environment`.
-pub fn software(program: &Path, environment: &BTreeMap<OsString, OsString>) -> Vec<PathBuf> {
+/// What must be readable, wherever it is installed, for `program` to run in `environment`. A link that an earlier job
+/// with the policy `basis` could have made implies nothing, but for the program's own.
+pub fn software(program: &Path, environment: &BTreeMap<OsString, OsString>, basis: &Policy) -> Vec<PathBuf> {
     let list = |name: &str| environment.get(OsStr::new(name)).into_iter().flat_map(std::env::split_paths);
     let listed = |name| list(name).filter(|path| path.is_absolute());
     let programs = [program.to_owned(), resolved(program)].into_iter();
-    let mut found: Vec<_> = listed("LD_LIBRARY_PATH").chain(listed("PYTHONPATH")).chain(programs.clone()).collect();
+    let mut found: Vec<_> = listed("LD_LIBRARY_PATH").chain(listed("PYTHONPATH")).chain([resolved(program)]).collect();
     let bins = programs.filter_map(|program| Some(program.parent()?.to_owned())).filter(|it| it.ends_with("bin"));
     for bin in listed("PATH").chain(bins) {
         let is_environment = ["pyvenv.cfg", "conda-meta"].iter().any(|mark| bin.with_file_name(mark).exists());
         found.extend(bin.parent().filter(|_| is_environment).map(Path::to_owned));
         found.extend([bin.with_file_name("lib"), bin.with_file_name("lib64"), bin]);
     }
-    found.iter().filter_map(|path| path.canonicalize().ok()).collect()
+    found.iter().filter(|path| !basis.has_writable_link(path)).filter_map(|path| path.canonicalize().ok()).collect()
 }

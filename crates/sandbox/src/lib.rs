@@ -4,12 +4,14 @@
 //! against it. A process that runs the job's code, be it a rank, a script or a command, enters a [`Sandbox`] made of it.
 
 mod defaults;
+mod filter;
+mod groups;
 mod mounts;
 mod policy;
 mod process;
 mod ruleset;
 
-pub use defaults::{LOCAL_POOL_PREFIX, OWN_PREFIX, software};
-pub use policy::{Access, Grants, Policy, resolved};
+pub use defaults::{LOCAL_POOL_PREFIX, software};
+pub use groups::Groups;
+pub use policy::{Access, Grants, OWN_PREFIX, Policy, RECORD_LINKS, resolved};
 pub use process::{Sandbox, Support};
-pub use ruleset::scope_abstract_sockets;

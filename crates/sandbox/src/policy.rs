@@ -11,6 +11,12 @@ use rustix::fs::Access as Permission;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
+/// How the names of Holdfast's own files begin. They are hidden wherever they lie.
+pub const OWN_PREFIX: &str = ".holdfast-";
+
+/// In the user's folder of jobs, a folder of links to all jobs' records. A sandbox can cover only what it knows of.
+pub const RECORD_LINKS: &str = "records";
+
 /// What may be done to a path and to all that is beneath it. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the names say it all")]
@@ -25,6 +31,15 @@ pub enum Access {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grants(pub Vec<(PathBuf, Access)>);
 
+impl Grants {
+    /// Hides `secret`, and takes back all that has been granted in it.
+    pub fn hide(&mut self, secret: &Path) {
+        let secret = resolved(secret);
+        self.0.retain(|(path, _)| !path.starts_with(&secret));
+        self.0.push((secret, Access::Hidden));
+    }
+}
+
 /// The longest rule that covers a path decides.
 #[derive(Clone, Debug)]
 pub struct Policy {
@@ -33,6 +48,8 @@ pub struct Policy {
     /// Folders, with a prefix of the names that are hidden there, also if they appear later.
     hidden_names: Vec<(PathBuf, &'static str)>,
     secrets: Vec<PathBuf>,
+    /// Folders that may have [`RECORD_LINKS`].
+    hidden_folders: Vec<PathBuf>,
 }
 
 /// `path` without links or dots, as far as it exists.
@@ -47,7 +64,12 @@ pub fn resolved(path: &Path) -> PathBuf {
 impl Policy {
     /// The same access everywhere.
     pub fn uniform(access: Access) -> Policy {
-        Policy { rules: [("/".into(), access)].into(), hidden_names: Vec::new(), secrets: Vec::new() }
+        Policy {
+            rules: [("/".into(), access)].into(),
+            hidden_names: Vec::new(),
+            secrets: Vec::new(),
+            hidden_folders: Vec::new(),
+        }
     }
 
     /// Gives `path` at least this access. Narrower rules stay.
@@ -73,6 +95,17 @@ impl Policy {
     /// Hides `path` by a rule of its own. Narrower rules stay.
     pub(crate) fn hide(&mut self, path: &Path) {
         self.rules.insert(path.into(), Access::Hidden);
+        self.hidden_folders.push(path.into());
+    }
+
+    /// Whether `path` leads through a link that a job with this policy could have made.
+    pub fn has_writable_link(&self, path: &Path) -> bool {
+        // The loop of a path that does not exist would have no end.
+        path.exists()
+            && path.ancestors().any(|link| {
+                let Some((text, folder)) = link.read_link().ok().zip(link.parent().map(resolved)) else { return false };
+                self.access(&folder) == Access::Write || self.has_writable_link(&folder.join(text))
+            })
     }
 
     /// Whether a rule hides just this path. A job's commands cannot have made it, as they can one with a hidden name.
@@ -104,9 +137,11 @@ impl Policy {
 
     fn has_hidden_name(&self, path: &Path) -> bool {
         let Some((parent, name)) = path.parent().zip(path.file_name()) else { return false };
-        self.hidden_names
-            .iter()
-            .any(|(folder, prefix)| name.as_bytes().starts_with(prefix.as_bytes()) && folder == parent)
+        name.as_bytes().starts_with(OWN_PREFIX.as_bytes())
+            || self
+                .hidden_names
+                .iter()
+                .any(|(folder, prefix)| name.as_bytes().starts_with(prefix.as_bytes()) && folder == parent)
     }
 
     /// Whether some rule is for `path` or for something in it. Rules go by name, so such a path must not be moved or
@@ -137,6 +172,10 @@ impl Policy {
         let mut paths: BTreeSet<_> = self.rules.keys().cloned().collect();
         for folder in BTreeSet::from_iter(self.hidden_names.iter().map(|(folder, _)| folder)) {
             paths.extend(entries(folder)?.iter().map(DirEntry::path).filter(|path| self.has_hidden_name(path)));
+        }
+        for links in self.hidden_folders.iter().map(|folder| folder.join(RECORD_LINKS)).filter(|it| it.is_dir()) {
+            let records = entries(&links)?.into_iter().flat_map(|link| link.path().canonicalize());
+            paths.extend(records.filter(|path| self.has_hidden_name(path)));
         }
         let mut rules = BTreeMap::new();
         for path in paths {

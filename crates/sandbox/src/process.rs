@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
+use landlock::{BitFlags, Scope};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Resource, getpid, getrlimit, getsid, setpgid, setsid};
@@ -16,7 +17,7 @@ use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabiliti
 
 use crate::mounts::Mounts;
 use crate::policy::{Access, Policy};
-use crate::ruleset;
+use crate::{filter, ruleset};
 
 /// What the kernel lets this user confine a process with.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,7 +42,7 @@ impl Support {
     fn find() -> io::Result<Support> {
         let mut policy = Policy::uniform(Access::Read);
         policy.restrict("/proc/sys".as_ref(), Access::Hidden);
-        let with = |support| Sandbox::with(support, &policy, "/".as_ref());
+        let with = |support| Sandbox::with(support, &policy, "/".as_ref(), Scope::Signal.into());
         let landlock = with(Support { mounts: false, landlock: true })?.ruleset.is_some();
         let mut trial = Command::new("/bin/sh");
         trial.args(["-c", ":"]).env_clear().stdin(Stdio::null());
@@ -132,15 +133,22 @@ pub struct Sandbox {
 impl Sandbox {
     /// For a process that is to start in `folder`.
     pub fn new(policy: &Policy, folder: &Path) -> io::Result<Sandbox> {
-        Sandbox::with(Support::here()?, policy, folder)
+        Sandbox::with(Support::here()?, policy, folder, Scope::Signal | Scope::AbstractUnixSocket)
     }
 
-    /// Likewise, with only these means.
-    pub fn with(support: Support, policy: &Policy, folder: &Path) -> io::Result<Sandbox> {
+    /// Has `command` start in a sandbox. This thread joins its scope of sockets for good, so that the command reaches
+    /// those that the thread binds.
+    pub fn surround(command: &mut Command, policy: &Policy) -> io::Result<()> {
+        let folder = command.get_current_dir().unwrap_or("/".as_ref());
+        Sandbox::with(Support::here()?, policy, folder, Scope::Signal.into())?.confine(command);
+        ruleset::scope_abstract_sockets()
+    }
+
+    fn with(support: Support, policy: &Policy, folder: &Path, scopes: BitFlags<Scope>) -> io::Result<Sandbox> {
         let rules = policy.existing_rules()?;
         Ok(Sandbox {
             mounts: support.mounts.then(|| Mounts::plan(&rules)),
-            ruleset: if support.landlock { ruleset::build(&rules, support.mounts)? } else { None },
+            ruleset: if support.landlock { ruleset::build(&rules, support.mounts, scopes)? } else { None },
             folder: CString::new(folder.as_os_str().as_bytes())?,
         })
     }
@@ -173,11 +181,12 @@ impl Sandbox {
             CapabilitySets { effective: kept, permitted: kept, inheritable: CapabilitySet::empty() },
         )?;
         set_no_new_privs(true)?;
+        filter::enter()?;
         self.ruleset.iter().try_for_each(ruleset::enter)
     }
 
     /// Has `command` start in the sandbox, as the leader of a session, so that the user's terminal is not its own.
-    pub fn confine(mut self, command: &mut Command) -> &mut Command {
+    fn confine(mut self, command: &mut Command) -> &mut Command {
         // SAFETY: the closure only makes system calls, and neither allocates nor locks.
         unsafe { command.pre_exec(move || setsid().map_err(Into::into).and_then(|_| self.enter())) }
     }

@@ -9,7 +9,7 @@ use landlock::{ABI, Access as _, AccessFs, BitFlags, PathBeneath, Ruleset, Rules
 use rustix::fs::{Mode, OFlags};
 
 use crate::defaults::TEMPORARY;
-use crate::policy::Access;
+use crate::policy::{Access, resolved};
 
 /// An older kernel enforces the part that it knows.
 const LATEST: ABI = ABI::V9;
@@ -17,8 +17,13 @@ const LATEST: ABI = ABI::V9;
 const NAME_SERVICES: [&str; 4] = ["/run/nscd", "/run/systemd/resolve", "/run/systemd/userdb", "/var/lib/sss/pipes"];
 
 /// None if the kernel has no Landlock. Unless hidden paths are `covered` by mounts, the rules go round them.
-pub(crate) fn build(rules: &BTreeMap<PathBuf, Access>, covered: bool) -> io::Result<Option<OwnedFd>> {
+pub(crate) fn build(
+    rules: &BTreeMap<PathBuf, Access>,
+    covered: bool,
+    scopes: BitFlags<Scope>,
+) -> io::Result<Option<OwnedFd>> {
     let mut allowed = Vec::from(NAME_SERVICES.map(|path| (PathBuf::from(path), AccessFs::ResolveUnix.into())));
+    let temporary = resolved(&std::env::temp_dir());
     for (path, access) in rules {
         match access {
             Access::Hidden => {}
@@ -27,14 +32,17 @@ pub(crate) fn build(rules: &BTreeMap<PathBuf, Access>, covered: bool) -> io::Res
             Access::Write => {
                 let mut rights = AccessFs::from_all(LATEST) & !(AccessFs::MakeBlock | AccessFs::MakeChar);
                 // A server with its socket there, such as tmux, would run anything.
-                if TEMPORARY.iter().any(|folder| path.starts_with(folder)) || path == Path::new("/dev") {
+                if TEMPORARY.iter().any(|folder| path.starts_with(folder))
+                    || *path == temporary
+                    || path == Path::new("/dev")
+                {
                     rights.remove(AccessFs::ResolveUnix);
                 }
                 allowed.push((path.clone(), rights));
             }
         }
     }
-    let handled = Ruleset::default().handle_access(AccessFs::from_all(LATEST)).and_then(|it| it.scope(Scope::Signal));
+    let handled = Ruleset::default().handle_access(AccessFs::from_all(LATEST)).and_then(|it| it.scope(scopes));
     let mut ruleset = handled.and_then(Ruleset::create).map_err(io::Error::other)?;
     for (path, rights) in allowed {
         let Ok(file) = rustix::fs::open(&path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()) else {
@@ -67,7 +75,7 @@ pub(crate) fn enter(ruleset: &OwnedFd) -> io::Result<()> {
 }
 
 /// From now on this thread and what it starts reach only the abstract sockets that they bind, if the kernel can see to that.
-pub fn scope_abstract_sockets() -> io::Result<()> {
+pub(crate) fn scope_abstract_sockets() -> io::Result<()> {
     let ruleset = Ruleset::default().scope(Scope::AbstractUnixSocket).and_then(Ruleset::create);
     ruleset.and_then(|ruleset| ruleset.restrict_self()).map(drop).map_err(io::Error::other)
 }

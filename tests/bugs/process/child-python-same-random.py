@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X14. Expected to fail.
+# Bug X14.
 """A Python that a rank starts must get fresh random bytes each time, and others in each job. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

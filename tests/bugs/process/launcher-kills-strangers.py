@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X13. Expected to fail.
+# Bug X13.
 """At its end a job must not kill a process that has nothing to do with it, but has been given the id of one of its old commands.
 
 It runs in a pid namespace of its own, where the next id can be chosen; on a busy computer ids come round by themselves."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X9. Expected to fail.
+# Bug X9.
 """The launcher shares a computer with agents, as in the tutorial and on the Kubernetes head. Ranks are kept from their data folders."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

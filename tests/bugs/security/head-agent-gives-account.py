@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X10. Expected to fail.
+# Bug X10.
 """As in all of deploy/, the launcher's user runs an agent with `--slots 0`. Another machine of the pool must not get that account."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X12. Expected to fail.
+# Bug X12.
 """The installation lies in the job's directory. docs/security.md says that Holdfast's own programs can only be read."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

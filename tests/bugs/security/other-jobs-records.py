@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X12. Expected to fail.
+# Bug X12.
 """Two jobs in two directories, neither of which may write in the other's. One must not read the other's records."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X11. Expected to fail.
+# Bug X11.
 """A job puts links where Holdfast will later look, outside the sandbox: beside its program, at --events, under `check`, in its archive."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X12. Expected to fail.
+# Bug X12.
 """docs/security.md: in the home folder, "files that only their owner may read" are private."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

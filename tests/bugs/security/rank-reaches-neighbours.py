@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X13. Expected to fail.
+# Bug X13.
 """A job's code is kept from the agent, and from the user's other processes and servers."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

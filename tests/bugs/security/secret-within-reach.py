@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X9. Expected to fail.
+# Bug X9.
 """The token file lies in the job's directory, as in the tutorial. No way of running a job there may show it to the job."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

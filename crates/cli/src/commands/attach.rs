@@ -4,10 +4,10 @@ use anyhow::{Context, Result, ensure};
 use holdfast_launcher::{Legacy, Task, UndoFolder, records};
 use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{JobSpec, LauncherState, Pool, Protect};
-use holdfast_sandbox::{Grants, Policy};
+use holdfast_sandbox::{Access, Grants, Policy};
 use holdfast_wire::Program;
 
-use crate::confinement::Confinement;
+use crate::confinement::{self, Confinement};
 use crate::console::say;
 use crate::contact::{PoolOptions, Sight};
 use crate::job_folder::JobFolder;
@@ -56,7 +56,7 @@ impl Attach {
         let (progress, mut folder) = (self.telling.progress()?, JobFolder::find(id, &job.spec)?);
         let mut policy = None;
         if job.ending.is_none() {
-            policy = Some(self.policy(&folder, &job.spec).with_context(cannot)?);
+            policy = Some(self.policy(&folder, &job.spec, &sight.pool).with_context(cannot)?);
             if !self.force {
                 folder.check_durable().with_context(cannot)?;
             }
@@ -85,15 +85,16 @@ impl Attach {
 
     /// Without this user's own record of the launch, the job gets its directory, in which its records have been found.
     /// The rest of what the pool says may be forged, so it counts only if the user repeats it.
-    fn policy(&self, folder: &JobFolder, spec: &JobSpec) -> Result<Policy> {
-        let given = self.confinement.grants()?.0;
+    fn policy(&self, folder: &JobFolder, spec: &JobSpec, pool: &Pool) -> Result<Policy> {
+        let hidden = Vec::from_iter(confinement::data_folders(pool).into_iter().map(|folder| (folder, Access::Hidden)));
         if let Some(Grants(recorded)) = folder.grants() {
-            return folder.policy(&Grants([recorded, given].concat()), &self.pool.token);
+            return folder.policy(&Grants([recorded, self.confinement.grants()?.0, hidden].concat()), &self.pool.token);
         }
         let program: Program = holdfast_wire::decode(&spec.program).context("another version has launched it")?;
         folder.check_is_in(&program.directory)?;
         UndoFolder::of(&program).iter().try_for_each(|undo| records::check_plain(&undo.0))?;
-        folder.policy(&self.confinement.vet(&program, "the pool", self.force)?, &self.pool.token)
+        let Grants(vetted) = self.confinement.vet(&program, "the pool", self.force)?;
+        folder.policy(&Grants([vetted, hidden].concat()), &self.pool.token)
     }
 }
 

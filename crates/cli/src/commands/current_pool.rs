@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::ArgMatches;
-use serde::{Deserialize, Serialize};
 
 use crate::console::{print, say};
 use crate::contact::{Contact, Token};
 use crate::job_folder;
+use crate::remembered::{self, Remembered};
 use crate::units::count;
 
 /// Name the pool that later commands use, or show it
@@ -26,25 +26,11 @@ pub struct Use {
     token: Token,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Remembered {
-    pool: String,
-    token_file: Option<PathBuf>,
-}
-
-fn path() -> Result<PathBuf> {
-    Ok(job_folder::root()?.join("pool.json"))
-}
-
-fn remembered() -> Option<Remembered> {
-    serde_json::from_slice(&fs::read(path().ok()?).ok()?).ok()
-}
-
 impl Use {
     pub fn run(self) -> Result<()> {
-        let (path, pool) = (path()?, self.addresses.join(","));
+        let (path, pool) = (remembered::path()?, self.addresses.join(","));
         if pool.is_empty() {
-            print(remembered().map_or("local".into(), |it| it.pool));
+            print(remembered::read().map_or("local".into(), |it| it.pool));
         } else if pool == "local" {
             if path.exists() {
                 fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
@@ -66,7 +52,7 @@ impl Use {
 pub fn variables((verb, options): (&str, &ArgMatches)) -> Vec<(&'static str, PathBuf)> {
     let is_given = |option| options.try_contains_id(option).ok();
     let is_wanted = is_given("pool") == Some(false) && !(verb == "run" && is_given("machines") == Some(true));
-    let Some(Remembered { pool, token_file }) = remembered().filter(|_| is_wanted) else { return Vec::new() };
+    let Some(Remembered { pool, token_file }) = remembered::read().filter(|_| is_wanted) else { return Vec::new() };
     let token = token_file.filter(|_| is_given("token_file") != Some(true)).map(|path| ("HOLDFAST_TOKEN_FILE", path));
     [("HOLDFAST_POOL", pool.into())].into_iter().chain(token).collect()
 }

@@ -8,7 +8,7 @@ use clap::{Args, FromArgMatches};
 use holdfast_agent::{Installation, Loader};
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::{Member, Pool};
-use holdfast_sandbox::{Access, Grants, Support};
+use holdfast_sandbox::{Access, Grants, Policy, Support};
 use holdfast_wire::Program;
 use indicatif::HumanBytes;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -143,10 +143,7 @@ fn kernel() -> Result<String> {
 fn fortran() -> Result<String> {
     let (installation, mut environment) = (Installation::find()?, std::env::vars_os().collect());
     installation.add_library(&mut environment);
-    let loader = Loader::new(
-        confinement::policy(&Grants(confinement::grants_of_this_computer().collect()), None)?,
-        "/".as_ref(),
-    );
+    let loader = Loader::new(Policy::uniform(Access::Read), "/".as_ref());
     let found = holdfast_platform::libraries(&installation.libraries.join("libmpichfort.so.12"), &environment, &loader);
     found.context("install libgfortran (libgfortran5 on Debian and Ubuntu) on every machine")?;
     Ok("its libraries are here".into())

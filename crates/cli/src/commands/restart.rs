@@ -63,11 +63,15 @@ impl Restart {
         let (archive, progress) = (Archive::open(&self.archive, &own_settings())?, self.telling.progress()?);
         let folder = find_undo_folder(&archive)?;
         let (spec, mut program) = archiving::read_job(&folder)?;
-        let grants = self.grants(&folder, &program)?;
-        let policy = confinement::policy(&grants, self.token.token_file.clone())?;
+        let mut grants = self.grants(&folder, &program)?;
         let (local, contact) = self.pool(spec.size)?;
         let (sight, earlier) = (contact.look()?, folder.owner().map(|(submitter, _)| submitter));
         refuse_while_it_runs(&sight, earlier)?;
+        let data_folders = confinement::data_folders(&sight.pool).into_iter().filter(|_| local.is_none());
+        grants
+            .0
+            .extend(data_folders.chain(self.token.token_file.as_deref().map(resolved)).map(|it| (it, Access::Hidden)));
+        let policy = confinement::policy(&grants, self.token.token_file.clone())?;
         let lock = folder.lock();
         ensure!(lock.is_some() || self.force, "the job's launcher still runs; cancel the job first, or pass --force");
         let (set, legacy) =

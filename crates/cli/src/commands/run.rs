@@ -77,6 +77,7 @@ impl Run {
     pub fn run(self) -> Result<ExitCode> {
         let (mut program, mut progress) = (self.job.program()?, self.telling.progress()?);
         self.archive.apply(&mut program);
+        self.token.token_file.iter().for_each(|file| program.grants.hide(file));
         program.name = self.name.clone().unwrap_or(program.name);
         if self.pool.is_empty() {
             let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
@@ -96,6 +97,7 @@ impl Run {
         let processors: Vec<_> = members.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
         let submitter = MachineId(holdfast_wire::random_id());
         program.stage_also = self.stage.then(|| self.stage_also.clone());
+        confinement::data_folders(&sight.pool).iter().for_each(|folder| program.grants.hide(folder));
         let grants = program.all_grants();
         let policy = confinement::policy(&grants, self.token.token_file.clone())?;
         let spec = self.job.spec(submitter, program, &policy, &processors)?;

@@ -128,7 +128,7 @@ impl LocalPool {
 
     fn boot(&mut self, name: &str, shape: Shape) -> Result<()> {
         let mut agent = Command::new(std::env::current_exe()?);
-        agent.args(["agent", "--name", name, "--plain-bulk"]);
+        agent.args(["agent", "--name", name, "--plain-bulk", "--local"]);
         if let Some(wiring) = &mut self.wiring {
             wiring.plug_in(name).context("cannot listen on the loopback network; try again")?;
             let (inner, outer) = (wiring.inner(name).to_string(), wiring.outer(name).to_string());

@@ -11,12 +11,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use holdfast_launcher::event::unix_time;
+use holdfast_sandbox::Access;
 use holdfast_wire::Program;
 use indicatif::HumanBytes;
 use tempfile::TempDir;
 
 use self::comparison::Finding;
 use self::outputs::{ByRank, Outputs, Product};
+use crate::confinement;
 use crate::job_options::JobOptions;
 use crate::launch::Output;
 use crate::local::mischief::{Fault, Mischief};
@@ -102,7 +104,10 @@ impl Trial {
                 }
             });
         }
-        fs::write(self.readings.path().join("complete"), "")?;
+        // The job may write there, and may have left a link.
+        let complete = self.readings.path().join("complete");
+        fs::remove_file(&complete).ok();
+        fs::File::create_new(complete)?;
         say(&format!("that took {}; running it without protection", seconds(protected.story.duration)));
         let unprotected = self.attempt("unprotected", &self.job.unprotected(), None)?;
         if let Some(why) = unprotected.failure() {
@@ -138,6 +143,7 @@ impl Trial {
         let (outputs, workplace) = (Outputs(self.folder.path().join(name)), self.workplace.path());
         let sink = |lane| fs::create_dir_all(outputs.0.join(lane)).map(|()| ByRank(outputs.0.join(lane)));
         copy(&self.program.directory, workplace)?;
+        remove_hidden(&self.program, workplace)?;
         // Input from a file can be read again. From anything else it cannot, and the runs will differ.
         rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(0)).ok();
         let mut program = Program { directory: workplace.into(), ..self.program.clone() };
@@ -265,6 +271,29 @@ fn copy(from: &Path, to: &Path) -> Result<()> {
     let copied = copy.args(["--archive", "--reflink=auto", "--no-target-directory"]).args([from, to]).output()?;
     let complaint = String::from_utf8_lossy(&copied.stderr);
     ensure!(copied.status.success(), "cannot copy the directory: {}", complaint.lines().next().unwrap_or_default());
+    Ok(())
+}
+
+/// Takes out of the `copy` of the job's directory what the job may not read in the original, such as a token file.
+fn remove_hidden(program: &Program, copy: &Path) -> Result<()> {
+    let policy = confinement::policy(&program.all_grants(), None)?;
+    let is_granted_in = |folder: &Path| {
+        program.grants.0.iter().any(|(path, access)| *access > Access::Hidden && path.starts_with(folder))
+    };
+    let mut entries = walkdir::WalkDir::new(copy).min_depth(1).into_iter();
+    while let Some(entry) = entries.next() {
+        let Ok(entry) = entry else { continue };
+        let original = program.directory.join(entry.path().strip_prefix(copy)?);
+        if policy.access(&original) > Access::Hidden || is_granted_in(&original) {
+            continue;
+        }
+        if entry.file_type().is_dir() {
+            entries.skip_current_dir();
+            fs::remove_dir_all(entry.path())?;
+        } else {
+            fs::remove_file(entry.path())?;
+        }
+    }
     Ok(())
 }
 

@@ -10,13 +10,13 @@ use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 
-use holdfast_sandbox::{Policy, Sandbox};
+use holdfast_sandbox::{Groups, Policy, Sandbox};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
 
 use super::disk;
-use super::script::{Groups, Script};
+use super::script::Script;
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{Answer, Reply};
 
@@ -90,7 +90,7 @@ impl Errands {
         shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
         let (policy, groups) = (self.policy.clone(), self.groups.clone());
         self.start(rank, move || {
-            confine(&mut shell, &policy)?;
+            Sandbox::surround(&mut shell, &policy)?;
             // Files rather than pipes, or a command that leaves something running would never be seen to end.
             let (stdout, stderr) = (unnamed_file()?, unnamed_file()?);
             shell.stdin(Stdio::null()).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
@@ -108,7 +108,7 @@ impl Errands {
         let (scripts, groups, policy) = (self.scripts.clone(), self.groups.clone(), self.policy.clone());
         self.start(rank, move || {
             let mut command = command?;
-            confine(&mut command, &policy)?;
+            Sandbox::surround(&mut command, &policy)?;
             let (script, progress) = Script::start(command, rank == 0, groups)?;
             Ok(scripts.put_back(rank, script, progress))
         });
@@ -138,12 +138,6 @@ impl Errands {
             finish(Err(error));
         }
     }
-}
-
-/// Runs on the errand's own thread, which joins the command's scope of sockets: a script must reach the one that it binds.
-fn confine(command: &mut Command, policy: &Policy) -> std::io::Result<()> {
-    Sandbox::new(policy, command.get_current_dir().unwrap_or("/".as_ref()))?.confine(command);
-    holdfast_sandbox::scope_abstract_sockets()
 }
 
 fn unnamed_file() -> std::io::Result<File> {

@@ -6,44 +6,17 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::{Arc, Mutex};
+use std::process::{Child, Command, Stdio};
 
+use holdfast_sandbox::Groups;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_peercred;
-use rustix::process::{self, Pid, PidfdFlags, Signal};
+use rustix::process::{self, Pid, PidfdFlags};
 
 use super::disk;
 use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reached, SOCKET_VARIABLE, Setting};
 use crate::wire::{FileId, frame};
-
-/// The process groups of scripts and commands that may still have members.
-#[derive(Clone, Default)]
-pub(super) struct Groups(Arc<Mutex<Vec<Pid>>>);
-
-impl Groups {
-    fn change(&self, change: impl FnOnce(&mut Vec<Pid>)) {
-        change(&mut self.0.lock().expect("a panic aborts"));
-    }
-
-    /// `command` must make itself the leader of a group.
-    pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {
-        command.spawn().inspect(|child| self.change(|all| all.push(Pid::from_child(child))))
-    }
-
-    pub fn wait(&self, child: &mut Child) -> io::Result<ExitStatus> {
-        let (status, group) = (child.wait()?, Pid::from_child(child));
-        if process::test_kill_process_group(group).is_err() {
-            self.change(|all| all.retain(|other| *other != group));
-        }
-        Ok(status)
-    }
-
-    pub fn kill_all(&self) {
-        self.change(|all| all.drain(..).for_each(|group| _ = process::kill_process_group(group, Signal::KILL)));
-    }
-}
 
 pub(super) struct Script {
     child: Child,

@@ -29,7 +29,7 @@ pub struct MachineSpec {
     pub cores: u32,
     /// In bytes.
     pub memory: u64,
-    /// Its kind of processor, which only launchers look into.
+    /// Its kind of processor and then the path of its data folder, which only launchers look into.
     pub processor: bytes::Bytes,
 }
 

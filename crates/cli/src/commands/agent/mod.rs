@@ -40,7 +40,7 @@ pub struct Agent {
     /// The only folder that the agent writes to
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// How many ranks the machine takes when the pool has room [default: its cores]
+    /// How many ranks the machine takes when the pool has room; with 0, jobs get no access to its user's files [default: its cores]
     #[arg(long, value_name = "N")]
     slots: Option<u32>,
     /// Machines of one zone may fail together, so copies and coordinators are spread over zones
@@ -54,6 +54,9 @@ pub struct Agent {
     /// The store of a local pool
     #[arg(long, hide = true, conflicts_with = "etcd")]
     embedded_store: Option<PathBuf>,
+    /// It belongs to a local pool, which only its own user commands
+    #[arg(long, hide = true)]
+    local: bool,
     /// Memory for each job's message logs, such as 2G [default: a quarter of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_budget: Option<u64>,
@@ -117,6 +120,8 @@ impl Agent {
             zone: self.zone,
             secret,
             token_file: self.token.token_file,
+            // One without slots is there to last, as beside a launcher.
+            takes_grants: self.local || self.slots != Some(0),
             store,
             log_budget: self.log_budget,
             patience: self.patience,
