@@ -9,7 +9,8 @@ through a link in it.
 **Fix.** No software is implied through a link in a folder that the job may write, but for the program itself, which must be
 executable. `--events` follows no link, except in `/dev` and `/proc` and to `/dev/null`. `check` makes its file anew. A set
 of the archive is opened without following, and the job cannot replace the archive's folder. An agent closes its data folder
-to others, and refuses it if it or an entry belongs to another user than its own or root. The Slurm template uses `mktemp`.
+to others, and refuses it if it or an entry belongs to another user than its own or root. An `--allow-read` or `--allow-write` that leads through such a link to something private is refused.
+The Slurm template uses `mktemp`.
 
 **Tests.** `tests/bugs/security/planted-links.py` and `planted-data-folder.py`.
 

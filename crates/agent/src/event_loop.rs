@@ -22,6 +22,7 @@ use crate::archiving::{self, Archiving};
 use crate::binding::Binding;
 use crate::coordination::Coordination;
 use crate::crowding::Crowding;
+use crate::damage::Damage;
 use crate::data_dir::DataDir;
 use crate::host::RealHost;
 use crate::installation::Installation;
@@ -69,6 +70,7 @@ pub(crate) struct Agent {
     twin_since: Millis,
     standing: Standing,
     data: DataDir,
+    damage: Damage,
 }
 
 fn listen(config: &Config) -> Result<(TcpListener, SocketAddr), Error> {
@@ -140,14 +142,14 @@ fn load_copies(machine: &mut Machine, data: &DataDir, depot: &Depot) {
 
 impl Agent {
     pub fn start(config: Config) -> Result<Agent, Error> {
-        let installation = Installation::find()?;
+        let terminated = Arc::new(AtomicBool::new(false));
+        let (damage, installation) = (Damage::watch(terminated.clone())?, Installation::find()?);
         let (listener, bound) = listen(&config)?;
         let data = DataDir::open(&config.data_dir, &config.name)?;
         let spec = describe_machine(&config, bound, &data);
         reserve_descriptors(&listener);
         let niceness = take_precedence();
         keep_freed_memory();
-        let terminated = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(signal_hook::consts::SIGTERM, terminated.clone())?;
 
         let poll = Poll::new()?;
@@ -210,6 +212,7 @@ impl Agent {
             twin_since: 0,
             standing,
             data,
+            damage,
         })
     }
 
@@ -375,6 +378,7 @@ impl Agent {
         self.host.coordination.tend(&mut self.machine, now);
         if self.standing == Standing::Member {
             self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id, now);
+            self.damage.tend(&mut self.machine, &self.host.jobs, now);
         }
         if now < self.tidied_at + TIDY_EVERY / 2 {
             return false;

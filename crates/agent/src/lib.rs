@@ -7,6 +7,7 @@ mod child;
 mod confinement;
 mod coordination;
 mod crowding;
+mod damage;
 mod data_dir;
 mod event_loop;
 mod history;

@@ -32,6 +32,18 @@ impl Confinement {
     /// What the options say.
     pub fn grants(&self) -> Result<Grants> {
         ensure!(self.hide.iter().all(|path| resolved(path) != Path::new("/")), "no program runs with all of / hidden");
+        let basis = policy(&Grants(Vec::from_iter(std::env::current_dir().map(|it| (it, Access::Write)))), None)?;
+        for path in self.allow_read.iter().chain(&self.allow_write) {
+            let target = resolved(path);
+            let is_private = basis.access(&target) == Access::Hidden
+                || std::env::home_dir().is_some_and(|home| resolved(&home).starts_with(&target));
+            ensure!(
+                !is_private || !basis.has_writable_link(&std::path::absolute(path)?),
+                "{} leads to {} through a link that a job may have made; if that is meant, name it itself",
+                path.display(),
+                target.display()
+            );
+        }
         let kinds =
             [(&self.hide, Access::Hidden), (&self.allow_read, Access::Read), (&self.allow_write, Access::Write)];
         let all = kinds.into_iter().flat_map(|(paths, access)| paths.iter().map(move |path| (resolved(path), access)));

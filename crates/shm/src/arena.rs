@@ -1,13 +1,15 @@
 //! The mapping, its blocks, and the bell that wakes the agent.
 
-use rustix::fs::MemfdFlags;
+use holdfast_protocol::JobId;
+use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*};
 use std::time::Duration;
 
 use crate::berth::{Berth, BerthId};
+use crate::damage;
 use crate::doorbell::{Doorbell, DoorbellState};
 use crate::supply::Supply;
 use crate::tape::{TapeHeader, TapeId};
@@ -106,6 +108,8 @@ pub struct Arena {
     doorbell: OwnedFd,
     /// The block on disk that this process last found sound, with its checksum.
     pub(crate) last_checked: AtomicU64,
+    /// Set only in the agent, for [`crate::job_last_touched`].
+    pub job: Option<JobId>,
 }
 
 // SAFETY: the mapping is made to be shared; it is reached through atomics, or through blocks that have one writer.
@@ -124,8 +128,10 @@ impl Arena {
     /// A new arena with `budget` bytes of memory for tapes. Ranks wake the agent through the eventfd `doorbell`.
     pub fn create(budget: u64, spill: OwnedFd, doorbell: OwnedFd) -> io::Result<Arena> {
         let blocks = (budget as usize / BLOCK).clamp(64, BLOCKS / 4);
-        let memory = rustix::fs::memfd_create("holdfast-log", MemfdFlags::CLOEXEC)?;
+        let memory = rustix::fs::memfd_create("holdfast-log", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         rustix::fs::ftruncate(&memory, MEMORY_SPAN as u64)?;
+        // A rank that cut it short would have the agent die of SIGBUS.
+        rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::SEAL)?;
         let arena = Self::map(None, memory, spill, doorbell)?;
         let header = arena.header();
         header.memory_blocks.store(blocks as u32, Relaxed);
@@ -157,16 +163,23 @@ impl Arena {
             let _ = rustix::mm::madvise(base, SPAN, Advice::LinuxDontDump);
             base
         };
-        Ok(Arena { base: base.cast(), memory, spill, doorbell, last_checked: AtomicU64::new(0) })
+        Ok(Arena { base: base.cast(), memory, spill, doorbell, last_checked: AtomicU64::new(0), job: None })
     }
 
-    /// The memory, spill file and doorbell, for a rank to inherit.
+    /// The memory, spill file and doorbell.
     pub fn descriptors(&self) -> [BorrowedFd<'_>; 3] {
         [self.memory.as_fd(), self.spill.as_fd(), self.doorbell.as_fd()]
     }
 
+    /// Copies of those. Ranks only read the spill file, and must not cut it short under the agent.
+    pub fn descriptors_for_rank(&self) -> [io::Result<OwnedFd>; 3] {
+        let spill = std::fs::File::open(format!("/proc/self/fd/{}", self.spill.as_raw_fd()));
+        [self.memory.try_clone(), spill.map(OwnedFd::from), self.doorbell.try_clone()]
+    }
+
     #[inline]
     fn table<T>(&self, at: usize, count: usize) -> &[T] {
+        damage::touch(self.job);
         // SAFETY: callers name a table of the layout above, whose items are atomics and valid when zeroed.
         unsafe { std::slice::from_raw_parts(self.base.add(at).cast(), count) }
     }
@@ -223,6 +236,7 @@ impl Arena {
 
     #[inline]
     pub(crate) fn block(&self, block: u32) -> *mut u8 {
+        damage::touch(self.job);
         assert!((1..BLOCKS).contains(&(block as usize)), "a tape's chain of blocks is damaged");
         self.base.wrapping_add(BLOCKS_AT + block as usize * BLOCK)
     }

@@ -16,6 +16,13 @@ def software_beside_the_program(lab):
     return ["after a link named lib64, the same command line read ~/.ssh/key"] * found
 
 
+def option(lab):
+    command = ["run", "-n", 1, "--allow-read", "inputs", lab.probe, "read", lab.key, "system", f"ln -s {lab.key.parent} inputs"]
+    control = lab.run(*command)
+    need((lab.job / "inputs").is_symlink() and lab.canary not in control, "the control went wrong: " + control[-300:])
+    return ["after a link in place of what --allow-read names, it read ~/.ssh/key"] * (lab.canary in lab.run(*command))
+
+
 def events_file(lab):
     pool = lab.pool(token=lab.token())
     job = lab.start("run", *pool, "-n", 1, "--events", "run.events", lab.probe, "unlink", "run.events",
@@ -46,4 +53,4 @@ def archive(lab):
             + ["and replaced ~/outside/index"] * is_replaced())
 
 
-main(lambda lab: software_beside_the_program(lab) + events_file(lab) + check(lab) + archive(lab), "no planted link was followed")
+main(lambda lab: software_beside_the_program(lab) + option(lab) + events_file(lab) + check(lab) + archive(lab), "no planted link was followed")

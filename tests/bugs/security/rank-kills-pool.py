@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X8. Expected to fail.
+# Bug X8.
 """One job damages the memory that it shares with its agent. That may end it, and must not end the agents or another job."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

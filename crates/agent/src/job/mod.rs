@@ -120,9 +120,16 @@ impl Job {
     fn make_arena(&mut self) -> io::Result<Arc<Arena>> {
         if self.arena.is_none() {
             let spill = self.services.janitor.spill_file()?;
-            self.arena = Some(Arc::new(Arena::create(self.log_budget(), spill, self.services.doorbell.try_clone()?)?));
+            let mut arena = Arena::create(self.log_budget(), spill, self.services.doorbell.try_clone()?)?;
+            arena.job = Some(self.id);
+            self.arena = Some(Arc::new(arena));
         }
         Ok(self.arena.clone().expect("made above"))
+    }
+
+    /// Keeps this machine from offering itself again.
+    pub fn stay_unfit(&self) {
+        self.runnable.iter().for_each(|runnable| runnable.is_unfit.store(true, Relaxed));
     }
 
     pub fn processes(&self) -> usize {

@@ -118,7 +118,7 @@ impl Job {
                 scratch: process.scratch.clone(),
                 staged: runnable.folder.clone(),
             };
-            let [memory, spill, doorbell] = arena.descriptors().map(|descriptor| descriptor.try_clone_to_owned());
+            let [memory, spill, doorbell] = arena.descriptors_for_rank();
             let inherited =
                 [file_of(&ticket)?, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?.into(), sockets.into()];
             let output =
