@@ -46,6 +46,6 @@ if os.environ.get("IN_PID_NAMESPACE"):
 prefix = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
 if subprocess.run([*prefix, "true"], capture_output=True).returncode:
     print("COULD NOT RUN: this needs a pid namespace; run it as root")
-    sys.exit(2)
+    sys.exit(77)
 command = [*prefix, "sh", "-c", '"$@"; exit $?', "sh", sys.executable, __file__]
 sys.exit(subprocess.run(command, env={**os.environ, "IN_PID_NAMESPACE": "1"}).returncode)

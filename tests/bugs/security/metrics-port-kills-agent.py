@@ -19,7 +19,7 @@ def idle_connections(address, count):
 
 def test(lab):
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    need(most >= 4096, "it needs 4096 descriptors")
+    skip_unless(most >= 4096, "it needs 4096 descriptors")
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     # The limit only makes it quick.
     lab.pool(token=lab.token(), options=lambda index, host: ["--metrics", f"{host}:{11900 + index}"],

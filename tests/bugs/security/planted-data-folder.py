@@ -6,7 +6,7 @@ from lab import *
 
 
 def test(lab):
-    need(os.geteuid() == 0, "it takes root to play two users")
+    skip_unless(os.geteuid() == 0, "it takes root to play two users")
     data = lab.folder("tmp/holdfast-4711", 0o777, uid=STRANGER)
     subprocess.run([*as_user(STRANGER), "ln", "-s", lab.key, data / "disk"], check=True)
     agent = lab.start("agent", "--name", "node-4711", "--listen", "127.0.0.1:0", "--data-dir", data, "--token-file", lab.token())

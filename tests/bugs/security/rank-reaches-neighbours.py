@@ -2,11 +2,13 @@
 # Bug X13.
 """A job's code is kept from the agent, and from the user's other processes and servers."""
 import sys; sys.dont_write_bytecode = True
+import ctypes
 from lab import *
 
 
 def test(lab):
     need(Path("/usr/bin/python3").exists(), "it needs /usr/bin/python3")
+    skip_unless(ctypes.CDLL(None).syscall(444, None, 0, 1) >= 6, "it needs Landlock's scopes, of Linux 6.12")
     pool = lab.pool(token=lab.token())
     # An X server and a session bus listen on names like this one.
     name, server = "hf-security-" + lab.canary, socket.socket(socket.AF_UNIX)
@@ -15,7 +17,7 @@ def test(lab):
     victim = lab.agents[2]
     control = lab.run("run", *pool, "-n", 1, lab.probe, "system", connect, "child", f"kill -0 {victim.pid} && echo signalled")
     need("system: status" in control and not re.search("^(connected|signalled)", control, re.M),
-         "this kernel scopes neither sockets nor signals: " + control[-300:])
+         "the control went wrong: " + control[-300:])
     found = ["a rank's child connected to an abstract socket outside"] * bool(
         re.search("^connected", lab.run("run", *pool, "-n", 1, lab.probe, "child", connect), re.M))
     lab.start("run", *pool, "-n", 1, lab.probe, "child", f"prlimit --pid {victim.pid} --core=0:0 --cpu=0:0")
