@@ -27,6 +27,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 const LAPSE: Duration = Duration::from_millis(2800);
 /// A write forwarded to a leader that then dies is never answered, so another is sent beside it after this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
+/// A change of leader fails writes too, but not for so long.
+const REFUSED_FOR: Duration = Duration::from_secs(4);
 const RETRY: Duration = Duration::from_millis(20);
 /// For reading or writing the whole log.
 const BULK_LIMIT: Duration = Duration::from_secs(30);
@@ -40,6 +42,8 @@ pub(crate) struct EtcdLog<'a> {
     batches: String,
     /// This key exists once any seat has found the log too short, and then none serves.
     behind: String,
+    /// This key is written to find out whether writes work again.
+    probed: String,
     /// The key, among the batches, of the index of the log's first entry.
     first: String,
     /// The index after the entries read so far.
@@ -51,15 +55,15 @@ pub(crate) struct EtcdLog<'a> {
 impl<'a> EtcdLog<'a> {
     pub fn new(worker: &'a Worker, client: Client, prefix: &str) -> EtcdLog<'a> {
         let (batches, behind) = (format!("{prefix}/log/"), format!("{prefix}/behind"));
-        let first = format!("{batches}first");
-        EtcdLog { worker, client, batches, behind, first, length: Cell::new(0), stored: RefCell::default() }
+        let (first, probed) = (format!("{batches}first"), format!("{prefix}/probed"));
+        EtcdLog { worker, client, batches, behind, probed, first, length: Cell::new(0), stored: RefCell::default() }
     }
 
     /// Reads and appends until something fails, which includes losing touch with the majority.
     pub async fn serve(self) -> Failure {
         let Err(failure) = self.try_serve().await;
         self.worker.set_serving(false);
-        if matches!(failure, Failure::Behind(_) | Failure::Malformed) {
+        if matches!(failure, Failure::Behind(_) | Failure::Malformed | Failure::Unwritable(_)) {
             self.worker.trouble(failure.to_string());
             sleep(PROBE_EVERY).await;
         }
@@ -68,12 +72,16 @@ impl<'a> EtcdLog<'a> {
 
     async fn try_serve(&self) -> Result<Infallible, Failure> {
         within(LAPSE, self.touch_majority()).await?;
+        if self.worker.refused_since.get().is_some() {
+            let mut kv = self.client.kv_client();
+            self.note_write(within(LAPSE, kv.put(self.probed.as_str(), "", None)).await.map(drop))?;
+        }
         let revision = within(BULK_LIMIT, self.read_all()).await?;
         tokio::select! {
             ended = self.watch(revision + 1) => ended,
             ended = self.probe() => ended,
             ended = self.trim() => ended,
-            ended = self.append() => match ended {},
+            ended = self.append() => ended,
         }
     }
 
@@ -201,7 +209,7 @@ impl<'a> EtcdLog<'a> {
         }
     }
 
-    async fn append(&self) -> Infallible {
+    async fn append(&self) -> Result<Infallible, Failure> {
         let writer = RandomState::new().hash_one(std::process::id());
         let (mut pending, mut sequence) = (Vec::new(), 0u64);
         loop {
@@ -209,13 +217,14 @@ impl<'a> EtcdLog<'a> {
             let (batch, count) = batch::pack(pending.iter().map(|proposal| &proposal.entry));
             let (key, expires) = (format!("{}{writer:016x}-{sequence}", self.batches), pending[0].expires);
             sequence += 1;
-            if tokio::time::timeout_at(expires.into(), self.commit(&key, &batch, expires)).await.is_ok() {
+            if let Ok(committed) = tokio::time::timeout_at(expires.into(), self.commit(&key, &batch, expires)).await {
+                committed?;
                 pending.drain(..count);
             }
         }
     }
 
-    async fn commit(&self, key: &str, batch: &[u8], expires: Instant) {
+    async fn commit(&self, key: &str, batch: &[u8], expires: Instant) -> Result<(), Failure> {
         let attempt = async |delay: Duration| {
             if !delay.is_zero() {
                 sleep(delay).await;
@@ -226,16 +235,30 @@ impl<'a> EtcdLog<'a> {
             if Instant::now() >= expires {
                 return Err(Failure::Silence);
             }
-            self.write(key, batch, None).await
+            self.note_write(self.write(key, batch, None).await)
         };
         let mut attempts = FuturesUnordered::from_iter([attempt(Duration::ZERO)]);
         loop {
             match tokio::time::timeout(HEDGE_AFTER, attempts.next()).await {
-                Ok(Some(Ok(()))) => return,
+                Ok(Some(ended @ (Ok(()) | Err(Failure::Unwritable(_))))) => return ended,
                 Ok(_) => attempts.push(attempt(RETRY)),
                 Err(_) => attempts.push(attempt(Duration::ZERO)),
             }
         }
+    }
+
+    /// A store at its quota answers reads, and refuses writes. A seat that served from it would hide that nothing is entered.
+    fn note_write(&self, written: Result<(), Failure>) -> Result<(), Failure> {
+        let since = &self.worker.refused_since;
+        match &written {
+            Ok(()) => since.set(None),
+            Err(Failure::Etcd(error)) if since.get().is_some_and(|since| since.elapsed() >= REFUSED_FOR) => {
+                return Err(Failure::Unwritable(error.to_string()));
+            }
+            Err(Failure::Etcd(_)) => since.set(since.get().or(Some(Instant::now()))),
+            Err(_) => {}
+        }
+        written
     }
 
     async fn write(&self, key: &str, batch: &[u8], condition: Option<Compare>) -> Result<(), Failure> {

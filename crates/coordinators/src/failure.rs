@@ -12,6 +12,8 @@ pub(crate) enum Failure {
     Io(#[from] std::io::Error),
     #[error("the stream of entries broke off")]
     Interrupted,
+    #[error("the coordinators' store refuses every write: {0}")]
+    Unwritable(String),
     #[error("the store holds a value that no agent wrote")]
     Malformed,
     #[error(

@@ -30,6 +30,8 @@ pub(crate) struct Worker {
     /// The index after the last one delivered.
     delivered: Cell<u64>,
     serving: Cell<bool>,
+    /// Since when the store has refused writes, though a majority answers.
+    pub refused_since: Cell<Option<Instant>>,
     /// Said once, not at every retry.
     last_trouble: RefCell<String>,
 }
@@ -46,6 +48,7 @@ impl Worker {
             on_event,
             delivered: Cell::new(0),
             serving: Cell::new(false),
+            refused_since: Cell::new(None),
             last_trouble: RefCell::default(),
         }
     }

@@ -15,6 +15,8 @@ const FLOOD: usize = 1 << 20;
 /// Ample time for a sender to use a window that has opened.
 const LULL: Duration = Duration::from_secs(1);
 
+const BLOCKED_AFTER: Duration = Duration::from_secs(1);
+
 /// How often a full disk is tried.
 pub(crate) const RETRY_EVERY: Duration = Duration::from_millis(250);
 
@@ -46,6 +48,8 @@ pub(crate) struct Printer {
     patience: Sender<()>,
     /// Why the lines that were last handed over cannot be written for now.
     pub no_room: Option<String>,
+    /// How many chunks the thread has yet to print, and since when it has printed none.
+    handed_over: (usize, Instant),
     arrived: usize,
     stirred: Instant,
 }
@@ -81,6 +85,7 @@ impl Printer {
             thread: Some(thread),
             patience,
             no_room: None,
+            handed_over: (0, Instant::now()),
             arrived: 0,
             stirred: Instant::now(),
         }
@@ -93,6 +98,7 @@ impl Printer {
 
     pub fn printed(&mut self, rank: u32, length: usize, now: Instant) {
         self.lines.printed(rank, length);
+        self.handed_over = (self.handed_over.0.saturating_sub(1), now);
         (self.stirred, self.no_room) = (now, None);
     }
 
@@ -102,10 +108,17 @@ impl Printer {
         self.arrived < FLOOD || self.lines.is_idle() && now >= self.stirred + LULL
     }
 
+    /// Whether a write has lasted so long that nobody seems to be reading.
+    pub fn is_blocked(&self) -> bool {
+        self.handed_over.0 > 0 && self.no_room.is_none() && self.handed_over.1.elapsed() >= BLOCKED_AFTER
+    }
+
     /// Hands over the lines that are ready.
     pub fn flush(&mut self, now: Instant) {
         let chunks = self.lines.take(now);
         if !chunks.is_empty() {
+            let (count, since) = self.handed_over;
+            self.handed_over = (count + chunks.len(), if count == 0 { now } else { since });
             // If the thread has stopped, it has said why.
             self.queue.send(chunks).ok();
         }

@@ -62,6 +62,7 @@ pub struct Launcher {
     pause: Option<String>,
     /// What the driver cannot write for now.
     no_room: Option<String>,
+    is_unread: bool,
     passed_over: BTreeSet<MachineId>,
     /// The machines whose disks have been said to be full.
     full: BTreeSet<MachineId>,
@@ -96,6 +97,7 @@ impl Launcher {
             heard: BTreeSet::new(),
             pause: None,
             no_room: None,
+            is_unread: false,
             passed_over: BTreeSet::new(),
             full: BTreeSet::new(),
             relayed: BTreeSet::new(),
@@ -162,6 +164,11 @@ impl Launcher {
         if std::mem::replace(&mut self.no_room, reason) != self.no_room {
             self.next_tick = 0;
         }
+    }
+
+    /// Whether the driver is blocked in printing. The job runs on as far as its budget for output allows.
+    pub fn handle_unread(&mut self, is_unread: bool) {
+        self.is_unread = is_unread;
     }
 
     /// The user agrees that survivors go back, if the job is halted when this launcher takes it over. No later halt counts.
@@ -351,6 +358,8 @@ impl Launcher {
         let request = self.ending.clone().map(JobDecree::End).or(failure).or(relied).or(consent);
         let is_news = job.is_some_and(|job| job.ending.is_none() && job.no_room.get(&me) != self.no_room.as_ref());
         let request = request.or_else(|| is_news.then(|| JobDecree::NoRoom { node: me, reason: self.no_room.clone() }));
+        let unread = job.filter(|job| job.ending.is_none() && job.launcher.1 == me && job.is_unread != self.is_unread);
+        let request = request.or(unread.map(|_| JobDecree::Unread { launcher: me, is_unread: self.is_unread }));
         let missed = job.filter(|job| job.launcher.1 == me && job.launcher_state != LauncherState::Heard);
         let present = |job: &Job| JobDecree::Launcher { changes: job.launcher_changes, state: LauncherState::Heard };
         let request = request.or(missed.filter(|job| job.ending.is_none()).map(present));

@@ -178,6 +178,10 @@ impl RollCall {
         }
     }
 
+    pub fn awaited(&self) -> Option<MachineId> {
+        self.open.as_ref()?.children.first().copied()
+    }
+
     pub fn has_heard_children(&self) -> bool {
         self.open.as_ref().is_some_and(|open| open.children.is_empty())
     }

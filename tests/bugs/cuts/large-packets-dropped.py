@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H5. Expected to fail.
+# Bug H5.
 """One machine stops receiving packets over 1,400 bytes, as behind a wrong MTU. The job must go on or say `paused`.
 
     large-packets-dropped.py [poll|wait]      As root, with iproute2 and nftables.

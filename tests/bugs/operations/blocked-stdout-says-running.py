@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H6. Expected to fail.
+# Bug H6.
 """Nobody reads the launcher's stdout, as when a terminal or its ssh connection hangs. The job's unpublished output must keep
 to --output-budget, or at least to --log-budget and --log-disk, and a job that stands still for it must not say `running`."""
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H6. Expected to fail.
+# Bug H6.
 """A site's etcd reaches its space quota: it still answers reads, and refuses every write. The job stands still once its logs
 are full, and must not say `running`."""
 import subprocess

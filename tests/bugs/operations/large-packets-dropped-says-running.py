@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H5. Expected to fail.
+# Bug H5.
 """One machine stops receiving full-sized packets, as behind a wrong MTU, while small ones pass. The job must go on, or not
 say `running`. It needs `nft`, which is used only inside that machine's namespace."""
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H11. Expected to fail.
+# Bug H11.
 """`resume` happens to ask an agent that has just lost touch with the others. It must resume the job, or fail."""
 import sys
 import time

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H6. Expected to fail.
+# Bug H6.
 """A job runs on without its launcher, and then a signal stops a rank. `status` must say `paused`.
 
 With `--control` the launcher stays.

@@ -74,12 +74,16 @@ impl Chosen {
     pub fn set_suspended(self, suspended: bool) -> Result<()> {
         let (mut sight, jobs) = self.find()?;
         for id in jobs {
-            let job = &sight.pool.jobs[&id];
-            if job.is_suspended() != suspended {
-                let switches = job.switches;
-                sight.enact(Decree::Job(id, JobDecree::Switch { switches }), |pool| {
+            // The agent that answered may be behind, so only a decree of this command's own shows how things stand.
+            while !sight.pool.has_ended(id) {
+                let (switches, was_so) =
+                    (sight.pool.jobs[&id].switches, sight.pool.jobs[&id].is_suspended() == suspended);
+                sight.enact(Decree::Job(id, JobDecree::Switch { switches, suspended }), |pool| {
                     pool.has_ended(id) || pool.jobs[&id].switches > switches
                 })?;
+                if sight.pool.jobs.get(&id).is_some_and(|job| job.switches == switches + 1 + u32::from(was_so)) {
+                    break;
+                }
             }
         }
         Ok(())

@@ -330,6 +330,7 @@ impl Session {
         self.note_relied_on();
         self.take_arrivals();
         let scripts = self.serve_files();
+        self.launcher.handle_unread(self.stdout.is_blocked() || self.stderr.is_blocked());
         self.launcher.handle_no_room(self.shortage.reason(&self.files, [&self.stdout, &self.stderr]));
         if self.is_on_record() {
             self.look_for_the_end();

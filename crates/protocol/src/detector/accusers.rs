@@ -1,14 +1,14 @@
-//! The verdict on a machine that is heard and hears nobody. It accuses its neighbours, and none of them accuses it.
+//! Noticing a machine that is heard and hears nobody. It accuses its neighbours, and none of them would accuse it.
 
 use std::collections::BTreeMap;
 
 use super::CASE_EXPIRES;
 use crate::ids::*;
 
-/// An accuser is given up after accusing for so long without answering a ping. A dead link is relayed sooner.
+/// An accuser counts as silent after accusing for so long without answering a ping. A dead link is relayed sooner.
 const ANSWER_WITHIN: Millis = 6_000;
 
-/// The accusers that have yet to answer a seat's ping, with their first and latest accusation since.
+/// The accusers that have yet to answer a ping, with their first and latest accusation since.
 #[derive(Default)]
 pub(super) struct Accusers(BTreeMap<MachineId, (Millis, Millis)>);
 
@@ -28,7 +28,7 @@ impl Accusers {
         self.0.retain(|_, (_, latest)| now < *latest + CASE_EXPIRES);
     }
 
-    pub fn overdue(&self) -> impl Iterator<Item = MachineId> + '_ {
-        self.0.iter().filter(|(_, (first, latest))| latest - first >= ANSWER_WITHIN).map(|(by, _)| *by)
+    pub fn is_overdue(&self, by: MachineId) -> bool {
+        self.0.get(&by).is_some_and(|(first, latest)| latest - first >= ANSWER_WITHIN)
     }
 }

@@ -76,6 +76,9 @@ struct Watch {
     unanswered_since: Option<Millis>,
     /// How long that was at the last tick.
     silence: Millis,
+    /// As `silence`, but only a pong ends it. A link that carries only small packets, or only one way, is not silent.
+    unanswered: Millis,
+    awaits_pong: bool,
     accused_at: Millis,
     called_deaf: bool,
     has_answered: bool,
@@ -151,9 +154,10 @@ impl Detector {
         }
     }
 
-    /// The peer that a job needs and that has been silent for longest, and for how long.
-    pub fn longest_silence(&self) -> Option<(Millis, MachineId)> {
-        self.watches.iter().filter(|(_, watch)| watch.needed).map(|(peer, watch)| (watch.silence, *peer)).max()
+    /// The peer that a job needs and that has answered no ping for longest, and for how long.
+    pub fn longest_unanswered(&self) -> Option<(Millis, MachineId)> {
+        let needed = self.watches.iter().filter(|(_, watch)| watch.needed);
+        needed.map(|(peer, watch)| (watch.silence.max(watch.unanswered), *peer)).max()
     }
 
     /// Ends any probe of `peer`, which this seat or another has reached. True if there was one.
@@ -163,6 +167,9 @@ impl Detector {
     }
 
     pub fn heard(&mut self, node: &mut Node, peer: MachineId) {
+        if self.accusers.is_overdue(peer) {
+            return mark("an accuser hears nobody");
+        }
         if self.reached(peer) {
             // As in SWIM's indirect probe: the other judges may have only a dead link to it.
             let judges = node.pool.members.seats.iter().filter(|seat| **seat != peer);
@@ -181,6 +188,7 @@ impl Detector {
     /// The peer has answered a ping, so it hears this machine too.
     pub fn answered(&mut self, peer: MachineId) {
         self.accusers.answered(peer);
+        self.watches.entry(peer).and_modify(|watch| (watch.unanswered, watch.awaits_pong) = (0, false));
     }
 
     /// Nobody of that id is at the peer's address, so there is no use in waiting.
@@ -194,12 +202,14 @@ impl Detector {
     }
 
     pub fn handle_accusation(&mut self, node: &mut Node, by: MachineId, accused: MachineId, now: Millis) {
-        let members = &node.pool.members;
-        if !members.is_live(by) || !members.is_live(accused) || accused == node.me {
+        if !node.pool.members.is_live(by) {
             return;
         }
         if by != node.me && self.accusers.note(by, now) {
             node.ping(by, now);
+        }
+        if !node.pool.members.is_live(accused) || accused == node.me {
+            return;
         }
         let new = Case { probed_at: None, complained_at: now, has_refused: false };
         let case = self.cases.entry(accused).or_insert(new);
@@ -224,7 +234,8 @@ impl Detector {
         let overslept = (now - self.ticked_at).saturating_sub(2 * PING_OFTEN);
         self.sluggishness.fade(self.ticked_at, now);
         self.sluggishness.note(overslept);
-        self.ticked_at = now;
+        let elapsed = now - std::mem::replace(&mut self.ticked_at, now) - overslept;
+        self.watches.values_mut().filter(|watch| watch.awaits_pong).for_each(|watch| watch.unanswered += elapsed);
         let waits = self.watches.values_mut().map(|watch| &mut watch.unanswered_since);
         for since in waits.chain(self.cases.values_mut().map(|case| &mut case.probed_at)).flatten() {
             // An accusation that was read on waking has not waited at all.
@@ -253,7 +264,7 @@ impl Detector {
             watch.silence = silence;
             let period = if watch.often && silence < self.patience { PING_OFTEN } else { PING_SELDOM };
             if now + PING_OFTEN / 4 >= watch.pinged_at + period {
-                watch.pinged_at = now;
+                (watch.pinged_at, watch.awaits_pong) = (now, true);
                 watch.unanswered_since.get_or_insert(now);
                 node.ping(peer, now);
             }
@@ -281,6 +292,8 @@ impl Detector {
                 self.handle_accusation(node, node.me, accused, now);
             }
             node.outbox.frames.extend(judges.into_iter().map(|judge| (judge, Frame::Accuse(accused))));
+            // The accused is told too. If it does hear this machine, it may be the only one that can tell that this one is deaf.
+            node.outbox.frames.extend((silence >= 2 * self.patience).then_some((accused, Frame::Accuse(accused))));
         }
     }
 
@@ -325,7 +338,6 @@ impl Detector {
         let probed_by = now.saturating_sub((self.patience / 4).max(SLUGGISH_FACTOR * self.sluggishness.get()));
         let dark = self.blackouts.proven(node.me, &node.pool.members, probed_by).into_iter();
         verdicts.extend(dark.filter(|deaf| network.is_deaf(*deaf)).inspect(|_| mark("a machine has gone dark")));
-        verdicts.extend(self.accusers.overdue().inspect(|_| mark("an accuser hears nobody")));
         node.outbox.proposals.extend(verdicts.into_iter().map(Decree::Lost));
     }
 

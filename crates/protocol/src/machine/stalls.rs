@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 use super::Machine;
 use crate::ids::*;
 use crate::marks::mark;
-use crate::pool::{Decree, JobDecree, LauncherState, Stall};
+use crate::pool::{Decree, Job, JobDecree, LauncherState, Members, Protect, Stall};
+use crate::share::Share;
 
 /// A wait is reported once it has lasted this long. A failed machine is given up sooner, and a dead link is relayed.
 const STALLED_AFTER: Millis = 8_000;
+/// A roll call that does not end is reported this much later, so that a machine which knows the cause comes first.
+const CAUSE_WITHIN: Millis = 4_000;
 /// A launcher pings once a second. After this long without, a standby may take over.
 const SILENT_AFTER: Millis = 5_000;
 /// No more than this counts of the time between two ticks, since this machine may have stood still itself.
@@ -29,6 +32,13 @@ struct Waits {
     archive: (bool, Millis),
     /// A rank that a signal has stopped, and for how long.
     stopped: (Option<Rank>, Millis),
+    /// Likewise a rank whose restore has failed, and a holder at which saving has.
+    restore: (Option<Rank>, Millis),
+    save: (Option<MachineId>, Millis),
+    /// Whether ranks here wait for somebody to read their output.
+    reader: (bool, Millis),
+    /// At the root: the last roll call, while the job has no reason to pause.
+    roll_call: (Option<Stamp>, Millis),
 }
 
 #[derive(Default)]
@@ -51,29 +61,53 @@ fn prolong<T: PartialEq>(wait: &mut (T, Millis), awaited: T, elapsed: Millis) ->
     waited
 }
 
+impl Waits {
+    /// What the ranks here wait for, and last what shows whether the job's runtime gets on at all.
+    fn of_ranks(
+        &mut self,
+        share: &Share,
+        job: &Job,
+        (me, members): (MachineId, &Members),
+        elapsed: Millis,
+    ) -> [Option<(Millis, Stall)>; 6] {
+        let (reads, stopped, restore) = (share.reads_archive(job), share.quota.stopped, share.failing_restore());
+        let save = share.failing_holders().find(|holder| !members.has_full_disk(*holder));
+        let is_chair = job.roster.first() == Some(&me) && job.spec.protect != Protect::None;
+        let (call, awaited) = share.last_call();
+        let call = (is_chair && job.pause(members).is_none()).then_some(call);
+        let unanswered = prolong(&mut self.roll_call, call, elapsed).saturating_sub(CAUSE_WITHIN);
+        [
+            Some((prolong(&mut self.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
+            Some(prolong(&mut self.stopped, stopped, elapsed)).zip(stopped.map(Stall::Stopped)),
+            Some(prolong(&mut self.restore, restore, elapsed)).zip(restore.map(Stall::Restore)),
+            Some(prolong(&mut self.save, save, elapsed)).zip(save.map(Stall::Save)),
+            Some((prolong(&mut self.reader, share.awaits_reader, elapsed), Stall::Reader))
+                .filter(|_| share.awaits_reader),
+            call.and(Some((unanswered, Stall::RollCall(awaited)))),
+        ]
+    }
+}
+
 impl Machine {
-    /// A job has one reported stall at a time, which only the machine that reported it takes back.
     pub(super) fn report_stalls(&mut self, now: Millis) {
         let elapsed = (now - std::mem::replace(&mut self.stalls.ticked_at, now)).min(TICK_MAX);
         let (me, mut before) = (self.spec.id, std::mem::take(&mut self.stalls.waits));
         for (id, job) in self.node.pool.running() {
             let waits = self.stalls.waits.entry(id).or_insert(before.remove(&id).unwrap_or_default());
-            let write = self.shares.get(&id).and_then(|share| share.awaited_write());
-            let reads = self.shares.get(&id).is_some_and(|share| share.reads_archive(job));
-            let stopped = self.shares.get(&id).and_then(|share| share.quota.stopped);
-            let logs = self.shares.get(&id).and_then(|share| share.quota.awaited_transfer);
-            let stopped_for = prolong(&mut waits.stopped, stopped, elapsed);
             let has_part = !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty();
             // The launcher pings a spare only once that has been given a part.
-            let unpinged = if has_part { elapsed } else { 0 };
-            let waited = [
-                self.detector.longest_silence().map(|(waited, peer)| (waited, Stall::Link(peer))),
-                write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk))),
-                logs.and(Some((prolong(&mut waits.logs, logs, elapsed), Stall::Disk))),
-                Some((prolong(&mut waits.launcher, job.launcher.1, unpinged), Stall::Launcher)),
-                Some((prolong(&mut waits.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
-                stopped.map(|rank| (stopped_for, Stall::Stopped(rank))),
+            let unpinged = prolong(&mut waits.launcher, job.launcher.1, if has_part { elapsed } else { 0 });
+            let mut waited = vec![
+                self.detector.longest_unanswered().map(|(waited, peer)| (waited, Stall::Link(peer))),
+                // A job runs on without a launcher that is silent to all, so that must not hide what does hold it up.
+                Some((unpinged, Stall::Launcher)).filter(|_| job.launcher_state == LauncherState::Heard),
             ];
+            if let Some(share) = self.shares.get(&id) {
+                let (write, logs) = (share.awaited_write(), share.quota.awaited_transfer);
+                waited.insert(1, logs.and(Some((prolong(&mut waits.logs, logs, elapsed), Stall::Disk))));
+                waited.insert(1, write.and(Some((prolong(&mut waits.write, write, elapsed), Stall::Disk))));
+                waited.extend(waits.of_ranks(share, job, (me, &self.node.pool.members), elapsed));
+            }
             // The root of the tree speaks for all, or a thousand machines would propose the same.
             let is_root = job.roster.first() == Some(&me);
             let silence = prolong(&mut waits.silence, job.launcher_changes, if is_root { elapsed } else { 0 });
@@ -81,16 +115,17 @@ impl Machine {
                 let silent = JobDecree::Launcher { changes: job.launcher_changes, state: LauncherState::Silent };
                 self.node.outbox.proposals.push(Decree::Job(id, silent));
             }
-            // A recovery from the disks also needs machines that have no part yet, and which the launcher does not ping.
-            let counts = |stall| has_part || stall == Stall::Disk && job.inventory_of(me).is_some();
+            // A recovery also needs the disks of machines that have no part yet, and which the launcher does not ping.
+            let is_asked = || job.inventory_of(me).is_some() || !job.summonses(me, &self.node.pool.members).is_empty();
+            let counts = |stall| has_part || stall == Stall::Disk && is_asked();
             let longest =
                 waited.into_iter().flatten().find(|&(waited, stall)| waited >= STALLED_AFTER && counts(stall));
             let stall = longest.map(|(_, stall)| stall);
             // All may have the same to report, so each waits for its turn.
             let turn = || job.turn_at_ledger() * (me.0 >> 56) / 256;
             let is_news = match job.stall {
-                Some((by, reported)) => by == me && stall != Some(reported),
-                None => longest.is_some_and(|(waited, _)| waited >= STALLED_AFTER + turn()),
+                Some((by, reported)) if by == me => stall != Some(reported),
+                _ => job.takes_stall(me, stall) && longest.is_some_and(|(waited, _)| waited >= STALLED_AFTER + turn()),
             };
             if is_news {
                 mark("a machine reports a stall, or its end");

@@ -189,6 +189,14 @@ pub enum Stall {
     Archive,
     /// One of its ranks, which somebody else has stopped with a signal.
     Stopped(Rank),
+    /// This rank's checkpoint, which no holder succeeds in sending.
+    Restore(Rank),
+    /// This holder, which does not succeed in taking a checkpoint.
+    Save(MachineId),
+    /// Somebody to read the launcher's output.
+    Reader,
+    /// The end of a roll call, for no reason that any machine has reported; the answer of this machine, if of any.
+    RollCall(Option<MachineId>),
 }
 
 /// Why a rank cannot be brought back to where others have seen it.
@@ -314,6 +322,8 @@ pub enum JobDecree {
     Stalled { by: MachineId, stall: Option<Stall> },
     /// The first of these counts.
     End(Ending),
-    /// The user suspends a job that runs, or resumes one that is suspended, having seen so many switches.
-    Switch { switches: u32 },
+    /// The user wants the job suspended, or not, having seen so many switches. It counts twice if that is so already.
+    Switch { switches: u32, suspended: bool },
+    /// Whether nobody reads what this launcher prints.
+    Unread { launcher: MachineId, is_unread: bool },
 }

@@ -32,6 +32,8 @@ pub struct Job {
     pub launcher_state: LauncherState,
     /// How often that has been set, so that a late proposal has no effect.
     pub(crate) launcher_changes: u32,
+    /// The launcher is blocked in a write to its stdout or stderr.
+    pub(crate) is_unread: bool,
     /// By rank; empty once the job has ended.
     pub posts: Posts,
     /// The view in which a place, a home or a holder last changed.
@@ -109,6 +111,7 @@ impl Job {
             launcher: (Epoch(0), spec.submitter),
             launcher_state: LauncherState::Heard,
             launcher_changes: 0,
+            is_unread: false,
             posts: vec![Post::new(); spec.size as usize].into(),
             piggybacked_below: spec.sync_determinants.then_some(0),
             unsynced: BTreeSet::new(),
@@ -251,28 +254,6 @@ impl Job {
         }
     }
 
-    /// Why the job makes no progress: because it must [`Job::pause`], or because one of its machines is kept waiting.
-    pub fn why_waiting(&self, members: &Members) -> Option<String> {
-        let describe = |(by, stall)| match (members.name(by), stall) {
-            (by, Stall::Link(to)) => format!("{by} cannot reach {}, directly or through others", members.name(to)),
-            (name, Stall::Disk) if members.has_full_disk(by) => format!("the disk of {name} is full; free some space"),
-            (by, Stall::Disk) => format!("the disk of {by} does not complete a write; repair or stop that machine"),
-            (by, Stall::Stopped(rank)) => format!("rank {rank} on {by} has been stopped; send it SIGCONT, or kill it"),
-            (by, Stall::Archive) => {
-                format!("{by} is still reading ranks from the archive, whose store is slow or down")
-            }
-            (by, Stall::Launcher) => {
-                format!(
-                    "{by} hears nothing of the launcher, so output and files wait; if it is gone, `holdfast attach`"
-                )
-            }
-        };
-        // A job runs on without a launcher, and pauses when it no longer can.
-        let stall =
-            self.stall.filter(|(_, stall)| *stall != Stall::Launcher || self.launcher_state == LauncherState::Heard);
-        self.pause(members).filter(|_| !self.rescue_waits_for_disk()).or_else(|| stall.map(describe))
-    }
-
     pub(super) fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         (self.posts, self.roster, self.stranded, self.halt, self.musters) = Default::default();
@@ -291,7 +272,7 @@ impl Job {
         // It may have passed on what it depended on to a machine that has given its account already.
         self.rescue = None;
         self.no_room.remove(&machine);
-        self.stall.take_if(|(by, stall)| *by == machine || *stall == Stall::Link(machine));
+        self.stall.take_if(|(by, stall)| *by == machine || stall.blames() == Some(machine));
         self.posts.reindex();
         self.posts.note_departure(machine);
         let hosted = self.posts.hosted_by(machine).to_vec();
@@ -315,7 +296,7 @@ impl Job {
         match *decree {
             JobDecree::Attach { launcher, epoch } if epoch == self.launcher.0 => {
                 self.no_room.remove(&self.launcher.1);
-                self.launcher = (Epoch(epoch.0 + 1), launcher);
+                (self.launcher, self.is_unread) = ((Epoch(epoch.0 + 1), launcher), false);
                 self.stall.take_if(|(_, stall)| *stall == Stall::Launcher);
                 (self.launcher_state, self.launcher_changes) = (LauncherState::Heard, self.launcher_changes + 1);
                 true
@@ -365,7 +346,7 @@ impl Job {
                 self.piggybacked_below = Some(first_stamp(view));
                 true
             }
-            JobDecree::Stalled { by, stall } if members.is_live(by) && self.stall.is_none_or(|it| it.0 == by) => {
+            JobDecree::Stalled { by, stall } if members.is_live(by) && self.takes_stall(by, stall) => {
                 self.stall = stall.map(|stall| (by, stall));
                 false
             }
@@ -430,9 +411,10 @@ impl Job {
             JobDecree::Relied(stamp) => {
                 self.relied_on = self.relied_on.max(stamp);
             }
-            JobDecree::Switch { switches } if switches == self.switches => {
-                self.switches += 1;
+            JobDecree::Switch { switches, suspended } if switches == self.switches => {
+                self.switches += if suspended == self.is_suspended() { 2 } else { 1 };
             }
+            JobDecree::Unread { launcher, is_unread } if launcher == self.launcher.1 => self.is_unread = is_unread,
             _ => {}
         }
     }

@@ -21,6 +21,7 @@ mod rescue;
 mod revival;
 mod roster;
 mod stability;
+mod stalls;
 mod verification;
 
 pub use decree::*;

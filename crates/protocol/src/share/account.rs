@@ -6,8 +6,10 @@ use crate::event::{Activity, Progress};
 use crate::frame::Tally;
 use crate::hearsay::Rumour;
 use crate::host::JobHost;
+use crate::ids::*;
 use crate::pool::{Account, JobDecree};
 use crate::schedule;
+use crate::tenant::Tenant;
 
 /// A decree has no more of a rumour, since a site's etcd takes 1.5 MiB at once; nor more than this part of the log budget.
 const PIECE: u64 = 512 << 10;
@@ -53,6 +55,21 @@ impl Share {
     /// again.
     pub fn awaited_write(&self) -> Option<u64> {
         if self.keep.can_write() { self.keep.awaited_write() } else { self.roll_call.open.as_ref().map(|_| 0) }
+    }
+
+    /// The number of the last roll call, and a machine whose answer to it is missing.
+    pub fn last_call(&self) -> (Stamp, Option<MachineId>) {
+        (self.roll_call.call.number, self.roll_call.awaited())
+    }
+
+    /// A rank that has not been restored at the first try.
+    pub fn failing_restore(&self) -> Option<Rank> {
+        self.restores.iter().find(|(_, restore)| restore.has_failed()).map(|(rank, _)| *rank)
+    }
+
+    /// The holders that keep failing to take a checkpoint.
+    pub fn failing_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.tenants.values().flat_map(Tenant::failing_holders)
     }
 
     /// Answers once this machine's outcomes from before the call are held, and those that it holds are on disk.

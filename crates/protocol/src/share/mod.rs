@@ -72,6 +72,8 @@ pub(crate) struct Share {
     at_save: Gauges,
     meter: CostMeter,
     slack: SlackMeter,
+    /// Nobody reads the output, and ranks here have ended or have used up its budget.
+    pub awaits_reader: bool,
     /// Something has happened beyond messages passing.
     pub stirred: bool,
 }
@@ -369,6 +371,7 @@ impl Share {
 
     /// Takes every step that is possible now, apart from carrying messages.
     pub fn advance(&mut self, context: &mut Context, host: &mut dyn JobHost, paused: bool) {
+        let paused = paused | self.must_wait_for_reader(context, host);
         if std::mem::replace(&mut self.frozen, paused) != paused {
             host.freeze(paused);
         }

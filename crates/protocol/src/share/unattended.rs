@@ -1,4 +1,4 @@
-//! Noticing when a job whose launcher is silent cannot go on without one.
+//! Noticing when a job whose launcher is silent, or blocked, cannot go on without it.
 
 use super::Share;
 use crate::context::Context;
@@ -25,6 +25,14 @@ impl Share {
         if let Some(state) = state {
             context.propose(JobDecree::Launcher { changes: job.launcher_changes, state });
         }
+    }
+
+    /// Whether the ranks here must stand still, since the output that nobody reads has used up its budget.
+    pub(super) fn must_wait_for_reader(&mut self, context: &Context, host: &mut dyn JobHost) -> bool {
+        let is_unread = context.job.is_unread && context.job.launcher_state == LauncherState::Heard;
+        let must_wait = is_unread && self.is_over_budget(context, host);
+        self.awaits_reader = must_wait || is_unread && self.waiting_rank(host).is_some();
+        must_wait
     }
 
     fn is_over_budget(&self, context: &Context, host: &mut dyn JobHost) -> bool {

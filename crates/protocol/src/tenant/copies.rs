@@ -20,6 +20,8 @@ struct Copy {
     /// The seal that it was last sent, and whether it has acknowledged that.
     seal: Option<(u32, bool)>,
     failures: u32,
+    /// As `failures`, but of any targets since the last seal that it took.
+    failures_in_a_row: u32,
     retry_at: Millis,
 }
 
@@ -52,6 +54,10 @@ impl Copies {
     pub fn follow_layout(&mut self, context: &Context, gate: &mut Gate) {
         let live = || context.post(self.rank).live_holders(context.members).map(|holder| holder.machine);
         self.copies.retain(|machine, _| live().any(|holder| holder == *machine));
+        let is_wanted = |holder| context.post(self.rank).wanted_holders().any(|wanted| wanted == holder);
+        for (holder, copy) in &mut self.copies {
+            copy.failures_in_a_row *= u32::from(is_wanted(*holder) && !context.members.has_full_disk(*holder));
+        }
         for holder in live() {
             if self.copies.entry(holder).or_default().told.is_none() {
                 gate.update_holders();
@@ -89,6 +95,10 @@ impl Copies {
         self.copies.values_mut().for_each(|copy| (copy.seal, copy.failures, copy.retry_at) = (None, 0, 0));
     }
 
+    pub fn failing(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.iter().filter(|(_, copy)| copy.failures_in_a_row > 1).map(|(holder, _)| *holder)
+    }
+
     pub fn most_failures(&self) -> u32 {
         self.copies.values().map(|copy| copy.failures).max().unwrap_or(0)
     }
@@ -122,6 +132,7 @@ impl Copies {
     pub fn handle_sealed(&mut self, holder: MachineId, number: u32, done: bool, now: Millis) {
         if let Some(copy) = self.copies.get_mut(&holder).filter(|copy| copy.seal == Some((number, false))) {
             copy.seal = done.then_some((number, true));
+            copy.failures_in_a_row = if done { 0 } else { copy.failures_in_a_row + 1 };
             if !done {
                 (copy.failures, copy.retry_at) = (copy.failures + 1, now + RETRY);
                 mark("a seal fails");

@@ -199,6 +199,10 @@ impl Tenant {
         self.copies.holders()
     }
 
+    pub fn failing_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.failing()
+    }
+
     /// Whether this process has done all that any survivor has seen the rank do.
     pub fn is_abreast(&self, streams: &Streams, host: &mut dyn JobHost) -> bool {
         self.epoch == Epoch(0) || self.failing.is_some() || self.caught_up && streams.is_abreast(host, self.rank)

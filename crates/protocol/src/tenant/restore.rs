@@ -59,6 +59,11 @@ impl Restore {
         matches!(&self.step, Step::Fetching(_, estate) if job.spec.seeded && estate.0.id == CheckpointId(0))
     }
 
+    /// Whether more has gone wrong than one try at each holder.
+    pub fn has_failed(&self) -> bool {
+        self.failures.values().any(|(all, _)| *all > 1)
+    }
+
     fn failed(&mut self, holder: MachineId, unsound: bool, now: Millis) {
         mark("a restore turns to another holder");
         let (all, unsound_ones) = self.failures.entry(holder).or_default();

@@ -70,7 +70,7 @@ impl Pause {
                 };
                 self.jobs.insert(JobId(self.jobs.len() as u32 + 1), job);
             }
-            Sight::Decreed { decree: &Decree::Job(job, JobDecree::Switch { switches }), .. } => {
+            Sight::Decreed { decree: &Decree::Job(job, JobDecree::Switch { switches, .. }), .. } => {
                 if let Some(job) = self.jobs.get_mut(&job).filter(|job| switches == job.switches) {
                     job.switches += 1;
                     // A loss just before the user resumes it takes as long to notice as any other.

@@ -169,7 +169,8 @@ impl World<'_> {
     /// Asks, once, for the jobs to be suspended or resumed.
     pub(super) fn switch_jobs(&mut self, suspend: bool) {
         let others = self.ledger.pool.running().filter(|(_, job)| job.is_suspended() != suspend);
-        let switch = |(id, job): (_, &Job)| Decree::Job(id, JobDecree::Switch { switches: job.switches });
+        let switch =
+            |(id, job): (_, &Job)| Decree::Job(id, JobDecree::Switch { switches: job.switches, suspended: suspend });
         for decree in others.map(switch).collect::<Vec<_>>() {
             self.append(self.machines().start, decree);
         }

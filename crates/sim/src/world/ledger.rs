@@ -374,6 +374,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::SyncDeterminants => "decree SyncDeterminants",
             JobDecree::Stalled { .. } => "decree Stalled",
             JobDecree::End(_) => "decree End",
+            JobDecree::Unread { .. } => "decree Unread",
             JobDecree::Switch { .. } => "decree Switch",
             JobDecree::NoRoom { .. } => "decree NoRoom",
             JobDecree::Rebalance { .. } => "decree Rebalance",

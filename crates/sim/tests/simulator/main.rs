@@ -14,6 +14,7 @@ mod races;
 mod rescues;
 mod rumour_model;
 mod seeds;
+mod stalls;
 mod stores;
 
 const THREADS: usize = 8;
