@@ -13,5 +13,5 @@ accusations reached a coordinator and named a live machine.
 
 **Tests.** The three scripts of H5; `stalls::a_deaf_machine_is_given_up_though_all_that_it_knows_but_one_have_restarted`.
 
-**What is left.** A machine that receives only small packets is named, and the job pauses until it is mended or stopped. It is not given up: it would
-rejoin at once and be used again, and a relay does not help, since the last hop is the same.
+**Cost.** A machine that receives only small packets is given up only if it comes to accuse others that long. Otherwise it is named, and the job pauses until it
+is mended or stopped. A relay does not help, since the last hop is the same.

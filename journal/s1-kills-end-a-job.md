@@ -9,6 +9,7 @@ and again". Its checkpoints were deleted.
 
 - SIGKILL, SIGTERM, SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGXCPU and SIGPWR never end a protected job. From the third kill without
   progress the machine is passed over. When all are, the job pauses and says why. Machines [offer themselves again](s12-passed-over-for-good.md).
+- A signal that the program sends itself, by `raise` or `kill`, is still its own fault. The rank tells its agent first.
 - A rank that aborts, or exits before `MPI_Finalize`, after its agent has had SIGTERM, counts as killed: it may have caught the signal.
 - Bytes read count as progress too. A saved checkpoint does not, or a program that crashes just after one would be retried for ever.
 - The last try before the program is blamed for another signal is on another machine.
@@ -28,6 +29,6 @@ and again". Its checkpoints were deleted.
 
 Old disks and the launcher's own write errors ended jobs too. Those are S13 and L4.
 
-**Tests.** The four scripts of S1; `pauses::a_rank_that_is_killed_on_every_machine_waits_and_goes_on`.
+**Tests.** The four scripts of S1; `pauses::a_rank_that_is_killed_on_every_machine_waits_and_goes_on`; `errors::a_signal_that_a_program_sends_itself_is_its_own_fault`.
 
 **Cost.** `Crash` and `Post` change on the wire. A program that outgrows every machine's memory now pauses until it is cancelled.

@@ -40,6 +40,13 @@ pub(crate) fn to_kernel(pid: pid_t) -> pid_t {
     if PID.get() == Some(&pid) && from_program() { real_pid() } else { pid }
 }
 
+/// Tells the agent of a signal that the program sends to itself or its group, by the kernel's name for that.
+pub(crate) fn note_signal(to: pid_t, signal: libc::c_int) {
+    if from_program() && signal != 0 && (to == 0 || to.wrapping_abs() == real_pid()) {
+        holdfast_rank::note_own_signal(signal);
+    }
+}
+
 /// `path` with `self` for the program's own id, if it is in that folder of `/proc`.
 pub(crate) fn own_proc_path(path: &[u8]) -> Option<Vec<u8>> {
     let rest = path.strip_prefix(b"/proc/")?.strip_prefix(PID.get()?.to_string().as_bytes())?;
@@ -68,4 +75,23 @@ interpose! {
 
     fn sigqueue(pid: pid_t, signal: libc::c_int, value: libc::sigval) -> libc::c_int =
         |real| real(to_kernel(pid), signal, value);
+}
+
+/// A handler runs within this call, and may never return, so only the part before it is on the second stack.
+///
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn raise(signal: libc::c_int) -> libc::c_int {
+    type Raise = unsafe extern "C" fn(libc::c_int) -> libc::c_int;
+    let prepare = holdfast_rank::entry_point!(|signal: libc::c_int| {
+        note_signal(0, signal);
+        // SAFETY: that is the type of libc's function.
+        unsafe { kernel::hidden!("raise", Raise) as usize }
+    });
+    // SAFETY: an entry point has the type of its closure, which returns libc's function.
+    unsafe {
+        let prepare: unsafe extern "C" fn(libc::c_int) -> Raise = std::mem::transmute(prepare);
+        prepare(signal)(signal)
+    }
 }

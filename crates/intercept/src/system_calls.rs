@@ -27,7 +27,11 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
             _ if !from_program() => {}
             libc::SYS_exit_group => arguments[0] = files::exit_code(first as c_int) as usize,
             libc::SYS_getpid => return Ok(identity::pid() as usize),
-            libc::SYS_kill | libc::SYS_tgkill | libc::SYS_getpgid | libc::SYS_getsid | libc::SYS_sched_setaffinity => {
+            libc::SYS_kill => {
+                arguments[0] = identity::to_kernel(first as c_int) as usize;
+                identity::note_signal(arguments[0] as c_int, second as c_int);
+            }
+            libc::SYS_tgkill | libc::SYS_getpgid | libc::SYS_getsid | libc::SYS_sched_setaffinity => {
                 arguments[0] = identity::to_kernel(first as c_int) as usize;
             }
             libc::SYS_uname => {

@@ -226,6 +226,11 @@ pub fn finalize() {
     }
 }
 
+/// The program is about to send itself a signal. This may be called in a handler, so it waits for no other thread.
+pub fn note_own_signal(signal: i32) {
+    runtime::visit_if_free().into_iter().for_each(|mut runtime| runtime.link.note(&Note::Signals(signal)));
+}
+
 /// Ends the job with this exit code and line.
 pub fn abort(code: i32, message: &str) -> ! {
     // SAFETY: flushing all of C's streams has no preconditions.

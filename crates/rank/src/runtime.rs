@@ -227,6 +227,13 @@ pub(crate) fn visit() -> Entered {
     Entered { runtime: unsafe { &mut *SHARED.runtime.get() }.as_mut().expect("attached"), turn: None }
 }
 
+/// As [`visit`], unless some thread is inside.
+pub(crate) fn visit_if_free() -> Option<Entered> {
+    // SAFETY: `busy` has just been taken.
+    let enter = || Entered { runtime: unsafe { &mut *SHARED.runtime.get() }.as_mut().expect("attached"), turn: None };
+    (under_agent() && try_to_get_in()).then(enter)
+}
+
 #[inline]
 fn try_to_get_in() -> bool {
     SHARED.busy.compare_exchange(0, this_thread(), Acquire, Relaxed).is_ok()

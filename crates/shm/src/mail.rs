@@ -165,6 +165,8 @@ pub enum Note {
     CannotSnapshot(String),
     /// `MPI_Finalize` has completed, so an exit is a normal end.
     Finalized,
+    /// The program sends itself this signal, so a death by it is its own doing.
+    Signals(i32),
     /// The process is about to exit, and the job must end with it.
     Abort { code: i32, message: String },
 }

@@ -81,6 +81,16 @@ fn a_crash_that_repeats_is_reported_after_a_few_tries() {
 }
 
 #[test]
+fn a_signal_that_a_program_sends_itself_is_its_own_fault() {
+    let (site, _lane) = site();
+    let crash = programs::compile("tests/programs/crash.c", &site.path("work"));
+    for (how, code) in [("raise", 143), ("kill", 137)] {
+        let outcome = site.holdfast("run", &format!("-n 4 --machines 3 {crash} {how}")).finish();
+        assert_eq!(outcome.code, Some(code), "{}", outcome.stderr);
+    }
+}
+
+#[test]
 fn the_jobs_exit_code_is_the_launchers() {
     let (site, _lane) = site();
     let outcome = site.holdfast("run", &format!("-n 4 --machines 3 {} --steps 0", ocean(1, 1))).finish();

@@ -107,6 +107,8 @@ pub(super) struct Process {
     pub usual_niceness: Option<i32>,
     pub finalized: bool,
     pub abort: Option<(i32, String)>,
+    /// The last that the program has sent itself.
+    pub own_signal: Option<i32>,
 }
 
 impl Process {
@@ -234,6 +236,7 @@ impl Process {
             description
                 .extend(lines[lines.len().saturating_sub(LAST_LINES)..].iter().flat_map(|line| ["\n    ", line]));
         }
-        Crash { signal, is_from_outside: FROM_OUTSIDE.contains(&signal), progress, description }
+        let is_from_outside = FROM_OUTSIDE.contains(&signal) && self.own_signal != Some(signal);
+        Crash { signal, is_from_outside, progress, description }
     }
 }

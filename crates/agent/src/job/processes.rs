@@ -99,6 +99,7 @@ impl Job {
             usual_niceness: None,
             finalized: false,
             abort: None,
+            own_signal: None,
         };
         for (stream, log) in logs.iter().filter(|(stream, _)| !AGENTS_LANES.contains(&stream.lane)) {
             process.post(&arena, &Mail::Log(Port { peer: stream.to.0, lane: stream.lane }, log.tail));
@@ -205,6 +206,7 @@ impl Job {
             // A program may catch its machine's SIGTERM, and exit. If it fails by itself, it will do so again elsewhere.
             Ok(exit) if is_shutting_down && exit.abort.is_some() => {
                 process.state = State::Crashed;
+                process.own_signal = None;
                 let crash = process.crash(libc::SIGTERM, progress, "its machine's shutdown".into());
                 self.reports.push_back(Report::Crashed(rank, crash));
             }
@@ -314,6 +316,7 @@ impl Job {
                     self.reports.push_back(Report::Snapshotted(rank, snapshot));
                 }
                 Note::CannotSnapshot(reason) => self.reports.push_back(Report::CannotSnapshot(rank, reason)),
+                Note::Signals(signal) => process.own_signal = Some(signal),
                 Note::Finalized => process.finalized = true,
                 Note::Abort { code, message } => process.abort = Some((code, message)),
             }

@@ -168,7 +168,7 @@ pub struct Account {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Crash {
     pub signal: i32,
-    /// Nothing that the program does by mistake gives this signal.
+    /// No fault of the program gives this signal, and it has not sent it itself.
     pub is_from_outside: bool,
     /// Bytes that the rank had sent and read. A crash that comes no later than the last one is probably the program's own.
     pub progress: u64,
