@@ -1,9 +1,9 @@
 //! The options for an archive, and the copy of the job that a restart goes on from.
 
-use std::fs;
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_archive::{Archive, MARK, is_outage, own_settings};
 use holdfast_launcher::UndoFolder;
 use holdfast_protocol::MachineId;
@@ -75,9 +75,12 @@ pub fn read_files(program: &Program, submitter: MachineId) -> Result<Files> {
 }
 
 fn read<T: DeserializeOwned>(folder: &UndoFolder, name: &str) -> Result<T> {
-    let bytes = fs::read(folder.0.join(name)).with_context(|| {
-        let path = folder.0.display();
-        format!("there is no undo log {path}; the job has completed, or its directory is not where it was")
+    let bytes = folder.read(name).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => {
+            let path = folder.0.display();
+            anyhow!("there is no undo log {path}; the job has completed, or its directory is not where it was")
+        }
+        _ => error.into(),
     })?;
     decode(&bytes).context("another version of Holdfast has run the job; restart it with that")
 }

@@ -154,11 +154,12 @@ impl JobFolder {
         Ok(folder)
     }
 
-    /// The folder of a job that has no launcher, or whose launcher is to be fenced, if it is here. This process then holds it.
-    pub fn of_stopped_job(submitter: MachineId, directory: &Path, fence: bool) -> Option<JobFolder> {
-        let mut folder = JobFolder::named(submitter, Some(directory)).ok()?;
-        (folder.path().is_dir() && (fence || !folder.has_launcher()) && folder.take_lock(fence).is_ok())
-            .then_some(folder)
+    /// The folder of a job, if it is here. This process then holds it. Fails if it has a launcher that is not to be fenced.
+    pub fn of_stopped_job(submitter: MachineId, directory: &Path, fence: bool) -> Result<Option<JobFolder>> {
+        let folder = JobFolder::named(submitter, Some(directory)).ok().filter(|folder| folder.path().is_dir());
+        let Some(mut folder) = folder else { return Ok(None) };
+        ensure!(fence || !folder.has_launcher(), "{} is locked", folder.path().display());
+        Ok(folder.take_lock(fence).is_ok().then_some(folder))
     }
 
     pub fn spool(&self, lane: Lane) -> PathBuf {

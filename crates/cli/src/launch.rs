@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_launcher::event::Record;
 use holdfast_launcher::fence::TAKEN_OVER;
-use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task};
+use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task, UndoFolder};
 use holdfast_protocol::pool::{Ending, Pool, Protect};
 use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
 use holdfast_sandbox::Policy;
@@ -82,8 +82,8 @@ impl Output {
     }
 
     /// For a job that has ended.
-    pub fn retire(self) {
-        self.folder.inspect(JobFolder::retire);
+    pub fn retire(&self) {
+        self.folder.iter().for_each(JobFolder::retire);
     }
 
     /// The launcher's code for a job that has ended with `code`, which is not 0 if some output could not be shown.
@@ -136,7 +136,10 @@ impl Launch {
         let Launch { contact, annals, mut task, policy, output, mut progress } = self;
         let rank_command = stage_task(&mut task, &policy, &annals.pool, contact.clone())?;
         let Contact { addresses, secret } = contact;
-        let Output { stdout, stderr, folder, incomplete, .. } = output;
+        let Output { mut stdout, stderr, folder, incomplete, .. } = output;
+        if let Some(spool) = folder.is_none().then(|| spool_for_restart(&task)).flatten() {
+            stdout = Box::new(Spool::for_restart(&spool)?);
+        }
         if let Some(folder) = &folder {
             let events = holdfast_launcher::records::open(&folder.events(), File::options().append(true).create(true))?;
             progress.continue_from(&folder.events(), events);
@@ -182,6 +185,13 @@ impl Launch {
             parting => Ok(tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw()))),
         }
     }
+}
+
+/// Where a job without records spools its stdout, so that a restart can tell how much of it a power cut has left in the file.
+fn spool_for_restart(task: &Task) -> Option<PathBuf> {
+    let (Task::Submit(spec) | Task::Restart(spec, _)) = task else { return None };
+    let folder = UndoFolder::of(&holdfast_wire::decode(&spec.program)?)?;
+    Outlet::Stdout.file().map(|_| folder.spool(spec.submitter))
 }
 
 /// Says how the job can go on, unless it has ended, and gives the launcher's code.

@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use holdfast_files::wire::{Handle, Request, Target, frame};
-use holdfast_files::{Access, FileService, Policy, UndoLog, roll_back};
+use holdfast_files::{Access, DryRun, FileService, Policy, UndoLog, roll_back};
 use proptest::prelude::*;
 use rustix::fs::OFlags;
 
@@ -63,29 +63,80 @@ proptest! {
 
     #[test]
     fn files_return_to_the_start_of_each_log(
-        stretches in prop::collection::vec(prop::collection::vec((0..17u8, 0..6usize, 0..6usize), 0..40), 3)
+        stretches in prop::collection::vec(prop::collection::vec((0..17u8, 0..6usize, 0..6usize), 0..40), 3),
+        has_records: bool,
     ) {
         // Memory makes the syncs cheap.
         let root = tempfile::tempdir_in("/dev/shm").unwrap();
         let (work, mut serial, mut moments) = (root.path().join("work"), 0, Vec::new());
         fs::create_dir(&work).unwrap();
         let mut service = FileService::new(Policy::uniform(Access::Write), || {});
+        if has_records {
+            fs::create_dir(root.path().join("records")).unwrap();
+            service.set_witness(root.path().join("records"), false, |_| Ok(()));
+        }
         for (number, stretch) in stretches.into_iter().enumerate() {
             let log = root.path().join(number.to_string());
-            service.log_changes(UndoLog::create(&log).unwrap());
-            moments.push((log, tree(&work), service.checkpoint().unwrap()));
+            service.log_changes(UndoLog::create(&log, &[]).unwrap());
+            moments.push((log, tree(&work), service.checkpoint().ok()));
             for step in stretch {
                 serial += 1;
                 carry_out(&mut service, &work, serial, step);
             }
         }
         drop(service);
+        // Swapping folders, or writing under a name that is gone to a file with another, gives the log up.
+        let whole = moments.iter().rev().take_while(|(log, ..)| UndoLog::is_whole(log)).count();
+        let logs = Vec::from_iter(moments.iter().rev().map(|(log, ..)| log.clone()));
+        for (count, (.., checkpoint)) in (1..=whole).zip(moments.iter().rev()) {
+            prop_assert_eq!(checkpoint.as_ref().map_or(Ok(()), |it| dry_run(&logs[..count], it)), Ok(()));
+        }
         for (log, expected, checkpoint) in moments.into_iter().rev() {
-            // Swapping folders, or writing under a name that is gone to a file with another, gives the log up.
             prop_assume!(UndoLog::is_whole(&log));
             roll_back(&log, &Policy::uniform(Access::Write), |_| ()).unwrap();
             prop_assert_eq!(tree(&work), expected);
-            prop_assert_eq!(FileService::new(Policy::uniform(Access::Write), || {}).restore(&[checkpoint], &[]), Ok(()));
+            let mut service = FileService::new(Policy::uniform(Access::Write), || {});
+            prop_assert_eq!(checkpoint.map_or(Ok(()), |checkpoint| service.restore(&[checkpoint], &[])), Ok(()));
         }
     }
+}
+
+fn dry_run(logs: &[PathBuf], checkpoint: &[u8]) -> Result<(), String> {
+    let mut dry_run = DryRun::default();
+    let tried = logs.iter().try_for_each(|log| dry_run.roll_back(log, &Policy::uniform(Access::Write)));
+    tried.and_then(|()| FileService::check_rollback(dry_run, &[checkpoint])).map_err(|error| error.to_string())
+}
+
+/// Overwrites the start of the old file `d/a` and makes `c/b`, runs a `command`, does `harm`, and makes a dry run.
+fn dry_run_after(command: Option<&str>, harm: impl FnOnce(&Path)) -> Result<(), String> {
+    let root = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (work, log) = (root.path(), root.path().join("log"));
+    ["c", "d"].iter().for_each(|name| fs::create_dir(work.join(name)).unwrap());
+    fs::write(work.join("d/a"), vec![7; 3 << 20]).unwrap();
+    let (wake, woken) = std::sync::mpsc::channel();
+    let mut service = FileService::new(Policy::uniform(Access::Write), move || _ = wake.send(()));
+    service.log_changes(UndoLog::create(&log, &[]).unwrap());
+    let checkpoint = service.checkpoint().unwrap();
+    for (serial, step) in [(0, (0, 4, 0)), (0, (4, 0, 0)), (1, (0, 5, 0))] {
+        carry_out(&mut service, work, serial, step);
+    }
+    if let Some(command) = command {
+        service.feed(0, &frame(&Request::Run { command: command.as_bytes(), folder: work.as_os_str().as_bytes() }));
+        while !service.is_idle() {
+            service.poll().is_none().then(|| service.is_idle() || woken.recv().is_ok());
+        }
+    }
+    harm(work);
+    dry_run(&[log], &checkpoint)
+}
+
+#[test]
+fn a_dry_run_misses_whatever_no_command_has_removed() {
+    let refusal = |command, harm: fn(&Path)| dry_run_after(command, harm).unwrap_err();
+    assert_eq!(dry_run_after(None, |_| ()), Ok(()));
+    assert_eq!(dry_run_after(Some("rm -r c d"), |_| ()), Ok(()));
+    assert!(refusal(None, |work| fs::remove_file(work.join("d/a")).unwrap()).contains("d/a is missing"));
+    assert!(refusal(Some("true"), |work| fs::remove_dir_all(work.join("c")).unwrap()).contains("c is missing"));
+    assert!(refusal(None, |work| fs::write(work.join("d/a"), "").unwrap()).contains("has only 1048576 of"));
+    assert!(refusal(None, |work| fs::write(work.join("log/data"), vec![6; 1 << 20]).unwrap()).contains("damaged"));
 }

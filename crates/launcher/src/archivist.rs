@@ -1,6 +1,6 @@
 //! Takes the launcher's checkpoint for each archived set, and keeps the undo log that leads back to it.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::sync::mpsc::{Sender, channel};
 
@@ -13,6 +13,7 @@ use holdfast_wire::{Program, decode};
 use serde::{Deserialize, Serialize};
 
 use crate::echoes::Echoes;
+use crate::legacy::Legacy;
 use crate::mailbox::{Mail, Remote};
 use crate::publisher::{Draft, Publisher};
 use crate::tapes::{MemoryTapes, Stretch};
@@ -28,17 +29,12 @@ pub(crate) struct Checkpoint {
 
 impl Checkpoint {
     pub fn write(&self, folder: &UndoFolder, set: u64) -> io::Result<()> {
-        let mut bytes = holdfast_wire::encode(self);
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        folder.write(folder.log(set).join(CHECKPOINT), &bytes)
+        folder.write(folder.log(set).join(CHECKPOINT), &holdfast_wire::encode(self))
     }
 
     pub fn read(folder: &UndoFolder, set: u64) -> io::Result<Checkpoint> {
-        let bytes = fs::read(folder.log(set).join(CHECKPOINT))?;
-        let checked = bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body) == u32::from_le_bytes(**sum));
-        checked
-            .and_then(|(body, _)| decode(body))
-            .ok_or_else(|| io::Error::other("the launcher's checkpoint is damaged"))
+        decode(&folder.read(folder.log(set).join(CHECKPOINT))?)
+            .ok_or(io::Error::other("another version has written it"))
     }
 }
 
@@ -46,6 +42,8 @@ pub(crate) struct Archivist {
     folder: UndoFolder,
     lock: Option<File>,
     pub echoes: Echoes,
+    /// Where the notes of skipped output end.
+    notes_end: u64,
     /// The last generation that it has seen committed.
     seen: Option<Generation>,
     /// A set is due, and the store answers.
@@ -54,31 +52,39 @@ pub(crate) struct Archivist {
 }
 
 impl Archivist {
-    /// None unless the job has an archive. It must begin before `files` is fed, and adds to `tapes` the output that
+    /// None unless the job has an archive. It must begin before `files` is fed, and adds to `legacy` the output that
     /// counts as published although it is in no spool of this job.
     pub fn start(
         spec: &JobSpec,
-        (files, tapes): (&mut FileService, &mut MemoryTapes),
+        (files, legacy): (&mut FileService, &mut Legacy),
         secret: &[u8],
         session: Remote,
     ) -> io::Result<Option<Archivist>> {
         let Some(folder) = decode::<Program>(&spec.program).as_ref().and_then(UndoFolder::of) else { return Ok(None) };
         // The pool's word is not taken for where the archive is: only that of a folder which the job cannot have made.
-        let Some((owner, terms)) = folder.owner().filter(|_| files.is_hidden(&folder.0)) else {
+        if !files.is_hidden(&folder.0) || !folder.0.try_exists()? {
             session
                 .post(Mail::Warning(format!("the job is not archived any more, since {} is gone", folder.0.display())));
             return Ok(None);
+        }
+        // Without it the files would move on, and the logs would still seem to lead back to their sets.
+        let unreadable = |error| {
+            let advice = "put that right, or remove that folder to go on without an archive";
+            io::Error::other(format!("cannot read {}: {error}; {advice}", folder.0.display()))
         };
+        let ((owner, terms), tapes) = (folder.owner().map_err(unreadable)?, &mut legacy.tapes);
         if owner != spec.submitter {
             return Err(io::Error::other("the job has been restarted from its archive since; cancel this one"));
         }
-        folder.skipped().into_iter().for_each(|(stream, length)| _ = tapes.publish(stream, length));
+        let (skipped, notes_end) = folder.skipped().map_err(unreadable)?;
+        skipped.into_iter().for_each(|(stream, length)| _ = tapes.publish(stream, length));
         let logs = folder.numbers().into_iter().map(|number| folder.log(number));
         let echoes = Echoes::load(logs, |rank| tapes.published(Stream::to_launcher(Rank(rank), Lane::Stdout)));
         let (drafts, offered) = channel();
         let publisher = Publisher { terms, folder: folder.clone(), secret: secret.into(), session };
         std::thread::spawn(move || publisher.run(&offered));
-        let mut archivist = Archivist { lock: folder.lock(), folder, echoes, seen: None, is_due: false, drafts };
+        let lock = legacy.lock.take().or_else(|| folder.lock());
+        let mut archivist = Archivist { lock, folder, echoes, notes_end, seen: None, is_due: false, drafts };
         // Before the first set there is nothing to go back to.
         if !archivist.folder.numbers().is_empty() {
             archivist.begin_log(files)?;
@@ -86,13 +92,15 @@ impl Archivist {
         Ok(Some(archivist))
     }
 
-    /// Returns the new log's number, and the log before.
-    fn begin_log(&mut self, files: &mut FileService) -> io::Result<(u64, Option<UndoLog>)> {
+    /// Returns the new log's number.
+    fn begin_log(&mut self, files: &mut FileService) -> io::Result<u64> {
         self.lock = self.lock.take().or_else(|| self.folder.lock());
-        let number = self.folder.numbers().last().map_or(1, |last| last + 1);
-        let earlier = files.log_changes(UndoLog::create(&self.folder.log(number))?);
+        let earlier = self.folder.numbers();
+        let number = earlier.last().map_or(1, |last| last + 1);
+        let earlier = Vec::from_iter(earlier.into_iter().map(|number| self.folder.log(number)));
+        files.log_changes(UndoLog::create(&self.folder.log(number), &earlier)?);
         self.echoes.keep_in(&self.folder.log(number)).ok();
-        Ok((number, earlier))
+        Ok(number)
     }
 
     /// Begins a set if one is due and a generation has just been committed. All of the service's replies must be in `tapes`.
@@ -103,14 +111,16 @@ impl Archivist {
         }
         let cut = Cut::new(job, launcher.relied_on().below, tapes.log_ranges(), tapes.all_published().collect());
         let Some(cut) = cut else { return Ok(()) };
-        let (set, earlier) = self.begin_log(files)?;
+        // That also reaches a file system which `syncfs` does not.
+        files.sync().map_err(io::Error::other)?;
+        let (set, file_systems) = (self.begin_log(files)?, files.file_systems());
         let checkpoint = Checkpoint { cut, replies: tapes.logs().collect(), files: files.checkpoint()?.into() };
         let members = &launcher.pool().members;
         let (uploads, machines) = (Uploads::new(job, members), members.live.iter());
         let machines = machines.map(|(id, member)| (*id, member.spec.clone())).collect();
         self.is_due = false;
         self.drafts
-            .send(Draft { job: id, generation: job.generation, set, checkpoint, earlier, uploads, machines })
+            .send(Draft { job: id, generation: job.generation, set, checkpoint, file_systems, uploads, machines })
             .ok();
         Ok(())
     }
@@ -119,7 +129,7 @@ impl Archivist {
     pub fn sift(&mut self, stream: Stream, bytes: Vec<u8>) -> io::Result<(u64, Vec<u8>)> {
         let (skipped, rest) = self.echoes.sift(stream.from.0, bytes);
         if skipped > 0 {
-            self.folder.note_skipped(stream, skipped)?;
+            self.notes_end = self.folder.note_skipped(self.notes_end, stream, skipped)?;
         }
         Ok((skipped, rest))
     }

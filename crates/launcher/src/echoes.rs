@@ -4,17 +4,20 @@
 //! printed again for as long as they come out the same. From the first that does not, they are, and the user is told.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs::File;
+use std::io;
 use std::path::Path;
 
 use bytes::{Buf, Bytes};
-use holdfast_protocol::Offset;
-use holdfast_wire::encode;
+use holdfast_protocol::{Lane, Offset, Stream};
+use holdfast_wire::{decode, encode};
 
-use crate::undo_folder::entries;
+use crate::frames;
+use crate::lines::Chunk;
 
+/// Files with a list of passages in each frame.
 const STDOUT: &str = "stdout";
+pub(crate) const SPOOLED: &str = "spooled";
 /// Beyond this many ranks, the user is not told of each.
 const RANKS_NAMED: usize = 4;
 
@@ -24,8 +27,8 @@ type Passage = (u32, Offset, Bytes);
 #[derive(Default)]
 pub(crate) struct Echoes {
     awaited: BTreeMap<u32, Awaited>,
-    /// Where printed bytes are kept. It is not synced: the loss of its end only has lines printed twice.
-    file: Option<File>,
+    /// Where printed bytes are kept, and its length. It is synced with each set, and the job's spool makes up for its end.
+    file: Option<(File, u64)>,
     differing: usize,
     pub warnings: Vec<String>,
 }
@@ -37,12 +40,40 @@ struct Awaited {
     matched: usize,
 }
 
+/// What a job's spool has beyond the offsets of a `set`. The spool begins after the bytes that were `skipped`.
+pub(crate) fn beyond(
+    set: &[(Stream, Offset)],
+    skipped: &[(Stream, u64)],
+    chunks: impl Iterator<Item = io::Result<Chunk>>,
+) -> io::Result<Vec<Passage>> {
+    let by_rank = |lengths: &[(Stream, u64)]| {
+        let mut sums = BTreeMap::<u32, Offset>::new();
+        let of_stdout = lengths.iter().filter(|(stream, _)| stream.lane == Lane::Stdout);
+        of_stdout.for_each(|(stream, length)| *sums.entry(stream.from.0).or_default() += length);
+        sums
+    };
+    let (starts, mut ends, mut passages) = (by_rank(set), by_rank(skipped), Vec::new());
+    for chunk in chunks {
+        let Chunk { rank, bytes } = chunk?;
+        let end = ends.entry(rank).or_default();
+        let offset = std::mem::replace(end, *end + bytes.len() as u64);
+        passages.extend((*end > starts.get(&rank).copied().unwrap_or(0)).then(|| (rank, offset, bytes.into())));
+    }
+    Ok(passages)
+}
+
+/// As far as the file is sound.
+fn passages(file: File) -> impl Iterator<Item = Passage> {
+    let mut at = 0;
+    std::iter::from_fn(move || decode::<Vec<Passage>>(&frames::read(&file, &mut at).ok()??)).flatten()
+}
+
 impl Echoes {
     /// Reads what has been printed beyond the offsets that are `published`, from these folders in order.
     pub fn load(folders: impl Iterator<Item = impl AsRef<Path>>, published: impl Fn(u32) -> Offset) -> Echoes {
         let mut found = BTreeMap::<u32, Vec<u8>>::new();
-        for file in folders.filter_map(|folder| fs::read(folder.as_ref().join(STDOUT)).ok()) {
-            for (rank, offset, bytes) in entries::<Passage>(&file) {
+        for file in folders.flat_map(|folder| [STDOUT, SPOOLED].map(|name| File::open(folder.as_ref().join(name)))) {
+            for (rank, offset, bytes) in file.into_iter().flat_map(passages) {
                 let (known, start) = (found.entry(rank).or_default(), published(rank));
                 if offset <= start + known.len() as u64 {
                     known.truncate(offset.saturating_sub(start) as usize);
@@ -58,13 +89,17 @@ impl Echoes {
 
     /// From now on keeps what is printed in `folder`, with what is still awaited, since earlier folders will be deleted.
     pub fn keep_in(&mut self, folder: &Path) -> io::Result<()> {
-        let file = self.file.insert(File::create(folder.join(STDOUT))?);
-        self.awaited.iter().try_for_each(|(rank, it)| file.write_all(&encode(&(rank, it.offset, &it.bytes))))
+        let file = File::create(folder.join(STDOUT))?;
+        let awaited = Vec::from_iter(self.awaited.iter().map(|(rank, it)| (rank, it.offset, &it.bytes)));
+        let end = frames::write(&file, 0, &encode(&awaited))?;
+        self.file = Some((file, end));
+        Ok(())
     }
 
     /// Notes that a rank's `bytes` from `offset` on have been printed.
     pub fn printed(&mut self, rank: u32, offset: Offset, bytes: Vec<u8>) {
-        self.file.take_if(|file| file.write_all(&encode(&(rank, offset, Bytes::from(bytes)))).is_err());
+        let body = encode(&vec![(rank, offset, Bytes::from(bytes))]);
+        self.file.take_if(|(file, end)| frames::write(file, *end, &body).map(|new| *end = new).is_err());
     }
 
     /// Takes a rank's next bytes. Returns how many more need no printing, and then those that do.

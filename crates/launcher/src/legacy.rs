@@ -32,10 +32,12 @@ pub enum TakeoverError {
 #[derive(Default)]
 pub struct Legacy {
     pub(crate) tapes: MemoryTapes,
-    files: Vec<bytes::Bytes>,
+    pub(crate) files: Vec<bytes::Bytes>,
     doubts: Vec<Doubt>,
     /// How much stdout and stderr an archived job had printed.
     pub printed: Vec<(Stream, Offset)>,
+    /// [`UndoFolder::lock`], which a restart holds from before it looks at anything.
+    pub lock: Option<fs::File>,
     sound_length: u64,
     pub(crate) relied_on: Reliance,
 }

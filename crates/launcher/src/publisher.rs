@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use holdfast_archive::{
     Archive, Index, RETRY_AFTER, own_settings, settings_for_machines, side_by_side, through_outages,
 };
-use holdfast_files::UndoLog;
+use holdfast_files::{FileSystems, sync_file};
 use holdfast_protocol::archive::{Assignment, Uploads};
 use holdfast_protocol::manifest::Holding;
 use holdfast_protocol::pool::MachineSpec;
@@ -37,8 +37,8 @@ pub(crate) struct Draft {
     pub generation: Generation,
     pub set: u64,
     pub checkpoint: Checkpoint,
-    /// The undo log that ends at that checkpoint.
-    pub earlier: Option<UndoLog>,
+    /// Where the files are that it stands on: the job's, its commands', and those that were there before.
+    pub file_systems: FileSystems,
     pub uploads: Uploads,
     pub machines: BTreeMap<MachineId, Arc<MachineSpec>>,
 }
@@ -109,10 +109,14 @@ impl Publisher {
             return Err(io::Error::other("the ranks' checkpoints are from different times"));
         }
         draft.checkpoint.write(&self.folder, draft.set)?;
-        draft.earlier.map_or_else(|| self.folder.sync_file_system(), UndoLog::sync_changes)?;
+        draft.file_systems.sync().map_err(io::Error::other)?;
+        // A restart does not print again what came before the set.
+        sync_file(io::stdout())?;
         let ranks = uploaded.into_values().map(|(_, object)| object).collect();
         let index = Index { cut: draft.checkpoint.cut.stamp, ranks, undo_folder: self.folder.0.clone().into() };
-        through_outages(|| archive.set(draft.set).publish(&index), |error| self.warn_of_delay(error))
+        through_outages(|| archive.set(draft.set).publish(&index), |error| self.warn_of_delay(error))?;
+        let is_reachable = self.folder.reachable_sets().contains(&draft.set);
+        is_reachable.then_some(()).ok_or(io::Error::other("the undo log does not lead back to it"))
     }
 
     /// Asks the replicas again and again, until the store has every rank.

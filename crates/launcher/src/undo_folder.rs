@@ -7,20 +7,25 @@
 //! N/checkpoint     the launcher's own part of set N
 //! N/log, ...       undoes the changes to files from then until the next N
 //! N/stdout         what was printed in that time
+//! N/spooled        what a restart has found in the spool of the job that stopped then
+//! spool-ID         the stdout of a job on a local pool, if that goes to a file
 //! ```
 //!
 //! The job cannot reach this folder, as it can the archive. Its commands can make up another, though, so what the job may
 //! use is never taken from here.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use holdfast_files::{Policy, UNDO_PREFIX, UndoLog};
+use holdfast_files::{DryRun, FileService, Policy, UNDO_PREFIX, UndoLog};
 use holdfast_protocol::{MachineId, Offset, Stream};
 use holdfast_wire::{ArchiveTerms, Program, decode, encode};
-use serde::de::DeserializeOwned;
+
+use crate::legacy::Legacy;
+use crate::lines::Chunk;
+use crate::{echoes, frames};
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 const OWNER: &str = "owner";
@@ -29,22 +34,13 @@ const OWNER: &str = "owner";
 #[derive(Clone)]
 pub struct UndoFolder(pub PathBuf);
 
-/// The values that were appended to a file. One that was cut short never took effect.
-pub(crate) fn entries<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
-    std::iter::from_fn(move || {
-        let (entry, rest) = postcard::take_from_bytes(bytes).ok()?;
-        bytes = rest;
-        Some(entry)
-    })
-}
-
 impl UndoFolder {
     /// None unless the job has an archive.
     pub fn of(program: &Program) -> Option<UndoFolder> {
         Some(UndoFolder(program.directory.join(format!("{UNDO_PREFIX}{:016x}", program.archive.as_ref()?.id))))
     }
 
-    /// Replaces one of its files durably, and makes the folder that it lies in.
+    /// Replaces one of its files durably, and makes the folder that it lies in. The file is one frame.
     pub fn write(&self, name: impl AsRef<Path>, contents: &[u8]) -> io::Result<()> {
         let path = self.0.join(name);
         let (part, folder) = (path.with_added_extension("part"), path.parent().unwrap_or(&self.0));
@@ -52,9 +48,21 @@ impl UndoFolder {
         if !folder.is_dir() {
             DirBuilder::new().mode(0o700).create(folder)?;
         }
-        File::create(&part).and_then(|mut file| file.write_all(contents).and_then(|()| file.sync_all()))?;
+        File::create(&part).and_then(|file| frames::write(&file, 0, contents).and_then(|_| file.sync_all()))?;
         fs::rename(part, &path)?;
         folder.ancestors().take(3).try_for_each(|folder| File::open(folder).map_or(Ok(()), |it| it.sync_all()))
+    }
+
+    /// What [`Self::write`] has written.
+    pub fn read(&self, name: impl AsRef<Path>) -> io::Result<Vec<u8>> {
+        let path = self.0.join(name);
+        let damaged = || io::Error::new(io::ErrorKind::InvalidData, format!("{} is damaged", path.display()));
+        frames::read(&File::open(&path)?, &mut 0)?.ok_or_else(damaged)
+    }
+
+    /// Where the job of this submitter spools its stdout if it has no records of its own.
+    pub fn spool(&self, submitter: MachineId) -> PathBuf {
+        self.0.join(format!("spool-{:016x}", submitter.0))
     }
 
     /// None if another launcher has it. A file system without locks has none to hold.
@@ -70,25 +78,38 @@ impl UndoFolder {
         terms: &ArchiveTerms,
         skipped: &[(Stream, Offset)],
     ) -> io::Result<()> {
-        let entries = [encode(&(submitter, terms))].into_iter().chain(skipped.iter().map(encode));
-        self.write(OWNER, &entries.collect::<Vec<_>>().concat())
+        self.write(OWNER, &encode(&(submitter, terms, skipped)))
     }
 
     /// The submitter of that job, and its archive.
-    pub fn owner(&self) -> Option<(MachineId, ArchiveTerms)> {
-        decode(&fs::read(self.0.join(OWNER)).ok()?)
+    pub fn owner(&self) -> io::Result<(MachineId, ArchiveTerms)> {
+        decode(&self.read(OWNER)?).ok_or(io::Error::other("another version of Holdfast has run the job"))
     }
 
-    /// Notes that more of a stream counts as published, although this job's launchers have not printed it.
-    pub(crate) fn note_skipped(&self, stream: Stream, length: u64) -> io::Result<()> {
-        let mut file = File::options().append(true).open(self.0.join(OWNER))?;
-        file.write_all(&encode(&(stream, length))).and_then(|()| file.sync_data())
+    /// Notes that more of a stream counts as published, although this job's launchers have not printed it. The note goes
+    /// `at` the end of the last, and its own end is returned.
+    pub(crate) fn note_skipped(&self, at: u64, stream: Stream, length: u64) -> io::Result<u64> {
+        let file = File::options().write(true).open(self.0.join(OWNER))?;
+        frames::write(&file, at, &encode(&(stream, length))).and_then(|end| file.sync_data().map(|()| end))
     }
 
-    /// All such notes.
-    pub(crate) fn skipped(&self) -> Vec<(Stream, u64)> {
-        let bytes = fs::read(self.0.join(OWNER)).unwrap_or_default();
-        entries(postcard::take_from_bytes::<(MachineId, ArchiveTerms)>(&bytes).map_or(&[], |(_, rest)| rest)).collect()
+    /// All such notes, and where they end.
+    pub(crate) fn skipped(&self) -> io::Result<(Vec<(Stream, u64)>, u64)> {
+        let (file, mut end) = (File::open(self.0.join(OWNER))?, 0);
+        let first = frames::read(&file, &mut end)?.and_then(|body| decode::<(MachineId, ArchiveTerms, _)>(&body));
+        let (_, _, mut skipped): (_, _, Vec<_>) = first.ok_or(io::ErrorKind::InvalidData)?;
+        while let Some(body) = frames::read(&file, &mut end)? {
+            skipped.extend(decode::<(Stream, u64)>(&body));
+        }
+        Ok((skipped, end))
+    }
+
+    /// Keeps what the last job has printed after the set of `legacy`, from all `chunks` of its spool. Its launcher's own
+    /// note of that may have been cut short.
+    pub fn note_spooled(&self, legacy: &Legacy, chunks: impl Iterator<Item = io::Result<Chunk>>) -> io::Result<()> {
+        let passages = echoes::beyond(&legacy.printed, &self.skipped()?.0, chunks)?;
+        let last = self.numbers().pop().filter(|_| !passages.is_empty());
+        last.map_or(Ok(()), |last| self.write(self.log(last).join(echoes::SPOOLED), &encode(&passages)))
     }
 
     /// The numbers of its logs, in order. None is ever used twice, so a set is never taken for another's.
@@ -111,14 +132,28 @@ impl UndoFolder {
         whole.map(|(_, number)| number).filter(|number| self.log(*number).join(CHECKPOINT).exists()).collect()
     }
 
+    /// Fails unless [`Self::roll_back`] would give the files that `legacy` needs. Changes nothing.
+    pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<()> {
+        let mut dry_run = DryRun::default();
+        self.back_to(set).try_for_each(|number| dry_run.roll_back(&self.log(number), policy))?;
+        FileService::check_rollback(dry_run, &legacy.files)
+    }
+
+    fn back_to(&self, set: u64) -> impl Iterator<Item = u64> {
+        self.numbers().into_iter().rev().take_while(move |number| *number >= set)
+    }
+
     /// Returns the files to the moment of a set. Returns the commands that have run since, whose effects stay.
     pub fn roll_back(&self, set: u64, policy: &Policy) -> io::Result<Vec<String>> {
         let mut commands = Vec::new();
-        for number in self.numbers().into_iter().rev().take_while(|number| *number >= set) {
+        for number in self.back_to(set) {
             holdfast_files::roll_back(&self.log(number), policy, |command| commands.insert(0, command))?;
+            // Before the next log takes the files beyond its moment.
             if number > set {
-                self.forget_set(number);
-                File::open(self.log(number))?.sync_all()?;
+                match fs::remove_file(self.log(number).join(CHECKPOINT)) {
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                    _ => File::open(self.log(number))?.sync_all()?,
+                }
             }
         }
         Ok(commands)
@@ -127,11 +162,6 @@ impl UndoFolder {
     /// No restart will use this set. Its log stays, since it is on the way to earlier ones.
     pub(crate) fn forget_set(&self, set: u64) {
         fs::remove_file(self.log(set).join(CHECKPOINT)).ok();
-    }
-
-    /// Makes durable all that the job has written in its directory.
-    pub(crate) fn sync_file_system(&self) -> io::Result<()> {
-        Ok(rustix::fs::syncfs(File::open(&self.0)?)?)
     }
 
     /// Deletes the logs from before a set. What cannot be deleted only wastes space.

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L6. Expected to fail.
+# Bug L6.
 """The first set is called `archived` with files under `--allow-write` on another file system unsynced. After a power cut,
 `restart` exits with 0 and wrong files.
 

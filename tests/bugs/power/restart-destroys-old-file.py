@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L6. Expected to fail.
+# Bug L6.
 """After a power cut, `restart` deletes a file that the user had before the job, and that the cut had left whole.
 The undo log has a rename and a creation that the file's own file system never got.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L11. Expected to fail.
+# Bug L11.
 """After a power cut, `restart` prints lines again that the old launcher had printed and synced, and does not say so.
 
 WAY=lose: with default options and stdout on another file system, lines from before the set are lost instead.

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L6. Expected to fail.
+# Bug L6.
 """At a first `restart` the output's folder is missing, as when it is not mounted yet. The undo log's records for it are skipped and
 deleted. The user is told to put that right and try again, and does. That restart ends with 0 and doubled lines.
 

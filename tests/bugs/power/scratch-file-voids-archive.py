@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L5. Expected to fail.
+# Bug L5.
 """A job that writes to an open file that it has removed (Fortran's STATUS='SCRATCH') is told `archived`, and cannot be restarted.
 
 CONTROL=1 lets the scratch file keep its name."""

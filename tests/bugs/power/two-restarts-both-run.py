@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L9. Expected to fail.
+# Bug L9.
 """Of two `restart`s that begin a moment apart, both go on: the second returns the files under the first, and both append to them.
 The second is slowed while it checks the set, as a large archive would slow it.
 

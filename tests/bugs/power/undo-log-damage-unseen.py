@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L10. Expected to fail.
+# Bug L10.
 """One flipped bit in the length of an undo record passes for a torn end. `restart` ignores the rest, and ends with 0 and doubled lines.
 
 CONTROL=1 flips a bit in the record's body instead, which is found."""

@@ -1,12 +1,13 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use holdfast_archive::{Archive, Index, own_settings, settings_for_machines, side_by_side, through_outages};
 use holdfast_launcher::{Legacy, Task, UndoFolder, records};
 use holdfast_protocol::pool::JobSpec;
-use holdfast_protocol::{MachineId, Rank};
+use holdfast_protocol::{Lane, MachineId, Rank};
 use holdfast_sandbox::{Access, Grants, Policy, resolved};
 use holdfast_wire::{CheckOrder, Object, Place, Program, Request, request};
 
@@ -17,12 +18,14 @@ use crate::job_folder::{JobFolder, Syncing};
 use crate::job_options::MACHINES_TO_SAVE;
 use crate::launch::{Launch, Output, Telling};
 use crate::local::pool::{LocalPool, Shape};
+use crate::spool::{Reader, Spool};
 use crate::{archived_jobs, archiving};
 
 const CHECKED_AT_ONCE: usize = 256;
 /// In bytes a second. The launcher reads a rank itself if a machine is slower than this.
 const SLOWEST_CHECK: u64 = 4 << 20;
 const COMMANDS_NAMED: usize = 3;
+const STILL_RUNS: &str = "the job's launcher still runs, or another restart; cancel the job first, or pass --force";
 
 /// Go on with a job that has stopped, from the last sound set of checkpoints in its archive
 ///
@@ -65,17 +68,22 @@ impl Restart {
         let (spec, mut program) = archiving::read_job(&folder)?;
         let mut grants = self.grants(&folder, &program)?;
         let (local, contact) = self.pool(spec.size)?;
-        let (sight, earlier) = (contact.look()?, folder.owner().map(|(submitter, _)| submitter));
+        // Whoever held it before has submitted its job by now, or never will.
+        let lock = folder.lock();
+        let (sight, earlier) = (contact.look()?, folder.owner()?.0);
         refuse_while_it_runs(&sight, earlier)?;
+        ensure!(lock.is_some() || self.force, STILL_RUNS);
         let data_folders = confinement::data_folders(&sight.pool).into_iter().filter(|_| local.is_none());
         grants
             .0
             .extend(data_folders.chain(self.token.token_file.as_deref().map(resolved)).map(|it| (it, Access::Hidden)));
         let policy = confinement::policy(&grants, self.token.token_file.clone())?;
-        let lock = folder.lock();
-        ensure!(lock.is_some() || self.force, "the job's launcher still runs; cancel the job first, or pass --force");
-        let (set, legacy) =
+        let (set, mut legacy) =
             newest_sound_set(&archive, &folder, |set, index| self.check(&archive, set, index, &sight, &contact))?;
+        folder
+            .check_rollback(set, &legacy, &policy)
+            .context("nothing has changed; put this right, and restart again")?;
+        legacy.lock = lock;
 
         let submitter = MachineId(holdfast_wire::random_id());
         self.point_at(set, &mut program);
@@ -83,12 +91,10 @@ impl Restart {
         let claimed = if local.is_some() { Vec::new() } else { program.grants.0 };
         program.grants = Grants([claimed, grants.0.clone()].concat());
         let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..spec };
-        // A job that was detached has output that nobody has seen.
-        earlier
-            .and_then(|earlier| JobFolder::of_stopped_job(earlier, &program.directory, self.force))
-            .map(|folder| Output::spooled(folder, true).map(Output::retire))
-            .transpose()?;
+        // Held until the job has its new owner, so that nobody attaches to the old one meanwhile.
+        let _records = self.finish_old_output(&folder, earlier, &program, &legacy)?;
         program.archive.iter().try_for_each(|terms| folder.set_owner(submitter, terms, &legacy.printed))?;
+        Spool::remove(&folder.spool(earlier));
         archived_jobs::record(&program, &grants);
         return_files(&folder, set, &policy)?;
         let (policy, output) = if local.is_some() {
@@ -99,6 +105,28 @@ impl Restart {
         };
         let task = Task::Restart(spec, legacy);
         Ok((local, Launch { contact, annals: sight.annals(), task, policy, output, progress }))
+    }
+
+    /// Shows the output of the `earlier` job that nobody has seen, and notes all that need not be printed again.
+    fn finish_old_output(
+        &self,
+        folder: &UndoFolder,
+        earlier: MachineId,
+        program: &Program,
+        legacy: &Legacy,
+    ) -> Result<Option<Output>> {
+        let records = JobFolder::of_stopped_job(earlier, &program.directory, self.force).context(STILL_RUNS)?;
+        let spool = records.as_ref().map_or_else(|| folder.spool(earlier), |records| records.spool(Lane::Stdout));
+        let output = records.map(|records| Output::spooled(records, true)).transpose()?;
+        if output.is_none() && spool.exists() {
+            Spool::open(&spool, Some(Outlet::Stdout), true, Arc::default())?;
+        }
+        if spool.exists() {
+            let mut reader = Reader::open(&spool)?;
+            folder.note_spooled(legacy, std::iter::from_fn(|| reader.next_chunk().transpose()))?;
+        }
+        output.iter().for_each(Output::retire);
+        Ok(output)
     }
 
     /// What the job may use. It is only the archive that has named `folder`, which a job's command may have made up.
@@ -187,8 +215,8 @@ fn find_undo_folder(archive: &Archive) -> Result<UndoFolder> {
     Err(failure)
 }
 
-fn refuse_while_it_runs(sight: &Sight, submitter: Option<MachineId>) -> Result<()> {
-    match sight.pool.running().find(|(_, job)| Some(job.spec.submitter) == submitter) {
+fn refuse_while_it_runs(sight: &Sight, submitter: MachineId) -> Result<()> {
+    match sight.pool.running().find(|(_, job)| job.spec.submitter == submitter) {
         Some((id, _)) => bail!("it is job {id}, which has not ended; attach to that, or cancel it first"),
         None => Ok(()),
     }

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use holdfast_files::sync_file;
+use holdfast_files::{sync_file, sync_path};
 use holdfast_launcher::fence::Guard;
 use holdfast_launcher::{Chunk, Retry, Sink, frames, records};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -150,6 +150,8 @@ pub struct Spool {
     sync: bool,
     /// Set when the outlet has failed, so that some output is only here.
     broken: Arc<AtomicBool>,
+    /// No launcher can attach and show the rest, so the outlet's failure is the spool's.
+    needs_outlet: bool,
 }
 
 impl Spool {
@@ -172,7 +174,7 @@ impl Spool {
             let is_ours = target.as_ref() == Some(&path);
             Some((File::options().read(true).write(is_ours).open(path).ok()?, at))
         });
-        let mut spool = Spool { file, size: 0, cursor, outlet, target, sync, broken };
+        let mut spool = Spool { file, size: 0, cursor, outlet, target, sync, broken, needs_outlet: false };
 
         let (mut reader, mut lengths, mut total, mut portion) = (Reader::open(path)?, BTreeMap::new(), 0, Vec::new());
         while let Some(Chunk { rank, bytes }) = reader.next_chunk()? {
@@ -201,7 +203,19 @@ impl Spool {
         Ok((spool, lengths))
     }
 
-    /// Fails only if the cursor cannot be kept.
+    /// For the stdout of a job that only a restart can go on with.
+    pub fn for_restart(path: &Path) -> io::Result<Spool> {
+        let (spool, _) = Spool::open(path, Some(Outlet::Stdout), true, Arc::default())?;
+        path.parent().map_or(Ok(()), sync_path)?;
+        Ok(Spool { needs_outlet: true, ..spool })
+    }
+
+    /// What cannot be deleted only wastes space.
+    pub fn remove(path: &Path) {
+        fs::remove_file(path).and_then(|()| fs::remove_file(path.with_extension("shown"))).ok();
+    }
+
+    /// Fails only if the cursor cannot be kept, or if it `needs_outlet`.
     fn show(&mut self, bytes: &[u8], retry: Retry) -> io::Result<()> {
         let Some(outlet) = self.outlet.filter(|_| !bytes.is_empty()) else { return Ok(()) };
         let written = if let Some(target) = &self.target {
@@ -223,6 +237,9 @@ impl Spool {
             outlet.write_by(bytes, |descriptor| self.cursor.pour(descriptor, bytes))?
         };
         if let Err(error) = written {
+            if self.needs_outlet {
+                return Err(error);
+            }
             self.outlet = None;
             if outlet == Outlet::Stdout {
                 self.broken.store(true, Relaxed);

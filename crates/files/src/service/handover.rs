@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::reopening::Closed;
-use super::{Action, FileService, UndoLog};
+use super::{Action, DryRun, FileService, UndoLog};
 use crate::wire::script::Cue;
 use crate::wire::{self, Answer, Handle, Request};
 
@@ -107,15 +107,14 @@ impl FileService {
         self.files.paths.policy.hides_by_rule(&resolved(path))
     }
 
-    /// Logs all changes from now on in `log`. Returns the log that it had.
-    pub fn log_changes(&mut self, log: UndoLog) -> Option<UndoLog> {
-        let earlier = self.files.undo_log.replace(log);
+    /// Logs all changes from now on in `log`.
+    pub fn log_changes(&mut self, log: UndoLog) {
+        self.files.undo_log = Some(log);
         // A command that is running goes on changing files.
         for (rank, stream) in &self.streams {
             let request = wire::first_frame(&stream.errand).and_then(|body| postcard::from_bytes(body).ok());
             request.into_iter().for_each(|request| _ = self.files.log_change(*rank, &request));
         }
-        earlier
     }
 
     /// A snapshot to [`Self::restore`] once the log that has just been begun is rolled back, on any computer.
@@ -124,6 +123,11 @@ impl FileService {
         let unanswered = waiting.map(|(rank, stream)| (*rank, [&stream.errand[..], &stream.inbox].concat().into()));
         let snapshot = Snapshot { files: self.files.closed_for_rollback()?, unanswered: unanswered.collect() };
         Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
+    }
+
+    /// Fails unless a service could go on from a [`Self::checkpoint`] after the rollback of which this is the `dry_run`.
+    pub fn check_rollback(dry_run: DryRun, checkpoint: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        dry_run.conclude(&Snapshot::sum(checkpoint).map_err(io::Error::other)?.files)
     }
 
     /// Goes on from a checkpoint, or from commits in their order and the `doubts` since, on a service that has not been

@@ -25,8 +25,9 @@ use crate::wire::{self, Answer, Reply, Request};
 use errands::Errands;
 pub use handover::{Commit, Doubt};
 use open_files::OpenFiles;
-pub use undo::{UNDO_PREFIX, UndoLog, roll_back};
-pub use unsynced::{sync_file, sync_path};
+pub use undo::{DryRun, UNDO_PREFIX, UndoLog, roll_back};
+use unsynced::is_outage;
+pub use unsynced::{FileSystems, sync_file, sync_path};
 
 /// Beyond this many different notices, the rest are dropped.
 const NOTICES_MAX: usize = 100;
@@ -190,6 +191,7 @@ impl FileService {
             self.files.doubt_paths();
             self.files.doubt_contents();
             self.files.keep_all_nameless();
+            self.files.undo_log.iter_mut().for_each(UndoLog::after_command);
         }
         self.reply(rank, reply);
         self.advance(rank);
@@ -203,6 +205,11 @@ impl FileService {
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
     pub fn sync(&mut self) -> Result<(), String> {
         self.files.sync()
+    }
+
+    /// All that the job or its commands may write to.
+    pub fn file_systems(&self) -> FileSystems {
+        self.files.file_systems()
     }
 
     /// The notices that were held back, for the end of the job.
@@ -374,11 +381,6 @@ impl FileService {
             self.actions.push_back(Action::Notice(format!("rank {rank} {text}")));
         }
     }
-}
-
-/// Whether the error is of storage that may come back. A program would give up at it.
-fn is_outage(error: Errno) -> bool {
-    matches!(error, Errno::IO | Errno::STALE | Errno::NOTCONN | Errno::CONNABORTED | Errno::TIMEDOUT | Errno::HOSTDOWN)
 }
 
 /// Whether the flags of an `open` have this access mode, and leave the file's contents.

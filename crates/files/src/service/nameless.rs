@@ -3,6 +3,7 @@
 //! ranks use from then on. Such a file is nearly always still empty.
 
 use std::fs::File;
+use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -11,7 +12,7 @@ use rustix::fs::{self, AtFlags, CWD, Mode};
 use rustix::io::{Errno, Result};
 
 use super::grants::end_grants;
-use super::open_files::OpenFiles;
+use super::open_files::{OpenFiles, Opened};
 use super::paths::{Place, errno};
 use super::unsynced::sync_path;
 use crate::wire::{Answer, FileId};
@@ -21,9 +22,41 @@ const PREFIX: &str = "removed-";
 /// A copy among the records that is not in use yet, and the mode of its original.
 type Copy = Option<(File, Mode)>;
 
+/// Where the job has an open file.
+pub(super) enum Name {
+    At(PathBuf),
+    /// It has been removed, or never had one.
+    None,
+    /// It has lost the one under which it was opened, and has another.
+    Unknown,
+}
+
+pub(super) const UNKNOWN_NAME: &str = "an open file has lost the name under which it was opened, and has another";
+
 impl OpenFiles {
     pub fn kept_path(&self, id: FileId) -> Option<PathBuf> {
         Some(self.records.as_ref()?.join(format!("{PREFIX}{:x}-{:x}", id.device, id.inode)))
+    }
+
+    /// Where the job has an open file. Its name among the records does not count.
+    pub fn name_of(&self, opened: &Opened) -> io::Result<Name> {
+        let own = opened.file.metadata()?;
+        let leads_here =
+            |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| (it.dev(), it.ino()) == (own.dev(), own.ino()));
+        let kept = self.kept_path(opened.id).filter(leads_here);
+        let is_kept = |path: &PathBuf| kept.as_ref().is_some_and(|kept| kept.file_name() == path.file_name());
+        let mut names = [opened.path()].into_iter().chain(opened.linked_to.clone());
+        Ok(match names.find(|path| leads_here(path) && !is_kept(path)) {
+            Some(path) => Name::At(path),
+            None if own.is_file() && own.nlink() > u64::from(kept.is_some()) => Name::Unknown,
+            None => Name::None,
+        })
+    }
+
+    /// The job has given a file the further name `path`, and may now remove the one under which it has it open.
+    pub fn note_link(&mut self, path: &[u8]) {
+        let (id, path) = (self.found_at(path).map(|it| it.id), self.paths.writable(path, false));
+        self.handles.values_mut().filter(|it| Some(it.id) == id).for_each(|opened| opened.linked_to.clone_from(&path));
     }
 
     /// Keeps the open file at `path`, if there is one, and only then calls `act`, which may take that name from it.

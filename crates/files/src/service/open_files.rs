@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use super::aliases::Aliases;
 use super::disk;
+use super::nameless::Name;
 use super::paths::{Paths, errno};
 use super::reopening::Unrecorded;
 use super::undo::UndoLog;
-use super::unsynced::Unsynced;
+use super::unsynced::{Unsynced, is_outage};
 use crate::wire::script::Cue;
 use crate::wire::{Answer, FileId, Handle, Inode, Request, Status, Target, Timestamp, View};
 
@@ -50,6 +51,8 @@ pub(super) struct Opened {
     pub id: FileId,
     pub real_id: FileId,
     pub name: String,
+    /// The last further name that the job has given it since.
+    pub linked_to: Option<PathBuf>,
     pub writable: bool,
     /// The policy lets the job change its mode and times, for which the kernel needs no writable descriptor.
     pub changeable: bool,
@@ -104,23 +107,29 @@ impl OpenFiles {
         }
     }
 
-    /// Has the undo log note what `request` will change. Fails only for want of room: otherwise the log is given up.
+    /// Has the undo log note what `request` will change. Fails if that may work later: otherwise the log is given up.
     pub fn log_change(&mut self, rank: u32, request: &Request) -> Result<()> {
         let Some(mut log) = self.undo_log.take() else { return Ok(()) };
-        let file = self.opened_by(rank, request).filter(|opened| opened.changeable).map(|opened| &opened.file);
+        let opened = self.opened_by(rank, request).filter(|opened| opened.changeable);
+        let name = || opened.map_or(Ok(Name::None), |opened| self.name_of(opened));
+        let file = opened.map(|opened| (&opened.file, &name as _));
         let users = |id| self.files.get(&self.aliases.id(id)).into_iter().flat_map(|usage| usage.users.values());
-        match log.before(request, file, &self.paths, |id| users(id).any(|user| user.writable_handles > 0)) {
-            Err(error) if !matches!(Errno::from_io_error(&error), Some(Errno::NOSPC | Errno::DQUOT)) => {
-                log.abandon();
-                let loss = "the job cannot be restarted from its archive until the next set";
-                self.notice = Some(format!("changed a file in a way that cannot be undone ({error}); {loss}"));
-                Ok(())
-            }
-            logged => {
-                self.undo_log = Some(log);
-                logged.map_err(errno)
-            }
-        }
+        let may_pass =
+            |error| matches!(error, Errno::NOSPC | Errno::DQUOT) || self.records.is_some() && is_outage(error);
+        let logged = match log.before(request, file, &self.paths, |id| users(id).any(|user| user.writable_handles > 0))
+        {
+            Err(error) if !Errno::from_io_error(&error).is_some_and(may_pass) => match log.abandon() {
+                Ok(()) => {
+                    let loss = "the job cannot be restarted from its archive until the next set";
+                    self.notice = Some(format!("changed a file in a way that cannot be undone ({error}); {loss}"));
+                    return Ok(());
+                }
+                failure => failure,
+            },
+            logged => logged,
+        };
+        self.undo_log = Some(log);
+        logged.map_err(errno)
     }
 
     pub fn handles_of(&self, id: FileId) -> impl Iterator<Item = &Opened> {
@@ -249,6 +258,7 @@ impl OpenFiles {
                 self.close(rank, handle);
                 Ok(Answer::Done)
             }
+            Request::Link { to, .. } => disk::carry_out(&mut self.paths, request).inspect(|_| self.note_link(to)),
             Request::Rename { .. } => disk::carry_out(&mut self.paths, request).inspect_err(|_| {
                 self.undo_log.iter_mut().for_each(UndoLog::retract);
             }),
@@ -318,7 +328,8 @@ impl OpenFiles {
         user.handles += 1;
         user.writable_handles += u32::from(writable);
         usage.changes += u64::from(flags.contains(OFlags::TRUNC));
-        self.handles.insert((rank, handle), Opened { file: file.into(), id, real_id, name, writable, changeable });
+        let opened = Opened { file: file.into(), id, real_id, name, linked_to: None, writable, changeable };
+        self.handles.insert((rank, handle), opened);
         if changeable && flags.intersects(OFlags::CREATE | OFlags::TRUNC) {
             self.unsynced.add_handle((rank, handle));
         }

@@ -59,6 +59,14 @@ impl Place {
         Ok(Place { folder: open_folder(path.parent().unwrap_or(path))?, path: path.into() })
     }
 
+    /// What is [`Place::exactly`] at `path`, if anything is.
+    pub fn look_at(path: &Path) -> Result<Option<Stat>> {
+        match Place::exactly(path).and_then(|place| place.stat()) {
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
     /// Opens a regular file or a folder. A command may have put a pipe there, which would block.
     pub fn open_plain(&self, flags: OFlags) -> Result<File> {
         let file = self.open(flags | OFlags::NONBLOCK, Mode::RUSR | Mode::WUSR)?;

@@ -12,10 +12,11 @@ use holdfast_sandbox::Access;
 use rustix::fs::{self, AtFlags, MemfdFlags, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
-use super::nameless::{is_nameless, is_regular};
+use super::disk;
+use super::nameless::{Name, UNKNOWN_NAME, is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
 use super::paths::{Paths, Place};
-use super::{disk, undo};
+use super::undo;
 use crate::wire::FileId;
 
 /// [`OpenFiles`] without the descriptors; or what has changed of that.
@@ -66,6 +67,15 @@ impl Closed {
     pub fn retain_granted(&mut self) {
         self.files.retain(|_, usage| !usage.granted.is_empty());
         self.handles.retain(|_, handle| handle.as_ref().is_some_and(|handle| self.files.contains_key(&handle.id)));
+    }
+
+    /// The files that must be there for [`OpenFiles::reopen`], which makes those that have never had a byte.
+    pub fn needed_paths(&self) -> impl Iterator<Item = &Path> {
+        self.handles.values().flatten().filter(|handle| handle.source != Source::Kept).filter_map(|handle| {
+            let is_writable = OFlags::from_bits_retain(handle.flags).intersects(OFlags::WRONLY | OFlags::RDWR);
+            let is_new = is_writable && handle.is_empty && self.files.get(&handle.id)?.changes == 0;
+            if is_new { Path::new(&handle.path).parent() } else { Some(handle.path.as_ref()) }
+        })
     }
 
     /// Follows a renaming that was carried out and not recorded.
@@ -123,7 +133,7 @@ impl OpenFiles {
             }
             self.aliases.insert(real_id, id);
             self.files.insert(id, usage.clone());
-            self.handles.insert(key, Opened { file, id, real_id, name, writable, changeable });
+            self.handles.insert(key, Opened { file, id, real_id, name, linked_to: None, writable, changeable });
         }
         self.remove_unused_kept();
         Ok(replaced)
@@ -171,14 +181,21 @@ impl OpenFiles {
         let mut closed = self.closed();
         for (key, handle) in closed.handles.iter_mut().filter_map(|(key, handle)| Some((key, handle.as_mut()?))) {
             let file = &self.handles[key].file;
-            let has_no_name = handle.source == Source::Kept || undo::path_of(file).is_none();
+            let name = self.name_of(&self.handles[key])?;
             handle.source = Source::Any;
-            if has_no_name && file.metadata()?.is_file() {
+            if let Name::At(path) = name {
+                handle.path = path.into();
+            } else if matches!(name, Name::Unknown) && self.handles[key].writable {
+                // A copy would part it from its other names.
+                return Err(io::Error::other(UNKNOWN_NAME));
+            } else if file.metadata()?.is_file() {
                 let copy = folder.join(format!("unnamed-{:x}-{:x}", handle.id.device, handle.id.inode));
                 if !copy.exists() {
                     undo::copy(File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?, &Place::of(&copy)?)?;
                 }
                 (handle.path, handle.source) = (copy.into(), Source::Unnamed);
+            } else {
+                handle.source = Source::Kept;
             }
         }
         Ok(closed)

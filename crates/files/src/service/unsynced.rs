@@ -114,19 +114,33 @@ impl OpenFiles {
             let others: Vec<_> = shares.map(|share| scope.spawn(move || sync_some(share))).collect();
             others.into_iter().fold(sync_some(own), |synced, other| synced.and(other.join().expect("a panic aborts")))
         });
-        let synced = synced.and_then(|()| if is_anywhere { self.sync_file_systems() } else { Ok(()) });
+        let synced = synced.and_then(|()| if is_anywhere { self.file_systems().sync() } else { Ok(()) });
         self.unsynced.failure = failure.or(synced.err());
         self.unsynced.failure.clone().map_or(Ok(()), Err)
     }
 
     /// All that the job may write to.
-    fn sync_file_systems(&self) -> Result<(), String> {
+    pub fn file_systems(&self) -> FileSystems {
         let places = self.paths.policy.writable().map(Path::to_owned).chain(mount_points());
         let writable = places.filter(|path| self.paths.access(path) == Access::Write);
         let opened = writable.filter_map(|path| Some((open(&path).ok()??, path)));
-        let devices: HashMap<_, _> = opened.filter_map(|it| Some((it.0.metadata().ok()?.dev(), it))).collect();
-        devices.values().try_for_each(|(file, path)| named(path, fs::syncfs(file).map_err(Into::into)))
+        FileSystems(opened.filter_map(|it| Some((it.0.metadata().ok()?.dev(), it))).collect())
     }
+}
+
+/// By device, a folder on each of some file systems.
+pub struct FileSystems(HashMap<u64, (File, PathBuf)>);
+
+impl FileSystems {
+    /// Makes durable whatever anybody has written to them. That may take long. The error is for the user.
+    pub fn sync(&self) -> Result<(), String> {
+        self.0.values().try_for_each(|(file, path)| named(path, fs::syncfs(file).map_err(Into::into)))
+    }
+}
+
+/// Whether the error is of storage that may come back. A program would give up at it.
+pub(super) fn is_outage(error: Errno) -> bool {
+    matches!(error, Errno::IO | Errno::STALE | Errno::NOTCONN | Errno::CONNABORTED | Errno::TIMEDOUT | Errno::HOSTDOWN)
 }
 
 fn named(path: &Path, synced: io::Result<()>) -> Result<(), String> {

@@ -177,7 +177,7 @@ impl Session {
             Task::Attach { job, legacy, .. } => (None, Some(job), legacy),
         };
         let known = spec.as_ref().or_else(|| Some(&*settings.annals.pool.jobs.get(&wanted?)?.spec));
-        let start = |spec| Archivist::start(spec, (&mut files, &mut legacy.tapes), &settings.secret, remote.clone());
+        let start = |spec| Archivist::start(spec, (&mut files, &mut legacy), &settings.secret, remote.clone());
         let archivist = known.map(start).transpose()?.flatten();
         let (me, errand) = legacy.errand(spec, wanted);
         let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
@@ -416,7 +416,7 @@ impl Session {
         if self.ending.is_none()
             && let Err(error) = archivist.follow(&self.launcher, &mut self.files, &self.tapes)
         {
-            self.chronicle.warn(format!("a generation was not archived: cannot write the undo log: {error}"));
+            self.chronicle.warn(format!("a generation was not archived: {error}"));
         }
     }
 

@@ -2,24 +2,32 @@
 //!
 //! It is a write-ahead log: how something was is on the disk before it is changed. That is needed once for each file, and
 //! for each block that the file had at that moment. Appends and new files cost nothing more, and reads nothing at all.
+//!
+//! A name that has come or gone is durable before the next request is logged, on whichever file system it is. So after a
+//! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
 
+mod dry_run;
+mod gone;
 mod record;
 mod rollback;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, RenameFlags};
 
 use super::disk;
+use super::nameless::{Name, UNKNOWN_NAME};
 use super::paths::{Paths, Place};
+use super::unsynced::sync_path;
 use crate::wire::script::Cue;
 use crate::wire::{FileId, Request, Status, Target};
+pub use dry_run::DryRun;
+use gone::{GONE, Needed};
 use record::{DATA, LOG, Record};
 pub use rollback::roll_back;
 
@@ -27,6 +35,8 @@ pub use rollback::roll_back;
 pub const UNDO_PREFIX: &str = ".holdfast-undo-";
 /// Old contents are saved in aligned pieces of this size, so that small writes share a sync.
 const BLOCK: u64 = 1 << 20;
+
+type FindName<'a> = &'a dyn Fn() -> io::Result<Name>;
 
 /// One log, in a folder of its own.
 pub struct UndoLog {
@@ -39,8 +49,11 @@ pub struct UndoLog {
     creating: Option<PathBuf>,
     /// Where the records of the last request begin.
     last_request: u64,
-    /// By device, a folder on each file system in which something has changed.
-    file_systems: HashMap<u64, File>,
+    /// The folders in which a name may have come or gone since they were last synced.
+    unsynced: BTreeSet<PathBuf>,
+    /// The devices on which something has changed.
+    file_systems: HashSet<u64>,
+    needed: Needed,
 }
 
 /// A file whose attributes are logged, or need not be.
@@ -54,12 +67,6 @@ struct Changed {
 
 fn status(path: &Path) -> Option<Status> {
     rustix::fs::lstat(path).ok().map(disk::status)
-}
-
-/// Where an open file is now. None if it has lost its name.
-pub(super) fn path_of(file: &File) -> Option<PathBuf> {
-    let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
-    (status(&path)?.id == disk::status(rustix::fs::fstat(file).ok()?).id).then_some(path)
 }
 
 /// Copies a file with its mode and time, durably. The kernel shares the blocks where the file system can.
@@ -76,44 +83,55 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
 }
 
 impl UndoLog {
-    /// Begins a log in a new `folder`.
-    pub fn create(folder: &Path) -> io::Result<UndoLog> {
+    /// Begins a log in a new `folder`, after those in the `earlier` ones, which come in their order.
+    pub fn create(folder: &Path, earlier: &[PathBuf]) -> io::Result<UndoLog> {
+        let (mut needed, mut unsynced) = (Needed::default(), BTreeSet::new());
+        let records = Vec::from_iter(earlier.iter().flat_map(|folder| Record::read_all(folder)).flatten());
+        records.iter().for_each(|(_, record)| needed.add(record));
+        // A swap has the most records of any request that changes names.
+        let last = records.iter().rev().take(4);
+        unsynced.extend(last.flat_map(|(_, record)| record.changed_folders()).map(Path::to_owned));
         // A folder without its log is taken to have lost it, so the two appear together.
         let draft = folder.with_extension("new");
         fs::create_dir_all(&draft)?;
-        let [log, data] = [LOG, DATA].map(|name| File::create(draft.join(name)));
-        let (log, data) = ((log?, 0), (data?, 0));
+        let create = |name| File::options().read(true).write(true).create(true).truncate(true).open(draft.join(name));
+        let (log, data, _) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?);
         sync_folder(&draft)?;
         fs::rename(&draft, folder)?;
         sync_folder(folder.parent().unwrap_or(folder))?;
-        let (changed, file_systems) = Default::default();
-        Ok(UndoLog { folder: folder.into(), log, data, changed, creating: None, last_request: 0, file_systems })
+        let (changed, file_systems) = (HashMap::new(), HashSet::from([folder.metadata()?.dev()]));
+        let folder = folder.into();
+        Ok(UndoLog { folder, log, data, changed, creating: None, last_request: 0, unsynced, file_systems, needed })
     }
 
     /// Whether the log in `folder` has every change that was made while it was in use.
     pub fn is_whole(folder: &Path) -> bool {
-        fs::read(folder.join(LOG)).is_ok_and(|log| Record::decode_all(&log).is_ok())
+        Record::read_all(folder).is_ok()
     }
 
-    /// Makes all changes so far durable. Then the next log can start from them. That may take long.
-    pub fn sync_changes(self) -> io::Result<()> {
-        self.file_systems.values().chain([&self.log.0]).try_for_each(|file| Ok(rustix::fs::syncfs(file)?))
+    /// Gives the log up, because a change could not be logged. That change must wait if this fails.
+    pub(super) fn abandon(&self) -> io::Result<()> {
+        match fs::remove_file(self.folder.join(LOG)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => sync_path(&self.folder),
+            removed => removed.and_then(|()| sync_folder(&self.folder)),
+        }
     }
 
-    /// Gives the log up, because a change could not be logged.
-    pub(super) fn abandon(self) {
-        fs::remove_file(self.folder.join(LOG)).and_then(|()| sync_folder(&self.folder)).ok();
+    /// If this fails, a restart asks the user about what the command has removed.
+    pub(super) fn after_command(&mut self) {
+        self.needed.note_gone(&self.folder).ok();
     }
 
     pub(super) fn folder(&self) -> &Path {
         &self.folder
     }
 
-    /// Logs what `request` is about to change. `file` is its open file, and `is_open` tells which files any rank may write.
+    /// Logs what `request` is about to change. `file` is its open file, with a way to find that file's name. `is_open`
+    /// tells which files any rank may write.
     pub(super) fn before(
         &mut self,
         request: &Request,
-        file: Option<&File>,
+        file: Option<(&File, FindName)>,
         paths: &Paths,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
@@ -148,7 +166,7 @@ impl UndoLog {
                 _,
             ) => {
                 let path = named(path, false).filter(|path| status(path).is_none());
-                path.map_or(Ok(()), |path| self.append(&path, Record::Absent(path.clone().into())))
+                path.map_or(Ok(()), |path| self.append(Record::Absent(path.clone().into())))
             }
             (&Request::Remove { path, .. }, _) => {
                 named(path, false).map_or(Ok(()), |path| self.before_removal(&path, is_open))
@@ -167,34 +185,38 @@ impl UndoLog {
     pub(super) fn retract(&mut self) {
         fs::remove_file(self.folder.join(format!("kept-{}", self.last_request))).ok();
         if self.log.0.set_len(self.last_request).is_ok() {
+            // Or a power cut could leave the next record mixed with these, which is damage.
+            self.log.0.sync_data().ok();
             self.log.1 = self.last_request;
+            // The note of a mount may have been among them.
+            self.file_systems.retain(|device| self.folder.metadata().is_ok_and(|own| own.dev() == *device));
         }
     }
 
     fn before_command(&mut self, command: String) -> io::Result<()> {
-        self.append(&self.folder.clone(), Record::Command(command))
+        self.append(Record::Command(command))
     }
 
     fn before_open(&mut self, path: PathBuf, flags: OFlags) -> io::Result<()> {
         match status(&path) {
             Some(_) if flags.contains(OFlags::TRUNC) => self.before_change(&path, 0..u64::MAX),
             None if flags.contains(OFlags::CREATE) => {
-                self.append(&path, Record::Absent(path.clone().into())).map(|()| self.creating = Some(path))
+                self.append(Record::Absent(path.clone().into())).map(|()| self.creating = Some(path))
             }
             _ => Ok(()),
         }
     }
 
-    fn before_change_to(&mut self, file: &File, range: Range<u64>) -> io::Result<()> {
+    fn before_change_to(&mut self, (file, name): (&File, FindName), range: Range<u64>) -> io::Result<()> {
         let status = disk::status(rustix::fs::fstat(file)?);
         if self.changed.get(&status.id).is_some_and(|known| known.unsaved(&range).next().is_none()) {
             return Ok(());
         }
-        match path_of(file) {
-            Some(path) => self.before_change(&path, range),
+        match name()? {
+            Name::At(path) => self.before_change(&path, range),
             // There is a copy of it, from when it lost its name or from the launcher's checkpoint.
-            None if status.links == 0 || !file.metadata()?.is_file() => Ok(()),
-            None => Err(io::Error::other("it has lost the name under which it was opened, and has another")),
+            Name::None => Ok(()),
+            Name::Unknown => Err(io::Error::other(UNKNOWN_NAME)),
         }
     }
 
@@ -203,7 +225,7 @@ impl UndoLog {
         let Some(status) = status(path) else { return Ok(()) };
         let is_file = FileType::from_raw_mode(status.mode).is_file();
         if !self.changed.contains_key(&status.id) && (is_file || status.is_folder()) {
-            self.append(path, Record::Attributes(path.into(), status))?;
+            self.append(Record::Attributes(path.into(), status))?;
             let old_size = if is_file { status.size } else { 0 };
             self.changed.insert(status.id, Changed { old_size, ..Changed::default() });
         }
@@ -216,8 +238,9 @@ impl UndoLog {
             data.seek(SeekFrom::Start(*at))?;
             let length = io::copy(&mut source.take((run.len() as u64 * BLOCK).min(old_size - offset)), data)?;
             data.sync_data()?;
+            let checksum = record::checksum(data, *at..*at + length)?;
             let at = std::mem::replace(at, *at + length);
-            self.append(path, Record::Contents { path: path.into(), offset, length, at })?;
+            self.append(Record::Contents { path: path.into(), offset, length, at, checksum })?;
             self.changed.entry(status.id).or_default().saved_blocks.extend(run);
         }
         Ok(())
@@ -244,7 +267,7 @@ impl UndoLog {
             }
             _ => return Ok(()),
         };
-        self.append(path, record)
+        self.append(record)
     }
 
     fn before_rename(
@@ -261,18 +284,35 @@ impl UndoLog {
             }
             return [from, to].into_iter().try_for_each(|path| {
                 self.before_removal(&path, &is_open)?;
-                self.append(&path, Record::Absent(path.clone().into()))
+                self.append(Record::Absent(path.clone().into()))
             });
         }
         self.before_removal(&to, is_open)?;
-        self.append(&to, Record::Moved { from: from.into(), to: (&to).into() })
+        self.append(Record::Moved { from: from.into(), to: (&to).into() })
     }
 
-    /// Adds a record about something at `path`. After a failure the next takes its place.
-    fn append(&mut self, path: &Path, record: Record) -> io::Result<()> {
-        if let Ok(folder) = File::open(path.parent().unwrap_or(path)) {
-            self.file_systems.entry(rustix::fs::fstat(&folder)?.st_dev).or_insert(folder);
+    /// Adds a record, after what must come before it.
+    fn append(&mut self, record: Record) -> io::Result<()> {
+        if self.log.1 == self.last_request {
+            self.unsynced.iter().try_for_each(|folder| sync_path(folder))?;
+            self.unsynced.clear();
         }
+        let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+        if let Some(folder) = record.paths().first().and_then(|path| path.parent())
+            && let Some(new) = device(folder).filter(|device| !self.file_systems.contains(device))
+        {
+            let top = folder.ancestors().take_while(|folder| device(folder) == Some(new)).last();
+            self.write(&Record::Mounted(top.unwrap_or(folder).into()))?;
+            self.file_systems.insert(new);
+        }
+        self.write(&record)?;
+        self.unsynced.extend(record.changed_folders().map(Path::to_owned));
+        self.needed.add(&record);
+        Ok(())
+    }
+
+    /// After a failure the next record takes its place.
+    fn write(&mut self, record: &Record) -> io::Result<()> {
         let (bytes, (log, length)) = (record.encode(), &mut self.log);
         log.write_all_at(&bytes, *length).and_then(|()| log.sync_data()).inspect_err(|_| _ = log.set_len(*length))?;
         *length += bytes.len() as u64;

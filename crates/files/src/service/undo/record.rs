@@ -1,7 +1,11 @@
-//! The entries of an undo log: a length, a checksum and a postcard value each.
+//! The entries of an undo log: a length, a checksum, a checksum of those two, and a postcard value each.
 
 use std::ffi::OsString;
+use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +14,9 @@ use crate::wire::Status;
 pub(super) const LOG: &str = "log";
 /// The old contents of files, one stretch after another.
 pub(super) const DATA: &str = "data";
+const HEADER: usize = 12;
+/// A disk writes this much whole or not at all.
+const SECTOR: usize = 512;
 
 /// How something was before a request. The request may then have failed, or never have been carried out.
 #[derive(Debug, Serialize, Deserialize)]
@@ -27,30 +34,107 @@ pub(super) enum Record {
     /// A size, mode and times.
     Attributes(OsString, Status),
     /// The file had at `offset` what [`DATA`] has at `at`.
-    Contents { path: OsString, offset: u64, length: u64, at: u64 },
+    Contents { path: OsString, offset: u64, length: u64, at: u64, checksum: u32 },
     /// A command, whose effects are unknown.
     Command(String),
+    /// A file system was mounted here, in which later records change something.
+    Mounted(OsString),
 }
 
 impl Record {
-    pub fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_allocvec(self).expect("plain data");
-        [[body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes).as_flattened(), &body].concat()
+    /// The names that it is about.
+    pub fn paths(&self) -> Vec<&Path> {
+        match self {
+            Record::Command(_) => Vec::new(),
+            Record::Moved { from, to } => vec![from.as_ref(), to.as_ref()],
+            Record::Absent(path)
+            | Record::Attributes(path, _)
+            | Record::File { path, .. }
+            | Record::Link { path, .. }
+            | Record::Folder { path, .. }
+            | Record::Contents { path, .. }
+            | Record::Mounted(path) => vec![path.as_ref()],
+        }
     }
 
-    /// Each with its offset. A record is synced before the next is written, so only the last may be torn.
-    pub fn decode_all(log: &[u8]) -> io::Result<Vec<(u64, Record)>> {
-        let (mut records, mut rest) = (Vec::new(), log);
-        while let Some((header, after)) = rest.split_first_chunk::<8>() {
-            let [length, checksum] = [0, 1].map(|index| u32::from_le_bytes(header.as_chunks().0[index]));
-            let Some((body, after)) = after.split_at_checked(length as usize) else { break };
-            match postcard::from_bytes(body).ok().filter(|_| crc32fast::hash(body) == checksum) {
-                Some(record) => records.push(((log.len() - rest.len()) as u64, record)),
-                None if after.iter().all(|byte| *byte == 0) => break,
-                None => return Err(io::Error::new(io::ErrorKind::InvalidData, "the undo log is damaged")),
-            }
-            rest = after;
+    /// The folders in which its request makes or removes a name.
+    pub fn changed_folders(&self) -> impl Iterator<Item = &Path> {
+        let keeps_names = matches!(self, Record::Attributes(..) | Record::Contents { .. } | Record::Mounted(_));
+        self.paths().into_iter().filter(move |_| !keeps_names).filter_map(Path::parent)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let body = postcard::to_allocvec(self).expect("plain data");
+        let fields = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
+        [fields.as_flattened(), &crc32fast::hash(fields.as_flattened()).to_le_bytes(), &body].concat()
+    }
+
+    /// Those of the log in `folder`, each with its offset.
+    pub fn read_all(folder: &Path) -> io::Result<Vec<(u64, Record)>> {
+        let (log, mut records, mut at) = (fs::read(folder.join(LOG))?, Vec::new(), 0);
+        while let Some((length, checksum)) = header(&log[at..]) {
+            let body = log[at + HEADER..].get(..length).filter(|body| crc32fast::hash(body) == checksum);
+            let Some(record) = body.and_then(|body| postcard::from_bytes(body).ok()) else { break };
+            records.push((at as u64, record));
+            at += HEADER + length;
         }
-        Ok(records)
+        is_torn(&log, at)
+            .then_some(records)
+            .ok_or(io::Error::new(io::ErrorKind::InvalidData, "the undo log is damaged"))
+    }
+}
+
+/// The length and checksum of the body, if `bytes` begin with a sound header.
+fn header(bytes: &[u8]) -> Option<(usize, u32)> {
+    let bytes = bytes.first_chunk::<HEADER>()?;
+    let [length, checksum, own] = [0, 1, 2].map(|index| u32::from_le_bytes(bytes.as_chunks().0[index]));
+    (crc32fast::hash(&bytes[..8]) == own).then_some((length as usize, checksum))
+}
+
+/// Whether what is left of `log` from `at` on was never synced, so that its request was never carried out. A record is
+/// synced before the next is written, so only the last may be torn: it is cut short, or has zeros for a sector.
+fn is_torn(log: &[u8], at: usize) -> bool {
+    let rest = &log[at..];
+    let (first, others) = rest.split_at((SECTOR - at % SECTOR).min(rest.len()));
+    let has_zeros = others.chunks(SECTOR).chain([first]).any(|sector| sector.iter().all(|byte| *byte == 0));
+    let is_short = rest.len() < HEADER + header(rest).map_or(0, |(length, _)| length);
+    is_short || has_zeros && (1..rest.len()).all(|later| header(&rest[later..]).is_none())
+}
+
+/// Of a stretch of [`DATA`].
+pub(super) fn checksum(data: &File, range: Range<u64>) -> io::Result<u32> {
+    let (mut hasher, mut buffer) = (crc32fast::Hasher::new(), vec![0; (range.end - range.start).min(1 << 20) as usize]);
+    for at in range.clone().step_by(1 << 20) {
+        let piece = &mut buffer[..(range.end - at).min(1 << 20) as usize];
+        data.read_exact_at(piece, at)?;
+        hasher.update(piece);
+    }
+    Ok(hasher.finalize())
+}
+
+pub(super) fn cannot_restore(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::other(format!("cannot restore {}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_passes_for_a_torn_end() {
+        let folder = tempfile::tempdir().unwrap();
+        let read = |log: &[u8]| {
+            fs::write(folder.path().join(LOG), log).unwrap();
+            Record::read_all(folder.path()).map(|records| records.len()).ok()
+        };
+        let [first, second] = ["/one", "/two"].map(|path| Record::Absent(path.into()).encode());
+        let log = [&first[..], &second].concat();
+        for bit in 0..8 * log.len() {
+            let mut damaged = log.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(read(&damaged), None, "bit {bit}");
+        }
+        (first.len()..log.len()).for_each(|end| assert_eq!(read(&log[..end]), Some(1)));
+        assert_eq!(read(&[first, vec![0; second.len()]].concat()), Some(1));
     }
 }

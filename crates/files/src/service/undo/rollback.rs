@@ -15,35 +15,27 @@ use holdfast_sandbox::{Access, Policy};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, renameat, symlinkat, unlinkat};
 use rustix::io::Errno;
 
-use super::record::{DATA, LOG, Record};
+use super::record::{DATA, LOG, Record, cannot_restore};
 use super::{copy, disk};
 use crate::service::paths::{Place, is_the_launchers};
 
 /// Returns the job's files to when the log in `folder` was begun, and leaves it empty. Later logs must be rolled back
-/// first. `unknown` is told of each command that has run meanwhile, whose effects stay.
+/// first, and a [`super::DryRun`] of all before that. `unknown` is told of each command that has run meanwhile, whose
+/// effects stay.
 pub fn roll_back(folder: &Path, policy: &Policy, mut unknown: impl FnMut(String)) -> io::Result<()> {
     let log = Place::of(&folder.join(LOG))?.open_plain(OFlags::WRONLY)?;
-    for (offset, record) in Record::decode_all(&fs::read(folder.join(LOG))?)?.into_iter().rev() {
-        let paths: Vec<&Path> = match &record {
-            Record::Command(command) => {
-                unknown(command.clone());
-                Vec::new()
-            }
-            Record::Moved { from, to } => vec![from.as_ref(), to.as_ref()],
-            Record::Absent(path)
-            | Record::Attributes(path, _)
-            | Record::File { path, .. }
-            | Record::Link { path, .. }
-            | Record::Folder { path, .. }
-            | Record::Contents { path, .. } => vec![path.as_ref()],
-        };
+    for (offset, record) in Record::read_all(folder)?.into_iter().rev() {
+        if let Record::Command(command) = &record {
+            unknown(command.clone());
+        }
+        let paths = if matches!(record, Record::Mounted(_)) { Vec::new() } else { record.paths() };
         let applied = admit(&paths, &record, policy).and_then(|places| match &places[..] {
             [] => Ok(()),
             places => {
                 apply(folder, &record, places).and_then(|()| Ok(places.iter().try_for_each(Place::sync_folder)?))
             }
         });
-        applied.map_err(|error| io::Error::other(format!("cannot restore {}: {error}", paths[0].display())))?;
+        applied.map_err(|error| cannot_restore(paths[0], &error))?;
         log.set_len(offset)?;
         log.sync_data()?;
     }
@@ -53,24 +45,36 @@ pub fn roll_back(folder: &Path, policy: &Policy, mut unknown: impl FnMut(String)
 /// The places of a record's `paths`, or none if there is nothing to do.
 fn admit(paths: &[&Path], record: &Record, policy: &Policy) -> io::Result<Vec<Place>> {
     let places = match paths.iter().map(|path| Place::exactly(path)).collect::<Result<Vec<_>, _>>() {
-        // Paths were logged without links. A command may since have removed a folder, or put a link in its place.
+        // Paths were logged without links. The dry run has found a reason why the folder is not there.
         Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(Vec::new()),
         places => places?,
     };
     let moves = matches!(record, Record::Moved { .. }) && places[0].stat().is_err() && places[1].stat().is_ok();
+    permit(paths, moves, policy).map(|()| places)
+}
+
+/// Fails unless the job may change a record's `paths`. It `moves` if the second is about to get the name of the first.
+pub(super) fn permit(paths: &[&Path], moves: bool, policy: &Policy) -> io::Result<()> {
     if moves && policy.leads_to_rule(paths[1]) {
         return Err(io::Error::other(format!("what the job may use is defined by the name {}", paths[1].display())));
     }
     match paths.iter().find(|path| policy.access(path) != Access::Write || is_the_launchers(path)) {
         Some(path) => Err(io::Error::other(format!("the job {}", policy.refusal(path, Access::Write)))),
-        None => Ok(places),
+        None => Ok(()),
     }
 }
 
+/// A file that is kept beside the log in `folder`.
+pub(super) fn kept_at(folder: &Path, name: &str) -> Result<Place, Errno> {
+    Place::of(&folder.join(Path::new(name).file_name().ok_or(Errno::INVAL)?))
+}
+
 fn apply(folder: &Path, record: &Record, places: &[Place]) -> io::Result<()> {
-    let kind = |place: &Place| place.stat().ok().map(|found| FileType::from_raw_mode(found.st_mode));
-    let (place, found) = (&places[0], kind(&places[0]));
-    let kept_at = |name: &String| Place::of(&folder.join(Path::new(name).file_name().ok_or(Errno::INVAL)?));
+    let kind = |place: &Place| match place.stat() {
+        Err(Errno::NOENT) => Ok(None),
+        found => found.map(|found| Some(FileType::from_raw_mode(found.st_mode))),
+    };
+    let (place, found) = (&places[0], kind(&places[0])?);
     match record {
         Record::Absent(_) => match found {
             // What a command has put there is left alone.
@@ -81,14 +85,14 @@ fn apply(folder: &Path, record: &Record, places: &[Place]) -> io::Result<()> {
             Some(_) => remove(place),
             None => Ok(()),
         },
-        Record::File { kept, .. } if found.is_none() => put_back(&kept_at(kept)?, place),
-        Record::File { kept, .. } => remove(&kept_at(kept)?).or(Ok(())),
+        Record::File { kept, .. } if found.is_none() => put_back(&kept_at(folder, kept)?, place),
+        Record::File { kept, .. } => remove(&kept_at(folder, kept)?).or(Ok(())),
         Record::Link { text, .. } if found.is_none() => Ok(symlinkat(text, &place.folder, place.name())?),
         Record::Folder { mode, .. } if found.is_none() => {
             mkdirat(&place.folder, place.name(), Mode::RWXU)?;
             open_to_restore(place)?.set_permissions(Permissions::from_mode(*mode))
         }
-        Record::Moved { .. } if found.is_none() && kind(&places[1]).is_some() => Ok(rename(&places[1], place)?),
+        Record::Moved { .. } if found.is_none() && kind(&places[1])?.is_some() => Ok(rename(&places[1], place)?),
         Record::Attributes(_, old) if found == Some(FileType::from_raw_mode(old.mode)) => {
             let file = open_to_restore(place)?;
             if file.metadata()?.is_file() && file.metadata()?.len() != old.size {

@@ -1,0 +1,202 @@
+//! Goes through undo logs without changing anything, to find out whether all is there that they need.
+//!
+//! A folder that is not mounted yet looks like one in which there is nothing to undo. So whatever is missing must have a
+//! reason: the job had made it after that moment, or a command of the job was seen to remove it.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use holdfast_sandbox::Policy;
+use rustix::fs::FileType;
+use rustix::io::Errno;
+
+use super::record::{self, DATA, Record};
+use super::rollback::{kept_at, permit};
+use super::{disk, gone};
+use crate::service::paths::Place;
+use crate::service::reopening::Closed;
+use crate::wire::FileId;
+
+/// What a name would lead to.
+#[derive(Clone)]
+enum Entry {
+    Absent,
+    /// An empty folder, or a link.
+    Made(FileType),
+    /// What is at this path now.
+    At(PathBuf),
+}
+
+/// The files as they would be after some logs.
+#[derive(Default)]
+pub struct DryRun {
+    /// The names that would have changed. Each stands for all below it too.
+    names: BTreeMap<PathBuf, Entry>,
+    missing: BTreeMap<PathBuf, ()>,
+    gone: HashSet<PathBuf>,
+    /// The bytes that each file has or would get back; and the name and size that it is to have.
+    bytes: HashMap<FileId, Vec<Range<u64>>>,
+    sizes: HashMap<FileId, (PathBuf, u64)>,
+    has_commands: bool,
+}
+
+/// Takes out `top` and all below it, with their paths from there on.
+fn take_tree<T>(map: &mut BTreeMap<PathBuf, T>, top: &Path) -> Vec<(PathBuf, T)> {
+    let paths = Vec::from_iter(map.range(top.to_owned()..).map(|it| it.0.clone()).take_while(|it| it.starts_with(top)));
+    paths.into_iter().filter_map(|path| Some((path.strip_prefix(top).ok()?.into(), map.remove(&path)?))).collect()
+}
+
+fn move_tree<T>(map: &mut BTreeMap<PathBuf, T>, from: &Path, to: &Path) {
+    let tree = take_tree(map, from);
+    map.extend(tree.into_iter().map(|(rest, value)| (to.iter().chain(&rest).collect(), value)));
+}
+
+impl DryRun {
+    /// Goes back through the log in `folder`. Later logs come first.
+    pub fn roll_back(&mut self, folder: &Path, policy: &Policy) -> io::Result<()> {
+        self.gone.extend(gone::read(folder));
+        for (_, record) in Record::read_all(folder)?.iter().rev() {
+            self.has_commands |= matches!(record, Record::Command(_));
+            let Some(path) = record.paths().first().copied() else { continue };
+            match self.apply(folder, record, policy) {
+                // The job may have taken away its own permission, which it would have back by now.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::ACCESS) => {}
+                applied => applied.map_err(|error| record::cannot_restore(path, &error))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the files would be as they were, with all that were `open` then.
+    pub(in crate::service) fn conclude(mut self, open: &Closed) -> io::Result<()> {
+        for path in open.needed_paths() {
+            if self.kind(path).is_ok_and(|kind| kind.is_none()) {
+                self.missing.insert(path.into(), ());
+            }
+        }
+        if let Some(path) = self.missing.keys().next() {
+            let advice =
+                if self.has_commands { "; if a command of the job has removed it, make an empty one" } else { "" };
+            let path = path.display();
+            return Err(io::Error::other(format!("{path} is missing, not mounted, or behind a symbolic link{advice}")));
+        }
+        for (id, (path, size)) in self.sizes.iter().filter(|_| !self.has_commands) {
+            let mut ranges = self.bytes[id].clone();
+            ranges.sort_by_key(|range| range.start);
+            let end = ranges.iter().fold(0, |end, range| if range.start <= end { end.max(range.end) } else { end });
+            if end < *size {
+                let path = path.display();
+                return Err(io::Error::other(format!("{path} has only {end} of the {size} bytes that it had")));
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, folder: &Path, record: &Record, policy: &Policy) -> io::Result<()> {
+        if let Record::Mounted(path) = record {
+            let path = Path::new(path);
+            let device = |path: &Path| path.metadata().map(|it| it.dev()).ok();
+            // Another computer may have a copy there, on the same file system as the rest.
+            if device(path) == path.parent().and_then(device) && fs::read_dir(path)?.next().is_none() {
+                self.miss(path);
+            }
+            return Ok(());
+        }
+        let paths = record.paths();
+        let (path, found) = (paths[0], self.kind(paths[0])?);
+        if matches!(record, Record::Absent(_)) {
+            take_tree(&mut self.missing, path);
+        }
+        let mut has_folders = true;
+        for folder in paths.iter().filter_map(|path| path.parent()) {
+            if self.kind(folder)? != Some(FileType::Directory) {
+                has_folders = false;
+                self.miss(folder);
+            }
+        }
+        if let Record::Moved { .. } = record
+            && found.is_none()
+        {
+            move_tree(&mut self.missing, paths[1], path);
+        }
+        if !has_folders {
+            return Ok(());
+        }
+        let moves = matches!(record, Record::Moved { .. }) && found.is_none() && self.kind(paths[1])?.is_some();
+        permit(&paths, moves, policy)?;
+        match record {
+            Record::Absent(_) => {
+                self.file(path)?.inspect(|id| _ = self.sizes.remove(id));
+                self.set(path, Entry::Absent);
+            }
+            Record::File { kept, .. } if found.is_none() => {
+                let kept = kept_at(folder, kept)?;
+                kept.stat().map_err(|error| io::Error::other(format!("the undo log lacks its copy: {error}")))?;
+                self.set(path, Entry::At(kept.path));
+            }
+            Record::Link { .. } if found.is_none() => self.set(path, Entry::Made(FileType::Symlink)),
+            Record::Folder { .. } if found.is_none() => self.set(path, Entry::Made(FileType::Directory)),
+            Record::Moved { .. } if moves => {
+                self.set(path, self.entry(paths[1]));
+                move_tree(&mut self.names, paths[1], path);
+                self.set(paths[1], Entry::Absent);
+            }
+            Record::Moved { .. } if found.is_none() && !self.is_gone(paths[1]) => self.miss(path),
+            Record::Attributes(_, old) if found != Some(FileType::from_raw_mode(old.mode)) => self.miss(path),
+            Record::Attributes(_, old) => _ = self.file(path)?.map(|id| self.sizes.insert(id, (path.into(), old.size))),
+            &Record::Contents { offset, length, at, checksum, .. } => {
+                let data = Place::of(&folder.join(DATA))?.open_plain(rustix::fs::OFlags::RDONLY)?;
+                if record::checksum(&data, at..at + length).ok() != Some(checksum) {
+                    return Err(io::Error::other("its old contents in the undo log are damaged"));
+                }
+                self.file(path)?.inspect(|id| self.bytes.entry(*id).or_default().push(offset..offset + length));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn is_gone(&self, path: &Path) -> bool {
+        path.ancestors().any(|it| self.gone.contains(it))
+    }
+
+    fn miss(&mut self, path: &Path) {
+        if !self.is_gone(path) {
+            self.missing.insert(path.into(), ());
+        }
+    }
+
+    fn set(&mut self, path: &Path, entry: Entry) {
+        take_tree(&mut self.names, path);
+        self.names.insert(path.into(), entry);
+    }
+
+    fn entry(&self, path: &Path) -> Entry {
+        match path.ancestors().find_map(|top| Some((self.names.get(top)?, path.strip_prefix(top).ok()?))) {
+            Some((Entry::At(now), rest)) => Entry::At(now.iter().chain(rest).collect()),
+            Some((entry, rest)) if rest.as_os_str().is_empty() => entry.clone(),
+            Some(_) => Entry::Absent,
+            None => Entry::At(path.into()),
+        }
+    }
+
+    fn kind(&self, path: &Path) -> io::Result<Option<FileType>> {
+        Ok(match self.entry(path) {
+            Entry::Absent => None,
+            Entry::Made(kind) => Some(kind),
+            Entry::At(now) => Place::look_at(&now)?.map(|found| FileType::from_raw_mode(found.st_mode)),
+        })
+    }
+
+    /// The regular file that would be at `path`.
+    fn file(&mut self, path: &Path) -> io::Result<Option<FileId>> {
+        let Entry::At(now) = self.entry(path) else { return Ok(None) };
+        let found = Place::look_at(&now)?.map(disk::status).filter(|it| FileType::from_raw_mode(it.mode).is_file());
+        found.inspect(|found| self.bytes.entry(found.id).or_default().push(0..found.size));
+        Ok(found.map(|found| found.id))
+    }
+}
