@@ -17,6 +17,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use crate::data_dir::{pack_records, unpack_records};
 use crate::mailbox::{Mailbox, News};
 
 /// How long to wait for the first peer, which may be dead or out of reach, and at most for any.
@@ -136,14 +137,17 @@ impl Stock {
 
     fn description(&self, job: MachineId) -> io::Result<Bytes> {
         let known = self.descriptions.lock().expect("a panic aborts").get(&job).map(|(bytes, _)| bytes.clone());
-        known.map_or_else(|| fs::read(self.folder_of(job).join(DESCRIPTION)).map(Bytes::from), Ok)
+        // A copy that is damaged or unreadable counts as missing, so that another machine's is fetched.
+        let stored = || unpack_records(&fs::read(self.folder_of(job).join(DESCRIPTION)).ok()?).pop();
+        let checked = || stored().filter(|(of, _): &(MachineId, Bytes)| *of == job).map(|(_, bytes)| bytes);
+        known.or_else(checked).ok_or(ErrorKind::NotFound.into())
     }
 
     fn put_description(&self, job: MachineId, description: Bytes) {
-        let now = Instant::now();
+        let (now, record) = (Instant::now(), pack_records(&[(job, &description)]));
         let is_new =
             self.descriptions.lock().expect("a panic aborts").insert(job, (description.clone(), now)).is_none();
-        if is_new && let Err(error) = put(&self.folder_of(job).join(DESCRIPTION), "given", 0, &description, true) {
+        if is_new && let Err(error) = put(&self.folder_of(job).join(DESCRIPTION), "given", 0, &record, true) {
             tracing::warn!("a job's description is only in memory: {error}");
         }
     }

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug R8. Expected to fail.
+# Bug R8.
 """The pool loses power before the job's first checkpoint. One bit flips in one machine's copy of the job's description, in an
 argument. The rank that starts there runs with that argument, and the job ends with 0 and a wrong result.
 
