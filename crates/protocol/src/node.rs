@@ -13,6 +13,8 @@ use crate::pool::{Change, Decree, Pool};
 
 /// How long a proposal is left to take effect before it is made again.
 pub(crate) const PROPOSE_AGAIN: Millis = 400;
+/// One that is made again within this time has probably gone to a seat that could not enter it.
+const REPEATED_WITHIN: Millis = 3 * PROPOSE_AGAIN;
 /// With no news of a majority for this long, a node looks for decrees by other ways: it may have been given up.
 const ADRIFT_AFTER: Millis = 3_000;
 /// The news comes by more hops in a larger pool, so this is added for each doubling beyond 32 machines.
@@ -354,8 +356,9 @@ impl Node {
     }
 
     fn propose(&mut self, decree: Decree, now: Millis, network: &mut dyn Network) {
-        self.proposed.retain(|(_, at)| now < at + PROPOSE_AGAIN);
-        if self.proposed.iter().any(|(made, _)| *made == decree) {
+        self.proposed.retain(|(_, at)| now < at + REPEATED_WITHIN);
+        let last = self.proposed.iter().rfind(|(made, _)| *made == decree).map(|(_, at)| *at);
+        if last.is_some_and(|at| now < at + PROPOSE_AGAIN) {
             return;
         }
         self.proposed.push((decree.clone(), now));
@@ -367,6 +370,10 @@ impl Node {
         let mut seats: Vec<_> = others().filter(|seat| members.live[seat].seated).collect();
         if seats.is_empty() {
             seats.extend(others());
+        }
+        // Most of those have no vote left, so they are tried only when a seat has had its chance.
+        if last.is_some() {
+            seats.extend(members.outgoing_voters().filter(|voter| *voter != self.me));
         }
         // A different seat each time, since the last one may be gone; and from a different start for each decree, so
         // that several which are repeated together do not each keep to one seat.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H4. Expected to fail.
+# Bug H4.
 """Of three machines, two are drained, while the link between the third and etcd's leader is dead (and relayed).
 The job must go on, or say `paused`. With --control the link is sound. With --to-the-end the drains run out."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H4. Expected to fail.
+# Bug H4.
 """Two of three coordinators drain while the third, which stays, has no touch with etcd's majority.
 
 The two still have a majority. So the job must go on, or say why it does not. With `--control` nothing drains.

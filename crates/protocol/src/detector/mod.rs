@@ -172,8 +172,8 @@ impl Detector {
         }
         if self.reached(peer) {
             // As in SWIM's indirect probe: the other judges may have only a dead link to it.
-            let judges = node.pool.members.seats.iter().filter(|seat| **seat != peer);
-            node.outbox.frames.extend(judges.map(|judge| (*judge, Frame::Reached(peer))));
+            let judges = node.pool.members.judges().filter(|judge| *judge != peer);
+            node.outbox.frames.extend(judges.map(|judge| (judge, Frame::Reached(peer))));
         }
         self.mute_judges.remove(&peer);
         self.blackouts.heard(peer);
@@ -291,7 +291,8 @@ impl Detector {
             if judges.iter().all(|judge| !node.pool.members.live[judge].seated || is_mute(judge)) {
                 self.handle_accusation(node, node.me, accused, now);
             }
-            node.outbox.frames.extend(judges.into_iter().map(|judge| (judge, Frame::Accuse(accused))));
+            let hearers = node.pool.members.judges().filter(|judge| *judge != accused && *judge != node.me);
+            node.outbox.frames.extend(hearers.map(|hearer| (hearer, Frame::Accuse(accused))));
             // The accused is told too. If it does hear this machine, it may be the only one that can tell that this one is deaf.
             node.outbox.frames.extend((silence >= 2 * self.patience).then_some((accused, Frame::Accuse(accused))));
         }

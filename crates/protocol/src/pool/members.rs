@@ -52,6 +52,18 @@ impl Members {
         self.live.get(&machine).is_some_and(|member| member.disk_full)
     }
 
+    /// The draining machines that have given up their seats. They keep their votes until the others can do without
+    /// them, and meanwhile may be the only ones that are in touch with a majority.
+    pub(crate) fn outgoing_voters(&self) -> impl Iterator<Item = MachineId> + '_ {
+        let had_vote = self.live.iter().filter(|(_, member)| member.draining && member.seated);
+        had_vote.map(|(id, _)| *id).filter(|id| !self.seats.contains(id))
+    }
+
+    /// The machines that may be able to give another up.
+    pub(crate) fn judges(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.seats.iter().copied().chain(self.outgoing_voters())
+    }
+
     /// The machines that are not draining.
     pub(super) fn staying(&self) -> impl Iterator<Item = &Member> {
         self.live.values().filter(|member| !member.draining)

@@ -13,6 +13,7 @@ mod power_cuts;
 mod races;
 mod rescues;
 mod rumour_model;
+mod seats;
 mod seeds;
 mod stalls;
 mod stores;
