@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H7. Expected to fail.
+# Bug H7.
 """In a pool of eight, the disks of three coordinators fill up, 15 s apart. Five machines have room, so the job must go on."""
 import subprocess
 import sys

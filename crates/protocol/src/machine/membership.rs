@@ -11,7 +11,7 @@ use crate::host::Network;
 use crate::ids::*;
 use crate::marks::mark;
 use crate::node::{Node, RECOUNT};
-use crate::pool::{Decree, JobDecree};
+use crate::pool::{Decree, JobDecree, Member};
 
 /// A job is revived only when no machine has come or gone for this long, so that the best copies are there to choose.
 const REVIVE_AFTER: Millis = 3_000;
@@ -23,6 +23,8 @@ const RESCUE_WITHIN: Millis = 10_000;
 const REPAIR_AFTER: Millis = 5_000;
 /// A disk that was full is tried again after the first of these, and twice as late each time that it is soon full again.
 const DISK_RETRY: (Millis, Millis) = (2_000, 60_000);
+/// A seat that does not serve while others do is given up after the first of these, or the second if it has yet to vote.
+const RESIGN_AFTER: (Millis, Millis) = (10_000, 90_000);
 
 impl Machine {
     pub(super) fn tend_membership(&mut self, now: Millis, network: &dyn Network) {
@@ -34,6 +36,7 @@ impl Machine {
                 self.node.outbox.proposals.extend(join);
                 // It has resumed the ledger, and vouches for nothing until the members that it will watch have answered.
                 self.node.undecided_since = self.node.serving.then_some(0);
+                self.seat_was_sound_at = now;
             }
             return;
         };
@@ -72,6 +75,7 @@ impl Machine {
             (has_room, Decree::DiskFull(me, false)),
         ];
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));
+        self.review_seat(&member, now);
         self.tend_stranded_jobs(now);
         self.count_machines(now);
         self.order_repairs(now);
@@ -89,6 +93,19 @@ impl Machine {
             if now >= since + REPAIR_AFTER {
                 outbox.proposals.push(Decree::Job(id, JobDecree::Repair));
             }
+        }
+    }
+
+    /// Passes on a seat that has failed, or that a full disk is about to stop, while there is still a majority to agree to it.
+    fn review_seat(&mut self, member: &Member, now: Millis) {
+        let (members, me) = (&self.node.pool.members, self.spec.id);
+        let has_seat = members.seats.contains(&me);
+        if !has_seat || self.node.serving || self.node.is_adrift(now) {
+            self.seat_was_sound_at = now;
+        }
+        let has_failed = now > self.seat_was_sound_at + if member.seated { RESIGN_AFTER.0 } else { RESIGN_AFTER.1 };
+        if has_seat && (has_failed || member.disk_full) && members.successor().is_some() {
+            self.node.outbox.proposals.push(Decree::Resign(me));
         }
     }
 

@@ -64,6 +64,8 @@ pub struct Machine {
     counting_since: BTreeMap<(JobId, View), Millis>,
     /// Since when it has watched this rank of each job run nowhere, and lack a copy.
     unrepaired_since: BTreeMap<(JobId, (Rank, Epoch)), Millis>,
+    /// When it last had no seat, or one that served, or no news of a majority that does without it.
+    seat_was_sound_at: Millis,
     disk_full_since: Option<Millis>,
     /// When the disk was last taken to be full, and how long it is then left alone.
     disk_retry: Option<(Millis, Millis)>,
@@ -91,6 +93,7 @@ impl Machine {
             stranded_since: BTreeMap::new(),
             counting_since: BTreeMap::new(),
             unrepaired_since: BTreeMap::new(),
+            seat_was_sound_at: now,
             disk_full_since: None,
             disk_retry: None,
         }

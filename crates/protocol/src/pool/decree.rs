@@ -235,6 +235,8 @@ pub enum Decree {
     Join(Arc<MachineSpec>),
     /// The machine's seat has a vote.
     Seated(MachineId),
+    /// It cannot run its seat, which goes to another machine if one is free.
+    Resign(MachineId),
     /// The machine is to give up its ranks, copies and seat.
     Drain(MachineId),
     /// Whether the machine's disk is full.

@@ -21,9 +21,15 @@ pub struct Member {
     pub disk_full: bool,
     /// Whether its seat has a vote yet.
     pub seated: bool,
+    /// It has given up a seat that it could not run, so it is the last to get another.
+    pub resigned: bool,
 }
 
 impl Member {
+    fn suits_a_seat(&self) -> bool {
+        !self.disk_full && !self.resigned
+    }
+
     /// Sorts `m2` before `m10`.
     pub fn order(&self) -> (usize, &str, MachineId) {
         (self.spec.name.len(), &self.spec.name, self.spec.id)
@@ -144,7 +150,7 @@ impl Members {
 
     pub(super) fn add(&mut self, spec: Arc<MachineSpec>) {
         self.by_disk.insert(spec.disk, spec.id);
-        self.live.insert(spec.id, Member { spec, draining: false, disk_full: false, seated: false });
+        self.live.insert(spec.id, Member { spec, draining: false, disk_full: false, seated: false, resigned: false });
     }
 
     pub(super) fn remove(&mut self, machine: MachineId, view: View) -> bool {
@@ -198,7 +204,20 @@ impl Members {
 
     fn next_for_a_seat(&self) -> Option<MachineId> {
         let free = self.live.values().filter(|member| !member.draining && !self.seats.contains(&member.spec.id));
-        free.min_by_key(|member| (self.seats_in_zone_of(member.spec.id), member.order())).map(|member| member.spec.id)
+        free.min_by_key(|member| (!member.suits_a_seat(), self.seats_in_zone_of(member.spec.id), member.order()))
+            .map(|member| member.spec.id)
+    }
+
+    /// The machine that would get a seat which another gives up, if any is likely to do better.
+    pub(crate) fn successor(&self) -> Option<MachineId> {
+        self.next_for_a_seat().filter(|taker| self.live[taker].suits_a_seat())
+    }
+
+    pub(super) fn resign(&mut self, giver: MachineId) {
+        if let Some(taker) = self.successor().filter(|_| self.seats.contains(&giver)) {
+            self.bequeath_seat(giver, taker);
+            self.live.entry(giver).and_modify(|member| (member.seated, member.resigned) = (false, true));
+        }
     }
 
     /// The first to join may have given one zone a majority. Its seats then go to other zones, one at a time and only
@@ -210,7 +229,7 @@ impl Members {
             return;
         }
         let is_better = |taker: &MachineId| self.seats_in_zone_of(*taker) + 2 <= self.seats_in_zone_of(giver);
-        if let Some(taker) = self.next_for_a_seat().filter(is_better) {
+        if let Some(taker) = self.successor().filter(is_better) {
             mark("a seat goes to another zone");
             self.bequeath_seat(giver, taker);
             self.live.entry(giver).and_modify(|member| member.seated = false);

@@ -127,6 +127,7 @@ impl Pool {
                 let has_seat = self.members.seats.contains(machine);
                 self.update(*machine, |member| member.seated |= has_seat || member.draining)
             }
+            Decree::Resign(machine) => self.members.resign(*machine),
             Decree::Drain(machine) => self.update(*machine, |member| member.draining = true),
             Decree::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = *full),
             Decree::Lost(machine) if self.members.is_live(*machine) => self.remove(*machine, true, &mut changes),

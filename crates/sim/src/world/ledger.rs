@@ -336,6 +336,7 @@ fn name_decree(decree: &Decree) -> &'static str {
         Decree::Found { .. } => "decree Found",
         Decree::Join(_) => "decree Join",
         Decree::Seated(_) => "decree Seated",
+        Decree::Resign(_) => "decree Resign",
         Decree::Drain(_) => "decree Drain",
         Decree::DiskFull(..) => "decree DiskFull",
         Decree::Lost(_) => "decree Lost",
