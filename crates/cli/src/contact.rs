@@ -73,6 +73,8 @@ pub struct Sight {
     pub pool: Pool,
     /// Whether that agent has news of a majority of the coordinators. If not, all this may be stale.
     pub in_touch: bool,
+    /// Whether that agent has not caught up since it started, and too few seats answer to show that it has missed nothing.
+    may_be_old: bool,
     pub complaint: Option<String>,
 }
 
@@ -129,7 +131,12 @@ impl Contact {
             !survey.decrees.is_empty(),
             "the agent at {address} is in no pool yet; try `holdfast init --pool {pool}`"
         );
-        Ok(self.sight(address, survey))
+        let has_joined = survey.has_joined;
+        let mut sight = self.sight(address, survey);
+        if !has_joined && !sight.in_touch {
+            sight.ask_seats();
+        }
+        Ok(sight)
     }
 
     pub fn sight(&self, address: String, survey: Survey) -> Sight {
@@ -140,6 +147,7 @@ impl Contact {
             lineage: Lineage::default(),
             pool: Pool::default(),
             in_touch: false,
+            may_be_old: false,
             complaint: None,
         };
         sight.learn(survey);
@@ -183,6 +191,35 @@ impl Sight {
             self.lineage.push(&decree);
             self.history.push(decree);
         }
+    }
+
+    /// Holds what an agent has from its disk against what the seats know.
+    fn ask_seats(&mut self) {
+        let members = &self.pool.members;
+        let addresses: Vec<_> = members.seats.iter().map(|seat| members.live[seat].spec.address.clone()).collect();
+        let (seats, mut answered) = (Contact { addresses, secret: self.contact.secret.clone() }, 0);
+        for (address, survey) in seats.survey_all().filter_map(|(address, answer)| Some((address, answer.ok()?))) {
+            answered += 1;
+            let knows_more = survey.in_touch || survey.lineage.length() > self.pool.view;
+            if knows_more && !survey.decrees.is_empty() && !is_foreign(&self.lineage, &survey) {
+                *self = self.contact.sight(address, survey);
+            }
+            if self.in_touch {
+                return;
+            }
+        }
+        self.may_be_old = 2 * answered <= seats.addresses.len();
+    }
+
+    /// Fails if what is known may come from an old disk.
+    pub fn ensure_caught_up(&self) -> Result<()> {
+        ensure!(
+            !self.may_be_old,
+            "this may be long out of date: the agent at {} has not caught up since it started, and most coordinators do not \
+             answer; ask another agent, or wait for them",
+            self.address
+        );
+        Ok(())
     }
 
     /// The job of this number or name, or the latest. A name means the one that runs, or else the latest.
@@ -275,6 +312,7 @@ mod tests {
                 pool: None,
                 in_touch: true,
                 serving: true,
+                has_joined: true,
                 seats: Vec::new(),
                 complaint: None,
             }

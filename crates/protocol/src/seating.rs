@@ -141,6 +141,7 @@ impl Seating {
             decrees: decrees.to_vec(),
             pool: (known == 0 || known < from).then(|| machine.annals().pool),
             in_touch: !machine.is_adrift(now),
+            has_joined: machine.standing() == Standing::Member,
             serving: self.serving,
             seats: seat_disks(machine),
             complaint: None,

@@ -23,6 +23,8 @@ pub struct Survey {
     pub pool: Option<Arc<Pool>>,
     /// Whether it has had news of a majority of the coordinators in the last seconds.
     pub in_touch: bool,
+    /// Whether the pool has admitted it since it started or was given up. If not, it may know only what an old disk had.
+    pub has_joined: bool,
     /// Whether it holds a seat that is in touch with a majority, and so speaks for the ledger.
     pub serving: bool,
     /// The disks of the machines that hold the seats, as far as it knows.
@@ -78,6 +80,7 @@ mod tests {
                 pool: None,
                 in_touch,
                 serving,
+                has_joined: true,
                 seats: Vec::new(),
                 complaint: None,
             },

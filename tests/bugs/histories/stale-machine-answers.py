@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R10. Expected to fail.
+# Bug R10.
 """A machine comes back with an old disk, and cannot reach the others yet. Asked about the pool, it must not answer from that disk."""
 
 import json

@@ -26,7 +26,8 @@ pub struct Jobs {
 
 impl Jobs {
     pub fn run(self) -> Result<()> {
-        let mut jobs = Overview::of(&self.pool.contact()?.look()?).jobs;
+        let sight = self.pool.contact()?.look()?;
+        let mut jobs = Overview::of(&sight).jobs;
         jobs.retain(|job| self.all || job.exit_code.is_none());
         match jobs_table(&jobs) {
             _ if self.json => print(serde_json::to_string(&jobs)?),
@@ -34,7 +35,10 @@ impl Jobs {
             None if self.all => say("the pool has had no job"),
             None => say("no job is running; --all lists those that have ended"),
         }
-        Ok(())
+        if !sight.in_touch {
+            say("this may be stale, since no majority of the coordinators can be reached");
+        }
+        sight.ensure_caught_up()
     }
 }
 

@@ -32,6 +32,6 @@ impl Status {
                 "jobs resume when most coordinators are back; if those are gone for good, try `holdfast rebuild`";
             say(sight.complaint.as_deref().unwrap_or(advice));
         }
-        Ok(())
+        sight.ensure_caught_up()
     }
 }
