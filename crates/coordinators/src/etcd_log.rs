@@ -167,8 +167,9 @@ impl<'a> EtcdLog<'a> {
                     sleep(HEDGE_AFTER).await;
                 }
                 tracing::info!(first = u64::from_be_bytes(first), "the ledger is trimmed");
+            } else {
+                sleep(PROBE_EVERY).await;
             }
-            sleep(PROBE_EVERY).await;
         }
     }
 

@@ -111,9 +111,10 @@ impl News {
             if now < *since + PATIENCE && self.unstarted.range(earlier.clone()).next().is_some() {
                 return true;
             }
-            self.unstarted.extract_if(earlier.start..=earlier.end, |_, _| true).for_each(drop);
+            self.unstarted.extract_if(earlier, |_, _| true).for_each(drop);
             for what in events.drain(..) {
                 if matches!(what, RankEvent::Started { .. } | RankEvent::Restored { .. } | RankEvent::Moved { .. }) {
+                    self.unstarted.remove(&(rank, epoch));
                     self.ready.extend(self.rollback.before_start(rank, epoch));
                 }
                 match what {
@@ -170,6 +171,15 @@ mod tests {
             "Lost(MachineId(3))",
         ];
         assert_eq!(told(&mut news), expected);
+    }
+
+    #[test]
+    fn a_warning_does_not_pass_for_the_news_of_a_move() {
+        let mut news = News::default();
+        news.unstarted.insert((Rank(0), Epoch(1)), (MachineId(1), Origin::Move));
+        news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::Warning("no room".into()), 0);
+        news.lost(MachineId(1), 1);
+        assert_eq!(told(&mut news)[1..], ["1 Moved { pid: 0 }", "Lost(MachineId(1))"]);
     }
 
     #[test]
