@@ -61,8 +61,6 @@ fn versions(program: &Program) -> Vec<Option<[i64; 4]>> {
 }
 
 impl Runnable {
-    /// Starts checking at once, so that a spare does not first read the files while a job waits for it. Only a pass is
-    /// remembered from that: a newcomer's files may yet arrive.
     pub fn new(
         submitter: MachineId,
         program: Program,
@@ -70,7 +68,7 @@ impl Runnable {
         stock: Arc<Stock>,
         confinement: Confinement,
     ) -> Arc<Runnable> {
-        let runnable = Arc::new(Runnable {
+        Arc::new(Runnable {
             program,
             folder: stock.folder_of(submitter),
             is_unfit: false.into(),
@@ -80,15 +78,16 @@ impl Runnable {
             stock,
             confinement,
             verdict: Mutex::default(),
-        });
-        let early = runnable.clone();
-        holdfast_net::spawn(c"fitness", move || {
-            let mut verdict = early.verdict.lock().expect("a panic aborts");
-            if verdict.is_none() {
-                *verdict = early.check().ok().map(Ok);
-            }
-        });
-        runnable
+        })
+    }
+
+    /// Checks before any rank comes, so that a spare does not first read the files while a job waits for it. Only a pass is
+    /// remembered from that: a newcomer's files may yet arrive.
+    pub fn check_early(&self) {
+        let mut verdict = self.verdict.lock().expect("a panic aborts");
+        if verdict.is_none() && !self.has_ended.load(Relaxed) {
+            *verdict = self.check().ok().map(Ok);
+        }
     }
 
     /// The whole program, for a rank that is `restored` from an image or not. Fails, with the reason, if this machine must

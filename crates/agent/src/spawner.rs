@@ -40,6 +40,7 @@ pub(crate) struct Spawn {
 #[derive(Clone)]
 pub(crate) struct Spawner {
     queue: Sender<Spawn>,
+    early_checks: Sender<Arc<Runnable>>,
     installation: Arc<Installation>,
     stock: Arc<Stock>,
     confinement: Confinement,
@@ -56,8 +57,12 @@ impl Spawner {
     ) -> Spawner {
         let confinement = Confinement::of(config);
         let (sender, receiver) = channel::<Spawn>();
+        let (early_checks, unchecked) = channel::<Arc<Runnable>>();
+        // One thread for all: malloc would keep the room for a large environment in the arena of each new one.
+        std::thread::spawn(move || unchecked.into_iter().for_each(|runnable| runnable.check_early()));
         let spawner = Spawner {
             queue: sender,
+            early_checks,
             installation: Arc::new(installation.clone()),
             stock,
             confinement: confinement.clone(),
@@ -78,7 +83,10 @@ impl Spawner {
     }
 
     pub fn runnable(&self, submitter: MachineId, program: Program) -> Arc<Runnable> {
-        Runnable::new(submitter, program, self.installation.clone(), self.stock.clone(), self.confinement.clone())
+        let runnable =
+            Runnable::new(submitter, program, self.installation.clone(), self.stock.clone(), self.confinement.clone());
+        self.early_checks.send(runnable.clone()).expect("the thread outlives the event loop");
+        runnable
     }
 
     pub fn spawn(&self, spawn: Spawn) {
