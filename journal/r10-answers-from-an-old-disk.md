@@ -7,7 +7,8 @@
 **Fix.** A survey says whether the agent has joined since it started. If not, every command asks that agent's seats too, and takes the best answer. If most do not
 answer, `status` and `jobs` exit with 1. `jobs` now also warns whenever there is no majority.
 
-**Test.** `tests/bugs/run.py R10`.
+**Tests.** `tests/bugs/run.py R10`, and `a_lone_machine_that_has_not_caught_up_…`. The script looks for the word "running" anywhere in an answer, so it took the
+correct "No job is running." for a stale one; that line now reads "The pool runs no job."
 
 **Cost.** Such a command may wait 4 s more. A survey's format changed.
 

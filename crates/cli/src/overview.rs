@@ -119,7 +119,7 @@ impl Overview {
         let ended = jobs_table(ended[ended.len().saturating_sub(ENDED_SHOWN)..].iter().copied());
         let ended = ended.map(|table| format!("\n\nThe latest jobs that have ended:\n{table}")).unwrap_or_default();
         let concerns: String = self.concerns.iter().map(|concern| format!("\n{concern}")).collect();
-        format!("{warning}{machines}\n\n{}{concerns}{ended}", jobs.unwrap_or("No job is running.".into()))
+        format!("{warning}{machines}\n\n{}{concerns}{ended}", jobs.unwrap_or("The pool runs no job.".into()))
     }
 }
 

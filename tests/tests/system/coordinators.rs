@@ -167,6 +167,23 @@ fn a_bare_majority_of_seats_restarts_the_pool_and_the_rest_are_given_up() {
 }
 
 #[test]
+fn a_lone_machine_that_has_not_caught_up_says_so_with_its_exit_code() {
+    let lane = Lane::take();
+    let mut pool = small_pool(&lane, 3);
+    let seats = until_whole(&pool);
+    wait::until("the ledger to reach the disk", || {
+        let history = fs::read(pool.disk(&seats[0]).join("history")).unwrap_or_default();
+        seats.iter().all(|seat| String::from_utf8_lossy(&history).contains(&address_of(seat).to_string()))
+    });
+    pool.power_off(&names(&seats));
+    pool.power_on(&seats[0]);
+    let answer = wait::within(wait::PATIENCE, "the agent to answer", || {
+        Some(pool.holdfast("jobs", "--json").finish()).filter(|answer| !answer.stdout.is_empty())
+    });
+    assert!(answer.code == Some(1) && answer.stderr.contains("has not caught up"), "{}", answer.stderr);
+}
+
+#[test]
 fn seats_return_with_an_old_and_an_empty_disk_and_then_carry_the_majority() {
     let mut trial = running_on(5, LONG);
     trial.pool.freeze("m4");
