@@ -329,7 +329,7 @@ impl Job {
             JobDecree::Rescue { layout }
             | JobDecree::Revive { layout }
             | JobDecree::Halt { layout }
-            | JobDecree::GiveUp { layout } => layout == self.layout && self.apply_remedy(decree, view),
+            | JobDecree::GiveUp { layout } => layout == self.layout && self.apply_remedy(decree, members, view),
             JobDecree::ReplayFailed { layout, ref failure }
                 if layout == self.layout && self.revival.is_none() && self.is_news(failure) =>
             {

@@ -119,7 +119,7 @@ impl Job {
     }
 
     /// Applies such a decree, which was proposed in the present layout. True if that changed.
-    pub(super) fn apply_remedy(&mut self, decree: &JobDecree, view: View) -> bool {
+    pub(super) fn apply_remedy(&mut self, decree: &JobDecree, members: &Members, view: View) -> bool {
         match decree {
             JobDecree::Rescue { .. } if self.revival.is_none() => {
                 self.rescue.get_or_insert_with(|| Rescue::new(view, self.roster.clone()));
@@ -134,7 +134,9 @@ impl Job {
                 false
             }
             JobDecree::GiveUp { .. } if !self.stranded.is_empty() => {
-                let ranks = name_ranks(&self.stranded);
+                // After a power cut every rank is stranded, though most have their copies back.
+                let lost = self.stranded_without_disk(members);
+                let ranks = name_ranks(if lost.is_empty() { &self.stranded } else { &lost });
                 self.end(Ending::failure(format!(
                     "every sound copy of {ranks} is lost, so the job cannot go on; start it again, or from its archive"
                 )));

@@ -98,11 +98,13 @@ impl Job {
 
     /// Whether a revival has not begun, and would find a disk for every stranded rank.
     pub(crate) fn can_revive(&self, members: &Members) -> bool {
-        let has_disk = |rank: &Rank| {
-            let post = &self.posts[rank.0 as usize];
-            witnesses(post, members).any(|witness| !post.unsound.contains(&witness))
-        };
-        self.revival.is_none() && !self.is_outdated() && self.stranded.iter().all(has_disk)
+        self.revival.is_none() && !self.is_outdated() && self.stranded_without_disk(members).is_empty()
+    }
+
+    /// The stranded ranks of which no disk in the pool should have a sound copy.
+    pub(super) fn stranded_without_disk(&self, members: &Members) -> Vec<Rank> {
+        let has_disk = |post: &Post| witnesses(post, members).any(|witness| !post.unsound.contains(&witness));
+        self.stranded.iter().copied().filter(|rank| !has_disk(&self.posts[rank.0 as usize])).collect()
     }
 
     /// Whether every rank is being taken back.
