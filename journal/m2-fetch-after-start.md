@@ -6,7 +6,7 @@ hung if one before it in the group waited for it.
 **Cause.** `MPI_NO_OP` became a plain get, which travels on another lane than accumulates. The target took origins strictly in order.
 
 **Fix.** An atomic read is an action of its own, and travels with the accumulates. An origin is served out of turn exactly when the
-earlier one waits for it, which [edge chasing](one-sided.md#fetching-after-mpi_win_start) finds. That note has the options that were rejected:
+earlier one waits for it, which [edge chasing](one-sided.md) finds. That note has the options that were rejected:
 serving by arrival or after a delay would make the bits depend on timing.
 
 **Tests.** `tests/bugs/mpi/start-epoch-order.py`, `start-epoch-hang.py`, and, with lost machines and eight ways to wait,
