@@ -22,6 +22,12 @@ leaves its waits to be counted with its next choice. For those waits the second 
 - *It ends.* A wait that first ended out of turn has a record, which closed the direct path and is stable wherever anything depends on it. So no rank needs an unrecorded one in order to catch up.
 
 **Tests.** The scripts of R1 in `tests/bugs`. `replay/killed-together.py` kills two ranks at once, on one machine and on two, and checks every match; it failed without the fix.
+Its program was also run with kills at random moments. Without the fix the third run gave a wrong match.
+
+| Runs | Build | Wrong or hung |
+| --- | --- | --- |
+| 100, each with two kills of a machine's two ranks or more, synchronous sends | The second rule alone, for all waits; all scripts of R1 passed on it too | 0 |
+| 100, each with one kill of two ranks that had direct connections, on one machine in half of them, 3 MiB sends | As shipped | 0 |
 
 **Cost.** Where ranks share cores, every program now has determinants, and pays what one that reads the clock around each exchange pays: piggybacks, or in a large job a sync before messages leave.
 So do programs that use fences or synchronous sends, which also lose the direct path for small messages. Any job may now halt where [the promises](../docs/promises.md) say that determinants can be lost.

@@ -208,7 +208,7 @@ impl Job {
                 process.state = State::Crashed;
                 process.own_signal = None;
                 let crash = process.crash(libc::SIGTERM, progress, "its machine's shutdown".into());
-                self.reports.push_back(Report::Crashed(rank, crash));
+                self.report_crash(rank, crash);
             }
             Err(crash) => {
                 process.state = State::Crashed;
