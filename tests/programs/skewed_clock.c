@@ -10,7 +10,7 @@ static volatile long *skew;
 
 __attribute__((constructor)) static void start(void)
 {
-    int file = open("/dev/shm/skew", O_RDWR | O_CREAT, 0600);
+    int file = shm_open("/skew", O_RDWR | O_CREAT, 0600);
     if (ftruncate(file, 2 * sizeof(long)) == 0)
         skew = mmap(NULL, 2 * sizeof(long), PROT_READ, MAP_SHARED, file, 0);
     close(file);

@@ -10,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 static int rank, size;
@@ -36,7 +37,7 @@ static void write_part(int step, int each) {
     int file = open_snapshot(rank, each, O_WRONLY | O_CREAT);
     for (size_t at = 0; at < part; at += piece) {
         for (size_t word = 0; word < piece / 8; word += 512) words[word] = value(step, rank, at);
-        if (at == part / 2 && access("/dev/shm/pause", F_OK) == 0) raise(SIGSTOP);
+        if (at == part / 2 && shm_open("/pause", O_RDONLY, 0) >= 0) raise(SIGSTOP);
         insist(pwrite(file, words, piece, (each ? 0 : rank * part) + at) == (ssize_t)piece, "write");
     }
     insist(close(file) == 0, "close");

@@ -139,6 +139,9 @@ impl Saver<'_, '_> {
             FileType::Fifo => return refuse("a pipe to another process"),
             _ if !name.starts_with(b"/") => return refuse("a kernel object"),
             FileType::RegularFile if deleted => SourceKind::Nameless,
+            FileType::RegularFile if name.starts_with(b"/dev/shm/") && !is_input => {
+                return refuse("named shared memory");
+            }
             FileType::RegularFile if is_input => SourceKind::Input,
             FileType::Directory if deleted => return refuse("a deleted folder"),
             FileType::RegularFile | FileType::Directory | FileType::Symlink => SourceKind::Path,

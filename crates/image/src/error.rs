@@ -30,6 +30,7 @@ pub enum Failure {
     Mapping { address: u64, what: &'static str },
     Child,
     Timer,
+    QueuedSignal,
     StubbornThread { tid: i32 },
     System { action: &'static str, errno: i32 },
 }
@@ -45,6 +46,7 @@ impl From<Failure> for Error {
             Failure::Mapping { address, what } => format!("{what} ({} at {address:#x})", procfs::mapping_name(address)),
             Failure::Child => format!("a child process ({})", procfs::children().join(", ")),
             Failure::Timer => "a timer made by timer_create".into(),
+            Failure::QueuedSignal => "a real-time signal that is pending".into(),
             Failure::StubbornThread { tid } => format!("a thread that does not stop ({})", procfs::task_name(tid)),
             Failure::System { action, errno } => {
                 return Error::System { action, cause: io::Error::from_raw_os_error(errno) };

@@ -97,6 +97,7 @@ pub fn detach_from_files(staged: &std::path::Path) -> Result<(), Error> {
 
 fn capture_still(standstill: &Standstill, buffer: BorrowedFd, exclusions: &Exclusions) -> Result<Capture, Failure> {
     let attributes = Attributes::save()?;
+    let pending = standstill.note_pending_signals()?;
     let woke = standstill.while_marked(|resume| {
         let scratch = Scratch::new();
         let mut draft = Draft::new(buffer, &scratch)?;
@@ -108,6 +109,7 @@ fn capture_still(standstill: &Standstill, buffer: BorrowedFd, exclusions: &Exclu
         Woke::Here(length) => Ok(Capture::Taken { length: length? }),
         Woke::Restored => {
             settle_in(&attributes).unwrap_or_else(|failure| give_up(failure));
+            standstill.send_pending_signals(pending);
             Ok(Capture::Restored)
         }
     }

@@ -49,6 +49,20 @@ interpose! {
         arguments: Strings, environment: Strings
     ) -> c_int = |real| spawning(name, || real(pid, name, actions, attributes, arguments, environment));
 
+    // Other files in /dev/shm are the job's, and could not be mapped for writing.
+    fn shm_open(name: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int = |real| {
+        if flags & (libc::O_ACCMODE | libc::O_CREAT) != libc::O_RDONLY {
+            files::report(|| files::SHARED_MEMORY_NOTICE.into());
+        }
+        let _suspended = files::enter();
+        real(name, flags, mode)
+    };
+
+    fn shm_unlink(name: *const c_char) -> c_int = |real| {
+        let _suspended = files::enter();
+        real(name)
+    };
+
     // Not redirected, because libc opens sockets to look names up, or not, depending on the machine.
     fn socket(domain: c_int, kind: c_int, protocol: c_int) -> c_int = |real| {
         if matches!(domain, libc::AF_INET | libc::AF_INET6) {

@@ -1,15 +1,17 @@
 //! Clocks: recorded on the thread that uses MPI, and on every thread continuous across a change of machine.
 
-use holdfast_rank::{clock_reading, outcome};
+use holdfast_rank::{clock_reading, has_started_threads, outcome};
 use libc::{c_int, clock_t, clockid_t, rusage, time_t, timespec, timeval};
 use rustix::io::{Errno, Result};
 use rustix::time::ClockId;
 use std::cell::Cell;
 use std::ffi::c_void;
+use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 
 use crate::kernel::{self, Plain, hidden, interpose, returned};
-use crate::{Kind, from_program, python};
+use crate::{Kind, from_program, loaded, openmp, python};
 
 pub(crate) const SECOND: i64 = 1_000_000_000;
 /// The unit of `times`, which is the same on every Linux.
@@ -17,6 +19,17 @@ const TICK: i64 = SECOND / 100;
 
 /// Odd from just before a snapshot until just after. Other threads run then, perhaps on another machine already.
 static SNAPSHOT_PHASE: AtomicU64 = AtomicU64::new(0);
+
+/// The code of C++'s `chrono`. A `wait_for` reads that clock or not, depending on how far another thread has come.
+static CPP_LIBRARY: OnceLock<Range<usize>> = OnceLock::new();
+
+pub(crate) fn find_cpp_library() {
+    if loaded::needs_any(&[c"libstdc++.so.6"]) {
+        // SAFETY: the name is a C string.
+        let now = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"_ZNSt6chrono3_V212steady_clock3nowEv".as_ptr()) };
+        loaded::segment_around(now as usize).map(|code| CPP_LIBRARY.set(code));
+    }
+}
 
 /// A clock whose zero belongs to a machine or a process, made to go on from where it last was. In nanoseconds.
 struct Steady {
@@ -151,8 +164,12 @@ pub(crate) fn advance_to(clock: clockid_t, reading: i64) {
 }
 
 pub(crate) fn read(clock: clockid_t) -> Result<i64> {
+    read_recorded(clock, openmp::is_in_team())
+}
+
+fn read_recorded(clock: clockid_t, may_vary: bool) -> Result<i64> {
     let mut replayed = true;
-    let reading = i64::from_le_bytes(clock_reading(Kind::Clock as u8, clock, || {
+    let reading = i64::from_le_bytes(clock_reading(Kind::Clock as u8, clock, may_vary, || {
         replayed = false;
         unrecorded(clock).unwrap_or_else(|error| -i64::from(error.raw_os_error())).to_le_bytes()
     }));
@@ -172,6 +189,13 @@ fn usage(who: c_int) -> rusage {
     const RESOLUTION: i64 = 200_000;
     thread_local!(static LATEST: Cell<Option<(c_int, i64, rusage)>> = const { Cell::new(None) });
     let used = read(libc::CLOCK_PROCESS_CPUTIME_ID).expect("Linux has this clock");
+    if who == libc::RUSAGE_SELF && openmp::is_in_team() {
+        // A replay may ask more or less often here, which only readings of clocks allow.
+        let mut usage = LATEST.get().filter(|&(of, ..)| of == who).map_or(rusage::zeroed(), |(.., usage)| usage);
+        usage.ru_utime = to_timeval((used - from_timeval(usage.ru_stime)).max(from_timeval(usage.ru_utime)));
+        let largest = clock_reading(Kind::Usage as u8, who, true, || real_usage(who).ru_maxrss.to_le_bytes());
+        return rusage { ru_maxrss: i64::from_le_bytes(largest), ..usage };
+    }
     let recent = LATEST.get().filter(|&(of, at, _)| of == who && used < at + RESOLUTION);
     let latest = recent.unwrap_or_else(|| (who, used, recorded_usage(who)));
     LATEST.set(Some(latest));
@@ -251,7 +275,10 @@ static CLOCK_GETTIME_FOR: holdfast_rank::stack::EntryPoint =
 unsafe fn clock_gettime_for(clock: clockid_t, into: *mut timespec, caller: usize) -> c_int {
     let now = match () {
         _ if !from_program() => real_time(clock),
-        _ if python::is_waiting_for_lock(caller) => unrecorded(clock),
+        _ if python::reads_for_itself(caller, clock) => unrecorded(clock),
+        _ if has_started_threads() && CPP_LIBRARY.get().is_some_and(|code| code.contains(&caller)) => {
+            read_recorded(clock, true)
+        }
         _ => read(clock),
     };
     // SAFETY: the caller gives room for the time.

@@ -11,7 +11,7 @@ static WRITTEN_EARLY: OnceLock<String> = OnceLock::new();
 
 /// Tells the user, now that the process has attached, if it has written a file already.
 pub(crate) fn report() {
-    if let Some(name) = WRITTEN_EARLY.get() {
+    if let Some(name) = WRITTEN_EARLY.get().map(|name| files::first_name(name)) {
         files::report(|| {
             format!(
                 "wrote {name} before it joined the job, so on its own machine and unprotected. Import mpi4py in the \

@@ -2,6 +2,7 @@
 
 use holdfast_rank::{outcome, outcome_bytes, recording};
 use libc::{c_int, c_long, cpu_set_t};
+use std::cell::Cell;
 use std::sync::OnceLock;
 
 use crate::identity::{self, first_answer};
@@ -18,6 +19,15 @@ macro_rules! constant {
         static KEPT: OnceLock<c_long> = OnceLock::new();
         if from_program() { first_answer(&KEPT, || recorded(|| $live)) } else { $live }
     }};
+}
+
+thread_local! {
+    /// The thread's first answer from `sched_getaffinity`, which holds until the program itself binds it.
+    static CORES: Cell<Option<[u8; size_of::<cpu_set_t>()]>> = const { Cell::new(None) };
+}
+
+pub(crate) fn forget_cores() {
+    CORES.set(None);
 }
 
 /// Records what `live` returns, its `errno`, and the `size` bytes that it leaves at `into`.
@@ -60,7 +70,23 @@ interpose! {
 
     fn sched_getaffinity(pid: libc::pid_t, size: usize, into: *mut cpu_set_t) -> c_int = |real| {
         let pid = identity::to_kernel(pid);
-        filled(into, size, || real(pid, size, into))
+        let is_own = pid == 0 || pid == rustix::process::getpid().as_raw_pid();
+        if !is_own || !recording() || into.is_null() {
+            return filled(into, size, || real(pid, size, into));
+        }
+        let (given, mut cores) = (std::slice::from_raw_parts_mut(into.cast::<u8>(), size), CORES.get());
+        match cores {
+            Some(kept) if kept[size.min(kept.len())..].iter().all(|&byte| byte == 0) => {
+                given.iter_mut().zip(kept.into_iter().chain(std::iter::repeat(0))).for_each(|(to, from)| *to = from);
+                0
+            }
+            _ => {
+                let result = filled(into, size, || real(pid, size, into));
+                cores.insert([0; _]).iter_mut().zip(given).for_each(|(to, from)| *to = *from);
+                CORES.set(cores.filter(|_| result == 0));
+                result
+            }
+        }
     };
 
     fn sysinfo(into: *mut libc::sysinfo) -> c_int = |real| filled(into, size_of::<libc::sysinfo>(), || real(into));

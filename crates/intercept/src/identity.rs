@@ -53,6 +53,12 @@ pub(crate) fn own_proc_path(path: &[u8]) -> Option<Vec<u8>> {
     matches!(rest, [] | [b'/', ..]).then(|| [b"/proc/self", rest].concat())
 }
 
+/// Whether `path` is the kernel's link to the program. `realpath` comes there by the process's real id.
+pub(crate) fn is_own_program(path: &[u8]) -> bool {
+    let process = path.strip_prefix(b"/proc/").and_then(|rest| rest.strip_suffix(b"/exe"));
+    process.is_some_and(|it| matches!(it, b"self" | b"thread-self") || it == real_pid().to_string().as_bytes())
+}
+
 pub(crate) fn host() -> utsname {
     let bytes = first_answer(&HOST, || {
         outcome(Kind::Host as u8, || {

@@ -17,6 +17,7 @@ mod openmp;
 mod other_interfaces;
 mod pipes;
 mod python;
+mod python_time;
 mod random;
 mod redirect;
 mod stand_in;

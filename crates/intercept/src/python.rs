@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
-use crate::loaded;
+use crate::{loaded, python_time};
 
 struct Interpreter {
     code: Range<usize>,
@@ -23,9 +23,7 @@ static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
 pub(crate) fn find() -> bool {
     // A failed look-up by name would allocate from the program's heap, so only Python's own program is searched.
     let name = std::env::current_exe().ok().and_then(|path| path.file_name().map(OsStr::to_owned));
-    if !name.is_some_and(|name| name.as_bytes().starts_with(b"python")) {
-        return false;
-    }
+    let Some(name) = name.filter(|name| name.as_bytes().starts_with(b"python")) else { return false };
     // SAFETY: the name is a C string.
     let find = |name: &CStr| unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) } as usize;
     let function = find(c"PyGILState_Check");
@@ -40,6 +38,10 @@ pub(crate) fn find() -> bool {
             take_lock: transmute::<usize, extern "C" fn(usize)>(find(c"PyEval_RestoreThread")),
         }
     };
+    // A build without the global lock, such as python3.13t, lays its objects out otherwise.
+    if !name.as_bytes().ends_with(b"t") {
+        python_time::watch(find);
+    }
     INTERPRETER.set(interpreter).is_ok()
 }
 
@@ -63,11 +65,15 @@ pub(crate) fn is_found() -> bool {
     INTERPRETER.get().is_some()
 }
 
-/// Whether a call from `caller` is the interpreter's own, while it waits for its global lock. How often that happens
-/// depends on scheduling, and no Python code sees the result, so it must not be recorded.
+/// Whether a reading from `caller` is the interpreter's own, for a wait: for its global lock or any other, or for a queue.
+/// How often that happens depends on scheduling, and the program never sees the result, so it must not be recorded.
 #[inline]
-pub(crate) fn is_waiting_for_lock(caller: usize) -> bool {
-    INTERPRETER.get().is_some_and(|python| python.code.contains(&caller) && (python.holds_lock)() == 0)
+pub(crate) fn reads_for_itself(caller: usize, clock: libc::clockid_t) -> bool {
+    let is_for_wait =
+        || clock == libc::CLOCK_MONOTONIC && holdfast_rank::has_started_threads() && python_time::is_unasked();
+    INTERPRETER
+        .get()
+        .is_some_and(|python| python.code.contains(&caller) && ((python.holds_lock)() == 0 || is_for_wait()))
 }
 
 /// Whether this argument of Python's is `mpi4py`, or code or a script that imports it.

@@ -40,6 +40,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         before_send: files::settle,
         before_blocking: python::release_lock,
         after_blocking: python::take_lock,
+        shares_work: openmp::is_in_team,
     });
     let early = std::env::var_os("HOLDFAST_ATTACH").is_none_or(|when| when != "init");
     let is_python = python::find();
@@ -110,6 +111,7 @@ fn after_attach(world: World) {
     if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
+    clocks::find_cpp_library();
     early_writes::report();
     // SAFETY: the handler does no more than a write to a file does.
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };

@@ -4,7 +4,7 @@ use libc::{c_int, c_long, clockid_t};
 use rustix::io::Result;
 
 use crate::kernel::{self, Arguments};
-use crate::{clocks, files, from_program, identity, pipes, random, waits};
+use crate::{clocks, files, from_program, hardware, identity, pipes, random, waits};
 
 /// Carries out a system call for the program.
 ///
@@ -31,7 +31,7 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
                 arguments[0] = identity::to_kernel(first as c_int) as usize;
                 identity::note_signal(arguments[0] as c_int, second as c_int);
             }
-            libc::SYS_tgkill | libc::SYS_getpgid | libc::SYS_getsid | libc::SYS_sched_setaffinity => {
+            libc::SYS_tgkill | libc::SYS_getpgid | libc::SYS_getsid => {
                 arguments[0] = identity::to_kernel(first as c_int) as usize;
             }
             libc::SYS_uname => {

@@ -25,6 +25,8 @@ pub struct Hooks {
     pub before_blocking: fn() -> usize,
     /// Takes that lock again.
     pub after_blocking: fn(usize),
+    /// Whether the calling thread shares work with others, so that scheduling may decide how often it reads a clock.
+    pub shares_work: fn() -> bool,
 }
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crate::link::seconds;
 use crate::runtime::Runtime;
+use crate::unnumbered::{Record, UNNUMBERED};
 
 /// The kind of a record that names a port.
 const CHOICE: u8 = 0;
@@ -75,9 +76,17 @@ pub(crate) enum Past {
 
 impl Runtime {
     #[inline]
-    fn next_record(&self) -> Option<OutcomeHeader> {
-        let mut replay = self.link.ticket.replay;
-        (replay.available(&self.link.arena) > 0).then(|| OutcomeHeader::read(&mut replay, &self.link.arena))
+    pub fn next_record(&mut self) -> Option<OutcomeHeader> {
+        loop {
+            let (arena, mut replay) = (&self.link.arena, self.link.ticket.replay);
+            let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
+            if header.kind != UNNUMBERED || header.index > self.journal.index {
+                return Some(header);
+            }
+            let mut record = Record::default();
+            self.take_record(&mut record);
+            self.unnumbered.set_aside(header.index, record);
+        }
     }
 
     /// The length of the next outcome, if it is to be replayed.
@@ -91,6 +100,12 @@ impl Runtime {
     }
 
     pub fn read_replayed(&mut self, into: &mut [u8]) {
+        self.take_record(into);
+        self.journal.index += 1;
+        self.notice_end_of_replay();
+    }
+
+    fn take_record(&mut self, into: &mut [u8]) {
         OutcomeHeader::read(&mut self.link.ticket.replay, &self.link.arena);
         self.link.ticket.replay.read(&self.link.arena, into);
         self.passed(into.len());
@@ -98,6 +113,13 @@ impl Runtime {
 
     #[inline]
     pub fn record(&mut self, kind: u8, bytes: &[u8]) {
+        self.append(kind, bytes);
+        self.journal.index += 1;
+        self.notice_end_of_replay();
+    }
+
+    #[inline]
+    pub fn append(&mut self, kind: u8, bytes: &[u8]) {
         let arena = &self.link.arena;
         if let Some(tape) = &mut self.link.ticket.journal {
             let header = OutcomeHeader { index: self.journal.index, kind, length: bytes.len() as u32 };
@@ -115,9 +137,7 @@ impl Runtime {
 
     #[inline]
     fn passed(&mut self, length: usize) {
-        self.journal.index += 1;
         self.journal.offset += (OutcomeHeader::SIZE + length) as u64;
-        self.notice_end_of_replay();
     }
 
     #[inline]
@@ -138,7 +158,7 @@ impl Runtime {
     }
 
     /// Whether the journal says that the next choice was made, and left no record.
-    pub fn was_usual(&self) -> bool {
+    pub fn was_usual(&mut self) -> bool {
         self.journal.index < self.next_record().map_or(self.link.ticket.polled, |header| header.index)
     }
 
@@ -199,11 +219,15 @@ impl Runtime {
     }
 
     #[inline]
-    pub fn notice_end_of_replay(&self) {
-        let is_replaying = &self.link.berth().is_replaying;
-        if is_replaying.load(Relaxed) && self.next_record().is_none() && self.journal.index >= self.link.ticket.polled {
-            is_replaying.store(false, SeqCst);
+    pub fn notice_end_of_replay(&mut self) {
+        if self.link.berth().is_replaying.load(Relaxed) && !self.has_more_to_replay() {
+            self.link.berth().is_replaying.store(false, SeqCst);
         }
+    }
+
+    #[inline]
+    pub fn has_more_to_replay(&mut self) -> bool {
+        self.next_record().is_some() || self.journal.index < self.link.ticket.polled
     }
 
     pub fn diverged(&mut self) -> ! {

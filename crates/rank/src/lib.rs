@@ -19,11 +19,12 @@ mod sealing;
 mod snapshot;
 mod streams;
 mod turns;
+mod unnumbered;
 mod waiting;
 
 pub use exec::{luggage, prepare_exec};
 pub use heap::PrivateHeap;
-pub use holdfast_image::{entry_point, stack};
+pub use holdfast_image::{entry_point, has_started_threads, stack};
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
@@ -50,6 +51,7 @@ pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
     if port.lane == Lane::Data {
         runtime.await_room();
     }
+    runtime.unnumbered.note_message();
     runtime.send(port, envelope, payload);
 }
 
@@ -80,7 +82,9 @@ pub fn send_more(port: Port, payload: &[u8]) {
 /// Waits for the next message on `port`. Exactly its length must be [`read`] afterwards.
 #[inline]
 pub fn next(port: Port) -> Envelope {
-    let envelope = enter().next(port);
+    let mut runtime = enter();
+    let envelope = runtime.next(port);
+    runtime.unnumbered.note_message();
     hooks::count_message();
     envelope
 }
@@ -131,10 +135,14 @@ pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
     }
     let mut runtime = enter();
     runtime.rerun.iter_mut().for_each(rerun::Rerun::note_choice);
-    runtime.choose(wanted, block)
+    let chosen = runtime.choose(wanted, block);
+    if chosen.is_none() {
+        runtime.unnumbered.note_empty_poll();
+    }
+    chosen
 }
 
-/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 253, is checked on replay.
+/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 252, is checked on replay.
 pub fn outcome<const N: usize>(kind: u8, live: impl FnOnce() -> [u8; N]) -> [u8; N] {
     let Some(mut runtime) = try_enter() else { return live() };
     let mut bytes = [0; N];
@@ -163,11 +171,17 @@ pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
 }
 
 /// As [`outcome`], for one of the caller's clocks. In a tight loop it may repeat its last reading for up to 20 µs,
-/// and in a loop of empty polls for a quarter of the wait so far.
-pub fn clock_reading(kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
+/// and in a loop of empty polls for a quarter of the wait so far. With `may_vary`, scheduling may decide how many
+/// such readings the caller makes.
+pub fn clock_reading(kind: u8, clock: i32, may_vary: bool, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
     match try_enter() {
         Some(mut runtime) => {
-            let own = runtime.read_clock(kind, clock, live);
+            // Where threads take turns, each reading has one, and so an index.
+            let own = if may_vary && !among_threads() {
+                runtime.read_clock_unnumbered(kind, clock, live)
+            } else {
+                runtime.read_clock(kind, clock, live)
+            };
             runtime.as_in_first_run(kind, clock, own)
         }
         None => live(),
@@ -177,7 +191,9 @@ pub fn clock_reading(kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> [u
 /// Seconds on a job-wide clock that never runs backwards, even across restores. Recorded.
 pub fn wall_time() -> f64 {
     turns::record_this_thread();
-    let seconds = f64::from_le_bytes(clock_reading(WALL_TIME, 0, || link::CLOCK.now().to_le_bytes()));
+    let mut may_vary = false;
+    hooks::run(|hooks| may_vary = (hooks.shares_work)());
+    let seconds = f64::from_le_bytes(clock_reading(WALL_TIME, 0, may_vary, || link::CLOCK.now().to_le_bytes()));
     link::CLOCK.saw(seconds);
     seconds
 }
@@ -185,7 +201,7 @@ pub fn wall_time() -> f64 {
 /// Rises with each message and each determinant, so while it stands still a replay does exactly the same. None on a
 /// thread whose determinants are not recorded.
 pub fn events() -> Option<u64> {
-    try_enter().map(|runtime| runtime.journal.index + heard())
+    try_enter().map(|runtime| runtime.journal.index + runtime.unnumbered.made + heard())
 }
 
 /// Appends to the stream that the launcher's file service reads. It sees each byte once, when every outcome before

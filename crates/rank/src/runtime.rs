@@ -17,6 +17,7 @@ use crate::readings::Readings;
 use crate::rerun::Rerun;
 use crate::streams::Ports;
 use crate::turns::{self, Call};
+use crate::unnumbered::Unnumbered;
 use crate::{exec, hooks};
 
 /// This process's place in its job.
@@ -35,6 +36,7 @@ pub(crate) struct Runtime {
     pub journal: Journal,
     pub elapsed: Elapsed,
     pub readings: Readings,
+    pub unnumbered: Unnumbered,
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
     pub snapshot_wanted: bool,
@@ -146,6 +148,7 @@ fn join() -> World {
         journal: Journal::default(),
         elapsed: Elapsed::start(),
         readings: Readings::default(),
+        unnumbered: Unnumbered::default(),
         rerun: Rerun::from_environment(world.rank),
         busy_wait: BusyWait::default(),
         snapshot_wanted: false,

@@ -91,23 +91,19 @@ fn checked(source: Source, path: &CStr) -> Result<Option<Fd>, Errno> {
 }
 
 /// Holdfast may be installed at another path on each machine, so its libraries are also sought beside this program.
-/// A staged file is sought in `folders`.
+/// A staged file is sought in `folders` first: its own path may lead to a lost machine's copy, which nobody has checked.
 fn installed(
     source: Source,
     name: &CStr,
     mut folders: impl Iterator<Item = &'static CStr>,
 ) -> Result<Option<Fd>, Errno> {
-    let at_own_path = checked(source, name);
-    if matches!(at_own_path, Ok(Some(_))) {
-        return at_own_path;
-    }
     let found = |path: Text| checked(source, path.path()).ok()?;
-    match folders
-        .find_map(|folder| found(within(&[folder.to_bytes(), b"/"], name)?))
-        .or_else(|| found(beside_us(name)?))
-    {
-        Some(descriptor) => Ok(Some(descriptor)),
-        None => at_own_path,
+    if let Some(staged) = folders.find_map(|folder| found(within(&[folder.to_bytes(), b"/"], name)?)) {
+        return Ok(Some(staged));
+    }
+    match checked(source, name) {
+        Ok(Some(descriptor)) => Ok(Some(descriptor)),
+        missed => beside_us(name).and_then(found).map_or(missed, |descriptor| Ok(Some(descriptor))),
     }
 }
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Bug M9. Expected to fail.
+# Bug M9.
 # One thread reads an input file while the main thread exchanges messages, and makes no file call. One rank is killed.
 here=$(dirname "$(readlink -f "$0")")
 holdfast=$(readlink -f "${HOLDFAST:-dist/bin/holdfast}")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M14. Expected to fail.
+# Bug M14.
 """pthread_cancel and pthread_join must work in a rank that has been restored from a checkpoint."""
 import sys
 sys.dont_write_bytecode = True

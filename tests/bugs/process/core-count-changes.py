@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M20. Expected to fail.
+# Bug M20.
 """A rank must keep its first count of processors when it moves to a machine with another."""
 import sys
 sys.dont_write_bytecode = True

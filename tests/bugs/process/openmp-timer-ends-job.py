@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M8. Expected to fail.
+# Bug M8.
 """A program whose output does not depend on its timers must outlive a lost rank, although a dynamic OpenMP loop reads them."""
 import sys
 sys.dont_write_bytecode = True

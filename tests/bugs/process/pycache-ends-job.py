@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M8. Expected to fail.
+# Bug M8.
 """A Python job must outlive a lost rank although its user has meanwhile imported one of its modules, say to plot the output."""
 import sys
 sys.dont_write_bytecode = True

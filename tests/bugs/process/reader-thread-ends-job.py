@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M9. Expected to fail.
+# Bug M9.
 """A program in which one thread reads a file, in a fixed order, while the main thread communicates must outlive a lost rank."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M8. Expected to fail.
+# Bug M8.
 """A rank that has made a private semaphore since its last checkpoint must outlive a loss."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M14. Expected to fail.
+# Bug M14.
 """A rank that has a file in /dev/shm open must outlive its machine: either its saved checkpoint can be restored, or none is taken."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M14. Expected to fail.
+# Bug M14.
 """A rank that keeps a scratch file in /dev/shm must not end with code 0 and other bytes after a drain."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M8. Expected to fail.
+# Bug M8.
 """A Python program that maps pure functions over a ThreadPoolExecutor must outlive a lost rank."""
 import sys
 sys.dont_write_bytecode = True

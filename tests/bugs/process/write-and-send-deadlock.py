@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M9. Expected to fail.
+# Bug M9.
 """Under MPI_THREAD_MULTIPLE one thread may write to a file that ranks share while another sends. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

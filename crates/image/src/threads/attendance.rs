@@ -28,6 +28,8 @@ pub struct Entry {
     state: AtomicU32,
     tid: AtomicI32,
     resume: [AtomicU64; 3],
+    /// The signals that wait for this thread.
+    pub pending: AtomicU64,
 }
 
 pub struct Attendance {
@@ -42,8 +44,14 @@ pub static ATTENDANCE: Attendance = Attendance {
     round: AtomicU32::new(0),
     count: AtomicUsize::new(0),
     main: AtomicUsize::new(0),
-    entries: [const { Entry { state: AtomicU32::new(0), tid: AtomicI32::new(0), resume: [const { AtomicU64::new(0) }; 3] } };
-        THREADS_MAX],
+    entries: [const {
+        Entry {
+            state: AtomicU32::new(0),
+            tid: AtomicI32::new(0),
+            resume: [const { AtomicU64::new(0) }; 3],
+            pending: AtomicU64::new(0),
+        }
+    }; THREADS_MAX],
 };
 
 fn state(round: u32, stage: Stage) -> u32 {
@@ -110,7 +118,7 @@ impl Attendance {
 }
 
 impl Entry {
-    /// The thread's id when it was asked to stop.
+    /// The thread's id when it was asked to stop, or revived.
     pub fn tid(&self) -> i32 {
         self.tid.load(SeqCst)
     }
@@ -129,6 +137,11 @@ impl Entry {
                 .store(ATTENDANCE.entries.element_offset(self).expect("every entry is in the attendance"), SeqCst);
         }
         self.advance(Stage::Stopped);
+    }
+
+    pub fn revive(&self, tid: i32) {
+        self.tid.store(tid, SeqCst);
+        self.advance(Stage::Revived);
     }
 
     pub fn advance(&self, stage: Stage) {

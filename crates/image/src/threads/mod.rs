@@ -9,6 +9,7 @@ mod interrupted;
 mod mask;
 pub mod names;
 mod own_state;
+mod pending;
 mod tids;
 
 use std::ffi::c_void;
@@ -21,6 +22,7 @@ use rustix::io::Errno;
 use self::attendance::{ATTENDANCE, Entry, Stage};
 use self::mask::SignalMask;
 use self::own_state::OwnState;
+use self::pending::Pending;
 use crate::attributes::Action;
 use crate::error::{Context, Failure};
 use crate::{context, give_up, procfs, stack};
@@ -64,6 +66,21 @@ impl Standstill {
                 .try_for_each(wait_until_stopped)?;
         }
         Ok(standstill)
+    }
+
+    /// Notes the signals that wait for each thread, and gives those that wait for any.
+    pub fn note_pending_signals(&self) -> Result<u64, Failure> {
+        ATTENDANCE.present().try_fold(0, |for_process, entry| {
+            let pending = Pending::of(entry.tid())?;
+            entry.pending.store(pending.for_thread, SeqCst);
+            Ok(for_process | pending.for_process)
+        })
+    }
+
+    /// In a restored process. Setting a signal's action may discard it, so that must come first.
+    pub fn send_pending_signals(&self, for_process: u64) {
+        ATTENDANCE.present().for_each(|entry| pending::send_again(entry.pending.load(SeqCst), Some(entry.tid())));
+        pending::send_again(for_process, None);
     }
 
     /// Runs `body` with the place where the main thread would resume. In a restored process, returns instead once
@@ -193,7 +210,7 @@ fn attend<T>(entry: &Entry, mut body: impl FnMut() -> T) -> Woke<T> {
             others.map(Entry::resume).try_for_each(start_thread).unwrap_or_else(|failure| give_up(failure));
         }
         state.restore().unwrap_or_else(|failure| give_up(failure));
-        entry.advance(Stage::Revived);
+        entry.revive(rustix::thread::gettid().as_raw_pid());
         Woke::Restored
     })
 }

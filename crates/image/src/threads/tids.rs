@@ -9,7 +9,7 @@ use std::ffi::{CStr, c_int, c_void};
 use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use holdfast_image_format::syscall;
-use libc::{cpu_set_t, pthread_attr_t, pthread_t};
+use libc::{cpu_set_t, pthread_attr_t, pthread_t, sched_param};
 
 use super::attendance::THREADS_MAX;
 use super::mask::SignalMask;
@@ -115,6 +115,10 @@ unsafe fn pthread_setaffinity_np(thread: pthread_t, size: usize, set: *const cpu
     type Function = extern "C" fn(pthread_t, usize, *const cpu_set_t) -> c_int;
     // SAFETY: the caller keeps to the C function's contract.
     unsafe {
+        if thread == thread_pointer() {
+            // By way of libc, where whoever keeps the thread's first answer about its cores sees the change.
+            return if libc::sched_setaffinity(0, size, set) == 0 { 0 } else { *libc::__errno_location() };
+        }
         match real_tid(thread) {
             Some(tid) => error_number(syscall!(libc::SYS_sched_setaffinity, tid, size, set)),
             None => next!(c"pthread_setaffinity_np" as Function)(thread, size, set),
@@ -133,6 +137,67 @@ unsafe fn pthread_getaffinity_np(thread: pthread_t, size: usize, set: *mut cpu_s
         };
         set.cast::<u8>().write_bytes(0, size);
         error_number(syscall!(libc::SYS_sched_getaffinity, tid, size, set))
+    }
+}
+
+/// glibc signals a thread that must be interrupted, and by then has done all the rest.
+///
+/// # Safety
+/// As for libc's.
+unsafe fn pthread_cancel(thread: pthread_t) -> c_int {
+    const SIGCANCEL: c_int = 32;
+    // SAFETY: the caller keeps to the C function's contract.
+    unsafe {
+        let tid = real_tid(thread);
+        match (next!(c"pthread_cancel" as extern "C-unwind" fn(pthread_t) -> c_int)(thread), tid) {
+            (libc::ESRCH, Some(tid)) => {
+                // It may have ended meanwhile, which is no error.
+                let _ = syscall!(libc::SYS_tgkill, rustix::process::getpid().as_raw_pid(), tid, SIGCANCEL);
+                0
+            }
+            (result, _) => result,
+        }
+    }
+}
+
+/// # Safety
+/// As for libc's.
+unsafe fn pthread_getcpuclockid(thread: pthread_t, clock: *mut libc::clockid_t) -> c_int {
+    /// The kernel's mark for the processor time of one thread.
+    const OF_THREAD: c_int = 6;
+    type Function = extern "C" fn(pthread_t, *mut libc::clockid_t) -> c_int;
+    // SAFETY: the caller keeps to the C function's contract.
+    unsafe {
+        let Some(tid) = real_tid(thread) else { return next!(c"pthread_getcpuclockid" as Function)(thread, clock) };
+        clock.write(!tid << 3 | OF_THREAD);
+        0
+    }
+}
+
+/// # Safety
+/// As for libc's.
+unsafe fn pthread_getschedparam(thread: pthread_t, policy: *mut c_int, priority: *mut sched_param) -> c_int {
+    type Function = extern "C" fn(pthread_t, *mut c_int, *mut sched_param) -> c_int;
+    // SAFETY: the caller keeps to the C function's contract.
+    unsafe {
+        let Some(tid) = real_tid(thread) else {
+            return next!(c"pthread_getschedparam" as Function)(thread, policy, priority);
+        };
+        let found = syscall!(libc::SYS_sched_getscheduler, tid).inspect(|&found| policy.write(found as c_int));
+        error_number(found.and_then(|_| syscall!(libc::SYS_sched_getparam, tid, priority)))
+    }
+}
+
+/// # Safety
+/// As for libc's.
+unsafe fn pthread_setschedparam(thread: pthread_t, policy: c_int, priority: *const sched_param) -> c_int {
+    type Function = extern "C" fn(pthread_t, c_int, *const sched_param) -> c_int;
+    // SAFETY: the caller keeps to the C function's contract.
+    unsafe {
+        match real_tid(thread) {
+            Some(tid) => error_number(syscall!(libc::SYS_sched_setscheduler, tid, policy, priority)),
+            None => next!(c"pthread_setschedparam" as Function)(thread, policy, priority),
+        }
     }
 }
 
@@ -172,6 +237,10 @@ export! {
     pthread_setaffinity_np(thread: pthread_t, size: usize, set: *const cpu_set_t);
     pthread_getaffinity_np(thread: pthread_t, size: usize, set: *mut cpu_set_t);
     pthread_getattr_np(thread: pthread_t, attributes: *mut pthread_attr_t);
+    pthread_cancel(thread: pthread_t);
+    pthread_getcpuclockid(thread: pthread_t, clock: *mut libc::clockid_t);
+    pthread_getschedparam(thread: pthread_t, policy: *mut c_int, priority: *mut sched_param);
+    pthread_setschedparam(thread: pthread_t, policy: c_int, priority: *const sched_param);
     pthread_create(thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void);
 }
 

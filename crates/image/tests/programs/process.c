@@ -46,12 +46,18 @@ int main(void) {
     for (int round = 0; round < 3; round++) {
         local *= 5;
         errno = EDOM;
+        kill(getpid(), SIGUSR2);
         checkpoint();
         CHECK(errno == EDOM && fetestexcept(FE_INEXACT) && one / 3 == third);
         raise(SIGUSR1);
         raise(SIGHUP);
         sigprocmask(SIG_BLOCK, NULL, &blocked);
         CHECK(sigismember(&blocked, SIGUSR2) && !sigismember(&blocked, SIGTERM));
+        CHECK(sigtimedwait(&blocked, NULL, &(struct timespec){0}) == SIGUSR2);
+        int policy;
+        clockid_t own;
+        CHECK(pthread_getschedparam(pthread_self(), &policy, &(struct sched_param){0}) == 0);
+        CHECK(pthread_getcpuclockid(pthread_self(), &own) == 0 && clock_gettime(own, &(struct timespec){0}) == 0);
         struct itimerval timer;
         CHECK(getitimer(ITIMER_VIRTUAL, &timer) == 0 && timer.it_value.tv_sec > 900);
         struct timespec now;

@@ -114,7 +114,7 @@ impl Files {
                 self.report(format!(
                     "writes to {}, which was opened before it joined the job, perhaps by a script. That file stays on \
                      the rank's machine and is not protected",
-                    path.file_name().unwrap_or_default().display()
+                    super::first_name(&path.file_name().unwrap_or_default().to_string_lossy())
                 ));
             }
         }

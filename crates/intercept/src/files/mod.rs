@@ -22,17 +22,18 @@ use std::cell::UnsafeCell;
 use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::os::unix::ffi::OsStrExt;
-use std::sync::atomic::{AtomicUsize, Ordering::*};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::*};
 use std::time::Duration;
 
 use crate::kernel::{self, Arguments};
-use crate::{from_program, random};
+use crate::{Kind, from_program, random};
 use decode::Call;
 use descriptors::Descriptors;
 use names::Verdict;
 use places::Places;
 
 pub(crate) use descriptors::borrowed;
+pub(crate) use names::SHARED_MEMORY_NOTICE;
 
 pub(crate) struct Launcher;
 
@@ -46,7 +47,10 @@ impl Link for Launcher {
     }
 
     fn heard(&self) -> u64 {
-        holdfast_rank::heard()
+        /// Counts down, so that it never meets the true count.
+        static UNKNOWN: AtomicU64 = AtomicU64::new(u64::MAX);
+        // Scheduling decides how many messages have come when another thread looks, so that one always asks.
+        if is_other_thread() { UNKNOWN.fetch_sub(1, Relaxed) } else { holdfast_rank::heard() }
     }
 
     fn events(&self) -> Option<u64> {
@@ -66,6 +70,10 @@ impl Link for Launcher {
     }
 }
 
+fn is_other_thread() -> bool {
+    holdfast_rank::caller() == holdfast_rank::Caller::OtherThread
+}
+
 /// All that the process knows of files.
 pub(crate) struct Files {
     client: Client<Launcher>,
@@ -73,6 +81,8 @@ pub(crate) struct Files {
     places: Places,
     /// The program's working directory, which need not exist on this machine.
     folder: Vec<u8>,
+    /// The program's path when it joined.
+    program: Vec<u8>,
     reported: BTreeSet<String>,
     /// What the next temporary name is made from.
     name_seed: u64,
@@ -91,11 +101,21 @@ unsafe impl Sync for Shared {}
 static SHARED: Shared = Shared { user: AtomicUsize::new(0), files: UnsafeCell::new(None) };
 
 /// Sole use of [`Files`]. While it lasts, this thread's file calls go to the kernel.
-pub(crate) struct Entered(&'static mut Option<Files>);
+pub(crate) struct Entered {
+    files: &'static mut Option<Files>,
+    /// Whether an earlier call has left writes for the next send to wait for.
+    was_unsettled: bool,
+    /// It ends after the files are let go.
+    turn: Option<holdfast_rank::Call>,
+}
+
+fn this_thread() -> usize {
+    // SAFETY: it has no preconditions.
+    unsafe { libc::pthread_self() as usize }
+}
 
 fn lock() -> Option<Entered> {
-    // SAFETY: it has no preconditions.
-    let thread = unsafe { libc::pthread_self() } as usize;
+    let thread = this_thread();
     while let Err(user) = SHARED.user.compare_exchange(0, thread, Acquire, Relaxed) {
         if user == thread {
             return None;
@@ -103,32 +123,57 @@ fn lock() -> Option<Entered> {
         std::thread::sleep(Duration::from_micros(100));
     }
     // SAFETY: this thread has just become the user.
-    Some(Entered(unsafe { &mut *SHARED.files.get() }))
+    let files = unsafe { &mut *SHARED.files.get() };
+    Some(Entered { was_unsettled: files.as_ref().is_some_and(|files| files.client.is_unsettled()), files, turn: None })
 }
 
 /// The files, if the caller is the program and is not in the middle of a file call.
+///
+/// Among threads that use MPI this takes a turn, so that a replay has the requests in their order. The turn comes first,
+/// since a thread in an MPI call may want the files.
 pub(crate) fn enter() -> Option<Entered> {
-    from_program().then(lock).flatten().filter(|entered| entered.0.is_some())
+    let needs_turn = holdfast_rank::recording() && SHARED.user.load(Relaxed) != this_thread();
+    let turn = needs_turn.then(holdfast_rank::Call::ordered);
+    let mut entered = enter_out_of_turn()?;
+    entered.turn = turn;
+    Some(entered)
+}
+
+/// For what records nothing, and which libraries do as often as timing has it.
+fn enter_out_of_turn() -> Option<Entered> {
+    from_program().then(lock).flatten().filter(|entered| entered.files.is_some())
+}
+
+fn enter_for(call: &Call) -> Option<Entered> {
+    match call {
+        _ if !holdfast_rank::among_threads() => enter(),
+        Call::OnName(name, _) => enter_out_of_turn().filter(|files| !files.is_at_launcher(*name)).or_else(enter),
+        Call::OnDescriptor(..) | Call::Replacing(_) | Call::Sync => enter(),
+        Call::WorkingFolder(_) | Call::LocalFolder(_) | Call::Fails(_) => enter_out_of_turn(),
+    }
 }
 
 impl Deref for Entered {
     type Target = Files;
 
     fn deref(&self) -> &Files {
-        self.0.as_ref().expect("started")
+        self.files.as_ref().expect("started")
     }
 }
 
 impl DerefMut for Entered {
     fn deref_mut(&mut self) -> &mut Files {
-        self.0.as_mut().expect("started")
+        self.files.as_mut().expect("started")
     }
 }
 
 impl Drop for Entered {
     fn drop(&mut self) {
-        if self.0.as_ref().is_some_and(|files| files.client.is_unsettled()) {
-            holdfast_rank::arm_before_send();
+        match self.files.as_mut().filter(|files| files.client.is_unsettled()) {
+            // Scheduling would decide which send finds this thread's writes.
+            Some(files) if is_other_thread() && !self.was_unsettled => files.client.settle(),
+            Some(_) => holdfast_rank::arm_before_send(),
+            None => {}
         }
         SHARED.user.store(0, Release);
     }
@@ -148,12 +193,13 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
         folder: if at_start { launched_in } else { places.respell(here) },
         places,
+        program: names::own_program(),
         reported: BTreeSet::new(),
         script: None,
     };
     files.review_inherited(rank == 0);
     setting.into_iter().for_each(|setting| files.take_on(setting));
-    *lock().expect("nothing has used files yet").0 = Some(files);
+    *lock().expect("nothing has used files yet").files = Some(files);
 }
 
 /// Carries out any system call, and those on the job's files at the launcher.
@@ -163,7 +209,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
 pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Result<usize> {
     // SAFETY: the caller says so.
     let call = unsafe { decode::decode(number, arguments) };
-    let verdict = match call.and_then(|call| Some((call, enter()?))) {
+    let verdict = match call.and_then(|call| enter_for(&call).map(|files| (call, files))) {
         Some((Call::OnDescriptor(descriptor, operation), mut files)) => return files.operate(descriptor, operation),
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
         Some((Call::WorkingFolder(into), files)) => return structures::put_path(&files.folder, into),
@@ -257,4 +303,10 @@ impl Files {
             self.reported.insert(text);
         }
     }
+}
+
+/// The name of a file that was opened before joining, as it was in the rank's first process. It may hold a time or a process
+/// id, and a replay must send the same notice.
+pub(crate) fn first_name(name: &str) -> String {
+    String::from_utf8_lossy(&holdfast_rank::outcome_bytes(Kind::MachineFile as u8, || name.into())).into_owned()
 }

@@ -11,6 +11,9 @@ use super::places::{self, Place};
 use super::structures::{self, StatusInto};
 use crate::identity;
 
+pub(crate) const SHARED_MEMORY_NOTICE: &str = "opened a named semaphore or shared memory, which belongs to its machine: \
+    what other processes do with it is not recorded, and its name does not follow the rank";
+
 /// A path as the program gave it.
 #[derive(Clone, Copy)]
 pub(super) struct Name<'a> {
@@ -67,6 +70,8 @@ impl Files {
         let place = self.places.of(&path);
         let changes = operation.changes_something();
         match (place, operation) {
+            // Every rank would write it, under one temporary name. Python carries on without.
+            (Place::Job, _) if changes && places::is_bytecode(&path) => return Err(Errno::ROFS),
             (Place::Job, operation) => return self.at_launcher(&path, operation).map(Verdict::Done),
             (_, NameOperation::Rename { from, .. } | NameOperation::Link { from, .. })
                 if self.places.of(&self.absolute(from)?) == Place::Job =>
@@ -83,6 +88,19 @@ impl Files {
             }
             (Place::Descriptor(descriptor), NameOperation::Open { flags, .. }) if is_ours(descriptor) => {
                 return self.duplicate(descriptor, 0, flags & libc::O_CLOEXEC != 0).map(Verdict::Done);
+            }
+            // Without its name, which libc has drawn from a clock that is not recorded.
+            (Place::Machine, NameOperation::Open { .. }) if places::is_shared_memory(&path) => {
+                self.report(SHARED_MEMORY_NOTICE.into());
+            }
+            (Place::Machine, NameOperation::ReadLink(into)) if identity::is_own_program(&path) => {
+                return Ok(Verdict::Done(put_link(&self.program, into)));
+            }
+            (Place::Machine, NameOperation::Open { .. } | NameOperation::Status { follow: true, .. })
+                if identity::is_own_program(&path) && own_program() != self.program =>
+            {
+                let path = CString::new(self.program.clone()).expect("made of C strings");
+                return Ok(Verdict::KernelAt { argument: name.argument, path });
             }
             (Place::Machine, NameOperation::Open { .. }) if !places::is_harmless(&path, changes) => {
                 self.report(format!(
@@ -125,6 +143,10 @@ impl Files {
         Ok(0)
     }
 
+    pub(super) fn is_at_launcher(&self, name: Name) -> bool {
+        self.absolute(name).is_ok_and(|path| self.places.of(&path) == Place::Job)
+    }
+
     fn absolute(&self, name: Name) -> Result<Vec<u8>> {
         let base = match name.folder {
             _ if name.text.starts_with(b"/") => {
@@ -155,12 +177,7 @@ impl Files {
                 let Answer::Space(space) = self.client.request(&Request::Space { path })? else { unreachable!() };
                 return Ok(structures::put_space(space, into));
             }
-            ReadLink(into) => {
-                let text = self.request_bytes(&Request::ReadLink { path })?;
-                let length = text.len().min(into.len());
-                into[..length].copy_from_slice(&text[..length]);
-                return Ok(length);
-            }
+            ReadLink(into) => return Ok(put_link(&self.request_bytes(&Request::ReadLink { path })?, into)),
             Enter => {
                 self.folder = self.request_bytes(&Request::ResolveFolder { path })?;
                 // Libraries are loaded, and children started, from the kernel's working directory.
@@ -207,6 +224,17 @@ impl Files {
         let Answer::Bytes(bytes) = self.client.request(request)? else { unreachable!("{request:?} gives bytes") };
         Ok(bytes.into_vec())
     }
+}
+
+fn put_link(text: &[u8], into: &mut [u8]) -> usize {
+    let length = text.len().min(into.len());
+    into[..length].copy_from_slice(&text[..length]);
+    length
+}
+
+/// The path of the program, as the kernel has it. After a restore that is the restorer's.
+pub(super) fn own_program() -> Vec<u8> {
+    rustix::fs::readlink(c"/proc/self/exe", []).unwrap_or_default().into_bytes()
 }
 
 pub(super) fn shown(path: &[u8]) -> std::borrow::Cow<'_, str> {

@@ -90,7 +90,7 @@ impl Places {
         match &path[..] {
             b"/dev/urandom" | b"/dev/random" => Place::Random,
             _ if CHANGING.iter().any(|name| name.as_bytes() == path) => Place::Changing,
-            _ if within(&MACHINE) => Place::Machine,
+            _ if within(&MACHINE) && !is_scratch_in_memory(&path) => Place::Machine,
             _ if within(&INSTALLED) || is_python_library(&path) => Place::Installed,
             _ if self.declared_local.iter().any(|root| is_within(&path, root) && !ours(root)) => Place::Installed,
             _ => Place::Job,
@@ -122,11 +122,19 @@ fn is_within(path: &[u8], root: &[u8]) -> bool {
     matches!(path.strip_prefix(root), Some([] | [b'/', ..]))
 }
 
-/// Whether the path is in a Python installation or virtual environment, wherever that is, or is compiled Python.
+/// `/dev/shm` is a temporary folder like any other, but for what glibc's semaphores and Python's `multiprocessing` map.
+fn is_scratch_in_memory(path: &[u8]) -> bool {
+    is_within(path, b"/dev/shm") && !is_shared_memory(path)
+}
+
+pub(super) fn is_shared_memory(path: &[u8]) -> bool {
+    path.starts_with(b"/dev/shm/sem.") || path.starts_with(b"/dev/shm/pym-")
+}
+
+/// Whether the path is in a Python installation or virtual environment, wherever that is.
 fn is_python_library(path: &[u8]) -> bool {
     let standard = |(outer, inner): (&[u8], &[u8])| matches!(outer, b"lib" | b"lib64") && inner.starts_with(b"python3");
-    is_bytecode(path)
-        || parts(path).any(|part| matches!(part, b"site-packages" | b"dist-packages"))
+    parts(path).any(|part| matches!(part, b"site-packages" | b"dist-packages"))
         || parts(path).zip(parts(path).skip(1)).any(standard)
 }
 
@@ -163,6 +171,9 @@ mod tests {
             ("/tmp//./scratch", Place::Job),
             ("/data/forcing/wind.bin", Place::Installed),
             ("/data/forcing2", Place::Job),
+            ("/usr/src/app/__pycache__/model.pyc", Place::Job),
+            ("/dev/shm/scratch", Place::Job),
+            ("/dev/shm/sem.aB3dE6", Place::Machine),
             ("/proc/self/maps", Place::Machine),
             ("/proc/self/status", Place::Changing),
             ("/dev/urandom", Place::Random),

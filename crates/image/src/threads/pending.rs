@@ -1,0 +1,62 @@
+//! Signals that have been sent and not yet taken, mostly because the program blocks them.
+
+use std::io::Write;
+
+use holdfast_image_format::syscall;
+use rustix::io::Errno;
+
+use super::STOP_SIGNAL;
+use crate::error::{Context, Failure};
+use crate::procfs;
+
+/// From this one on a signal may be queued several times, with values that cannot be read without taking it.
+const FIRST_QUEUED: i32 = 34;
+
+/// The list of the user's groups comes first, and may be long.
+const STATUS_BYTES: usize = 16 << 10;
+
+/// Sets of signals, one bit each.
+#[derive(Clone, Copy)]
+pub struct Pending {
+    pub for_thread: u64,
+    pub for_process: u64,
+}
+
+fn bit(signal: i32) -> u64 {
+    1 << (signal - 1)
+}
+
+impl Pending {
+    pub fn of(tid: i32) -> Result<Pending, Failure> {
+        const ACTION: &str = "read a thread's status";
+        let (mut path, mut buffer) = ([0; 48], [0; STATUS_BYTES]);
+        write!(&mut path[..], "/proc/self/task/{tid}/status").expect("the buffer holds any number");
+        let path = std::ffi::CStr::from_bytes_until_nul(&path).expect("the buffer is longer than any path");
+        let status = procfs::read(path, &mut buffer).to(ACTION)?;
+        let set = |name: &[u8]| {
+            let digits = status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(name));
+            let set = digits.and_then(|digits| u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok());
+            Ok(set.ok_or(Errno::INVAL).to(ACTION)? & !(bit(STOP_SIGNAL) | bit(libc::SIGSTOP) | bit(libc::SIGKILL)))
+        };
+        let pending = Pending { for_thread: set(b"SigPnd:\t")?, for_process: set(b"ShdPnd:\t")? };
+        if pending.for_thread | pending.for_process >= bit(FIRST_QUEUED) {
+            Err(Failure::QueuedSignal)
+        } else {
+            Ok(pending)
+        }
+    }
+}
+
+/// Sends each of `signals` to a thread of this process, or to the whole of it.
+pub fn send_again(signals: u64, tid: Option<i32>) {
+    let pid = rustix::process::getpid().as_raw_pid();
+    for signal in (1..FIRST_QUEUED).filter(|&signal| signals & bit(signal) != 0) {
+        // SAFETY: touches no memory.
+        let _ = unsafe {
+            match tid {
+                Some(tid) => syscall!(libc::SYS_tgkill, pid, tid, signal),
+                None => syscall!(libc::SYS_kill, pid, signal),
+            }
+        };
+    }
+}
