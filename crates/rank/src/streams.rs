@@ -189,7 +189,8 @@ impl Runtime {
         self.await_room();
         self.write(port, &[], bytes);
         let index = self.ports.logs.index(port);
-        let (known, end) = ((self.journal.index, crate::heard()), self.ports.logs.all[index].offset);
+        let (known, end) =
+            ((self.journal.index + self.journal.offset, crate::heard()), self.ports.logs.all[index].offset);
         let is_sequel = self.ports.known_at_request.replace(known) == Some(known);
         self.ports.sequel = if is_sequel { self.ports.sequel.start } else { end }..end;
     }
