@@ -9,9 +9,10 @@ use rustix::time::ClockId;
 use std::sync::atomic::Ordering::*;
 use std::time::Duration;
 
+use crate::file_order::{self, FILE_CALL};
 use crate::link::seconds;
 use crate::runtime::Runtime;
-use crate::unnumbered::{Record, UNNUMBERED};
+use crate::unnumbered::{self, UNNUMBERED};
 
 /// The kind of a record that names a port.
 const CHOICE: u8 = 0;
@@ -80,10 +81,22 @@ impl Runtime {
         loop {
             let (arena, mut replay) = (&self.link.arena, self.link.ticket.replay);
             let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
-            if header.kind != UNNUMBERED || header.index > self.journal.index {
+            if !matches!(header.kind, UNNUMBERED | FILE_CALL) || header.index > self.journal.index {
                 return Some(header);
             }
-            let mut record = Record::default();
+            self.set_aside(header);
+        }
+    }
+
+    /// Takes a record that has no index of its own off the journal, and keeps it for whoever may ask.
+    #[cold]
+    fn set_aside(&mut self, header: OutcomeHeader) {
+        if header.kind == FILE_CALL {
+            let mut record = file_order::Record::default();
+            self.take_record(&mut record);
+            self.file_order.set_aside(record);
+        } else {
+            let mut record = unnumbered::Record::default();
             self.take_record(&mut record);
             self.unnumbered.set_aside(header.index, record);
         }

@@ -6,6 +6,7 @@
 mod deadlock;
 mod direct;
 mod exec;
+mod file_order;
 mod heap;
 mod hooks;
 mod journal;
@@ -23,6 +24,7 @@ mod unnumbered;
 mod waiting;
 
 pub use exec::{luggage, prepare_exec};
+pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
 pub use holdfast_image::{entry_point, has_started_threads, stack};
 pub use holdfast_protocol::Lane;
@@ -142,7 +144,7 @@ pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
     chosen
 }
 
-/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 252, is checked on replay.
+/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 251, is checked on replay.
 pub fn outcome<const N: usize>(kind: u8, live: impl FnOnce() -> [u8; N]) -> [u8; N] {
     let Some(mut runtime) = try_enter() else { return live() };
     let mut bytes = [0; N];

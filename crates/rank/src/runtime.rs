@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::deadlock::Elapsed;
 use crate::direct::Direct;
+use crate::file_order::FileOrder;
 use crate::journal::Journal;
 use crate::link::Link;
 use crate::lull::Lull;
@@ -37,6 +38,7 @@ pub(crate) struct Runtime {
     pub elapsed: Elapsed,
     pub readings: Readings,
     pub unnumbered: Unnumbered,
+    pub file_order: FileOrder,
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
     pub snapshot_wanted: bool,
@@ -149,6 +151,7 @@ fn join() -> World {
         elapsed: Elapsed::start(),
         readings: Readings::default(),
         unnumbered: Unnumbered::default(),
+        file_order: FileOrder::default(),
         rerun: Rerun::from_environment(world.rank),
         busy_wait: BusyWait::default(),
         snapshot_wanted: false,

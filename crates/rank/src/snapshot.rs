@@ -117,6 +117,7 @@ impl Runtime {
         self.end_busy_wait();
         self.direct.after_restore();
         self.elapsed.after_restore();
+        self.file_order.after_restore();
         self.read_mail();
         if self.finalized {
             self.link.note(&Note::Finalized);

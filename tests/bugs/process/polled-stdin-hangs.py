@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M20. Expected to fail.
+# Bug M20.
 """A program that polls its standard input must run on while nobody types. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

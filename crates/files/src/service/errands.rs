@@ -11,6 +11,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 
 use holdfast_sandbox::{Groups, Policy, Sandbox};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
@@ -51,6 +52,15 @@ impl Waiting {
 impl Drop for Errands {
     fn drop(&mut self) {
         self.groups.kill_all();
+    }
+}
+
+/// Looks at standard input, and leaves what is there.
+pub(super) fn poll_input() -> Reply {
+    let input = std::io::stdin();
+    match poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&Timespec::default())) {
+        Ok(1) => Ok(Answer::Done),
+        _ => Err(rustix::io::Errno::AGAIN.raw_os_error()),
     }
 }
 

@@ -314,6 +314,7 @@ impl FileService {
         }
         match *request {
             Request::Report { text } => self.notice(rank, text),
+            Request::PollInput => self.reply(rank, &errands::poll_input()),
             Request::Input => {
                 self.hold_for_errand(rank, request);
                 self.errands.read_input(rank);

@@ -156,6 +156,8 @@ pub enum Request<'a> {
     },
     /// The next bytes of the launcher's standard input; none at its end.
     Input,
+    /// Fails with `EAGAIN` if [`Request::Input`] would wait.
+    PollInput,
     /// `system(3)`, answered by [`Answer::Ran`].
     Run {
         command: &'a [u8],

@@ -173,6 +173,17 @@ impl Files {
         }
     }
 
+    pub(super) fn is_at_launcher(&self, descriptor: c_int) -> bool {
+        let description = self.descriptors.get(&descriptor);
+        description.is_some_and(|it| !matches!(it.borrow().backing, Backing::Changing { .. } | Backing::Random))
+    }
+
+    /// Whether this is standard input, and a read of it would wait.
+    pub(super) fn would_wait(&mut self, descriptor: c_int) -> bool {
+        let is_empty = |it: &Rc<RefCell<Description>>| matches!(&it.borrow().backing, Backing::Input(waiting) if waiting.is_empty());
+        self.descriptors.get(&descriptor).is_some_and(is_empty) && self.client.request(&Request::PollInput).is_err()
+    }
+
     pub(super) fn path_of(&self, descriptor: c_int) -> Option<Vec<u8>> {
         match &self.descriptors.get(&descriptor)?.borrow().backing {
             Backing::Job { path, .. } => Some(path.clone()),
@@ -187,6 +198,9 @@ impl Files {
         }
         let shared = self.descriptors.get(&descriptor).ok_or(Errno::BADF)?.clone();
         match operation {
+            Operation::Read { .. } if shared.borrow().flags & libc::O_NONBLOCK != 0 && self.would_wait(descriptor) => {
+                Err(Errno::AGAIN)
+            }
             Operation::Duplicate { at_least, close_on_exec } => self.duplicate(descriptor, at_least, close_on_exec),
             Operation::DuplicateTo { target, .. } if target == descriptor => Ok(target as usize),
             Operation::DuplicateTo { target, close_on_exec } => {

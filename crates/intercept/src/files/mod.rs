@@ -8,7 +8,9 @@ mod descriptors;
 pub(crate) mod direct;
 mod mapping;
 mod names;
+mod order;
 mod places;
+mod polls;
 mod script;
 mod structures;
 mod walks;
@@ -26,7 +28,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::*};
 use std::time::Duration;
 
 use crate::kernel::{self, Arguments};
-use crate::{Kind, from_program, random};
+use crate::{Kind, random};
 use decode::Call;
 use descriptors::Descriptors;
 use names::Verdict;
@@ -34,6 +36,7 @@ use places::Places;
 
 pub(crate) use descriptors::borrowed;
 pub(crate) use names::SHARED_MEMORY_NOTICE;
+pub(crate) use order::enter;
 
 pub(crate) struct Launcher;
 
@@ -103,8 +106,8 @@ static SHARED: Shared = Shared { user: AtomicUsize::new(0), files: UnsafeCell::n
 /// Sole use of [`Files`]. While it lasts, this thread's file calls go to the kernel.
 pub(crate) struct Entered {
     files: &'static mut Option<Files>,
-    /// Whether an earlier call has left writes for the next send to wait for.
-    was_unsettled: bool,
+    /// Whether the call has its place in the order that a replay repeats.
+    is_in_order: bool,
     /// It ends after the files are let go.
     turn: Option<holdfast_rank::Call>,
 }
@@ -124,33 +127,7 @@ fn lock() -> Option<Entered> {
     }
     // SAFETY: this thread has just become the user.
     let files = unsafe { &mut *SHARED.files.get() };
-    Some(Entered { was_unsettled: files.as_ref().is_some_and(|files| files.client.is_unsettled()), files, turn: None })
-}
-
-/// The files, if the caller is the program and is not in the middle of a file call.
-///
-/// Among threads that use MPI this takes a turn, so that a replay has the requests in their order. The turn comes first,
-/// since a thread in an MPI call may want the files.
-pub(crate) fn enter() -> Option<Entered> {
-    let needs_turn = holdfast_rank::recording() && SHARED.user.load(Relaxed) != this_thread();
-    let turn = needs_turn.then(holdfast_rank::Call::ordered);
-    let mut entered = enter_out_of_turn()?;
-    entered.turn = turn;
-    Some(entered)
-}
-
-/// For what records nothing, and which libraries do as often as timing has it.
-fn enter_out_of_turn() -> Option<Entered> {
-    from_program().then(lock).flatten().filter(|entered| entered.files.is_some())
-}
-
-fn enter_for(call: &Call) -> Option<Entered> {
-    match call {
-        _ if !holdfast_rank::among_threads() => enter(),
-        Call::OnName(name, _) => enter_out_of_turn().filter(|files| !files.is_at_launcher(*name)).or_else(enter),
-        Call::OnDescriptor(..) | Call::Replacing(_) | Call::Sync => enter(),
-        Call::WorkingFolder(_) | Call::LocalFolder(_) | Call::Fails(_) => enter_out_of_turn(),
-    }
+    Some(Entered { files, is_in_order: false, turn: None })
 }
 
 impl Deref for Entered {
@@ -169,9 +146,9 @@ impl DerefMut for Entered {
 
 impl Drop for Entered {
     fn drop(&mut self) {
-        match self.files.as_mut().filter(|files| files.client.is_unsettled()) {
+        match self.files.as_mut().filter(|files| self.is_in_order && files.client.is_unsettled()) {
             // Scheduling would decide which send finds this thread's writes.
-            Some(files) if is_other_thread() && !self.was_unsettled => files.client.settle(),
+            Some(files) if is_other_thread() => files.client.settle(),
             Some(_) => holdfast_rank::arm_before_send(),
             None => {}
         }
@@ -209,7 +186,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
 pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Result<usize> {
     // SAFETY: the caller says so.
     let call = unsafe { decode::decode(number, arguments) };
-    let verdict = match call.and_then(|call| enter_for(&call).map(|files| (call, files))) {
+    let verdict = match call.and_then(|call| order::enter_for(&call).map(|files| (call, files))) {
         Some((Call::OnDescriptor(descriptor, operation), mut files)) => return files.operate(descriptor, operation),
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
         Some((Call::WorkingFolder(into), files)) => return structures::put_path(&files.folder, into),
@@ -241,7 +218,7 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
 
 /// Waits until writes to files that other ranks share have been made.
 pub(crate) fn settle() {
-    if let Some(mut files) = lock() {
+    if let Some(mut files) = enter() {
         files.client.settle();
     }
 }

@@ -143,10 +143,6 @@ impl Files {
         Ok(0)
     }
 
-    pub(super) fn is_at_launcher(&self, name: Name) -> bool {
-        self.absolute(name).is_ok_and(|path| self.places.of(&path) == Place::Job)
-    }
-
     fn absolute(&self, name: Name) -> Result<Vec<u8>> {
         let base = match name.folder {
             _ if name.text.starts_with(b"/") => {
@@ -215,7 +211,7 @@ impl Files {
         self.client.request(&request).map(|_| 0)
     }
 
-    fn job_path(&self, name: Name) -> Result<Vec<u8>> {
+    pub(super) fn job_path(&self, name: Name) -> Result<Vec<u8>> {
         let path = self.absolute(name)?;
         if self.places.of(&path) == Place::Job { Ok(path) } else { Err(Errno::XDEV) }
     }

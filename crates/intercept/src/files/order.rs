@@ -1,0 +1,75 @@
+//! Getting at the files, in an order that a replay repeats.
+
+use holdfast_rank::{FileCall, has_started_threads, in_file_order};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::discriminant;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::decode::Call;
+use super::descriptors::Operation;
+use super::{Entered, Files, SHARED, is_other_thread, lock, this_thread};
+use crate::from_program;
+
+/// The files, if the caller is the program and is not in the middle of a file call.
+pub(crate) fn enter() -> Option<Entered> {
+    enter_to(|_| FileCall { file: 0, action: 0 })
+}
+
+/// The turn among threads that use MPI comes first, since a thread in an MPI call may want the files.
+fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
+    if !from_program() || SHARED.user.load(Relaxed) == this_thread() {
+        return None;
+    }
+    let turn = holdfast_rank::recording().then(holdfast_rank::Call::ordered);
+    let mut first = Some(enter_out_of_turn()?);
+    let attempt = || {
+        let entered = first.take().or_else(lock).expect("this thread has let go");
+        let call = describe(&entered);
+        (entered, call)
+    };
+    let mut entered = if has_started_threads() { in_file_order(attempt) } else { first? };
+    (entered.turn, entered.is_in_order) = (turn, true);
+    Some(entered)
+}
+
+/// For what neither asks the launcher nor records anything. Libraries do that as often as timing has it.
+fn enter_out_of_turn() -> Option<Entered> {
+    from_program().then(lock).flatten().filter(|entered| entered.files.is_some())
+}
+
+pub(super) fn enter_for(call: &Call) -> Option<Entered> {
+    if !has_started_threads() {
+        return enter();
+    }
+    enter_out_of_turn().filter(|files| !files.must_order(call)).or_else(|| enter_to(|files| files.describe(call)))
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+impl Files {
+    fn must_order(&self, call: &Call) -> bool {
+        match call {
+            Call::OnName(name, _) => self.job_path(*name).is_ok(),
+            Call::OnDescriptor(descriptor, _) => !is_other_thread() || self.is_at_launcher(*descriptor),
+            Call::Replacing(_) | Call::Sync => true,
+            Call::WorkingFolder(_) | Call::LocalFolder(_) | Call::Fails(_) => false,
+        }
+    }
+
+    fn describe(&self, call: &Call) -> FileCall {
+        let (path, action) = match call {
+            Call::OnName(name, operation) => (self.job_path(*name).ok(), hash(discriminant(operation))),
+            Call::OnDescriptor(descriptor, operation) => {
+                let at =
+                    if let Operation::Read { at, .. } | Operation::Write { at, .. } = operation { *at } else { None };
+                (self.path_of(*descriptor), hash((discriminant(operation), at)))
+            }
+            _ => (None, 0),
+        };
+        FileCall { file: hash(&path), action: hash((&path, action)) }
+    }
+}
