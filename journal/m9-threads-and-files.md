@@ -6,6 +6,14 @@ thread's read asked the launcher depended on how many messages the other thread 
 **Fix.** A thread whose outcomes are recorded takes its turn before the files, which also puts its requests in the recorded order. Any other
 thread never trusts a cache, and waits itself for its writes to shared files, so that no send does so at a moment that scheduling chooses.
 
-**Tests.** `write-and-send-deadlock.py` and `reader-thread-ends-job.py` in `tests/bugs/process`; `io-thread-deadlock.sh` and `io-thread-ends-job.sh` in `tests/bugs/histories`.
+The order of all threads' calls is recorded too (`rank/src/file_order.rs`), for a main thread that keeps a log beside a writer thread. Calls are known by
+file and operation, not by thread, since a pool gives work to whichever thread is free. A first version waited for its place with the library's lock held,
+and stalled behind a writer that asked `MPI_Comm_rank` for its file's name.
+
+**Tests.** `threads-share-files.py`, `write-and-send-deadlock.py` and `reader-thread-ends-job.py` in `tests/bugs/process`; `io-thread-deadlock.sh` and `io-thread-ends-job.sh` in `tests/bugs/histories`.
 
 **Cost.** On a thread that does not use MPI, each read, `stat` and write to a shared file is a round trip to the launcher.
+Where threads alternate on files, each call is a determinant, so each that needs a reply waits until that is stable.
+
+**What remains.** Two threads without MPI that use one file at once, and a thread whose number of calls depends on timing. Such a replay stops the job, or
+waits for a call that never comes.

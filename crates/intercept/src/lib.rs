@@ -20,6 +20,7 @@ mod python;
 mod python_time;
 mod random;
 mod redirect;
+mod staged;
 mod stand_in;
 mod startup;
 mod system_calls;

@@ -11,6 +11,7 @@ use holdfast_shm::OutcomeHeader;
 use rustix::thread::futex;
 
 use crate::runtime::{Runtime, recording, visit};
+use crate::turns::{Call, among_threads};
 use crate::{FILES, deadlock, hooks};
 
 /// The kind of such a record. Like an [`crate::unnumbered`] reading it takes no index.
@@ -87,50 +88,67 @@ impl Runtime {
         calls
     }
 
-    /// Counts `call` as the next, unless a replay must make another first. With `insist`, it does so regardless.
-    fn admit(&mut self, call: FileCall, source: Source, insist: bool) -> bool {
-        let is_replay = self.has_more_to_replay();
+    /// The action and source of the next call, if the journal has them.
+    fn next_file_call(&mut self) -> Option<(u64, Source)> {
         if self.file_order.ahead.is_none() {
             self.file_order.ahead = Some(self.file_calls_ahead());
         }
+        let order = &self.file_order;
+        order.passed.get(&order.made).or_else(|| order.ahead.as_ref()?.get(&order.made)).copied()
+    }
+
+    /// Counts `call` as the next, unless a replay must make another first. With `insist`, it does so regardless.
+    fn admit(&mut self, call: FileCall, source: Source, insist: bool) -> bool {
+        let (is_replay, known) = (self.has_more_to_replay(), self.next_file_call());
+        let (number, is_change) = (self.file_order.made, source != self.file_order.source);
+        let needs_record = is_change || number < self.file_order.recorded_until;
         let replies = self.ports.sources.index(FILES);
         // Replies that nobody has asked for yet belong to calls that the last source has still to repeat.
-        let is_early = is_replay || (source != self.file_order.source && self.available(replies) > 0);
-        let order = &mut self.file_order;
-        let known = order.passed.get(&order.made).or_else(|| order.ahead.as_ref()?.get(&order.made)).copied();
-        let needs_record = source != order.source || order.made < order.recorded_until;
-        let (is_next, source) = match known {
-            Some((action, source)) => (action == call.action, source),
-            None => (!needs_record || !is_early, source),
-        };
-        if is_next || insist {
-            let number = order.made;
-            order.note(source);
-            if needs_record && known.is_none() && !is_replay {
-                self.append(FILE_CALL, [number, call.action, source].map(u64::to_le_bytes).as_flattened());
-            }
+        let is_early = is_replay || (is_change && self.available(replies) > 0);
+        if !insist && known.map_or(needs_record && is_early, |(action, _)| action != call.action) {
+            return false;
         }
-        is_next || insist
+        self.file_order.note(known.map_or(source, |(_, source)| source));
+        if needs_record && known.is_none() && !is_replay {
+            self.append(FILE_CALL, [number, call.action, source].map(u64::to_le_bytes).as_flattened());
+        }
+        true
     }
 }
 
 /// Calls `enter`, which gives sole use of the files and says what the caller will do with them, until that comes next.
-pub fn in_file_order<T>(mut enter: impl FnMut() -> (T, FileCall)) -> T {
+///
+/// Where threads use MPI, the call that this gives is the caller's turn. That is taken before the files, since a thread in
+/// an MPI call may want those.
+pub fn in_file_order<T>(mut enter: impl FnMut() -> (T, FileCall)) -> (T, Option<Call>) {
+    let is_recorded = recording();
+    if is_recorded && among_threads() {
+        // Without the library's lock, which the thread that must go first may need on its way.
+        until(|insist| {
+            let (_files, call) = enter();
+            (insist || visit().next_file_call().is_none_or(|(action, _)| action == call.action)).then_some(())
+        });
+    }
+    let turn = is_recorded.then(Call::ordered);
+    let files = until(|insist| {
+        let (files, call) = enter();
+        visit().admit(call, if is_recorded { 0 } else { call.file | 1 }, insist).then_some(files)
+    });
+    CHANGES.fetch_add(1, SeqCst);
+    if WAITING.load(SeqCst) > 0 {
+        let _ = futex::wake(&CHANGES, futex::Flags::PRIVATE, i32::MAX as u32);
+    }
+    (files, turn)
+}
+
+/// `attempt` is told to insist once the awaited call can no longer come. The replay check then says whether that matters.
+fn until<T>(mut attempt: impl FnMut(bool) -> Option<T>) -> T {
     let (mut looks, mut found_stuck) = (0, 0);
     loop {
-        let seen = CHANGES.load(SeqCst);
-        let (files, call) = enter();
-        let source = if recording() { 0 } else { call.file | 1 };
-        // If the awaited call never comes, the replay check says whether that matters.
-        if visit().admit(call, source, found_stuck > 1) {
-            CHANGES.fetch_add(1, SeqCst);
-            if WAITING.load(SeqCst) > 0 {
-                let _ = futex::wake(&CHANGES, futex::Flags::PRIVATE, i32::MAX as u32);
-            }
-            return files;
+        let (seen, mut released) = (CHANGES.load(SeqCst), 0);
+        if let Some(done) = attempt(found_stuck > 1) {
+            return done;
         }
-        drop(files);
-        let mut released = 0;
         hooks::run(|hooks| released = (hooks.before_blocking)());
         WAITING.fetch_add(1, SeqCst);
         let _ = futex::wait(&CHANGES, futex::Flags::PRIVATE, seen, Some(&PAUSE));

@@ -230,6 +230,11 @@ pub fn scratch_dir() -> PathBuf {
     link::read_ticket().map_or_else(std::env::temp_dir, |ticket| ticket.scratch)
 }
 
+/// This machine's folder of the job's staged files. After a restore it may be another.
+pub fn staged_dir() -> Option<PathBuf> {
+    link::read_ticket().map(|ticket| ticket.staged)
+}
+
 /// When the job was launched, in Unix seconds. It is known before attaching, and tells one job from another.
 pub fn launched() -> Option<f64> {
     link::read_ticket().map(|ticket| ticket.launched)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M25. Expected to fail.
+# Bug M25.
 """A machine is lost, and one bit flips in its copy of the program. The other machines can see its data folder, as on a shared
 file system. The ranks that are restored there must run a sound copy. With `control`, nothing is flipped."""
 

@@ -9,7 +9,7 @@
 #include <unistd.h>
 
 enum { STEPS = 40, PIECES = 2 };
-static int rank;
+static int rank, provided;
 static sem_t posted, done;
 static atomic_long next, sum;
 
@@ -17,6 +17,8 @@ static void *work(void *unused) {
     for (char name[32];;) {
         sem_wait(&posted);
         long piece = next++, back;
+        int size;
+        if (provided == MPI_THREAD_MULTIPLE) MPI_Comm_size(MPI_COMM_WORLD, &size);
         snprintf(name, sizeof name, "piece.%d.%ld", rank, piece % PIECES);
         usleep(__builtin_ia32_rdtsc() % 1000);
         int file = open(name, O_RDWR | O_CREAT, 0644);
@@ -29,7 +31,6 @@ static void *work(void *unused) {
 }
 
 int main(int argc, char **argv) {
-    int provided;
     char name[32];
     pthread_t thread;
     MPI_Init_thread(&argc, &argv, atoi(argv[1]) ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &provided);

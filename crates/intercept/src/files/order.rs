@@ -3,11 +3,10 @@
 use holdfast_rank::{FileCall, has_started_threads, in_file_order};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::decode::Call;
 use super::descriptors::Operation;
-use super::{Entered, Files, SHARED, is_other_thread, lock, this_thread};
+use super::{Entered, Files, is_other_thread, lock};
 use crate::from_program;
 
 /// The files, if the caller is the program and is not in the middle of a file call.
@@ -15,20 +14,19 @@ pub(crate) fn enter() -> Option<Entered> {
     enter_to(|_| FileCall { file: 0, action: 0 })
 }
 
-/// The turn among threads that use MPI comes first, since a thread in an MPI call may want the files.
 fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
-    if !from_program() || SHARED.user.load(Relaxed) == this_thread() {
-        return None;
+    let mut entered = enter_out_of_turn()?;
+    if has_started_threads() {
+        drop(entered);
+        let turn;
+        (entered, turn) = in_file_order(|| {
+            let entered = lock().expect("this thread has let go");
+            let call = describe(&entered);
+            (entered, call)
+        });
+        entered.turn = turn;
     }
-    let turn = holdfast_rank::recording().then(holdfast_rank::Call::ordered);
-    let mut first = Some(enter_out_of_turn()?);
-    let attempt = || {
-        let entered = first.take().or_else(lock).expect("this thread has let go");
-        let call = describe(&entered);
-        (entered, call)
-    };
-    let mut entered = if has_started_threads() { in_file_order(attempt) } else { first? };
-    (entered.turn, entered.is_in_order) = (turn, true);
+    entered.is_in_order = true;
     Some(entered)
 }
 
