@@ -107,6 +107,11 @@ enum State {
     Other,
 }
 
+/// Whether each other thread waits on `turns`, or on some futex with no time limit.
+pub(crate) fn all_others_wait(turns: &AtomicU32) -> bool {
+    other_threads(turns).iter().all(|state| *state == State::Blocked)
+}
+
 fn other_threads(turns: &AtomicU32) -> Vec<State> {
     let open = |path: &str| rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok();
     let (me, turns) = (rustix::thread::gettid().as_raw_nonzero().to_string(), format!("{turns:p}"));

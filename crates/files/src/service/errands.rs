@@ -60,7 +60,7 @@ pub(super) fn poll_input() -> Reply {
     let input = std::io::stdin();
     match poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&Timespec::default())) {
         Ok(1) => Ok(Answer::Done),
-        _ => Err(rustix::io::Errno::AGAIN.raw_os_error()),
+        _ => Err(Errno::AGAIN.raw_os_error()),
     }
 }
 
