@@ -34,6 +34,10 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
             libc::SYS_tgkill | libc::SYS_getpgid | libc::SYS_getsid => {
                 arguments[0] = identity::to_kernel(first as c_int) as usize;
             }
+            libc::SYS_sched_setaffinity => {
+                hardware::forget_cores();
+                arguments[0] = identity::to_kernel(first as c_int) as usize;
+            }
             libc::SYS_uname => {
                 (first as *mut libc::utsname).write(identity::host());
                 return Ok(0);
