@@ -11,4 +11,5 @@ Each showed as wrong bytes or a lost job, after a real cut and a plain `attach`.
 
 **Cost.** See [L1](l1-launcher-power-cut.md).
 
-**What remains.** Nobody knows which files a command or script has written, so those get only `syncfs`, which on FUSE is not enough.
+**A sibling.** Nobody knows which files a command or script has written. So after each, every writable file system gets a `syncfs`, and on FUSE the job's folders are
+searched for what has changed, which takes long if they are large (`command-files-not-synced.py`).

@@ -12,5 +12,5 @@ process woke, and megabytes of that file became its own.
 
 **Cost.** A job that ends in the middle of a bulk write waits for a copy of that file. The diary's format changed.
 
-**What remains.** Nobody fences if the job has no launcher, and ends by itself or is cancelled from a computer that lacks its records. A later `attach` must not
+**What remains** is L17, with `power/stale-writer-never-fenced.py`. Nobody fences if the job has no launcher, and ends by itself or is cancelled from a computer that lacks its records. A later `attach` must not
 do it: by then another job may have the file open, and would lose its writes to the copy.

@@ -3,25 +3,31 @@
 //! Each gets an `fsync` of its own: `syncfs` would wait for everybody else's writes too, and does not reach a FUSE server.
 //! After a failed `fsync` the kernel drops the pages and reports that once, so a second would succeed without them.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
-use holdfast_sandbox::Access;
+use holdfast_sandbox::{Access, Policy};
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::open_files::{Key, OpenFiles, Opened};
+use super::paths::is_the_launchers;
 use crate::wire::{Request, Target};
 
 /// Syncs that are under way together share the file system's commits.
 const AT_ONCE: usize = 32;
 /// No more names than this are remembered.
 const PATHS_MAX: usize = 4096;
+/// As `statfs` names it.
+const FUSE: fs::FsWord = 0x65735546;
+/// By so many seconds a file server's clock may be behind.
+const CLOCK_SKEW: i64 = 600;
 
 #[derive(Default)]
 pub(super) struct Unsynced {
@@ -31,6 +37,8 @@ pub(super) struct Unsynced {
     paths: BTreeSet<PathBuf>,
     /// A command has run, and nobody knows what it has changed.
     pub is_anywhere: bool,
+    /// When the changes of commands were last synced, in seconds since 1970. Zero if they never were.
+    searched_at: i64,
     /// No later sync makes up for it.
     failure: Option<String>,
 }
@@ -100,7 +108,8 @@ impl OpenFiles {
 
     /// Makes all changes so far durable. The error is for the user, and every later call has it too.
     pub fn sync(&mut self) -> Result<(), String> {
-        let Unsynced { handles, closed, paths, is_anywhere, failure } = std::mem::take(&mut self.unsynced);
+        let Unsynced { handles, closed, paths, is_anywhere, searched_at, failure } = std::mem::take(&mut self.unsynced);
+        let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() as i64);
         let open = handles.iter().filter_map(|key| self.handles.get(key)).chain(&closed);
         // A descriptor that was opened late does not hear of an earlier error, so each that has written is asked.
         let open: Vec<_> = open.map(|opened| (Path::new(&opened.name), Some(&opened.file))).collect();
@@ -114,27 +123,52 @@ impl OpenFiles {
             let others: Vec<_> = shares.map(|share| scope.spawn(move || sync_some(share))).collect();
             others.into_iter().fold(sync_some(own), |synced, other| synced.and(other.join().expect("a panic aborts")))
         });
-        let synced = synced.and_then(|()| if is_anywhere { self.file_systems().sync() } else { Ok(()) });
+        let synced =
+            synced.and_then(|()| if is_anywhere { self.file_systems().sync_since(searched_at) } else { Ok(()) });
+        self.unsynced.searched_at = if is_anywhere { now } else { searched_at };
         self.unsynced.failure = failure.or(synced.err());
         self.unsynced.failure.clone().map_or(Ok(()), Err)
     }
 
     /// All that the job may write to.
     pub fn file_systems(&self) -> FileSystems {
-        let places = self.paths.policy.writable().map(Path::to_owned).chain(mount_points());
-        let writable = places.filter(|path| self.paths.access(path) == Access::Write);
-        let opened = writable.filter_map(|path| Some((open(&path).ok()??, path)));
-        FileSystems(opened.filter_map(|it| Some((it.0.metadata().ok()?.dev(), it))).collect())
+        FileSystems(self.paths.policy.clone())
     }
 }
 
-/// By device, a folder on each of some file systems.
-pub struct FileSystems(HashMap<u64, (File, PathBuf)>);
+/// Those that a job with this policy may write to.
+pub struct FileSystems(Policy);
 
 impl FileSystems {
     /// Makes durable whatever anybody has written to them. That may take long. The error is for the user.
     pub fn sync(&self) -> Result<(), String> {
-        self.0.values().try_for_each(|(file, path)| named(path, fs::syncfs(file).map_err(Into::into)))
+        self.sync_since(0)
+    }
+
+    fn sync_since(&self, since: i64) -> Result<(), String> {
+        let places = self.0.writable().map(Path::to_owned).chain(mount_points());
+        let writable = places.filter(|path| self.0.access(path) == Access::Write && !is_the_launchers(path));
+        let mut devices = HashSet::new();
+        for (file, path) in writable.filter_map(|path| Some((open(&path).ok()??, path))) {
+            let Ok(device) = file.metadata().map(|it| it.dev()) else { continue };
+            if fs::fstatfs(&file).is_ok_and(|it| it.f_type == FUSE) {
+                self.sync_tree(&path, device, since)?;
+            } else if devices.insert(device) {
+                named(&path, fs::syncfs(file).map_err(Into::into))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// All from `path` on that is on `device` and may have changed `since` then.
+    fn sync_tree(&self, path: &Path, device: u64, since: i64) -> Result<(), String> {
+        let found = path.symlink_metadata().ok().filter(|it| it.dev() == device);
+        let Some(found) = found.filter(|_| self.0.access(path) == Access::Write) else { return Ok(()) };
+        if found.ctime() + CLOCK_SKEW >= since {
+            named(path, sync_path(path))?;
+        }
+        let entries = found.is_dir().then(|| path.read_dir()).into_iter().flatten().flatten().flatten();
+        entries.map(|entry| entry.path()).try_for_each(|path| self.sync_tree(&path, device, since))
     }
 }
 
