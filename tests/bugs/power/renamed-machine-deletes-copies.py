@@ -12,10 +12,7 @@ import powercut as pc
 def test(lab):
     job = ["-n", "7", lab.compile("scribbler.c"), "160", "a"]
     expected, stdout = lab.undisturbed(*job)
-    # The first five have the seats. Otherwise the chosen copyset may be one in which each holder also runs a rank, which no single
-    # disk could bring back.
-    lab.start_pool(5, slots=1)
-    lab.add_machines(2)
+    lab.start_pool(7, slots=1)
     launcher = lab.run("--checkpoint-every", "2s", "--go-back", *job)
     lab.wait_event("saved", count=7)
     seats = {it["name"] for it in lab.status()["machines"] if it["coordinator"]}
@@ -37,6 +34,9 @@ def test(lab):
         holder.name = names[0]
     after = copies()
     lab.boot(holder)
+    # If the three hold each other's ranks, the holder's own needs a second disk. That one's rank has no copy but the holder's.
+    if any(copyset[-1] == names[0] and set(copyset) == set(names) for copyset in copysets):
+        lab.boot(lab.machine(names[1]))
     code = launcher.wait(70 if after else 15)
     state = lab.status()["jobs"][0]
     return code == 0 and launcher.stdout() == stdout and not pc.differences(expected, lab.job), \
