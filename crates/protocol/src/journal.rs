@@ -18,6 +18,12 @@ pub struct Mark {
 }
 
 impl Mark {
+    /// The next one, if the journal grows to this `end` and `polled`.
+    pub(crate) fn after(self, stamp: Stamp, end: Offset, polled: u64) -> Mark {
+        let (stamp, end, polled) = (stamp.max(self.stamp), end.max(self.end), polled.max(self.polled));
+        if (end, polled) == (self.end, self.polled) { self } else { Mark { stamp, end, polled, depends: stamp + 1 } }
+    }
+
     /// The outcomes up to here are stamped below this.
     pub fn outcomes_below(&self) -> Stamp {
         if self.stamp > 0 { self.stamp + 1 } else { 0 }
@@ -84,8 +90,7 @@ impl Journal {
             return false;
         }
         self.bytes.extend(bytes);
-        let stamp = stamp.max(before.stamp);
-        self.mark(Mark { stamp, end: self.end(), polled: polled.max(before.polled), depends: stamp + 1 });
+        self.mark(before.after(stamp, self.end(), polled));
         true
     }
 

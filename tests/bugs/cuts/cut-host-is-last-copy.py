@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S11. Expected to fail.
+# Bug S11.
 """A rank's machine is cut off for 5 s, unharmed, while both of its holders are destroyed. The job must go on.
 
 Its live process is then the rank's only state. `cut-host-is-last-copy.py control` makes no cut. As root, with iproute2.

@@ -156,6 +156,8 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
 #[test]
 fn a_replay_that_differs_after_a_rescue_from_synced_logs_halts_the_job_and_going_back_finishes_it() {
     const LAPS: usize = 100;
+    // Whole triples, so that no lost rank has a holder left, and replays without a rescue.
+    const MACHINES: usize = 9;
     let lane = Lane::take();
     let mut pool = pool(&lane, MACHINES, hardware(&lane, 1));
     let program = programs::compile("tests/programs/stopwatches.c", &pool.site.path("work"));

@@ -6,7 +6,7 @@ use super::{Estate, Keep};
 use crate::context::Context;
 use crate::host::Storage;
 use crate::ids::*;
-use crate::manifest::Parcel;
+use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
 
 /// A parcel that is wanted, and waits for room.
@@ -82,7 +82,8 @@ impl Keep {
     }
 
     fn wants(&self, parcel: Parcel) -> bool {
-        self.estates.get(&parcel.rank).is_some_and(|estate| estate.parcels().any(|wanted| wanted == parcel))
+        let last = self.last_checkpoints.get(&parcel.rank).into_iter().flat_map(Manifest::parcels);
+        self.estates.get(&parcel.rank).into_iter().flat_map(Estate::parcels).chain(last).any(|wanted| wanted == parcel)
     }
 
     /// Deletes the parcels that are no longer wanted, and fetches those that have waited for that.

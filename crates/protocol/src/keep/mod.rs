@@ -3,6 +3,7 @@
 mod deposit;
 mod fetching;
 mod histories;
+mod last_checkpoint;
 mod message_cache;
 mod own_log;
 mod repair;
@@ -102,7 +103,11 @@ pub(crate) struct Keep {
     testimony_writes: BTreeMap<MachineId, u64>,
     /// The journals of the ranks that crashed here, or ran here when this machine was given up, until those run again.
     own_journals: BTreeMap<Rank, (Epoch, Journal)>,
+    /// The same once they have a new epoch, in which they may never start.
+    earlier_journals: BTreeMap<Rank, Journal>,
     own_logs: BTreeMap<Rank, OwnLog>,
+    /// Of ranks that ran here, until the pool has heard of them.
+    last_checkpoints: BTreeMap<Rank, Manifest>,
     /// The writes that those depend on.
     own_writes: Writes,
     /// What this machine had heard when it was given up.
@@ -182,7 +187,9 @@ impl Keep {
                 self.estates.entry(rank).or_default();
             }
         }
-        self.own_journals.retain(|rank, (epoch, _)| context.post(*rank).epoch == *epoch);
+        let replaced = self.own_journals.extract_if(.., |rank, (epoch, _)| context.post(*rank).epoch != *epoch);
+        self.earlier_journals.extend(replaced.map(|(rank, (_, journal))| (rank, journal)));
+        self.earlier_journals.retain(|rank, _| context.post(*rank).is_idle() || !context.post(*rank).is_secure());
         self.own_logs.retain(|rank, log| log.is_current(context.post(*rank)));
         self.own_writes.retain(|(machine, _)| context.members.is_live(*machine) || context.job.has_inquest(*machine));
         let before = self.estates.len();
@@ -418,6 +425,7 @@ impl Keep {
     pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
         self.testify(context, storage);
         self.make_deposits(context);
+        self.offer_last_checkpoints(context);
         self.apply_seals();
         self.advance_repairs(context);
         // One rewrite at a time, so that seals which come together share it.

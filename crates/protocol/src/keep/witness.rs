@@ -61,10 +61,22 @@ impl Keep {
         self.own_journals.remove(&rank);
     }
 
+    /// The log that a rank was to start from and never did, if that is a part of one that it wrote here.
+    fn unstarted_journal(&self, context: &Context, rank: Rank) -> Option<Journal> {
+        let post = context.post(rank);
+        let (journal, tip) = (self.earlier_journals.get(&rank)?, post.log_tip.filter(|_| post.is_idle())?);
+        // A later process would have recorded under later stamps.
+        let is_part = tip.stamp <= journal.tip().stamp && tip.polled <= journal.tip().polled && journal.covers(tip.end);
+        let mut journal = is_part.then(|| journal.clone())?;
+        journal.cut_to(tip);
+        Some(journal)
+    }
+
     /// Has its say in a revival or a rescue. The `account` is so far of this machine's own ranks.
     pub fn take_inventory(&mut self, context: &mut Context, mut account: Account) {
         let (job, members, witness) = (context.job, context.members, context.me);
         let Some((revival, heard)) = job.inventory_of(witness) else { return };
+        self.offer_last_checkpoints(context);
         let rescued = job.in_rescue(members);
         let is_summoned = rescued.as_ref().is_some_and(|ranks| job.rescue_witnesses(ranks, members).contains(&witness));
         let ranks = rescued.unwrap_or_else(|| job.ranks().map(|(rank, _)| rank).collect());
@@ -81,6 +93,10 @@ impl Keep {
         let is_news = heard.map_or(written || self.failed_at.is_some(), |heard| written && heard != claims);
         if (is_summoned || !claims.is_empty()) && is_news {
             account.journals = self.own_journals.iter().map(|(rank, (_, journal))| (*rank, journal.start())).collect();
+            let earlier = self.earlier_journals.keys().filter(|_| is_summoned);
+            account
+                .journals
+                .extend(earlier.filter_map(|it| Some((*it, self.unstarted_journal(context, *it)?.start()))));
             account.rumours = if self.own_journals.is_empty() { Vec::new() } else { self.last_rumours.clone() };
             account.departed_heard_in = context.departed_heard_in;
             context.propose(JobDecree::Inventory { revival, witness, claims, account: Box::new(account) });
@@ -116,7 +132,9 @@ impl Keep {
         self.lent.retain(|(during, ..)| *during == revival);
         for &rank in context.job.borrowing() {
             self.credit_unstarted(context, revival, rank);
-            let own = self.own_journals.get(&rank).filter(|_| in_rescue).map(|(_, journal)| (journal, whole(revival)));
+            let unstarted = self.unstarted_journal(context, rank);
+            let own = self.own_journals.get(&rank).map(|(_, journal)| journal).or(unstarted.as_ref());
+            let own = own.filter(|_| in_rescue).map(|journal| (journal, whole(revival)));
             let synced = self.own_logs.get(&rank).filter(|_| in_rescue && context.job.trusts_log(context.me, rank));
             let own = own.or(synced.map(|log| (&log.journal, whole(revival))));
             let held = self.estates.get(&rank).map(|estate| (&estate.journal, estate.settled));

@@ -1,5 +1,6 @@
 //! The protocol of one agent.
 
+mod departure;
 mod membership;
 mod retention;
 mod stalls;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use crate::annals::Annals;
 use crate::context::Context;
 use crate::detector::Detector;
-use crate::event::{Event, RankEvent};
+use crate::event::Event;
 use crate::frame::{Frame, JobFrame, Packet};
 use crate::herald::Herald;
 use crate::host::{Host, JobHost, Record, Report};
@@ -31,6 +32,8 @@ pub enum Standing {
     Joining,
     /// The fold has it as live.
     Member,
+    /// The pool has given it up, and it is checkpointing ranks that nobody else has a copy of.
+    Checkpointing,
     /// The pool has given it up. It has ended its ranks, and should [`Machine::rejoin`].
     Evicted,
     /// It has drained, and may stop.
@@ -171,7 +174,7 @@ impl Machine {
     pub fn restart(&mut self, id: MachineId, now: Millis, host: &mut dyn Host) {
         self.spec = Arc::new(MachineSpec { process: id, ..MachineSpec::clone(&self.spec) });
         self.node.become_another(id);
-        self.depart(true, now, host);
+        self.depart(true, &Pool::default(), now, host);
         if self.standing == Standing::Evicted {
             self.rejoin(id);
         }
@@ -358,6 +361,9 @@ impl Machine {
                 _ => self.follow(&changes, now, host),
             }
         }
+        if self.standing == Standing::Checkpointing {
+            self.finish_departing(now, host);
+        }
         let ticking = now >= self.next_tick;
         if ticking || self.shaken {
             self.tend_membership(now, host);
@@ -404,7 +410,9 @@ impl Machine {
         self.shaken = true;
         for change in changes {
             match *change {
-                Change::Departed { machine, lost } if machine == self.spec.id => self.depart(lost, now, host),
+                Change::Departed { machine, lost } if machine == self.spec.id => {
+                    self.depart(lost, &self.node.look_ahead(), now, host)
+                }
                 Change::Departed { machine, .. } => host.forget(machine),
                 Change::InquestConcluded { job, lost, last } => {
                     self.shares.entry(job).and_modify(|share| {
@@ -439,16 +447,5 @@ impl Machine {
         if is_member {
             self.with_shares(now, host, |share, context, host| share.follow(context, host));
         }
-    }
-
-    fn depart(&mut self, lost: bool, now: Millis, host: &mut dyn Host) {
-        let may_go = self.draining && !self.node.pool.counts_on(self.spec.disk);
-        self.standing = if lost && !may_go { Standing::Evicted } else { Standing::Left };
-        let machine = self.spec.id;
-        for (id, share) in &self.shares {
-            let fenced = |(rank, epoch)| (*id, Event::Rank { rank, epoch, machine, what: RankEvent::Fenced });
-            self.fenced.extend(share.ranks().map(fenced));
-        }
-        self.with_shares(now, host, |share, context, host| share.evict(context, host));
     }
 }

@@ -265,6 +265,8 @@ pub enum JobDecree {
         rumours: Vec<Rumour>,
         logs: Vec<(Rank, LogEnd)>,
     },
+    /// The machine that this rank was lost with is back, and has checkpointed its process first.
+    LastCheckpoint { rank: Rank, epoch: Epoch, holder: MachineId },
     /// Comes before the holder is reinstated.
     Deposit { holder: MachineId, deposits: Vec<Deposit> },
     /// All that the machines of this muster have heard from those that were lost before it.

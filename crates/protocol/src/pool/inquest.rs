@@ -42,6 +42,15 @@ fn witnesses<'a>(post: &'a Post, members: &'a Members) -> impl Iterator<Item = M
     post.holders.iter().filter(asked).filter_map(|holder| members.heir_to_memory(holder.machine))
 }
 
+impl LogEnd {
+    /// Where a rank's log ends once it has been completed from a rumour.
+    fn with(self, rumour: &Rumour, rank: Rank) -> LogEnd {
+        let entries = rumour.entries().filter(|entry| entry.rank == rank);
+        let tip = entries.fold(self.tip, |tip, it| tip.after(it.stamp, it.start + it.bytes.len() as u64, it.polled));
+        LogEnd { tip, is_stable: self.is_stable && rumour.text.is_empty() }
+    }
+}
+
 impl Inquest {
     fn is_warned(&self) -> bool {
         self.heard.values().any(|testimony| testimony.warning)
@@ -191,12 +200,14 @@ impl Job {
                 let void = heard[&holder.machine].batch > last;
                 self.deposits.accept((rank, post.epoch), holder, void, &rumour, view);
             }
-            // A holder that has nothing to take back or to add has the log that counts.
-            let is_exact = |holder: &&Holder| {
-                holder.ready && rumour.text.is_empty() && heard.get(&holder.machine).is_some_and(|it| it.batch <= last)
-            };
+            // A holder that has nothing to take back has the log that counts, but for what the rumour adds.
+            let is_exact = |it: &&Holder| it.ready && heard.get(&it.machine).is_some_and(|said| said.batch <= last);
             let exact = holders.iter().filter(is_exact).filter_map(|holder| logs.get(&(rank, holder.machine)));
-            ends.push((rank, exact.max_by_key(|end| end.is_stable).copied()));
+            let end = exact.max_by_key(|end| end.is_stable).map(|end| end.with(&rumour, rank));
+            if post.lost_with.is_none() || post.log_tip != end.map(|end| end.tip) {
+                post.lost_with = Some(lost);
+            }
+            ends.push((rank, end));
             post.replace_holders(holders, members);
         }
         self.restore_lost(ends, view);

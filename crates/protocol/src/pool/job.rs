@@ -370,6 +370,7 @@ impl Job {
                     self.hear_rumours(rumours);
                 }
             }
+            JobDecree::LastCheckpoint { rank, epoch, holder } => self.note_last_checkpoint(rank, epoch, holder),
             JobDecree::Deposit { holder, ref deposits } => {
                 self.deposits.offer(holder, deposits);
             }
@@ -430,7 +431,7 @@ impl Job {
             return false;
         }
         post.holders.retain(|holder| holder.wanted);
-        (post.former_holders, post.unsound) = Default::default();
+        (post.former_holders, post.unsound, post.last_checkpoints) = Default::default();
         post.holders.iter_mut().for_each(|holder| holder.ready = true);
         post.tenure += 1;
         true

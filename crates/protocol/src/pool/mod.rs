@@ -10,6 +10,7 @@ mod decree;
 mod deposits;
 mod inquest;
 mod job;
+mod last_checkpoint;
 mod members;
 mod parts;
 mod placement;

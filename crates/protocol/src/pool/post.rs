@@ -59,6 +59,8 @@ pub struct Post {
     pub former_holders: Vec<MachineId>,
     /// The holders whose checkpoint could not be read. Their logs still count, and after a restart they are tried again.
     pub(super) unsound: Vec<MachineId>,
+    /// Those of the former holders whose copy is a last checkpoint, with the epoch that it is of.
+    pub(super) last_checkpoints: Vec<(MachineId, Epoch)>,
     /// Rises whenever `holders` or the epoch changes.
     pub tenure: u32,
     /// The generation in the manifest of the last checkpoint that it saved alone.
@@ -72,6 +74,8 @@ pub struct Post {
     pub(super) unstable: Option<Unstable>,
     /// Where its determinant log ended when it was restored, if a holder has said so.
     pub(crate) log_tip: Option<Mark>,
+    /// The machine that it was lost with then, which may come back with that log in its memory.
+    pub(super) lost_with: Option<MachineId>,
     /// It is stranded, and has not started in this epoch.
     pub(super) unstarted: bool,
     /// Where its last process crashed, if that began this epoch. That machine remembers the journal.
@@ -95,12 +99,14 @@ impl Post {
             holders: Vec::new(),
             former_holders: Vec::new(),
             unsound: Vec::new(),
+            last_checkpoints: Vec::new(),
             tenure: 0,
             saved: 0,
             current_since: 0,
             ran_until: 0,
             unstable: None,
             log_tip: None,
+            lost_with: None,
             unstarted: false,
             crashed_on: None,
             borrowed: false,

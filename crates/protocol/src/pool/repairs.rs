@@ -46,6 +46,8 @@ impl Post {
     fn too_few_keepers(&self, members: &Members) -> Option<BTreeSet<MachineId>> {
         let mut keepers = Some(self.disks_with_copy(members)).filter(|disks| !disks.is_empty())?;
         keepers.extend(self.repairs.iter().map(|repair| repair.holder));
+        // A last checkpoint must be neither mixed with another copy nor passed on.
+        keepers.extend(self.last_checkpoints.iter().filter_map(|(holder, _)| members.heir_to_disk(*holder)));
         keepers.retain(|machine| members.live.get(machine).is_some_and(can_hold));
         let has_run = (self.place, self.origin) != (Place::Waiting, Origin::Launch);
         Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run)

@@ -232,6 +232,7 @@ impl Job {
         let mut witnesses: BTreeSet<_> = self.rescue.iter().flat_map(|rescue| &rescue.roster).copied().collect();
         for post in ranks.iter().map(|rank| &self.posts[rank.0 as usize]) {
             witnesses.extend(post.heirs(members));
+            witnesses.extend(post.lost_with.filter(|_| post.is_idle()).and_then(|host| members.heir_to_memory(host)));
             witnesses.extend(post.last_host().and_then(|host| members.heir_to_disk(host)));
         }
         witnesses
@@ -280,7 +281,9 @@ impl Job {
         let relied_on = super::revival::relied_on(&offers).max(self.relied_on);
         offers.iter().any(|(rank, claims)| {
             let has_own_log = rescue.whole_journals(*rank).next().is_some();
-            !claims.iter().any(|(_, claim)| self.has_saved_checkpoint(claim))
+            // A rollback would cut the logs below what a last checkpoint depends on.
+            let is_last = |witness| self.posts[rank.0 as usize].has_last_checkpoint_on(witness, members);
+            !claims.iter().any(|(witness, claim)| self.has_saved_checkpoint(claim) && !is_last(*witness))
                 || !has_own_log && claims.iter().all(|(_, claim)| claim.settled < relied_on)
         })
     }

@@ -64,7 +64,7 @@ pub(super) fn can_borrow((holder, claim): &(MachineId, Claim), start: Offset, me
 }
 
 /// The live machines whose disks should have this rank.
-fn witnesses<'a>(post: &'a Post, members: &'a Members) -> impl Iterator<Item = MachineId> + 'a {
+pub(super) fn witnesses<'a>(post: &'a Post, members: &'a Members) -> impl Iterator<Item = MachineId> + 'a {
     let ready = post.holders.iter().filter(|holder| post.has_copy(holder)).map(|holder| holder.machine);
     ready.chain(post.former_holders.iter().copied()).filter_map(|holder| members.heir_to_disk(holder))
 }
@@ -164,6 +164,7 @@ impl Job {
                 claim.checkpoint.take_if(|_| post.unsound.contains(&witness));
                 claims.push((witness, self.credit(post, claim, revival.began)));
             }
+            self.sift_last_checkpoints(post, &mut claims, members);
             offers.push((rank, claims));
         }
         Some(offers)

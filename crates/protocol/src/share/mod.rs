@@ -6,6 +6,7 @@ mod caching;
 mod carry;
 mod fitness;
 mod frames;
+mod last_checkpoint;
 mod securing;
 mod unattended;
 
@@ -34,6 +35,7 @@ use crate::tenant::{Restore, Surroundings, Tenant};
 use crate::write_numbers::WriteNumbers;
 use caching::Caching;
 use fitness::Fitness;
+use last_checkpoint::LastCheckpoints;
 use securing::Securing;
 
 /// A spare keeps memory ready for logs of this many times the size of the images.
@@ -68,6 +70,7 @@ pub(crate) struct Share {
     fitness: Fitness,
     securing: Securing,
     caching: Caching,
+    last_checkpoints: Option<LastCheckpoints>,
     /// The gauges when a checkpoint was last saved.
     at_save: Gauges,
     meter: CostMeter,
@@ -325,6 +328,9 @@ impl Share {
     }
 
     pub fn handle_report(&mut self, context: &mut Context, host: &mut dyn JobHost, report: Report) {
+        if !self.heeds(&report) {
+            return;
+        }
         self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(..));
         if matches!(report, Report::Snapshotted(..) | Report::Crashed(..)) {
             self.collect_outcomes(host);

@@ -255,8 +255,7 @@ impl Tenant {
 
     pub fn close(mut self, around: &mut Surroundings) {
         around.host.stop(self.rank);
-        self.drop_draft(around);
-        self.call_off_move(around);
+        self.drop_snapshots(around);
     }
 
     pub fn handle_running(&mut self, context: &mut Context, pid: u32) {

@@ -132,6 +132,24 @@ impl Tenant {
         self.copies.forget_seals();
     }
 
+    /// Gives up saving and moving.
+    pub fn drop_snapshots(&mut self, around: &mut Surroundings) {
+        self.drop_draft(around);
+        self.call_off_move(around);
+    }
+
+    /// Works towards a checkpoint that only this machine is to have (`share/last_checkpoint.rs`), and publishes it.
+    pub fn pack_last(&mut self, context: &Context, around: &mut Surroundings) -> Option<Manifest> {
+        let Some(draft) = &self.draft else {
+            self.request_snapshot(context, around);
+            return None;
+        };
+        // It has not waited for the outcomes before it to be stable.
+        let relied_on = draft.depends.max(self.journal.outcomes_below()).max(around.streams.relied_on);
+        self.pack(context, around, None);
+        Some(Manifest { relied_on, ..self.draft.as_ref()?.packed.as_ref()?.manifest.clone() })
+    }
+
     /// Takes back the terms of a draft, which stays.
     pub(super) fn unpack(&mut self, around: &mut Surroundings) {
         let Some(draft) = &mut self.draft else { return };

@@ -126,3 +126,32 @@ fn to_the_pool_while_one_holder_is_damaged_and_the_other_returns_late() {
         Scenario { calm_at: 40_000, ..plain(timing, 6, 6) }.with(At(5_000 + 7 * timing), Burst(faults))
     });
 }
+
+/// The rank's process is all that is left of it.
+#[test]
+fn to_both_holders_for_good_while_the_machine_is_cut_off() {
+    for sync_determinants in [false, true] {
+        completes(60, "decree LastCheckpoint", |timing| {
+            let cut = Isolate { targets: vec![HostOf(11)], outwards: true, inwards: true, lasting: 6_000 };
+            let faults = vec![cut, Destroy(HolderOf(11, 0)), Destroy(HolderOf(11, 1))];
+            let scenario = Scenario { sync_determinants, slots: 1 + timing as u32 % 2, ..plain(timing, 14, 12) };
+            scenario.with(At(5_000 + 37 * timing), Burst(faults))
+        });
+    }
+}
+
+/// The rank is given a new epoch on that holder's word, and never runs in it.
+#[test]
+fn to_one_holder_for_good_just_after_the_other_and_the_machine_have_stood_still() {
+    for clock_rate in [5, 100] {
+        completes(40, "decree Unrestorable", |timing| {
+            let mut scenario = plain(timing, 12, 12);
+            (scenario.delays.transfer, scenario.jobs[0].program.clock_rate) = (600, clock_rate);
+            let at = 5_000 + 37 * timing;
+            scenario
+                .with(At(at), Pause(HolderOf(11, 0), 8_000))
+                .with(At(at + timing % 4 * 60), Pause(HostOf(11), 8_000))
+                .with(after("a holder is queried", 1, timing / 4 % 2 * 100), Destroy(HolderOf(11, 0)))
+        });
+    }
+}

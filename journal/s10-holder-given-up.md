@@ -1,0 +1,20 @@
+# S10: a holder that was given up for a moment no longer counted
+
+**How it showed.** A rank's machine and one holder paused. The other holder testified, and was destroyed before the rank had started again. Both paused machines came back alive,
+and the job halted, took its survivors back, and then waited for the destroyed machine for good (seed 72677).
+
+**Cause.** The new epoch, which never ran, made the machine drop its log and the holder outdated. And the survivors were ended before the disks were known to be enough.
+
+**Fix.**
+
+- The verdict notes where the log ends (`Post::log_tip`). While the rank has not started, any copy that ends there is whole ([H2](h2-stable-starts.md)).
+- The machine keeps its log through the new epoch, and lends that much of it (`Keep::unstarted_journal`). What it has beyond may depend on outcomes that the verdict discarded.
+- If a rescue finds that a rollback would lack a copy too, the job neither halts nor goes back. It waits for copies (`Job::rollback_would_wait`).
+- The simulator judges a lost job by the disks that the last `saved` event names (`sim/src/world/copies.rs`), and no longer by whom the protocol calls a holder.
+
+**Tests.** `to_one_holder_for_good_just_after_…` lost the job in 8 of its first 40 timings without the machine's log.
+
+**Cost.** Two fields in posts, and a log that stays in memory until its rank is secure.
+
+**What is left.** A holder that was given up while the rank *ran on* lacks its later determinants. It can borrow them from any newer holder, or from the machine, but not once all of those are destroyed: then they are gone.
+In a job that syncs, the same faults still halt the job in 9 of 40 timings, and lose it in one: the destroyed holder's *own* rank has then lost its disk, and had run on without its holders.
