@@ -413,7 +413,8 @@ impl Tenant {
             Life::Crashed(decree, barrier, depends) => {
                 // Nothing is called stable while a replay is unverified. Such a job syncs, so the log is on this disk.
                 let is_stable = context.job.is_unverified() || around.await_stable(context, *depends);
-                if is_stable && around.gate.has_passed(*barrier) {
+                // An unprotected job sends no batches.
+                if is_stable && (context.job.spec.protect == Protect::None || around.gate.has_passed(*barrier)) {
                     self.report_crash(context, decree.clone());
                 }
                 return;
