@@ -12,7 +12,7 @@ mapping of a job's file writable, and `mremap` beyond the copy gives `SIGBUS` in
 
 **Tests.** `restore-overruns-signal-stack.py` and `mapped-input-turns-to-zeros.py` in `tests/bugs/process`; `memory.c` of `crates/image`.
 
-**Cost.** A page of such a mapping that the program writes is in memory twice.
+**Cost.** A page of such a mapping that the program writes is in memory, and in each image, twice.
 
-**What remains.** A page that the program wrote in a private mapping before a checkpoint, and gives back after the restore, has
-the written bytes and not the file's.
+**What remains.** A snapshot finds the file's bytes behind written pages with `MREMAP_DONTUNMAP` (`discarded-page-keeps-its-bytes.py`). Before Linux 5.13 it
+cannot, so there a written page that is given back after a restore keeps the written bytes.

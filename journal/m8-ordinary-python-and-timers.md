@@ -21,3 +21,4 @@ that has a `__pycache__`, or a timer in a dynamic OpenMP loop.
 
 **What remains.** Under `MPI_THREAD_MULTIPLE` each reading takes a turn, so its count must repeat. LLVM's OpenMP is not recognised. A time that is printed
 replays only if no varying readings of the same clock came before it, since the last message, in the same parallel region or through `chrono`.
+`openmp-timer-among-mpi-threads.py` shows the first, and is expected to fail.

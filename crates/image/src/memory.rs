@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 
 use holdfast_image_format::addresses::{FILE_WINDOW, PAGE, RESERVED, USER_END, WINDOW};
-use holdfast_image_format::{Backing, Region, Source, SourceKind, Span, identity};
+use holdfast_image_format::{Backing, Region, Source, SourceKind, Span, identity, syscall};
 use rustix::fs::FileType;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags};
@@ -82,6 +82,22 @@ fn main_stack<'a>(mappings: impl Iterator<Item = Mapping<'a>>) -> Range<u64> {
     0..0
 }
 
+/// Maps the file behind a private mapping once more, without the pages that the process has written. Needs Linux 5.13.
+fn unwritten_view(addresses: Span) -> Option<Span> {
+    let (Span { start, length }, aside, view) = (addresses, FILE_WINDOW, FILE_WINDOW + WINDOW / 2);
+    let moving = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+    if length > WINDOW / 2 {
+        return None;
+    }
+    // SAFETY: the window is ours. No other thread runs, and this one uses only its stack until the pages are back.
+    unsafe {
+        syscall!(libc::SYS_mremap, start, length, length, moving | libc::MREMAP_DONTUNMAP, aside).ok()?;
+        let viewed = syscall!(libc::SYS_mremap, start, length, length, moving | libc::MREMAP_DONTUNMAP, view);
+        syscall!(libc::SYS_mremap, aside, length, length, moving, start).expect("the pages go back where they were");
+        viewed.ok().map(|start| Span { start, length })
+    }
+}
+
 /// The first stretch of `addresses` that nothing excludes. The kernel may have joined excluded memory to other memory.
 fn first_included(addresses: Span, excluded: &[Range<usize>]) -> Option<Span> {
     let whole_pages =
@@ -98,7 +114,7 @@ fn first_included(addresses: Span, excluded: &[Range<usize>]) -> Option<Span> {
 
 impl Saver<'_, '_> {
     fn save(&mut self, mapping: Mapping, pages: &mut PageMap) -> Result<(), Failure> {
-        let (backing, source, contents) = self.classify(mapping)?;
+        let (backing, source, contents) = self.classify(mapping, pages)?;
         let readable = mapping.protection & libc::PROT_READ as u64 != 0;
         let keep_zeros = contents == Contents::Written;
         match contents {
@@ -121,7 +137,7 @@ impl Saver<'_, '_> {
         self.draft.add_region(Region { addresses, protection, backing, source, offset, runs: Span::default() })
     }
 
-    fn classify(&mut self, mapping: Mapping) -> Result<(Backing, u64, Contents), Failure> {
+    fn classify(&mut self, mapping: Mapping, pages: &mut PageMap) -> Result<(Backing, u64, Contents), Failure> {
         let name = mapping.name;
         let refuse = |what| Err(Failure::Mapping { address: mapping.addresses.start, what });
         let is_nameless = name.ends_with(b" (deleted)") || name.starts_with(b"[anon_shmem:");
@@ -138,7 +154,7 @@ impl Saver<'_, '_> {
         } else if name.starts_with(b"/SYSV") {
             refuse("System V shared memory")
         } else if is_nameless && name != b"/[aio] (deleted)" {
-            if mapping.shared { self.shared_nameless(mapping) } else { self.copy(mapping) }
+            if mapping.shared { self.shared_nameless(mapping) } else { self.copy(mapping, pages) }
         } else if !name.starts_with(b"/") || is_nameless {
             refuse("a mapping of a kernel object")
         } else if mapping.shared && mapping.protection & libc::PROT_WRITE as u64 != 0 {
@@ -147,18 +163,32 @@ impl Saver<'_, '_> {
             Ok(match self.installed(mapping)? {
                 Some(source) if mapping.shared => (Backing::Shared, source, Contents::Nothing),
                 Some(source) => (Backing::Private, source, Contents::Written),
-                None => self.copy(mapping)?,
+                None => self.copy(mapping, pages)?,
             })
         }
     }
 
     /// Saves what is mapped of a file as a source that serves this mapping alone.
-    fn copy(&mut self, mapping: Mapping) -> Result<(Backing, u64, Contents), Failure> {
+    fn copy(&mut self, mapping: Mapping, pages: &mut PageMap) -> Result<(Backing, u64, Contents), Failure> {
         const NO_INODE: u64 = 0;
-        self.save_gently(mapping.offset, mapping.addresses, false, true)?;
+        let mut is_written = false;
+        if !mapping.shared {
+            pages.each_written(mapping.addresses, &mut |_| {
+                is_written = true;
+                Ok(())
+            })?;
+        }
+        let view = is_written.then(|| unwritten_view(mapping.addresses)).flatten();
+        let saved = self.save_gently(mapping.offset, view.unwrap_or(mapping.addresses), false, true);
+        if let Some(view) = view {
+            // SAFETY: the view is ours, and no longer used.
+            unsafe { syscall!(libc::SYS_munmap, view.start, view.length) }.to("read a mapped file")?;
+        }
+        saved?;
         let size = mapping.offset + mapping.addresses.length;
         let source = Source { kind: SourceKind::Nameless, mode: 0o600, size, ..Source::default() };
-        Ok((Backing::Private, self.draft.add_source(NO_INODE, mapping.name, source)?, Contents::Nothing))
+        let contents = if view.is_some() { Contents::Written } else { Contents::Nothing };
+        Ok((Backing::Private, self.draft.add_source(NO_INODE, mapping.name, source)?, contents))
     }
 
     fn shared_nameless(&mut self, mapping: Mapping) -> Result<(Backing, u64, Contents), Failure> {

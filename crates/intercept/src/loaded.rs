@@ -1,18 +1,18 @@
 //! The program and its libraries, as the loader has mapped them.
 
 use libc::{Elf64_Phdr, dl_phdr_info};
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, CString, c_int, c_void};
 use std::ops::Range;
 
-/// Calls `test` with each object's base and headers until it holds, and says whether it did.
-fn any_object(mut test: &mut dyn FnMut(u64, &[Elf64_Phdr]) -> bool) -> bool {
+/// Calls `test` with each object and its headers until it holds, and says whether it did.
+fn any_object(mut test: &mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) -> bool) -> bool {
     /// # Safety
     /// `object` must be as the loader gives it, and `test` must point to the closure.
     unsafe extern "C" fn visit(object: *mut dl_phdr_info, _: usize, test: *mut c_void) -> c_int {
         // SAFETY: the loader describes an object that is mapped, and passes on the pointer given below.
         unsafe {
             let headers = std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
-            (*test.cast::<&mut dyn FnMut(u64, &[Elf64_Phdr]) -> bool>())((*object).dlpi_addr, headers).into()
+            (*test.cast::<&mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) -> bool>())(&*object, headers).into()
         }
     }
     // SAFETY: `test` outlives the call.
@@ -22,7 +22,8 @@ fn any_object(mut test: &mut dyn FnMut(u64, &[Elf64_Phdr]) -> bool) -> bool {
 /// The mapped segment that holds `address`.
 pub(crate) fn segment_around(address: usize) -> Option<Range<usize>> {
     let mut found = None;
-    any_object(&mut |base, headers| {
+    any_object(&mut |object, headers| {
+        let base = object.dlpi_addr;
         let range =
             |header: &Elf64_Phdr| (base + header.p_vaddr) as usize..(base + header.p_vaddr + header.p_memsz) as usize;
         let segments = headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
@@ -32,11 +33,24 @@ pub(crate) fn segment_around(address: usize) -> Option<Range<usize>> {
     found
 }
 
+/// The path by which a library with this file name was loaded.
+pub(crate) fn path_of(name: &[u8]) -> Option<CString> {
+    let mut found = None;
+    any_object(&mut |object, _| {
+        // SAFETY: the loader gives each object's name as a C string.
+        let path = unsafe { CStr::from_ptr(object.dlpi_name) };
+        found = (path.to_bytes().rsplit(|&byte| byte == b'/').next() == Some(name)).then(|| path.to_owned());
+        found.is_some()
+    });
+    found
+}
+
 /// Whether any object asks for one of these libraries by name.
 pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
     const DT_NEEDED: u64 = 1;
     const DT_STRTAB: u64 = 5;
-    any_object(&mut |base, headers| {
+    any_object(&mut |object, headers| {
+        let base = object.dlpi_addr;
         let Some(dynamic) = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC) else { return false };
         let first = (base + dynamic.p_vaddr) as *const [u64; 2];
         // SAFETY: the dynamic section is mapped, and ends with a zero tag.

@@ -2,12 +2,13 @@
 
 use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use holdfast_rank::stack::EntryPoint;
 
-use crate::from_program;
 use crate::kernel::hidden;
+use crate::{from_program, loaded};
 
 /// Jumps to libc's, which takes its caller's search path from the return address.
 ///
@@ -39,11 +40,21 @@ static BEFORE_DLOPEN: EntryPoint = holdfast_rank::entry_point!(|name: *mut *cons
     }
 });
 
+/// The folder of staged files that the loader searches, if it does.
+static SEARCHED: OnceLock<PathBuf> = OnceLock::new();
+
+pub(crate) fn note_folder() {
+    let searched = std::env::var_os("LD_LIBRARY_PATH").unwrap_or_default();
+    let folder = holdfast_rank::staged_dir().filter(|folder| std::env::split_paths(&searched).any(|it| it == *folder));
+    folder.map(|folder| SEARCHED.set(folder));
+}
+
 fn on_this_machine(name: &CStr) -> Option<CString> {
-    let (name, first) = (Path::new(OsStr::from_bytes(name.to_bytes())), std::env::var_os("HOLDFAST_STAGED")?);
-    let name = name.strip_prefix(&first).unwrap_or(name);
+    let (name, first) = (Path::new(OsStr::from_bytes(name.to_bytes())), SEARCHED.get()?);
+    let name = name.strip_prefix(first).unwrap_or(name);
     let folder = holdfast_rank::staged_dir()?;
-    let is_moved = folder != first && name.parent() == Some(Path::new(""));
+    let is_moved = folder != *first && name.parent() == Some(Path::new(""));
     let path = is_moved.then(|| folder.join(name)).filter(|path| rustix::fs::stat(path).is_ok())?;
-    CString::new(path.into_os_string().into_vec()).ok()
+    // By another path, a library that is loaded already would be loaded again.
+    loaded::path_of(name.as_os_str().as_bytes()).or_else(|| CString::new(path.into_os_string().into_vec()).ok())
 }

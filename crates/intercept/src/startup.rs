@@ -12,7 +12,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::kernel::hidden;
 use crate::other_interfaces::{self, LAYERS};
-use crate::{children, clocks, early_writes, files, loaded, openmp, python, random, redirect, stand_in, wrappers};
+use crate::{
+    children, clocks, early_writes, files, loaded, openmp, python, random, redirect, staged, stand_in, wrappers,
+};
 
 /// What a script at the launcher arranged for this program.
 static SETTING: OnceLock<Setting> = OnceLock::new();
@@ -112,6 +114,7 @@ fn after_attach(world: World) {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
     clocks::find_cpp_library();
+    staged::note_folder();
     early_writes::report();
     // SAFETY: the handler does no more than a write to a file does.
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };

@@ -48,13 +48,16 @@ int main(void) {
     /* It reaches past the end of its file, and the file is gone by the time of the restore. */
     int file = create("work/data", "data");
     char *data = map(3 * 4096, PROT_READ, MAP_PRIVATE, file);
+    char *changed = map(4096, READ_WRITE, MAP_PRIVATE, file);
     close(file);
     char *runtime = mmap((void *)0x200000000000, 0x20000, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
     runtime[0] = runtime[0x10000] = 1;
 
     size_t size = 32 * MIB;
     for (int round = 0; round < 3; round++) {
+        *changed = 'D';
         int restored = checkpoint();
+        CHECK(*changed == 'D' && madvise(changed, 4096, MADV_DONTNEED) == 0 && *changed == 'd');
         unlink("work/data");
         CHECK(faults(runtime) == restored && runtime[0x10000] == 1);
         CHECK(faults(hidden));
