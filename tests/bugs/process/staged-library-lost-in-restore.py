@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug M21.
-"""A rank that is restored on another machine must find the staged libraries that it loads only afterwards."""
+"""A rank that is restored on another machine must find the staged libraries that it loads only afterwards, even behind a script."""
 import sys
 sys.dont_write_bytecode = True
 from harness import *
@@ -10,8 +10,11 @@ def test(folder):
     program, pool = build(folder, "loads_late.c"), Pool(folder, machines=4, slots=1)
     library = fresh(folder, "plugins") / "libplug.so"
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], input=b"int answer = 42;", check=True)
+    (script := folder / "job.sh").write_text(f"#!/bin/sh\nexec {program}\n")
+    script.chmod(0o755)
     (hold := fresh(folder, "run") / "hold").touch()
-    job = Job(hold.parent, "-n", 1, "--stage", "--stage-also", library, "--checkpoint-every", "500ms", program, pool=pool)
+    job = Job(hold.parent, "-n", 1, "--stage", "--stage-also", library, "--stage-also", program,
+              "--checkpoint-every", "500ms", script, pool=pool)
     job.until("a checkpoint", lambda: job.events("saved", rank=0))
     machine = job.where(0)["machine"]
     pool.crash(machine)
