@@ -29,6 +29,6 @@ and again". Its checkpoints were deleted.
 
 Old disks and the launcher's own write errors ended jobs too. Those are S13 and L4.
 
-**Tests.** The four scripts of S1; `pauses::a_rank_that_is_killed_on_every_machine_waits_and_goes_on`; `errors::a_signal_that_a_program_sends_itself_is_its_own_fault`.
+**Tests.** The five scripts of S1; `pauses::a_rank_that_is_killed_on_every_machine_waits_and_goes_on`; `errors::a_signal_that_a_program_sends_itself_is_its_own_fault`.
 
 **Cost.** `Crash` and `Post` change on the wire. A program that outgrows every machine's memory now pauses until it is cancelled.

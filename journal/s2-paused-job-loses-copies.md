@@ -5,11 +5,12 @@ losses a rank had no copy.
 
 **Cause.** Only a rank's own machine made copies, and such ranks had none.
 
-**Fix.** A rank that has run nowhere for 5 s with fewer than two copies on usable disks gets further holders (`pool/repairs.rs`). Each asks all that
+**Fix.** A rank that has run nowhere for 5 s with fewer than two copies on usable disks gets further holders (`pool/repairs.rs`). That includes one
+which has a machine, and cannot start until its log is stable. Each asks all that
 have a copy, and keeps the latest checkpoint and the longest journal (`keep/repair.rs`). That is what those disks could have had themselves,
 so a rescue or revival judges it by its claim like any other. The holder becomes *ready* only if the rank merely waits for a machine, and the
 copy is from a ready holder: only then is the journal known to be whole.
 
-**Tests.** `operations/paused-job-loses-copies.py`, also with `stranded`; three scripts in the simulator's `pauses`.
+**Tests.** `operations/paused-job-loses-copies.py`, also with `stranded`; four scripts in the simulator's `pauses`.
 
 **Cost.** Two decrees and two frames are new. Nothing is repaired while the coordinators have no majority, since nobody can be named a holder.

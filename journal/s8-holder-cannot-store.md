@@ -8,6 +8,6 @@
 An agent whose `parcels` folder has gone exits, as it does when all of its folder has, since the copies that it is counted on for are gone too.
 A save that keeps failing for any other reason is [reported](h6-stalls-say-running.md).
 
-**Test.** `recovery/holder-cannot-store.py`.
+**Tests.** `recovery/holder-cannot-store.py`, `recovery/holder-refuses-writes.py`.
 
 **Cost.** `status` and the launcher call such a disk full.

@@ -22,6 +22,11 @@ pub(super) struct Repair {
 }
 
 impl Post {
+    /// Whether it has no process, nor can start one. Its log may not become stable while other ranks are stranded.
+    fn runs_nowhere(&self) -> bool {
+        self.host().is_none() || self.is_unstable()
+    }
+
     /// Whether a holder's disk should have the last saved checkpoint.
     pub fn has_copy(&self, holder: &Holder) -> bool {
         holder.ready || self.repairs.contains(&Repair { holder: holder.machine, is_done: true })
@@ -34,7 +39,7 @@ impl Post {
 
     /// Whether `holder` is to copy it from those.
     pub(crate) fn awaits_copy_at(&self, holder: MachineId) -> bool {
-        self.host().is_none() && self.repairs.contains(&Repair { holder, is_done: false })
+        self.runs_nowhere() && self.repairs.contains(&Repair { holder, is_done: false })
     }
 
     /// Whether its holders have all of its outcomes, so that a copy of theirs makes another holder ready.
@@ -55,12 +60,21 @@ impl Post {
 }
 
 impl Job {
+    fn ranks_that_run_nowhere(&self) -> impl Iterator<Item = (Rank, &Post)> {
+        let all = self.has_unstable().then(|| self.ranks()).into_iter().flatten();
+        self.posts.unplaced().chain(all.filter(|(_, post)| post.host().is_some() && post.is_unstable()))
+    }
+
     /// The first rank that runs nowhere, and should have a further holder which the pool could give it.
     pub(crate) fn first_to_repair(&self, members: &Members) -> Option<(Rank, Epoch)> {
         let able = || members.live.values().filter(|member| can_hold(member));
-        let is_due = |post: &Post| post.too_few_keepers(members).is_some_and(|it| able().nth(it.len()).is_some());
+        let is_due = |post: &Post| {
+            let others = able().filter(|member| post.host() != Some(member.spec.id));
+            post.too_few_keepers(members)
+                .is_some_and(|keepers| others.take(COPIES).any(|it| !keepers.contains(&it.spec.id)))
+        };
         let (rank, post) =
-            self.posts.unplaced().find(|(_, post)| self.spec.protect != Protect::None && is_due(post))?;
+            self.ranks_that_run_nowhere().find(|(_, post)| self.spec.protect != Protect::None && is_due(post))?;
         Some((rank, post.epoch))
     }
 
@@ -69,10 +83,13 @@ impl Job {
         let able = members.live.iter().filter(|(_, member)| can_hold(member));
         let mut by_load: BTreeSet<_> = able.map(|(id, _)| (self.posts.held_by(*id).len(), *id)).collect();
         let (zone, mut changed) = (|machine: &MachineId| members.live[machine].spec.zone.as_ref(), false);
-        for rank in Vec::from_iter(self.posts.unplaced().map(|(rank, _)| rank)) {
+        for rank in Vec::from_iter(self.ranks_that_run_nowhere().map(|(rank, _)| rank)) {
             let post = &mut self.posts[rank.0 as usize];
             while let Some(keepers) = post.too_few_keepers(members) {
-                let others = by_load.iter().filter(|(_, id)| !keepers.contains(id)).take(SHORTLIST);
+                // A rank that has been placed has new holders already, which its machine cannot supply yet.
+                let wanted = by_load.iter().filter(|(_, id)| post.wanted_holders().any(|holder| holder == *id));
+                let others = wanted.take(COPIES * usize::from(post.host().is_some())).chain(&by_load);
+                let others = others.filter(|(_, id)| !keepers.contains(id) && post.host() != Some(*id)).take(SHORTLIST);
                 let shares_zone = |id| zone(id).is_some() && keepers.iter().any(|keeper| zone(keeper) == zone(id));
                 let Some(&(load, holder)) = others.min_by_key(|(_, id)| shares_zone(id)) else { break };
                 mark("a rank that runs nowhere gets another holder");

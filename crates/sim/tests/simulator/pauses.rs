@@ -1,6 +1,6 @@
 //! Jobs that stand still for long, and lose nothing by it.
 
-use holdfast_sim::{Campaign, DiskFate, Fault::*, Scenario, Store, Target::*, When::At, run_seeds};
+use holdfast_sim::{Campaign, DiskFate, Fault::*, Scenario, Store, Target::*, When::*, run_seeds};
 
 use crate::THREADS;
 
@@ -52,6 +52,19 @@ fn a_job_that_waits_for_one_rank_replaces_the_copies_of_the_others() {
         scenario.with(At(25_000), Destroy(HolderOf(0, 0))).with(At(40_000), Destroy(HolderOf(0, 1)))
     });
     assert!(campaign.marks.contains_key("a holder copies a rank that runs nowhere"));
+}
+
+#[test]
+fn a_rank_that_is_placed_and_cannot_start_while_another_is_stranded_keeps_two_copies() {
+    completes(|seed| {
+        let late = [HostOf(11), HolderOf(11, 0), HolderOf(11, 1)].map(|it| Restart(it, DiskFate::Same, 70_000));
+        let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 12, 12) };
+        scenario.jobs[0].program.clock_rate = 100;
+        let restored = After { mark: "a holder is queried", count: 1, delay: 0 };
+        let scenario = scenario.with(At(4_000), Destroy(HostOf(0))).with(restored, Burst(late.to_vec()));
+        let holder = |place| Destroy(HolderOf(0, place));
+        scenario.with(At(15_000), holder(0)).with(At(30_000), holder(0)).with(At(45_000), Destroy(HostOf(0)))
+    });
 }
 
 #[test]
