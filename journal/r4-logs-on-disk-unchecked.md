@@ -8,7 +8,7 @@
 (`shm/src/checksums.rs`): a rank that reads in place, the agent, and a transfer of an owed log. A rank that finds damage stands still, a transfer fails, and the agent lets no more packets or decrees out.
 At the end of that turn it goes on as if it had been restarted. Its ranks replay from their checkpoints, and so write those bytes again.
 
-**Tests.** `replay/spill-damage.py`, `replay/spill-unreadable.py` and `power/log-on-disk-unchecked.py` in `tests/bugs`.
+**Tests.** `replay/spill-damage.py`, `replay/spill-damage-moves.py`, `replay/spill-unreadable.py` and `power/log-on-disk-unchecked.py` in `tests/bugs`.
 
 **Cost.** A CRC for each 16 KiB that is written, and a CRC and a system call for each that is read back. Damage costs all ranks of that machine a replay, those of other jobs included.
 Before Linux 5.14 an unreadable block still raises SIGBUS; a changed one is found on any kernel.
