@@ -8,5 +8,5 @@
 
 **Cost.** Each send of a rank with unfinished operations or windows is counted as a choice. A poll may miss a message that lies behind 16 MiB of others, which later polls find.
 
-**What remains.** A program that polls dozens of times for each receive can still take in much of a stream; the cure would be to look past messages without taking them, beyond the sender's credit too.
+**What remains.** A program that polls dozens of times for each receive can still take in much of a stream (`many-probes-drain.py`, expected to fail); the cure would be to look past messages without taking them, beyond the sender's credit too.
 The sends of collectives, and those of a program whose threads share the library, still wait for room without serving, until the limit is raised.
