@@ -19,6 +19,8 @@ followed it, and deleted the job.
 **Fix.** Each record has a `Provenance`: the job's submitter, and the digest of the cluster log at the muster in which the copy last changed.
 The job keeps the digest of each muster. On joining, copies whose provenance is in that list count. The others would give a wrong answer, since
 their stamps and epochs mean something else here, so they are linked into `set-aside/` first (`machine/retention.rs`).
+A log that has only gained unsettled outcomes since is cut back instead. At first it was set aside too, and a job with wildcards waited for good, because the last
+outcomes before the cut reached the disk after the fork (`rebuild-with-outcomes.sh`).
 A machine with a running job gives way in its own era only when most of its seats serve the other history (`Seating::gives_way`). A seat that
 is being resumed ignores an etcd with too few voters to be its own, and is not wiped before its agent has joined.
 

@@ -11,4 +11,6 @@ The copies on a disk that the pool has never seen are [set aside](s5-copies-of-a
 
 **Tests.** `tests/bugs/run.py S6`, and `a_folder_with_copies_is_the_same_disk_under_any_name`.
 
+The first version waited for the joining machine's own news of a majority, which it never gets, so a clone never joined (`cloned-disk-joins.py`).
+
 **Cost.** The clone of a folder with copies joins about 20 s later.

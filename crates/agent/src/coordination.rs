@@ -187,6 +187,10 @@ impl Coordination {
         Response::Done
     }
 
+    pub fn sees_pool(&self, now: Millis) -> bool {
+        self.seating.sees_pool(now)
+    }
+
     pub fn is_voting(&self) -> bool {
         self.seating.is_serving() && matches!(self.opener.store, Store::Seats)
     }

@@ -190,6 +190,7 @@ mod tests {
             settled: 7,
             relied_on: 5,
             provenance: None,
+            written_in: None,
         };
         let (first, second) = (pack_records(&[record(0), record(1)]), pack_records(&[record(2)]));
         let whole = [&first[..], &second, &second].concat();

@@ -347,7 +347,7 @@ impl Agent {
 
     /// A machine that had this disk under another name is given up in seconds. If it stays, the disk is a copy of its own.
     fn tell_twins_apart(&mut self, now: Millis) -> Result<(), Error> {
-        if !self.machine.has_twin() || self.machine.lacks_majority(now) {
+        if !self.machine.has_twin() || !self.host.coordination.sees_pool(now) {
             self.twin_since = now;
         } else if now > self.twin_since + TWIN_LIMIT + 3 * self.patience.get() {
             tracing::warn!("the data folder is a copy of a live machine's, so this machine joins with a new disk");

@@ -218,6 +218,8 @@ pub struct Record {
     pub relied_on: Stamp,
     /// The history in which those stamps count.
     pub provenance: Option<Provenance>,
+    /// The one in which it was written, from which later outcomes may come.
+    pub written_in: Option<Provenance>,
 }
 
 /// A holder's checkpoints of one rank.

@@ -125,6 +125,11 @@ impl Seating {
         self.serving
     }
 
+    /// Whether some agent has lately said that it is in touch with a majority.
+    pub fn sees_pool(&self, now: Millis) -> bool {
+        now < self.pool_seen_at + COLD_START_AFTER
+    }
+
     /// The seat has found or lost a majority.
     pub fn handle_serving(&mut self, machine: &mut Machine, serving: bool, now: Millis) {
         self.serving = serving;

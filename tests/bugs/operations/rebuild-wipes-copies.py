@@ -3,14 +3,14 @@
 """Three machines, with three seats and all copies of some ranks, are cut off together. The user rebuilds, and the job then
 asks for those machines. They come back unharmed, so the job must be able to go on.
 
-With the argument `control` nobody rebuilds."""
+With the argument `control` nobody rebuilds. With `chain` the output depends on outcomes."""
 import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import OFTEN, Missed, expected, main, need, note
+from rig import OFTEN, Missed, expected, flaw_in_chain, main, need, note
 
-STEPS = 600
+STEPS, CHAIN = (1500, True) if "chain" in sys.argv else (600, False)
 
 
 def scenario(pool):
@@ -18,7 +18,7 @@ def scenario(pool):
     # The sixth joins last, so the seats stay where they are: one of the two copysets has three of them.
     pool.add()
     need("six machines", lambda: len(pool.machines()) == 6)
-    job = pool.run(6, STEPS, 10000, options=OFTEN)
+    job = pool.run(6, STEPS, 10000, program="chain" if CHAIN else "ticker", options=OFTEN)
     job.await_saved(6)
     seats = set(pool.seats())
     far = max(job.copysets().values(), key=lambda three: len(three & seats))
@@ -36,7 +36,8 @@ def scenario(pool):
     while job.wait(deadline - time.time()) in (69, 75) and time.time() < deadline:
         time.sleep(1)
         text, job = text + job.text(), pool.attach("--go-back", "1")
-    if job.code() == 0 and text + job.text() == expected(6, STEPS):
+    text += job.text()
+    if job.code() == 0 and (not flaw_in_chain(text, STEPS) if CHAIN else text == expected(6, STEPS)):
         return True, "the job ended with the right bytes"
     left = sum(len(list((pool.folder / name / "parcels").iterdir())) for name in far)
     return False, f"{', '.join(sorted(far))} came back alive and now have {left} checkpoint files; the job is {pool.job()}"

@@ -1,12 +1,12 @@
 //! Telling the copies of the job's present history from those of another.
 
 use super::{Estate, Keep};
-use crate::ids::{Generation, Stamp};
+use crate::ids::{Generation, Stamp, first_stamp};
 use crate::journal::Mark;
 use crate::pool::Job;
 use crate::provenance::Provenance;
 
-/// How far a copy has come: its `settled`, the end of its journal, and the generations of its checkpoints.
+/// How far a copy has come: its `settled`, the end of a journal that counts only whole, and its checkpoints' generations.
 type Extent = (Stamp, Mark, [Generation; 2]);
 
 /// The history in which a copy last changed, as of its last record.
@@ -17,6 +17,11 @@ pub(super) struct Source {
 }
 
 impl Source {
+    /// The copy has changed in a way that its extent does not show.
+    pub fn renew(&mut self, job: &Job) {
+        self.provenance = Provenance::of(job).or(self.provenance);
+    }
+
     /// The provenance for a record of a copy that has this `extent`.
     pub fn note(&mut self, extent: Extent, present: Option<Provenance>) -> Option<Provenance> {
         if std::mem::replace(&mut self.extent, extent) != extent || self.provenance.is_none() {
@@ -30,7 +35,8 @@ impl Estate {
     pub(super) fn note_source(&mut self, present: Option<Provenance>) -> Option<Provenance> {
         let provisional = self.checkpoints.provisional.as_ref().map_or(0, |(generation, _)| *generation);
         let generations = [self.checkpoints.usable.generation, provisional];
-        self.source.note((self.settled, self.journal.tip(), generations), present)
+        // Outcomes that are not settled yet can be taken off again, so they do not make it another history's.
+        self.source.note((self.settled, Mark::default(), generations), present)
     }
 }
 
@@ -58,12 +64,18 @@ impl Keep {
     /// Forgets what comes from another history of the running `job`. True if there was anything.
     pub fn forget_other_histories(&mut self, job: &Job) -> bool {
         let is_ours = |provenance: Option<Provenance>| provenance.is_none_or(|it| it.leads_to(job));
-        if self.provenances().all(|provenance| provenance.leads_to(job)) {
+        let mut has_any = !self.provenances().all(|provenance| provenance.leads_to(job));
+        if !has_any && is_ours(self.provenance) {
             return false;
         }
         self.estates.retain(|_, estate| is_ours(estate.source.provenance));
         self.own_logs.retain(|_, log| is_ours(log.source.provenance));
+        for estate in self.estates.values_mut() {
+            let (tip, muster) = (estate.journal.tip(), estate.source.provenance.map_or(0, |it| it.view()));
+            estate.journal.cut_below(first_stamp(muster + 1).max(estate.settled));
+            has_any |= estate.journal.tip() != tip;
+        }
         self.reshaped = true;
-        true
+        has_any
     }
 }

@@ -95,7 +95,7 @@ impl Estate {
 #[derive(Default)]
 pub(crate) struct Keep {
     estates: BTreeMap<Rank, Estate>,
-    /// The job's, once this machine has followed it as a member.
+    /// The job's, when this machine last followed it as a member.
     provenance: Option<Provenance>,
     /// The last batch from each machine, and where the journals stood before it.
     last_batches: BTreeMap<MachineId, (Testimony, Tips)>,
@@ -136,6 +136,7 @@ impl Keep {
     pub fn load(records: Vec<Record>, parcels: Vec<Parcel>) -> Keep {
         let mut keep = Keep { stored: parcels.into_iter().collect(), reshaped: true, ..Keep::default() };
         for (_, record) in records.into_iter().enumerate().take_while(|(line, record)| record.line == *line) {
+            keep.provenance = record.written_in;
             if let Some((epoch, writes)) = record.own {
                 let log = keep.own_logs.entry(record.rank).or_default();
                 log.load(epoch, record.journal, record.settled);
@@ -290,6 +291,7 @@ impl Keep {
         self.last_batches.values_mut().for_each(|(_, before)| before.retain(|(rank, ..)| !is_revived(*rank)));
         for (_, estate) in self.estates.iter_mut().filter(|(rank, _)| is_revived(**rank)) {
             estate.journal.cut_below(below);
+            estate.source.renew(job);
             // Only those that are still its holders have all of it, and they follow again with the layout.
             (estate.checkpoints.provisional, estate.following) = (None, false);
         }
@@ -407,6 +409,7 @@ impl Keep {
                     settled: estate.settled,
                     relied_on: estate.relied_on,
                     provenance: estate.note_source(self.provenance),
+                    written_in: self.provenance,
                 });
             }
         }

@@ -64,6 +64,7 @@ impl OwnLog {
             settled: self.settled,
             relied_on: 0,
             provenance,
+            written_in: present,
         })
     }
 }

@@ -103,8 +103,17 @@ mod tests {
         let mut own = Pool::default();
         history(7, 2).iter().for_each(|decree| _ = own.apply(decree));
         let (rank, provenance) = (Rank(0), Provenance::of(&own.jobs[&JobId(1)]));
-        let record =
-            Record { line: 0, rank, own: None, journal: None, checkpoints: None, settled: 1, relied_on: 0, provenance };
+        let record = Record {
+            line: 0,
+            rank,
+            own: None,
+            journal: None,
+            checkpoints: None,
+            settled: 1,
+            relied_on: 0,
+            provenance,
+            written_in: provenance,
+        };
         let (mut machine, mut host) = (Machine::new(spec(9, disk), 1_000, 0), Disk::default());
         let parcel = Parcel { rank, epoch: Epoch(0), serial: 1 };
         machine.load(JobId(1), Vec::from_iter(has_records.then_some(record)), vec![parcel]);
