@@ -5,7 +5,10 @@ use libc::{pid_t, utsname};
 use std::sync::OnceLock;
 
 use crate::kernel::{self, Plain, interpose};
-use crate::{Kind, from_program};
+use crate::{Kind, files, from_program};
+
+/// The kernel's ids are below this.
+const PID_MAX: pid_t = 1 << 22;
 
 static PID: OnceLock<pid_t> = OnceLock::new();
 static PARENT: OnceLock<pid_t> = OnceLock::new();
@@ -20,19 +23,23 @@ pub(crate) fn first_answer<T: Copy>(kept: &OnceLock<T>, record: impl FnOnce() ->
     }
 }
 
-fn first_pid(kept: &OnceLock<pid_t>, real: impl FnOnce() -> pid_t) -> pid_t {
+fn first_pid(kept: &OnceLock<pid_t>, real: impl FnOnce() -> pid_t, adapt: impl FnOnce(pid_t) -> pid_t) -> pid_t {
     if !from_program() {
         return real();
     }
-    first_answer(kept, || pid_t::from_le_bytes(outcome(Kind::Pid as u8, || real().to_le_bytes())))
+    first_answer(kept, || adapt(pid_t::from_le_bytes(outcome(Kind::Pid as u8, || real().to_le_bytes()))))
 }
 
 fn real_pid() -> pid_t {
     rustix::process::getpid().as_raw_nonzero().get()
 }
 
+/// Programs name files by it, and all ranks share their files. So of two that have the same id, the second gets another.
 pub(crate) fn pid() -> pid_t {
-    first_pid(&PID, real_pid)
+    first_pid(&PID, real_pid, |pid| {
+        let refused = recording().then(|| files::claim(format!("/proc/{pid}").as_bytes()).err()).flatten();
+        refused.map_or(pid, |rank| PID_MAX + rank as pid_t)
+    })
 }
 
 /// The kernel's name for the process that the program calls `pid`.
@@ -77,7 +84,7 @@ pub(crate) fn host() -> utsname {
 interpose! {
     fn getpid() -> pid_t = |_| pid();
 
-    fn getppid() -> pid_t = |_| first_pid(&PARENT, || rustix::process::Pid::as_raw(rustix::process::getppid()));
+    fn getppid() -> pid_t = |_| first_pid(&PARENT, || rustix::process::Pid::as_raw(rustix::process::getppid()), |pid| pid);
 
     fn sigqueue(pid: pid_t, signal: libc::c_int, value: libc::sigval) -> libc::c_int =
         |real| real(to_kernel(pid), signal, value);

@@ -31,6 +31,7 @@ pub struct Hooks {
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
 static ARMED: AtomicBool = AtomicBool::new(false);
+static TOLD_ALONE: AtomicBool = AtomicBool::new(false);
 static HEARD: AtomicU64 = AtomicU64::new(0);
 
 /// Sets the hooks, once and before attaching.
@@ -46,6 +47,16 @@ pub fn arm_before_send() {
 /// How many messages this rank has received.
 pub fn heard() -> u64 {
     HEARD.load(Relaxed)
+}
+
+/// The program has asked which ranks share its machine, and has been told that none does.
+pub fn note_told_alone() {
+    TOLD_ALONE.store(true, Relaxed);
+}
+
+/// Whether [`note_told_alone`] has been called.
+pub fn is_told_alone() -> bool {
+    TOLD_ALONE.load(Relaxed)
 }
 
 pub(crate) fn run(hook: impl FnOnce(&Hooks)) {

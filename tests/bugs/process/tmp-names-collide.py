@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M5. Expected to fail.
+# Bug M5.
 """Scratch files in /tmp that are named by process id, or by the rank's number on its machine, must not collide. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -31,6 +31,8 @@ pub(super) struct OpenFiles {
     pub paths: Paths,
     pub handles: HashMap<Key, Opened>,
     pub files: HashMap<FileId, Usage>,
+    /// The rank that has claimed each name.
+    pub claims: HashMap<Vec<u8>, u32>,
     pub aliases: Aliases,
     pub undo_log: Option<UndoLog>,
     /// The folder of the launcher's records, if it keeps any; whether it syncs them; and what they lack.
@@ -95,6 +97,7 @@ impl OpenFiles {
             paths: Paths { policy, refusal: None },
             handles: HashMap::new(),
             files: HashMap::new(),
+            claims: HashMap::new(),
             aliases: Aliases::default(),
             undo_log: None,
             records: None,
@@ -224,6 +227,7 @@ impl OpenFiles {
             Request::Open { handle, .. } | Request::Close { handle } => {
                 self.unrecorded.handles.insert((rank, handle));
             }
+            Request::Claim { name } | Request::Unclaim { name } => _ = self.unrecorded.claims.insert(name.into()),
             Request::Remove { path, .. } => return self.keep_through(path, |files| files.apply(rank, request)),
             Request::Rename { from, to, .. } => {
                 if self.found_at(from).is_some_and(|it| it.is_folder() || self.files.contains_key(&it.id)) {
@@ -258,6 +262,9 @@ impl OpenFiles {
                 self.close(rank, handle);
                 Ok(Answer::Done)
             }
+            Request::Claim { name } if *self.claims.entry(name.into()).or_insert(rank) == rank => Ok(Answer::Done),
+            Request::Claim { .. } => Err(Errno::EXIST),
+            Request::Unclaim { name } => self.claims.remove(name).map(|_| Answer::Done).ok_or(Errno::NOENT),
             Request::Link { to, .. } => disk::carry_out(&mut self.paths, request).inspect(|_| self.note_link(to)),
             Request::Rename { .. } => disk::carry_out(&mut self.paths, request).inspect_err(|_| {
                 self.undo_log.iter_mut().for_each(UndoLog::retract);

@@ -25,6 +25,8 @@ pub(super) struct Closed {
     /// None for a handle that has been closed.
     handles: HashMap<Key, Option<ClosedHandle>>,
     files: HashMap<FileId, Usage>,
+    /// None for a claim that has been given up.
+    claims: HashMap<Vec<u8>, Option<u32>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +56,7 @@ enum Source {
 pub(super) struct Unrecorded {
     pub handles: HashSet<Key>,
     pub files: HashSet<FileId>,
+    pub claims: HashSet<Vec<u8>>,
 }
 
 impl Closed {
@@ -61,6 +64,7 @@ impl Closed {
     pub fn extend(&mut self, later: Closed) {
         self.handles.extend(later.handles);
         self.files.extend(later.files);
+        self.claims.extend(later.claims);
     }
 
     /// Leaves out all but the files that are being written directly.
@@ -135,6 +139,7 @@ impl OpenFiles {
             self.files.insert(id, usage.clone());
             self.handles.insert(key, Opened { file, id, real_id, name, linked_to: None, writable, changeable });
         }
+        self.claims.extend(closed.claims.into_iter().filter_map(|(name, rank)| Some((name, rank?))));
         self.remove_unused_kept();
         Ok(replaced)
     }
@@ -155,14 +160,16 @@ impl OpenFiles {
 
     pub fn closed(&self) -> Closed {
         let handles = self.handles.keys().map(|key| (*key, self.closed_handle(key))).collect();
-        Closed { handles, files: self.files.clone() }
+        let claims = self.claims.iter().map(|(name, rank)| (name.clone(), Some(*rank))).collect();
+        Closed { handles, files: self.files.clone(), claims }
     }
 
     /// What has changed since the last call.
     pub fn take_changes(&mut self) -> Closed {
-        let Unrecorded { handles, files } = std::mem::take(&mut self.unrecorded);
+        let Unrecorded { handles, files, claims } = std::mem::take(&mut self.unrecorded);
         let files = files.into_iter().filter_map(|id| Some((id, self.files.get(&id)?.clone()))).collect();
-        Closed { handles: handles.into_iter().map(|key| (key, self.closed_handle(&key))).collect(), files }
+        let claims = claims.iter().map(|name| (name.clone(), self.claims.get(name).copied())).collect();
+        Closed { handles: handles.into_iter().map(|key| (key, self.closed_handle(&key))).collect(), files, claims }
     }
 
     /// Any open file may have another path now.

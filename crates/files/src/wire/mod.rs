@@ -171,6 +171,14 @@ pub enum Request<'a> {
     },
     /// `sync` and `syncfs`, for all that the job has written.
     Sync,
+    /// Fails with `EEXIST` if another rank has claimed the name: a scratch file's, or a process's in `/proc`.
+    Claim {
+        name: &'a [u8],
+    },
+    /// Gives up a claim.
+    Unclaim {
+        name: &'a [u8],
+    },
 }
 
 /// A file by name or by handle.

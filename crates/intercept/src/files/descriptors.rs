@@ -277,6 +277,7 @@ impl Files {
                 return Err(Errno::NODEV);
             }
             Operation::Map { address, length, access, flags, offset } => {
+                self.note_read(path);
                 return map_copy(address, length, access, flags, |into| self.client.read(handle, offset, into));
             }
             Operation::Persist => Request::Persist { handle },
@@ -321,7 +322,10 @@ impl Files {
 
     fn read(&mut self, backing: &mut Backing, offset: u64, into: &mut [u8]) -> Result<usize> {
         match backing {
-            Backing::Job { handle, .. } => self.client.read(*handle, offset, into),
+            Backing::Job { handle, path, .. } => {
+                self.note_read(path);
+                self.client.read(*handle, offset, into)
+            }
             Backing::Changing { path, contents } => {
                 if offset == 0 {
                     let path = <std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(path);

@@ -11,6 +11,7 @@ mod names;
 mod order;
 mod places;
 mod polls;
+mod scratch;
 mod script;
 mod structures;
 mod walks;
@@ -79,6 +80,7 @@ fn is_other_thread() -> bool {
 
 /// All that the process knows of files.
 pub(crate) struct Files {
+    rank: u32,
     client: Client<Launcher>,
     descriptors: Descriptors,
     places: Places,
@@ -89,6 +91,7 @@ pub(crate) struct Files {
     reported: BTreeSet<String>,
     /// What the next temporary name is made from.
     name_seed: u64,
+    scratch: scratch::Scratch,
     script: Option<script::Awaiting>,
 }
 
@@ -165,6 +168,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
     let at_start = here.is_empty() || here.starts_with(holdfast_rank::scratch_dir().as_os_str().as_bytes());
     let places = Places::new(&launched_in, &variable("HOLDFAST_LOCAL_PATHS"));
     let mut files = Files {
+        rank,
         client: Client::new(Launcher),
         descriptors: Descriptors::default(),
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
@@ -172,6 +176,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
+        scratch: Default::default(),
         script: None,
     };
     files.review_inherited(rank == 0);
@@ -226,7 +231,16 @@ pub(crate) fn settle() {
 /// The code to end with, once the script that started the program has run to its end.
 pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     // A thread that fails must not wait for another, which may be blocked in MPI for ever.
-    (code == 0 || holdfast_rank::recording()).then(enter).flatten().map_or(code, |mut files| files.finish_script(code))
+    (code == 0 || holdfast_rank::recording()).then(enter).flatten().map_or(code, |mut files| {
+        let code = if code == 0 && !files.finish_scratch() { 1 } else { code };
+        files.finish_script(code)
+    })
+}
+
+/// Claims a name at the launcher. If another rank has it, the error is this rank's number.
+pub(crate) fn claim(name: &[u8]) -> std::result::Result<(), u32> {
+    let Some(mut files) = enter() else { return Ok(()) };
+    files.client.request(&Request::Claim { name }).map(drop).or(Err(files.rank))
 }
 
 /// Writes to a descriptor of the kernel's.
@@ -247,6 +261,10 @@ pub(crate) fn report(text: impl FnOnce() -> String) {
 /// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
 pub(crate) fn run_at_launcher(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter()?;
+    if let Some(problem) = files.scratch_in_command(command) {
+        drop(files);
+        holdfast_rank::abort(1, &problem);
+    }
     let Files { client, folder, .. } = &mut *files;
     let answer = client.request(&Request::Run { command, folder });
     drop(files);

@@ -155,15 +155,34 @@ impl Files {
         Ok([&base, &b"/"[..], name.text].concat())
     }
 
-    pub(super) fn at_launcher(&mut self, path: &[u8], operation: NameOperation) -> Result<usize> {
+    pub(super) fn at_launcher(&mut self, given: &[u8], operation: NameOperation) -> Result<usize> {
         use NameOperation::*;
-        let source;
+        let (replaces, removes) = match operation {
+            Open { flags, .. } => (flags & libc::O_CREAT != 0 && flags & libc::O_TRUNC != 0, None),
+            Rename { from, flags: 0 } => self.job_path(from).map(|from| (self.is_scratch(&from), Some(from)))?,
+            Remove { folder: false } => (false, Some(given.to_vec())),
+            _ => (false, None),
+        };
+        if replaces {
+            self.claim_scratch(given);
+        }
+        let result = self.on_launchers_name(given, operation)?;
+        removes.filter(|_| !self.scratch.is_empty()).inspect(|path| self.note_removed(path));
+        Ok(result)
+    }
+
+    fn on_launchers_name(&mut self, given: &[u8], operation: NameOperation) -> Result<usize> {
+        use NameOperation::*;
+        let (path, source) =
+            (&self.launchers_name(given)[..], |from| self.job_path(from).map(|it| self.launchers_name(&it)));
+        let from_path;
         let request = match operation {
             Open { flags, mode } => {
                 // Without these flags the mode is whatever lay in a register, which a replay would not repeat.
                 let creates = flags & libc::O_CREAT != 0 || flags & libc::O_TMPFILE == libc::O_TMPFILE;
                 let handle = self.client.open(path, flags as u32, if creates { mode & 0o7777 } else { 0 })?;
-                let backing = Backing::Job { handle, path: path.to_vec(), entries: None };
+                self.note_opened(given);
+                let backing = Backing::Job { handle, path: given.to_vec(), entries: None };
                 return self.install(backing, flags).inspect_err(|_| self.client.close(handle));
             }
             Status { follow, into } => return Ok(into.put(self.client.status_at(path, follow)?)),
@@ -194,12 +213,12 @@ impl Files {
             }
             Remove { folder } => Request::Remove { path, folder },
             Rename { from, flags } => {
-                source = self.job_path(from)?;
-                Request::Rename { from: &source, to: path, flags }
+                from_path = source(from)?;
+                Request::Rename { from: &from_path, to: path, flags }
             }
             Link { from, flags } => {
-                source = self.job_path(from)?;
-                Request::Link { from: &source, to: path, flags }
+                from_path = source(from)?;
+                Request::Link { from: &from_path, to: path, flags }
             }
             Symlink(text) => Request::Symlink { text, path },
             SetMode(mode) => Request::SetMode { target: Target::Path { path, follow: true }, mode },

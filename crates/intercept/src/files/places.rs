@@ -22,6 +22,7 @@ const INSTALLED: [&str; 16] = [
     "/var/cache",
     "/var/db",
 ];
+const TEMPORARY: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 const MACHINE: [&str; 5] = ["/proc", "/sys", "/dev", "/run", "/var/run"];
 /// Files that change by themselves, and that programs read to print or share.
 const CHANGING: [&str; 14] = [
@@ -77,6 +78,13 @@ impl Places {
         }
     }
 
+    /// Whether a tidy path would be its machine's own under another MPI.
+    pub fn is_temporary(&self, path: &[u8]) -> bool {
+        let is_in = |root: &[u8]| is_within(path, root);
+        let ours = |root: &[u8]| is_in(&self.launched_in) && self.launched_in.len() >= root.len();
+        TEMPORARY.iter().any(|root| is_in(root.as_bytes()) && !ours(root.as_bytes()))
+    }
+
     /// The place of an absolute path, by its text alone, so that the answer is the same on every machine.
     pub fn of(&self, path: &[u8]) -> Place {
         let path = tidy(path);
@@ -99,7 +107,7 @@ impl Places {
 }
 
 /// Without `.`, `..` or doubled slashes. The root comes out empty.
-fn tidy(path: &[u8]) -> Vec<u8> {
+pub(super) fn tidy(path: &[u8]) -> Vec<u8> {
     let mut tidied = Vec::with_capacity(path.len());
     for part in parts(path) {
         match part {

@@ -129,6 +129,9 @@ fn split_type(comm: Comm, kind: i32, _key: i32, info: Nullable<Info>, new: Out<i
         info.0.as_ref().and_then(|info| info.hints.borrow().get(b"mpi_hw_resource_type").map(<[u8]>::to_vec));
     let shared =
         kind == TYPE_SHARED || (kind == TYPE_HARDWARE_GUIDED && resource.as_deref() == Some(b"mpi_shared_memory"));
+    if shared {
+        holdfast_rank::note_told_alone();
+    }
     let alone = || comm.derive(Identity::mint(), Members::range(comm.me(), 1).into());
     publish(
         (shared && comm.remote.is_none()).then(alone).flatten().inspect(|comm| adopt_hints(comm, info.0.as_deref())),
