@@ -1,12 +1,11 @@
 /* A pool of two threads writes and reads back each step's pieces, whichever is free, while the main thread keeps a log. */
 #include <fcntl.h>
-#include <mpi.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <unistd.h>
+#include "steps.h"
 
 enum { STEPS = 40, PIECES = 2 };
 static int rank, provided;
@@ -48,5 +47,6 @@ int main(int argc, char **argv) {
         if (rank == 0) printf("step %d %ld\n", step, total), fflush(stdout);
     }
     close(log);
+    hold();
     MPI_Finalize();
 }

@@ -12,12 +12,14 @@ LOG = "".join(f"{step}.{line}\n" for step in range(40) for line in range(4))
 def test(folder):
     program = build(folder, "shares_files.c", "-pthread")
     for is_multiple, interval in ((0, "600s"), (1, "500ms")):
-        job = Job(fresh(folder, interval), "-n", 2, "--machines", 3, "--checkpoint-every", interval, program, is_multiple)
+        (hold := fresh(folder, interval) / "hold").touch()
+        job = Job(hold.parent, "-n", 2, "--machines", 3, "--checkpoint-every", interval, program, is_multiple)
         for step in (8, 20):
             job.until(f"step {step}", lambda: f"step {step} " in job.stdout or job.process.poll())
             if not job.process.poll():
                 job.kill_rank(1)
-        if job.wait() != 0 or job.stdout != RIGHT or (job.cwd / "log.1").read_text() != LOG:
+        hold.unlink()
+        if job.wait() != 0 or job.stdout != RIGHT + "holding\n" or (job.cwd / "log.1").read_text() != LOG:
             return False, f"with checkpoints every {interval}, exit code {job.wait(0)}: {job.last_words()}"
     return True, "the same bytes after two losses"
 
