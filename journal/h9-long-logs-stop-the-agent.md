@@ -11,4 +11,7 @@ A long log that arrives with a rank [is unpacked onto the disk](log-on-disk.md#l
 
 **Cost.** The restore of a crashed rank waits for the digests, as it did. A program that records at the greatest rate, 16 MB a second and rank, is checkpointed every few seconds.
 
-**What remains.** The journal of a rank that cannot be checkpointed still grows, and is still sent at once.
+**What remains.** `crash-stalls-agent.py` held once, and failed in two runs on a host that was heavily loaded, with standstills of 0.5 and 0.9 s. So it is still expected to fail.
+The likely cause, by reading, is the other half of the check: `ReplayCheck::advance` compares in one turn all that the replay has written since the last, and falls ever further behind a fast writer.
+It should do a bounded part in each turn, and the stream should not be shared before it is done. That was not tried.
+The journal of a rank that cannot be checkpointed still grows, and is still sent at once.
