@@ -14,7 +14,7 @@ that only its last request could lack its effect, which held only on the log's o
 - A set syncs each changed file, every file system that the job may write to, and stdout.
 - The folder in which a name has come or gone is synced before the next request is logged, also across logs and launchers.
 
-**Tests.** `tests/bugs/power/restart-skips-undo-log.py`, `archive-first-set-unsynced.py`, `restart-destroys-old-file.py`, and `files/tests/undo_log.rs`,
+**Tests.** `tests/bugs/power/restart-skips-undo-log.py`, `archive-first-set-unsynced.py`, `restart-destroys-old-file.py`, `restart-before-mount.py`, and `files/tests/undo_log.rs`,
 whose property test also insists that the dry run refuses nothing sound.
 
 **Cost.** One more sync for each name that comes or goes, and a look at each logged path after a command. On a local pool, file calls wait while a set's

@@ -70,7 +70,10 @@ impl Restart {
         let (local, contact) = self.pool(spec.size)?;
         // Whoever held it before has submitted its job by now, or never will.
         let lock = folder.lock();
-        let (sight, earlier) = (contact.look()?, folder.owner()?.0);
+        let (sight, earlier) = (contact.look()?, folder.owner().map(|(submitter, _)| submitter));
+        let earlier = earlier.map(Some).or_else(|error| if self.force { Ok(None) } else { Err(error) });
+        let earlier =
+            earlier.context("it is not known whether the old job still runs; if it does not, pass --force")?;
         refuse_while_it_runs(&sight, earlier)?;
         ensure!(lock.is_some() || self.force, STILL_RUNS);
         let data_folders = confinement::data_folders(&sight.pool).into_iter().filter(|_| local.is_none());
@@ -83,6 +86,7 @@ impl Restart {
         folder
             .check_rollback(set, &legacy, &policy)
             .context("nothing has changed; put this right, and restart again")?;
+        archiving::read_files(&program, spec.submitter)?;
         legacy.lock = lock;
 
         let submitter = MachineId(holdfast_wire::random_id());
@@ -92,9 +96,10 @@ impl Restart {
         program.grants = Grants([claimed, grants.0.clone()].concat());
         let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..spec };
         // Held until the job has its new owner, so that nobody attaches to the old one meanwhile.
-        let _records = self.finish_old_output(&folder, earlier, &program, &legacy)?;
+        let _records =
+            earlier.map(|earlier| self.finish_old_output(&folder, earlier, &program, &legacy)).transpose()?;
         program.archive.iter().try_for_each(|terms| folder.set_owner(submitter, terms, &legacy.printed))?;
-        Spool::remove(&folder.spool(earlier));
+        earlier.inspect(|earlier| Spool::remove(&folder.spool(*earlier)));
         archived_jobs::record(&program, &grants);
         return_files(&folder, set, &policy)?;
         let (policy, output) = if local.is_some() {
@@ -215,8 +220,8 @@ fn find_undo_folder(archive: &Archive) -> Result<UndoFolder> {
     Err(failure)
 }
 
-fn refuse_while_it_runs(sight: &Sight, submitter: MachineId) -> Result<()> {
-    match sight.pool.running().find(|(_, job)| job.spec.submitter == submitter) {
+fn refuse_while_it_runs(sight: &Sight, submitter: Option<MachineId>) -> Result<()> {
+    match sight.pool.running().find(|(_, job)| Some(job.spec.submitter) == submitter) {
         Some((id, _)) => bail!("it is job {id}, which has not ended; attach to that, or cancel it first"),
         None => Ok(()),
     }
