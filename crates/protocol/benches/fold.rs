@@ -76,7 +76,8 @@ fn main() {
             timed.lose(*hosts.cycle().nth(loss as usize * 37).expect("the job has machines"));
             timed.join("arrival", machines + SPARES + loss, slots);
             let (layout, slacks) = (timed.job().layout, timed.job().roster.iter().map(|id| (*id, 30)).collect());
-            let commit = JobDecree::Commit { generation: loss, settled: loss, layout, image_bytes: 1 << 20 };
+            let commit =
+                JobDecree::Commit { generation: loss, settled: loss, closed: loss, layout, image_bytes: 1 << 20 };
             timed.apply("commit", Decree::Job(JOB, commit));
             timed.apply("rebalance", Decree::Job(JOB, JobDecree::Rebalance { layout, slacks, logs_are_short: true }));
         }

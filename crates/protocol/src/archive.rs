@@ -23,6 +23,9 @@ const GONE_AFTER: Millis = 10_000;
 pub struct Cut {
     /// The set has the determinants stamped below this. Those are all that it depends on, and all were made before.
     pub stamp: Stamp,
+    /// A checkpoint that is stamped below this was taken before, and depends on no later determinants. It is beyond `stamp`
+    /// if the last rounds had none.
+    closed: Stamp,
     /// How often the job had been rolled back. A later rollback may discard some of those determinants.
     revivals: usize,
     /// The replies that the launcher still had.
@@ -40,9 +43,11 @@ impl Cut {
         sent: Vec<(Stream, Range<Offset>)>,
         received: Vec<(Stream, Offset)>,
     ) -> Option<Cut> {
-        let stamp = job.committed_below.max(relied_on);
+        let (settled, closed) = job.committed_below;
+        let stamp = settled.max(relied_on);
         (job.ending.is_none() && !job.has_voided(relied_on)).then_some(Cut {
             stamp,
+            closed: closed.max(stamp),
             revivals: job.revivals(),
             sent,
             received,
@@ -54,7 +59,7 @@ impl Cut {
     pub fn fits<'a>(&self, ranks: impl Iterator<Item = &'a Holding>) -> bool {
         let (mut sent, mut received) = (self.sent.clone(), BTreeMap::from_iter(self.received.iter().copied()));
         for Holding { manifest, settled, revivals, .. } in ranks {
-            let is_earlier = manifest.stamp < self.stamp && manifest.relied_on <= self.stamp;
+            let is_earlier = manifest.stamp < self.closed && manifest.relied_on <= self.stamp;
             if manifest.id == CheckpointId(0) || !is_earlier || *settled < self.stamp || *revivals != self.revivals {
                 return false;
             }
@@ -179,7 +184,8 @@ mod tests {
 
     #[test]
     fn a_set_never_counts_with_a_gap_in_a_stream_or_in_the_determinants_or_with_a_later_checkpoint() {
-        let cut = Cut { stamp: 8, revivals: 0, sent: vec![(REPLIES, 20..30)], received: vec![(PRINTED, 10)] };
+        let cut =
+            Cut { stamp: 8, closed: 8, revivals: 0, sent: vec![(REPLIES, 20..30)], received: vec![(PRINTED, 10)] };
         let sender = holding(0, vec![(MESSAGES, 50..60)], vec![]);
         let sound = holding(1, vec![(PRINTED, 10..15)], vec![(MESSAGES, 50), (REPLIES, 20)]);
         assert!(cut.fits([&sender, &sound].into_iter()));

@@ -236,6 +236,7 @@ impl RollCall {
                     chair.commit.get_or_insert(JobDecree::Commit {
                         generation: order.generation,
                         settled: self.call.settled,
+                        closed: chair.closed,
                         layout: job.layout,
                         image_bytes: tally.image_bytes,
                     });

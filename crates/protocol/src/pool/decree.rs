@@ -292,8 +292,8 @@ pub enum JobDecree {
     /// The machine may be able to run the program by now.
     Fit(MachineId),
     /// Every rank's checkpoint of this generation is at its holders, so together they are saved. All were taken
-    /// in rounds below `settled`, and those rounds are over.
-    Commit { generation: Generation, settled: Stamp, layout: View, image_bytes: u64 },
+    /// in rounds below `closed`, and those rounds are over. All of their determinants are stamped below `settled`.
+    Commit { generation: Generation, settled: Stamp, closed: Stamp, layout: View, image_bytes: u64 },
     /// How idle the machines have been. A rank takes its sender log along, so they migrate only if `logs_are_short`.
     Rebalance { layout: View, slacks: Slacks, logs_are_short: bool },
     /// Find out whether the stranded ranks alone can go back to what their holders have returned with.

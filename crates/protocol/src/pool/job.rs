@@ -59,8 +59,8 @@ pub struct Job {
     pub(super) offloaded: BTreeMap<Rank, MachineId>,
     /// What the launcher has last said that its output relies on.
     pub(crate) relied_on: Stamp,
-    /// The `settled` of the last commit.
-    pub(crate) committed_below: Stamp,
+    /// The `settled` and the `closed` of the last commit.
+    pub(crate) committed_below: (Stamp, Stamp),
     /// The last view in which it was below its minimum, until the machines have been counted again: one may have died
     /// unnoticed as another came.
     pub(crate) short_in: Option<View>,
@@ -130,7 +130,7 @@ impl Job {
             slacks: Slacks::default(),
             offloaded: BTreeMap::new(),
             relied_on: 0,
-            committed_below: 0,
+            committed_below: (0, 0),
             short_in: None,
             losses: 0,
             switches: 0,
@@ -379,11 +379,11 @@ impl Job {
                 self.hear_rumours(rumours);
             }
             JobDecree::Stable { muster, settled } => self.stabilise(muster, settled, members),
-            JobDecree::Commit { generation, settled, layout, image_bytes }
+            JobDecree::Commit { generation, settled, closed, layout, image_bytes }
                 if layout == self.layout && generation > self.generation =>
             {
                 (self.generation, self.image_bytes, self.deposits) = (generation, image_bytes, Deposits::default());
-                self.committed_below = settled;
+                self.committed_below = (settled, closed);
                 self.piggybacked_below = self.piggybacked_below.map(|_| 0);
                 self.committed_in = view;
             }
