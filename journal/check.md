@@ -23,7 +23,7 @@ Four ranks on three cores of a shared host, with no `--ignore`. The slowdown is 
 | HPCG | safe | byte for byte, its dated files too | 1.13 |
 | NAS CG, MG, FT and LU, class A | safe | byte for byte | 1.00 to 1.38 |
 | ScaLAPACK's `xdlu`, `xdqr`, `xdllt`, `xdinv` | safe | byte for byte | 1.03 to 1.33 |
-| ScaLAPACK's `xdsep` | safe | about 15 lines of residuals differ in every run | 0.83 to 1.37 |
+| ScaLAPACK's `xdsep` | safe then; now it needs `--ignore` | about 15 lines of residuals differ in every run | 0.83 to 1.37 |
 | `fickle` with `counter`, `seed`, `pid` or `segment` | not safe | the rank, line or mapping is named | |
 | `fickle noise` | cannot tell | the line is named | |
 
@@ -33,6 +33,5 @@ Four ranks on three cores of a shared host, with no `--ignore`. The slowdown is 
   Ranks are now killed in two halves.
 - *A line on which three undisturbed runs agree is steady.* `xdsep` sums in the order of its wildcard receives, and was
   condemned. Lines with the same words as a varying line now count as varying, and a program with wildcards is never
-  condemned for its output alone. The price: such a program is called safe even if something else makes those lines vary,
-  unless a replay meets it.
+  condemned for its output alone. Nor is it [called safe](h10-check-excuses-results.md) until the user has left those lines out.
 - *A run of three seconds has time for a checkpoint.* FT did not, so ranks run a quarter of the time until the first is saved.

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Bug H10. Expected to fail.
+# Bug H10.
 # `holdfast check` must not call a program safe whose one result differs in every run. The line is labelled as fluid codes do.
 # A first argument gives another label: with "mean stress" the check cannot tell, as it should.
 holdfast=$(realpath "${HOLDFAST:-dist/bin/holdfast}") && here=$(dirname "$(realpath "$0")") && work=$(mktemp -d) || exit 2

@@ -67,7 +67,7 @@ fn check_passes_timings_dates_and_process_ids_unasked_and_says_what_protection_c
 
 #[test]
 fn check_does_not_blame_faults_for_the_order_of_wildcard_receives() {
-    assert_verdict("-n 3 ./fickle wildcard", 0, &["Safe", "was won by"]);
+    assert_verdict("-n 3 ./fickle wildcard", 3, &["Cannot tell", "was won by", "wildcard receives"]);
 }
 
 #[test]

@@ -9,15 +9,12 @@ use std::path::Path;
 const TEXT_MAX: u64 = 256 << 20;
 /// How much of a line is shown.
 const QUOTED: usize = 100;
-/// A line with one of these reports a measurement. "Time" is not among them, since models print their own.
-const MEASUREMENTS: [&str; 10] =
-    ["wall", "elapsed", "cpu", "flop", "mop/s", "b/s", "time in sec", "took", "real\t", "user\t"];
 
 /// How one output of the run with faults compares with the same of the undisturbed runs. Later ones are worse.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Finding {
     Same,
-    /// Only the order of lines differs, or dates and timings that also differ without faults.
+    /// Only the order of lines differs, or what is ignored.
     Equivalent,
     /// It differs only where undisturbed runs do. With the place.
     Varies(String),
@@ -105,7 +102,7 @@ fn compare_lines(undisturbed: &[Lines], disturbed: &Lines) -> Finding {
     } else if let Some((number, line)) = new.0.iter().find(is_steady) {
         return Finding::Changed(format!("line {number} is new\n      {}", quote(line)));
     }
-    match varying.iter().chain(&new.0).find(|(_, line)| !is_measurement(line)) {
+    match varying.first().or(new.0.first()) {
         Some(line) => Finding::Varies(place(*line, &[&varying[..], &new.0].concat())),
         None => Finding::Equivalent,
     }
@@ -115,13 +112,6 @@ fn compare_lines(undisturbed: &[Lines], disturbed: &Lines) -> Finding {
 fn words(line: &str) -> Vec<&str> {
     let words = line.split(|it: char| !it.is_alphanumeric());
     words.filter(|word| !word.is_empty() && !word.contains(|it: char| it.is_ascii_digit())).collect()
-}
-
-/// Scripts and threads read clocks of their own, which differ from run to run.
-fn is_measurement(line: &str) -> bool {
-    let is_time_of_day = |it: &[u8]| matches!(it, [b'0'..=b'9', b':', _, _, b':', b'0'..=b'9']);
-    let line = line.to_lowercase();
-    line.as_bytes().windows(6).any(is_time_of_day) || MEASUREMENTS.iter().any(|word| line.contains(word))
 }
 
 fn quote(line: &str) -> String {
@@ -139,13 +129,14 @@ mod tests {
 
     #[test]
     fn a_changed_result_is_found_among_dates_that_vary() {
-        assert_eq!(find(["10:00:01\nsum 5", "10:00:09\nsum 5", "sum 5\n10:00:20"]), Finding::Equivalent);
+        assert!(matches!(find(["10:00:01\nsum 5", "10:00:09\nsum 5", "sum 5\n10:00:20"]), Finding::Varies(_)));
         assert!(matches!(find(["10:00:01\nsum 5", "10:00:09\nsum 5", "10:00:20\nsum 6"]), Finding::Changed(_)));
     }
 
     #[test]
     fn a_doubled_line_is_a_change_and_a_result_that_varies_is_not_excused() {
         assert!(matches!(find(["a\nb", "b\na", "a\nb\nb"]), Finding::Changed(_)));
+        assert!(matches!(find(["wall stress 1", "wall stress 2", "wall stress 3"]), Finding::Varies(_)));
         assert!(matches!(find(["time 9 sum 1", "time 9 sum 2", "time 9 sum 3"]), Finding::Varies(_)));
         assert!(matches!(find(["x 1 ok\nx 5 ok", "x 2 ok\nx 5 ok", "x 1 ok\nx 6 ok"]), Finding::Varies(_)));
         assert!(matches!(find(["x 1 ok\nx 5 ok", "x 2 ok\nx 5 ok", "x 1 ok\nx 5 bad"]), Finding::Changed(_)));

@@ -186,7 +186,8 @@ impl Attempt {
     }
 }
 
-/// Every rank replays from the program's start, then from a checkpoint, and then loses its machine.
+/// Every rank replays from the program's start, then from a checkpoint, and then loses its machine. Then it replays
+/// again and again until the job ends, since a program may do something else in its later phases.
 fn lose_every_rank(job: &JobOptions, mischief: &mut Mischief) -> Result<()> {
     let interval = job.checkpoint_every.expect("set after the undisturbed run");
     let kill_all = |mischief: &mut Mischief| {
@@ -211,6 +212,10 @@ fn lose_every_rank(job: &JobOptions, mischief: &mut Mischief) -> Result<()> {
         mischief.inject(Fault::Destroy, rank)?;
         mischief.wait_for_calm();
         mischief.wait(Duration::MAX, is_saved(unix_time()));
+    }
+    while !mischief.is_over {
+        mischief.linger(interval);
+        kill_all(mischief);
     }
     Ok(())
 }
@@ -242,24 +247,20 @@ fn verdict(
              calls throughout."
                 .into(),
         )
-    } else if !varying.is_empty() && !has_wildcards {
+    } else if !varying.is_empty() {
+        let choices =
+            if has_wildcards { " The program has wildcard receives or polls, whose order may explain it." } else { "" };
         Verdict::Unknown(format!(
             "the faults changed nothing that undisturbed runs agree on, but these differ in every run{varying}\n  \
-             If they may, leave them out with --ignore TEXT. If not: {CAUSES}"
+             If they may, leave them out with --ignore TEXT.{choices} If not: {CAUSES}"
         ))
     } else {
         let files = findings.keys().filter(|product| matches!(product, Product::File(_))).count();
         let is_exact = findings.values().all(|finding| *finding == Finding::Same);
-        let remark = match varying.is_empty() {
-            true => String::new(),
-            false => {
-                format!("\n  Some numbers differ even between undisturbed runs, as wildcard receives allow{varying}")
-            }
-        };
         Verdict::Safe(format!(
-            "stdout and {} are the same{}, with {} lost and {from_checkpoints} of {} restored from checkpoints.{remark}",
+            "stdout and {} are the same{}, with {} lost and {from_checkpoints} of {} restored from checkpoints.",
             count(files, "file"),
-            if is_exact { " byte for byte" } else { " but for what is ignored or differs without faults too" },
+            if is_exact { " byte for byte" } else { " but for what is ignored, and the order of lines" },
             count(tally.losses, "machine"),
             count(tally.ranks as usize, "rank")
         ))
