@@ -10,7 +10,7 @@ that only its last request could lack its effect, which held only on the log's o
 **Fix.**
 - A dry run goes through the logs first, over a map of the names that would change (`files/src/service/undo/dry_run.rs`). It wants every folder,
   old file, open file, mount, kept copy and byte, and the job's right to each. Only then does anything change, the folder's owner included.
-- After each command the launcher notes which logged paths have gone (`undo/gone.rs`). Those alone are excused, and what the job made after the set.
+- After each command the launcher notes which logged paths have gone or shrunk (`undo/gone.rs`). Those alone are excused, and what the job made after the set.
 - A set syncs each changed file, every file system that the job may write to, and stdout.
 - The folder in which a name has come or gone is synced before the next request is logged, also across logs and launchers.
 
@@ -18,6 +18,6 @@ that only its last request could lack its effect, which held only on the log's o
 whose property test also insists that the dry run refuses nothing sound.
 
 **Cost.** One more sync for each name that comes or goes, and a look at each logged path after a command. On a local pool, file calls wait while a set's
-files are synced. If a command removed something and the launcher died before it ended, the user must make an empty one. The log's format changed.
+files are synced. If a command removed something and the launcher died before it ended, the user must put something in its place. The log's format changed.
 
-**Not taken.** Excusing all that is missing once any command has run: one `system("date")` would bring the bug back. A file that is too *short* is still excused so.
+**Not taken.** Excusing all that is missing once any command has run: one `system("date")` would bring the bug back.

@@ -134,9 +134,10 @@ fn dry_run_after(command: Option<&str>, harm: impl FnOnce(&Path)) -> Result<(), 
 fn a_dry_run_misses_whatever_no_command_has_removed() {
     let refusal = |command, harm: fn(&Path)| dry_run_after(command, harm).unwrap_err();
     assert_eq!(dry_run_after(None, |_| ()), Ok(()));
+    assert_eq!(dry_run_after(Some(": > d/a"), |_| ()), Ok(()));
     assert_eq!(dry_run_after(Some("rm -r c d"), |_| ()), Ok(()));
     assert!(refusal(None, |work| fs::remove_file(work.join("d/a")).unwrap()).contains("d/a is missing"));
     assert!(refusal(Some("true"), |work| fs::remove_dir_all(work.join("c")).unwrap()).contains("c is missing"));
-    assert!(refusal(None, |work| fs::write(work.join("d/a"), "").unwrap()).contains("has only 1048576 of"));
+    assert!(refusal(Some("true"), |work| fs::write(work.join("d/a"), "").unwrap()).contains("has only 1048576 of"));
     assert!(refusal(None, |work| fs::write(work.join("log/data"), vec![6; 1 << 20]).unwrap()).contains("damaged"));
 }

@@ -79,12 +79,15 @@ impl DryRun {
             }
         }
         if let Some(path) = self.missing.keys().next() {
-            let advice =
-                if self.has_commands { "; if a command of the job has removed it, make an empty one" } else { "" };
+            let advice = if self.has_commands {
+                "; if a command of the job has removed it, make one of its kind and size"
+            } else {
+                ""
+            };
             let path = path.display();
             return Err(io::Error::other(format!("{path} is missing, not mounted, or behind a symbolic link{advice}")));
         }
-        for (id, (path, size)) in self.sizes.iter().filter(|_| !self.has_commands) {
+        for (id, (path, size)) in self.sizes.iter().filter(|(_, (path, _))| !self.is_gone(path)) {
             let mut ranges = self.bytes[id].clone();
             ranges.sort_by_key(|range| range.start);
             let end = ranges.iter().fold(0, |end, range| if range.start <= end { end.max(range.end) } else { end });
