@@ -17,8 +17,7 @@ With `CUTS` set, the last made 214 cuts in 36 jobs (a third to the launcher alon
 
 **Cost.** On a named pool, each file call that waits for the launcher now waits for its disk too: one sync for a `stat` or a read, about three for an
 `open` that creates, and five for a rename. Writes and stdout still make nobody wait, but go no faster than the disk. Direct writes are synchronous, so
-those under 64 KiB go through the launcher. Output to a pipe or terminal takes a sync for each 4 KiB, which on a busy disk
-meant 2 to 8 MB/s in place of 100; with fewer, a cut could have more than 4 KiB shown twice. The formats of the diary and the spool changed, and streams have one more frame.
-`--sync-files auto` now means `always`.
+those under 64 KiB go through the launcher. Output to a pipe or terminal takes a sync for each 4 KiB, but see [L18](l18-pipe-at-the-speed-of-syncs.md).
+The formats of the diary and the spool changed, and streams have one more frame.
 
 **Not taken.** Syncing every few seconds while replies leave at once. A reply that a cut has lost cannot be made again, because the files have moved on.

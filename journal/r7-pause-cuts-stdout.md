@@ -6,7 +6,6 @@
 
 **Fix.** `write` and `writev` to any blocking pipe go on until they are whole (`intercept/src/pipes.rs`). That covers copies of stdout and stderr, and pipes to children.
 
-**Test.** `tests/bugs/process/pause-cuts-stdout.py`. It runs with `--sync-files never`, as it did by default when it was written. [The new default](l1-launcher-power-cut.md) syncs once for each 4 KiB
-that go to a pipe, and on a busy disk its 150 MB then took over 70 s even without a fault.
+**Test.** `tests/bugs/process/pause-cuts-stdout.py`.
 
 **Cost.** A program's own signal no longer cuts such a write short once a part has been written, since the two cannot be told apart. The handler runs, and the write goes on.

@@ -96,7 +96,7 @@ impl Output {
         let (incomplete, mut published) = (Arc::<AtomicBool>::default(), Vec::new());
         let mut open = |lane, outlet| {
             let path = folder.spool(lane);
-            let opened = Spool::open(&path, shown.then_some(outlet), folder.is_synced(), incomplete.clone());
+            let opened = Spool::open(&path, shown.then_some(outlet), folder.syncing(), incomplete.clone());
             let (spool, lengths) = opened.with_context(|| format!("cannot use {}", path.display()))?;
             let stream = |rank| Stream::to_launcher(Rank(rank), lane);
             published.extend(lengths.into_iter().map(|(rank, length)| (stream(rank), length)));

@@ -13,7 +13,7 @@ def run(folder, name, pool, pauses):
     cwd, events = fresh(folder, name), folder / f"{name}.events"
     launcher = subprocess.Popen(
         [HOLDFAST, "run", "--pool", pool.addresses(), "--events", events, "--quiet", "-n", "1", "--min-machines", "4",
-         "--log-budget", "16M", "--log-disk", "16M", "--sync-files", "never", PYTHON, "-u", HERE / "prints_table.py"],
+         "--log-budget", "16M", "--log-disk", "16M", PYTHON, "-u", HERE / "prints_table.py"],
         cwd=cwd, env=pool.env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=True)
     cleanups.append(lambda: stop(launcher))
     signal.signal(signal.SIGALRM, lambda *_: stop(launcher))

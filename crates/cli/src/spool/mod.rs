@@ -3,12 +3,12 @@
 //! Output counts as published once it is here. So a job goes on when its terminal has gone, and a later launcher knows
 //! both what to ask the ranks for and what to print.
 
+mod cursor;
 mod shelter;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::BorrowedFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,14 +17,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use holdfast_files::{sync_file, sync_path};
 use holdfast_launcher::fence::Guard;
 use holdfast_launcher::{Chunk, Retry, Sink, frames, records};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
 
-use self::shelter::sheltered;
+use self::cursor::{Cursor, PIPE_BUF, doubt};
 use crate::console::{Outlet, say};
+use crate::job_folder::Syncing;
 
-/// A pipe takes this much whole or not at all.
-const PIPE_BUF: usize = 4096;
 /// Old output is shown in portions of about this size, since each takes some syncs.
 const PORTION: usize = 1 << 20;
 
@@ -57,87 +54,6 @@ impl Reader {
     }
 }
 
-/// How much has been shown, as a file: that count, and how many more bytes are being written to a pipe or terminal,
-/// in 64 bits each; a checksum of those; then [`Writing`].
-struct Cursor {
-    file: File,
-    shown: u64,
-}
-
-/// The size of the counts with their checksum.
-const COUNTS: usize = 24;
-
-/// While a write to a file is under way: that file, and where the write begins.
-type Writing = Option<(PathBuf, u64)>;
-
-impl Cursor {
-    /// Also returns how many bytes are in doubt, and the write that was under way.
-    fn open(path: &Path, sync: bool) -> io::Result<(Cursor, u64, Writing)> {
-        let file = records::open_synced(path, File::options().write(true).create(true), sync)?;
-        let bytes = fs::read(path)?;
-        let word = |index: usize| bytes.as_chunks().0.get(index).copied().map_or(0, u64::from_le_bytes);
-        let (cursor, doubtful) = (Cursor { file, shown: word(0) }, word(1));
-        // A power cut may leave zeros in place of the first record.
-        if bytes.iter().any(|byte| *byte != 0) && !bytes.starts_with(&cursor.counts(doubtful)) {
-            let advice = "`holdfast logs` has all of the output; delete that file to have all of it shown again";
-            return Err(io::Error::other(format!("{} is damaged. {advice}", path.display())));
-        }
-        Ok((cursor, doubtful, bytes.get(COUNTS..).and_then(holdfast_wire::decode).flatten()))
-    }
-
-    /// Allocates nothing.
-    fn counts(&self, doubtful: u64) -> [u8; COUNTS] {
-        let mut counts = [self.shown, doubtful, 0].map(u64::to_le_bytes);
-        counts[2] = u64::from(crc32fast::hash(counts.as_flattened())).to_le_bytes();
-        counts.as_flattened().try_into().expect("the sizes agree")
-    }
-
-    fn record(&self, writing: Writing) -> io::Result<()> {
-        self.file.write_all_at(&[&self.counts(0)[..], &holdfast_wire::encode(&writing)].concat(), 0)
-    }
-
-    fn record_doubt(&self, length: usize) -> io::Result<()> {
-        self.file.write_all_at(&self.counts(length as u64), 0)
-    }
-
-    /// Writes to a pipe, socket or terminal. Nobody can ask those what they have taken, so each write and its record
-    /// are made where a kill does not part them, and the waiting is done outside. The outer error is the cursor's.
-    fn pour(&mut self, outlet: BorrowedFd, mut bytes: &[u8]) -> io::Result<io::Result<()>> {
-        while !bytes.is_empty() {
-            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&outlet, PollFlags::OUT)], None)).ok();
-            let mut outcome = None;
-            sheltered(&mut || outcome = Some(self.pour_while_there_is_room(outlet, &mut bytes)));
-            match outcome {
-                Some(Ok(Ok(()))) => {}
-                Some(failure) => return failure,
-                None => {
-                    drop(Guard::enter());
-                    return Err(io::Error::other("the process that prints the output was killed"));
-                }
-            }
-        }
-        Ok(Ok(()))
-    }
-
-    fn pour_while_there_is_room(&mut self, outlet: BorrowedFd, bytes: &mut &[u8]) -> io::Result<io::Result<()>> {
-        let _guard = Guard::enter();
-        let has_room = || poll(&mut [PollFd::new(&outlet, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1);
-        while !bytes.is_empty() && has_room() {
-            let piece = &bytes[..bytes.len().min(PIPE_BUF)];
-            let length = piece.iter().rposition(|&byte| byte == b'\n').map_or(piece.len(), |last| last + 1);
-            self.record_doubt(length)?;
-            let written = rustix::io::write(outlet, &bytes[..length]);
-            let taken = written.unwrap_or(0);
-            (self.shown, *bytes) = (self.shown + taken as u64, &bytes[taken..]);
-            match written {
-                Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
-                Err(error) => return self.record_doubt(0).map(|()| Err(error.into())),
-            }
-        }
-        self.record_doubt(0).map(Ok)
-    }
-}
-
 pub struct Spool {
     file: File,
     size: u64,
@@ -148,7 +64,7 @@ pub struct Spool {
     target: Option<PathBuf>,
     /// What is recorded as shown there must outlive this computer.
     sync: bool,
-    /// Set when the outlet has failed, so that some output is only here.
+    /// Set when the outlet has failed, so that some output is only here, or if more than one write may be shown twice.
     broken: Arc<AtomicBool>,
     /// No launcher can attach and show the rest, so the outlet's failure is the spool's.
     needs_outlet: bool,
@@ -159,14 +75,17 @@ impl Spool {
     pub fn open(
         path: &Path,
         outlet: Option<Outlet>,
-        sync: bool,
+        syncing: Syncing,
         broken: Arc<AtomicBool>,
     ) -> io::Result<(Spool, BTreeMap<u32, u64>)> {
-        let _guard = Guard::enter();
+        let (_guard, sync) = (Guard::enter(), syncing != Syncing::Never);
         let file = records::open_synced(path, File::options().write(true).create(true), sync)?;
-        let (cursor, doubtful, writing) = Cursor::open(&path.with_extension("shown"), sync)?;
+        let (cursor, doubtful, writing) = Cursor::open(&path.with_extension("shown"), syncing)?;
         if doubtful > 0 {
             say(doubt(path, cursor.shown, doubtful));
+        }
+        if doubtful > PIPE_BUF as u64 && outlet == Some(Outlet::Stdout) {
+            broken.store(true, Relaxed);
         }
         let target = outlet.and_then(Outlet::file);
         outlet.filter(|_| sync).map(Outlet::sync_name);
@@ -205,7 +124,7 @@ impl Spool {
 
     /// For the stdout of a job that only a restart can go on with.
     pub fn for_restart(path: &Path) -> io::Result<Spool> {
-        let (spool, _) = Spool::open(path, Some(Outlet::Stdout), true, Arc::default())?;
+        let (spool, _) = Spool::open(path, Some(Outlet::Stdout), Syncing::Always, Arc::default())?;
         path.parent().map_or(Ok(()), sync_path)?;
         Ok(Spool { needs_outlet: true, ..spool })
     }
@@ -248,14 +167,6 @@ impl Spool {
         }
         Ok(())
     }
-}
-
-fn doubt(spool: &Path, shown: u64, length: u64) -> String {
-    let (lane, first, last) = (spool.file_name().unwrap_or_default().display(), shown + 1, shown + length);
-    format!(
-        "the last launcher was killed while it printed bytes {first} to {last} of the job's {lane}, so it may have \
-         shown them; they are the first {length} that are shown next, and `holdfast logs` has each byte once"
-    )
 }
 
 /// How many of `bytes` a file has from `at` on. A power cut may have kept its size and left zeros for some of them. If
@@ -302,8 +213,6 @@ impl Sink for Spool {
 
 #[cfg(test)]
 mod tests {
-    use std::os::fd::AsFd;
-
     use super::*;
 
     #[test]
@@ -311,30 +220,16 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (path, users_file) = (folder.path().join("stdout"), folder.path().join("out"));
         let chunk = |rank, text: &str| Chunk { rank, bytes: text.into() };
-        let (mut spool, _) = Spool::open(&path, None, false, Arc::default()).unwrap();
+        let (mut spool, _) = Spool::open(&path, None, Syncing::Never, Arc::default()).unwrap();
         spool.publish(&[chunk(0, "one\n"), chunk(5, "two\n"), chunk(0, "three\n")], &mut Err).unwrap();
         spool.cursor.record(Some((users_file.clone(), 3))).unwrap();
         fs::write(&users_file, "oldone\ntw").unwrap();
         let end = frames::write(&spool.file, spool.size, &[5, 0, 0, 0, 1, 0, 0, 0, b'x']).unwrap();
         spool.file.set_len(end - 1).unwrap();
 
-        let (mut spool, lengths) = Spool::open(&path, None, false, Arc::default()).unwrap();
+        let (mut spool, lengths) = Spool::open(&path, None, Syncing::Never, Arc::default()).unwrap();
         assert_eq!((spool.cursor.shown, lengths), (6, BTreeMap::from([(0, 10), (5, 4)])));
         spool.publish(&[chunk(5, "four\n")], &mut Err).unwrap();
-        assert_eq!(Spool::open(&path, None, false, Arc::default()).unwrap().1[&5], 9);
-    }
-
-    #[test]
-    fn a_write_to_a_pipe_that_was_never_recorded_is_known_to_be_in_doubt() {
-        let folder = tempfile::tempdir().unwrap();
-        let (path, (_reader, writer)) = (folder.path().join("stdout.shown"), io::pipe().unwrap());
-        let (mut cursor, ..) = Cursor::open(&path, false).unwrap();
-        cursor.pour(writer.as_fd(), b"one\n").unwrap().unwrap();
-        assert_eq!(Cursor::open(&path, false).unwrap().1, 0);
-        cursor.record_doubt(6).unwrap();
-        let (cursor, doubtful, _) = Cursor::open(&path, false).unwrap();
-        assert!(doubt(Path::new("stdout"), cursor.shown, doubtful).contains("bytes 5 to 10 of the job's stdout"));
-        cursor.file.write_all_at(&[5], 0).unwrap();
-        assert!(Cursor::open(&path, false).is_err(), "a flipped bit goes unseen");
+        assert_eq!(Spool::open(&path, None, Syncing::Never, Arc::default()).unwrap().1[&5], 9);
     }
 }
