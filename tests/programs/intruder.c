@@ -30,7 +30,11 @@ static int raw_opens(const char *path, int flags) {
 
 static int works(const char *verb, char *rest) {
     if (!strcmp(verb, "system")) return system(rest) == 0;
-    if (!strcmp(verb, "popen")) return pclose(popen(rest, "w")) == 0;
+    if (!strcmp(verb, "popen")) {
+        FILE *child = popen(rest, "r");
+        for (int byte; (byte = getc(child)) != EOF;) putchar(byte);
+        return pclose(child) == 0;
+    }
     char *path = strtok(rest, " "), *other = strtok(NULL, " "), agent[64];
     snprintf(agent, sizeof agent, "/proc/%ld/%s", raw(SYS_getppid, 0, 0, 0), path);
     if (!strcmp(verb, "read")) return opens(path, O_RDONLY);

@@ -1,4 +1,5 @@
-//! Child processes and sockets, whose effects no replay can repeat or undo. `system` is made safe; the rest is named.
+//! Child processes and sockets, whose effects no replay can repeat or undo. `system`, and `popen` for writing,
+//! are made safe; the rest is named.
 
 use libc::{FILE, c_char, c_int, pid_t, posix_spawn_file_actions_t as Actions, posix_spawnattr_t as Attributes};
 use std::ffi::CStr;
@@ -16,7 +17,7 @@ fn child_notice(what: &str) -> String {
 }
 
 pub(crate) extern "C" fn before_fork() {
-    files::report(|| child_notice("by fork"));
+    files::before_child(|| child_notice("by fork"));
 }
 
 /// Runs `spawn` with files left to the kernel: its child calls libc while it still shares this process's memory.
@@ -25,19 +26,25 @@ pub(crate) extern "C" fn before_fork() {
 /// `name` must be a C string.
 unsafe fn spawning<T>(name: *const c_char, spawn: impl FnOnce() -> T) -> T {
     // SAFETY: the caller says so.
-    files::report(|| child_notice(&unsafe { CStr::from_ptr(name) }.to_string_lossy()));
+    files::before_child(|| child_notice(&unsafe { CStr::from_ptr(name) }.to_string_lossy()));
     let _suspended = files::enter();
     spawn()
 }
 
 interpose! {
     fn system(command: *const c_char) -> c_int = |real| {
-        let ran = (!command.is_null()).then(|| files::run_at_launcher(CStr::from_ptr(command).to_bytes()));
+        let ran = (!command.is_null()).then(|| files::run_in(None, CStr::from_ptr(command).to_bytes()));
         ran.flatten().map_or_else(|| real(command), |status| returned(status) as c_int)
     };
 
-    fn popen(command: *const c_char, mode: *const c_char) -> *mut FILE =
-        |real| spawning(command, || real(command, mode));
+    fn popen(command: *const c_char, mode: *const c_char) -> *mut FILE = |real| {
+        let writes = CStr::from_ptr(mode).to_bytes().starts_with(b"w");
+        let filter = writes.then(|| files::filters::open(CStr::from_ptr(command).to_bytes())).flatten();
+        filter.unwrap_or_else(|| spawning(command, || real(command, mode)))
+    };
+
+    fn pclose(stream: *mut FILE) -> c_int =
+        |real| files::filters::close(stream).map_or_else(|| real(stream), |status| returned(status) as c_int);
 
     fn posix_spawn(
         pid: *mut pid_t, path: *const c_char, actions: *const Actions, attributes: *const Attributes,

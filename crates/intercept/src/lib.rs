@@ -7,7 +7,7 @@
 
 mod children;
 mod clocks;
-mod early_writes;
+mod early_files;
 mod files;
 mod hardware;
 mod identity;

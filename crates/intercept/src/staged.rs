@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use holdfast_rank::stack::EntryPoint;
 
 use crate::kernel::hidden;
-use crate::{from_program, loaded};
+use crate::{files, from_program, loaded};
 
 /// Jumps to libc's, which takes its caller's search path from the return address.
 ///
@@ -31,8 +31,7 @@ unsafe extern "C" fn dlopen() {
 static BEFORE_DLOPEN: EntryPoint = holdfast_rank::entry_point!(|name: *mut *const c_char| {
     // SAFETY: `name` points to null or a C string. Of libc's function only the address is used.
     unsafe {
-        if let Some(path) =
-            (from_program() && !(*name).is_null()).then(|| on_this_machine(CStr::from_ptr(*name))).flatten()
+        if let Some(path) = (from_program() && !(*name).is_null()).then(|| substitute(CStr::from_ptr(*name))).flatten()
         {
             *name = path.into_raw();
         }
@@ -42,11 +41,22 @@ static BEFORE_DLOPEN: EntryPoint = holdfast_rank::entry_point!(|name: *mut *cons
 
 /// The folder of staged files that the loader searches, if it does.
 static SEARCHED: OnceLock<PathBuf> = OnceLock::new();
+/// That of the machine where the rank started, in any case.
+static FIRST: OnceLock<PathBuf> = OnceLock::new();
 
 pub(crate) fn note_folder() {
+    holdfast_rank::staged_dir().map(|folder| FIRST.set(folder));
     let searched = std::env::var_os("LD_LIBRARY_PATH").unwrap_or_default();
     let folder = holdfast_rank::staged_dir().filter(|folder| std::env::split_paths(&searched).any(|it| it == *folder));
     folder.map(|folder| SEARCHED.set(folder));
+}
+
+fn substitute(name: &CStr) -> Option<CString> {
+    // The agent's folders and the installation may lie in a temporary folder.
+    let path = Path::new(OsStr::from_bytes(name.to_bytes()));
+    let is_staged = FIRST.get().iter().chain(&holdfast_rank::staged_dir().as_ref()).any(|it| path.starts_with(it));
+    let is_agents = is_staged || path.ends_with("libmpich.so.12");
+    on_this_machine(name).or_else(|| (!is_agents).then(|| files::libraries::substitute(name.to_bytes())).flatten())
 }
 
 fn on_this_machine(name: &CStr) -> Option<CString> {

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crate::kernel::hidden;
 use crate::other_interfaces::{self, LAYERS};
 use crate::{
-    children, clocks, early_writes, files, loaded, openmp, python, random, redirect, staged, stand_in, wrappers,
+    children, clocks, early_files, files, loaded, openmp, python, random, redirect, staged, stand_in, wrappers,
 };
 
 /// What a script at the launcher arranged for this program.
@@ -115,7 +115,8 @@ fn after_attach(world: World) {
     }
     clocks::find_cpp_library();
     staged::note_folder();
-    early_writes::report();
+    early_files::check_reads(world.rank);
+    early_files::report();
     // SAFETY: the handler does no more than a write to a file does.
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M12. Expected to fail.
+# Bug M12.
 """A command that the program leaves running with & must get to write its file, as it does under MPICH. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

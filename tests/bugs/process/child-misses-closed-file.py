@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M12. Expected to fail.
+# Bug M12.
 """A child on the launcher's own computer must see a file that its parent has written and closed. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

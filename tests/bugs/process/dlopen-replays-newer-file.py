@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M13. Expected to fail.
+# Bug M13.
 """A replay must load the library that was first loaded, although the job has since rebuilt it."""
 import sys
 sys.dont_write_bytecode = True

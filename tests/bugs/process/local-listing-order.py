@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M13. Expected to fail.
+# Bug M13.
 """A folder in HOLDFAST_LOCAL_PATHS has the same files on every machine, which each lists in an order of its own, as separate
 ext4 or XFS disks do. A move must not change the output."""
 import sys

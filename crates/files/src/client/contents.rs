@@ -5,7 +5,7 @@ use rustix::io::{Errno, Result};
 
 use super::pages::{PAGE, Pages};
 use super::{Client, Link};
-use crate::wire::{Answer, FileId, Handle, Request, Status, View};
+use crate::wire::{Answer, FileId, Handle, Lock, LockFamily, LockMode, Request, Status, View};
 
 /// What comes with an open, and the least that a read fetches. Each fetch that follows the last is four times larger.
 const FETCH_MIN: u64 = 128 << 10;
@@ -39,6 +39,7 @@ pub(super) struct Cached {
     /// A handle through which the rank has changed this shared file since its last view.
     unsettled: Option<Handle>,
     ever_read: bool,
+    ever_locked: bool,
     repeats: u32,
     last_read_at: Option<u64>,
     /// Where the last fetch ended, and how much it asked for.
@@ -80,6 +81,7 @@ impl<L: Link> Client<L> {
         if self.cached(handle).unsettled.is_some() || self.handles[&handle].writable && self.unanswered > 0 {
             self.refresh(handle).ok();
         }
+        self.unlock(handle);
         let id = self.handles.remove(&handle).expect("the handle is open").id;
         let cached = self.files.get_mut(&id).expect("an open file is cached");
         cached.handles -= 1;
@@ -87,6 +89,33 @@ impl<L: Link> Client<L> {
             self.files.remove(&id);
         }
         self.exchange(&Request::Close { handle }).ok();
+    }
+
+    /// Takes, changes or releases a lock, without waiting for another. The reply follows all that the rank has written.
+    pub fn lock(&mut self, handle: Handle, lock: Lock) -> Result<()> {
+        let Opened { readable, writable, .. } = self.handles[&handle];
+        let is_allowed = match lock.mode {
+            LockMode::Unlocked => true,
+            LockMode::Shared => readable,
+            LockMode::Exclusive => writable,
+        };
+        if !is_allowed && lock.family != LockFamily::Flock {
+            return Err(Errno::BADF);
+        }
+        self.cached(handle).ever_locked = true;
+        self.request(&Request::Lock { handle, lock }).map(drop)
+    }
+
+    /// For a rank that exits.
+    pub fn unlock_all(&mut self) {
+        Vec::from_iter(self.handles.keys().copied()).into_iter().for_each(|handle| self.unlock(handle));
+    }
+
+    /// It waits, or a message could overtake it.
+    fn unlock(&mut self, handle: Handle) {
+        if self.cached(handle).ever_locked {
+            self.exchange(&Request::Unlock { handle }).ok();
+        }
     }
 
     /// `fstat`.

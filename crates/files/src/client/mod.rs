@@ -53,6 +53,8 @@ pub struct Client<L> {
     lookups_heard: u64,
     /// Bytes written since the last reply. A change of size counts as one.
     unanswered: usize,
+    /// The count of messages heard at the last [`Request::Settle`].
+    settled_at: u64,
     bursts: Bursts,
 }
 
@@ -67,6 +69,7 @@ impl<L: Link> Client<L> {
             lookups: BTreeMap::new(),
             lookups_heard: 0,
             unanswered: 0,
+            settled_at: 0,
             bursts: Bursts::new(),
         }
     }
@@ -80,6 +83,14 @@ impl<L: Link> Client<L> {
             self.doubt_caches();
         }
         self.exchange(request)
+    }
+
+    /// Waits until the files have all that this rank has written, and all that others wrote before their messages to it.
+    pub fn settle_all(&mut self) {
+        let heard = self.link.heard();
+        if std::mem::replace(&mut self.settled_at, heard) != heard || self.unanswered > 0 {
+            self.request(&Request::Settle).ok();
+        }
     }
 
     /// Asks something of the rank's script.

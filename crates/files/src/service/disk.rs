@@ -132,11 +132,7 @@ pub(super) fn list(folder: &File) -> Result<Answer> {
         if entry.file_name().to_bytes().starts_with(holdfast_sandbox::OWN_PREFIX.as_bytes()) {
             continue;
         }
-        let kind = match entry.file_type() {
-            fs::FileType::Unknown => 0,
-            known => (known.as_raw_mode() >> 12) as u8,
-        };
-        entries.push(Entry { name: entry.file_name().to_bytes().to_vec().into(), inode: entry.ino(), kind });
+        entries.push(Entry::from(entry));
     }
     entries.retain(|entry| !entry.name.starts_with(UNDO_PREFIX.as_bytes()));
     entries.sort_by(|a, b| a.name.cmp(&b.name));

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
@@ -12,7 +13,7 @@ use std::sync::{Arc, Mutex};
 
 use holdfast_sandbox::{Groups, Policy, Sandbox};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{FlockOperation, MemfdFlags, flock, memfd_create};
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
 
@@ -30,6 +31,8 @@ pub(super) struct Errands {
     scripts: Waiting,
     groups: Groups,
     policy: Arc<Policy>,
+    /// The output of commands that had left something running when they ended. None if there has been no such command.
+    background: Arc<Mutex<Option<Vec<File>>>>,
 }
 
 /// By rank, the scripts that wait for a cue.
@@ -68,7 +71,15 @@ impl Errands {
     pub fn new(policy: Policy, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (sender, finished) = channel();
         let (wake, policy) = (Arc::new(wake), Arc::new(policy));
-        Self { wake, sender, finished, scripts: Waiting::default(), groups: Groups::default(), policy }
+        Self {
+            wake,
+            sender,
+            finished,
+            scripts: Waiting::default(),
+            groups: Groups::default(),
+            policy,
+            background: Arc::default(),
+        }
     }
 
     pub fn poll_finished(&mut self) -> Option<(u32, Reply)> {
@@ -98,20 +109,32 @@ impl Errands {
     pub fn run(&self, rank: u32, command: &[u8], folder: &[u8]) {
         let mut shell = Command::new("/bin/sh");
         shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
-        let (policy, groups) = (self.policy.clone(), self.groups.clone());
+        let (policy, groups, background) = (self.policy.clone(), self.groups.clone(), self.background.clone());
         self.start(rank, move || {
             Sandbox::surround(&mut shell, &policy)?;
             // Files rather than pipes, or a command that leaves something running would never be seen to end.
             let (stdout, stderr) = (unnamed_file()?, unnamed_file()?);
-            shell.stdin(Stdio::null()).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
+            shell.stdin(Stdio::null()).stdout(held(&stdout)?).stderr(held(&stderr)?);
             let status = groups.wait(&mut groups.spawn(&mut shell)?)?;
+            drop(shell);
             // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
             if status.signal().is_some() {
                 std::thread::sleep(std::time::Duration::from_secs(1));
             }
             let wait_status = status.into_raw();
-            Ok(Answer::Ran { wait_status, stdout: contents(&stdout)?, stderr: contents(&stderr)? })
+            let answer = Answer::Ran { wait_status, stdout: contents(&stdout)?, stderr: contents(&stderr)? };
+            for output in [stdout, stderr].into_iter().filter(is_held) {
+                let mut background = background.lock().expect("a panic aborts");
+                background.get_or_insert_default().retain(is_held);
+                background.get_or_insert_default().push(output);
+            }
+            Ok(answer)
         });
+    }
+
+    /// Whether anything still has a command's stdout or stderr open, which is what `mpiexec` waits for. None if nothing ever had.
+    pub fn has_background(&self) -> Option<bool> {
+        self.background.lock().expect("a panic aborts").as_ref().map(|outputs| outputs.iter().any(is_held))
     }
 
     pub fn start_script(&self, rank: u32, command: std::io::Result<Command>) {
@@ -152,6 +175,17 @@ impl Errands {
 
 fn unnamed_file() -> std::io::Result<File> {
     Ok(memfd_create("command output", MemfdFlags::CLOEXEC)?.into())
+}
+
+/// Opens `file` again, with a lock that lasts until the last process has closed it.
+fn held(file: &File) -> std::io::Result<File> {
+    let held = File::options().write(true).open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+    flock(&held, FlockOperation::LockShared)?;
+    Ok(held)
+}
+
+fn is_held(file: &File) -> bool {
+    flock(file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK)
 }
 
 fn contents(file: &File) -> std::io::Result<ByteBuf> {

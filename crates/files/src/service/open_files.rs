@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::aliases::Aliases;
 use super::disk;
+use super::locks::Locks;
 use super::nameless::Name;
 use super::paths::{Paths, errno};
 use super::reopening::Unrecorded;
@@ -70,8 +71,7 @@ pub(super) struct Usage {
     last_seen: (u64, Timestamp),
     /// By rank, the inode that a process of it may be writing directly.
     pub granted: HashMap<u32, Inode>,
-    /// The rank that last asked for an exclusive lock, while it has the file open.
-    locker: Option<u32>,
+    locks: Locks,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -181,7 +181,7 @@ impl OpenFiles {
     /// The other ranks whose unsettled writes `request` could see or overwrite.
     pub fn owners_concerned(&self, rank: u32, request: &Request) -> BTreeSet<u32> {
         let id = match *request {
-            Request::Run { .. } | Request::Script(Cue::Exit { .. }) | Request::Sync => {
+            Request::Run { .. } | Request::Script(Cue::Exit { .. }) | Request::Sync | Request::Settle => {
                 return self.files.values().filter_map(|usage| usage.owner).filter(|&owner| owner != rank).collect();
             }
             Request::Open { path, .. }
@@ -190,7 +190,7 @@ impl OpenFiles {
             | Request::SetTimes { target: Target::Path { path, .. }, .. } => {
                 disk::status_at(path, true).ok().map(|status| self.aliases.id(status.id))
             }
-            Request::Close { .. } | Request::Lock { .. } => None,
+            Request::Close { .. } | Request::Lock { .. } | Request::TestLock { .. } | Request::Unlock { .. } => None,
             _ => self.opened_by(rank, request).map(|opened| opened.id),
         };
         id.and_then(|id| self.files.get(&id)?.owner).filter(|&owner| owner != rank).into_iter().collect()
@@ -262,6 +262,7 @@ impl OpenFiles {
                 self.close(rank, handle);
                 Ok(Answer::Done)
             }
+            Request::Settle => Ok(Answer::Done),
             Request::Claim { name } if *self.claims.entry(name.into()).or_insert(rank) == rank => Ok(Answer::Done),
             Request::Claim { .. } => Err(Errno::EXIST),
             Request::Unclaim { name } => self.claims.remove(name).map(|_| Answer::Done).ok_or(Errno::NOENT),
@@ -301,15 +302,9 @@ impl OpenFiles {
                     }
                 }
             }
-            Request::Lock { exclusive, .. } => {
-                if usage.locker.is_some_and(|locker| locker != rank) {
-                    self.notice = Some(format!(
-                        "locked {name} while another rank may hold its lock. Holdfast does not enforce file locks: \
-                         order the ranks with messages"
-                    ));
-                }
-                usage.locker = if exclusive { Some(rank) } else { usage.locker };
-            }
+            Request::Lock { lock, .. } => usage.locks.set((rank, handle), lock)?,
+            Request::TestLock { lock, .. } => return Ok(Answer::Lock(usage.locks.in_the_way((rank, handle), lock))),
+            Request::Unlock { .. } => usage.locks.release((rank, handle)),
             Request::List { .. } => return disk::list(file),
             Request::SetMode { .. } | Request::SetTimes { .. } if !changeable => {
                 self.notice = Some(self.paths.policy.refusal(name.as_ref(), Access::Write));
@@ -389,7 +384,6 @@ impl OpenFiles {
         }
         if user.handles == 0 {
             usage.users.remove(&rank);
-            usage.locker.take_if(|locker| *locker == rank);
         }
         if usage.users.is_empty() {
             self.files.remove(&opened.id);
@@ -422,6 +416,8 @@ fn handle_of(request: &Request) -> Option<Handle> {
         | Request::Write { handle, .. }
         | Request::Resize { handle, .. }
         | Request::Lock { handle, .. }
+        | Request::TestLock { handle, .. }
+        | Request::Unlock { handle }
         | Request::Close { handle }
         | Request::Grant { handle }
         | Request::Release { handle, .. }

@@ -76,10 +76,19 @@ pub enum Request<'a> {
         size: u64,
         grow_only: bool,
     },
-    /// One-way. Locks are not enforced, but contention is reported.
+    /// Takes, changes or releases a lock. Fails with `EAGAIN` if another is in the way.
     Lock {
         handle: Handle,
-        exclusive: bool,
+        lock: Lock,
+    },
+    /// Answered by [`Answer::Lock`], with one that is in the way.
+    TestLock {
+        handle: Handle,
+        lock: Lock,
+    },
+    /// Releases the locks that closing the handle does.
+    Unlock {
+        handle: Handle,
     },
     /// One-way.
     Close {
@@ -171,6 +180,8 @@ pub enum Request<'a> {
     },
     /// `sync` and `syncfs`, for all that the job has written.
     Sync,
+    /// Answered once all that ranks have written before it is in the files.
+    Settle,
     /// Fails with `EEXIST` if another rank has claimed the name: a scratch file's, or a process's in `/proc`.
     Claim {
         name: &'a [u8],
@@ -179,6 +190,36 @@ pub enum Request<'a> {
     Unclaim {
         name: &'a [u8],
     },
+}
+
+/// An advisory lock on the bytes from `start` to before `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub struct Lock {
+    pub family: LockFamily,
+    pub mode: LockMode,
+    pub start: u64,
+    pub end: u64,
+}
+
+/// The call that takes a lock. It decides who owns that, and which others can be in its way.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LockFamily {
+    /// `flock`: the handle's, and apart from the other two.
+    Flock,
+    /// `F_SETLK`: the rank's.
+    Process,
+    /// `F_OFD_SETLK`: the handle's.
+    Description,
+}
+
+/// What a lock leaves to others.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub enum LockMode {
+    Unlocked,
+    Shared,
+    Exclusive,
 }
 
 /// A file by name or by handle.
@@ -192,8 +233,8 @@ pub enum Target<'a> {
 impl Request<'_> {
     /// Whether the launcher sends no [`Reply`] to this.
     pub fn is_one_way(&self) -> bool {
-        use Request::{Close, Lock, Release, Report, Resize, Write};
-        matches!(self, Write { .. } | Resize { .. } | Lock { .. } | Close { .. } | Release { .. } | Report { .. })
+        use Request::{Close, Release, Report, Resize, Write};
+        matches!(self, Write { .. } | Resize { .. } | Close { .. } | Release { .. } | Report { .. })
     }
 }
 
@@ -211,6 +252,7 @@ pub enum Answer {
     Entries(Vec<Entry>),
     Space(Space),
     Grant(Grant),
+    Lock(Option<Lock>),
     Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf },
     Script(script::Progress),
 }
@@ -261,6 +303,16 @@ pub struct Entry {
     pub inode: u64,
     /// `d_type`.
     pub kind: u8,
+}
+
+impl From<rustix::fs::DirEntry> for Entry {
+    fn from(entry: rustix::fs::DirEntry) -> Entry {
+        let kind = match entry.file_type() {
+            rustix::fs::FileType::Unknown => 0,
+            known => (known.as_raw_mode() >> 12) as u8,
+        };
+        Entry { name: entry.file_name().to_bytes().to_vec().into(), inode: entry.ino(), kind }
+    }
 }
 
 /// The room on a file system, in the terms of `struct statfs`.

@@ -7,6 +7,7 @@ use std::ffi::CStr;
 use std::ops::RangeInclusive;
 
 use super::descriptors::{Operation, is_ours};
+use super::locks::{LOCK_COMMANDS, LockCall};
 use super::names::{Name, NameOperation};
 use super::structures::StatusInto;
 use crate::kernel::Arguments;
@@ -14,11 +15,14 @@ use crate::kernel::Arguments;
 pub(super) enum Call<'a> {
     OnDescriptor(c_int, Operation<'a>),
     OnName(Name<'a>, NameOperation<'a>),
+    Lock(c_int, LockCall<'a>),
     WorkingFolder(&'a mut [u8]),
     /// The kernel is about to close these descriptors, some of which may be ours.
     Replacing(RangeInclusive<u32>),
     /// `fchdir` to a descriptor of the kernel's.
     LocalFolder(c_int),
+    /// `getdents64` on one.
+    LocalListing(c_int, &'a mut [u8]),
     /// `sync`, or `syncfs` of a job file.
     Sync,
     Fails(Errno),
@@ -38,9 +42,14 @@ pub(super) unsafe fn decode<'a>(number: c_long, arguments: Arguments) -> Option<
             libc::SYS_mmap => on_mapping(arguments),
             libc::SYS_getcwd => Some(Call::WorkingFolder(bytes(a, b))),
             libc::SYS_fchdir if !ours(a) => Some(Call::LocalFolder(a as c_int)),
+            libc::SYS_getdents64 if !ours(a) => Some(Call::LocalListing(a as c_int, bytes(b, c))),
             libc::SYS_dup2 | libc::SYS_dup3 if !ours(a) && ours(b) => Some(Call::Replacing(b as u32..=b as u32)),
             libc::SYS_close_range if c as u32 & libc::CLOSE_RANGE_CLOEXEC == 0 => {
                 Some(Call::Replacing(a as u32..=b as u32))
+            }
+            libc::SYS_flock if ours(a) => Some(Call::Lock(a as c_int, LockCall::Whole(b as c_int))),
+            libc::SYS_fcntl if ours(a) && LOCK_COMMANDS.contains(&(b as c_int)) => {
+                Some(Call::Lock(a as c_int, LockCall::Range(b as c_int, &mut *(c as *mut libc::flock))))
             }
             libc::SYS_sync => Some(Call::Sync),
             libc::SYS_syncfs if ours(a) => Some(Call::Sync),
@@ -102,20 +111,11 @@ unsafe fn on_descriptor<'a>(number: c_long, [_, b, c, d, e, f]: Arguments) -> Op
             libc::SYS_dup => Duplicate { at_least: 0, close_on_exec: false },
             libc::SYS_dup2 => DuplicateTo { target: b as c_int, close_on_exec: false },
             libc::SYS_dup3 => DuplicateTo { target: b as c_int, close_on_exec: c as c_int & libc::O_CLOEXEC != 0 },
-            libc::SYS_flock if b as c_int & libc::LOCK_UN != 0 => Nothing,
-            libc::SYS_flock => Lock { exclusive: b as c_int & libc::LOCK_EX != 0 },
             libc::SYS_fcntl => match b as c_int {
                 libc::F_DUPFD => Duplicate { at_least: c as c_int, close_on_exec: false },
                 libc::F_DUPFD_CLOEXEC => Duplicate { at_least: c as c_int, close_on_exec: true },
                 libc::F_GETFL => GetFlags,
                 libc::F_SETFL => SetFlags(c as c_int),
-                libc::F_GETLK | libc::F_OFD_GETLK => TestLock(&mut *(c as *mut libc::flock)),
-                libc::F_SETLK | libc::F_SETLKW | libc::F_OFD_SETLK | libc::F_OFD_SETLKW => {
-                    match c_int::from((*(c as *const libc::flock)).l_type) {
-                        libc::F_UNLCK => Nothing,
-                        kind => Lock { exclusive: kind == libc::F_WRLCK },
-                    }
-                }
                 _ => return None,
             },
             _ => return None,

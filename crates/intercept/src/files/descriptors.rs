@@ -68,14 +68,11 @@ pub(super) enum Operation<'a> {
     SetMode(u32),
     SetTimes([Timestamp; 2]),
     Enter,
-    Lock { exclusive: bool },
-    TestLock(&'a mut libc::flock),
     GetFlags,
     SetFlags(c_int),
     Duplicate { at_least: c_int, close_on_exec: bool },
     DuplicateTo { target: c_int, close_on_exec: bool },
     Close,
-    Nothing,
     Fail(Errno),
 }
 
@@ -237,11 +234,6 @@ impl Files {
                 description.flags = description.flags & !SETTABLE | flags & SETTABLE;
                 Ok(0)
             }
-            Operation::TestLock(lock) => {
-                lock.l_type = libc::F_UNLCK as _;
-                Ok(0)
-            }
-            Operation::Nothing => Ok(0),
             Operation::Fail(error) => Err(error),
             _ => match (&mut description.backing, operation) {
                 (Backing::Job { handle, entries, .. }, Operation::List(into)) => {
@@ -283,7 +275,6 @@ impl Files {
             Operation::Persist => Request::Persist { handle },
             Operation::SetMode(mode) => Request::SetMode { target, mode },
             Operation::SetTimes([accessed, modified]) => Request::SetTimes { target, accessed, modified },
-            Operation::Lock { exclusive } => Request::Lock { handle, exclusive },
             _ => unreachable!("the rest are alike for every backing"),
         };
         self.client.request(&request).map(|_| 0)

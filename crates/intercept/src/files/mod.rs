@@ -6,6 +6,9 @@
 mod decode;
 mod descriptors;
 pub(crate) mod direct;
+pub(crate) mod filters;
+pub(crate) mod libraries;
+mod locks;
 mod mapping;
 mod names;
 mod order;
@@ -91,6 +94,8 @@ pub(crate) struct Files {
     reported: BTreeSet<String>,
     /// What the next temporary name is made from.
     name_seed: u64,
+    filters: Vec<filters::Filter>,
+    libraries: libraries::Copies,
     scratch: scratch::Scratch,
     script: Option<script::Awaiting>,
 }
@@ -176,6 +181,8 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
+        filters: Vec::new(),
+        libraries: Default::default(),
         scratch: Default::default(),
         script: None,
     };
@@ -194,12 +201,14 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
     let verdict = match call.and_then(|call| order::enter_for(&call).map(|files| (call, files))) {
         Some((Call::OnDescriptor(descriptor, operation), mut files)) => return files.operate(descriptor, operation),
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
+        Some((Call::Lock(descriptor, call), files)) => return locks::carry_out(files, descriptor, call),
         Some((Call::WorkingFolder(into), files)) => return structures::put_path(&files.folder, into),
         Some((Call::Replacing(descriptors), mut files)) => {
             // SAFETY: the caller says so.
             return unsafe { kernel::call(number, arguments) }.inspect(|_| files.forget(descriptors));
         }
         Some((Call::LocalFolder(descriptor), mut files)) => return files.enter_local_folder(descriptor),
+        Some((Call::LocalListing(descriptor, into), files)) => files.list_local_folder(descriptor, into)?,
         Some((Call::Sync, mut files)) => return files.client.request(&Request::Sync).map(|_| 0),
         Some((Call::Fails(error), _)) => return Err(error),
         None => Verdict::Kernel,
@@ -231,8 +240,13 @@ pub(crate) fn settle() {
 /// The code to end with, once the script that started the program has run to its end.
 pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     // A thread that fails must not wait for another, which may be blocked in MPI for ever.
-    (code == 0 || holdfast_rank::recording()).then(enter).flatten().map_or(code, |mut files| {
+    if code != 0 && !holdfast_rank::recording() {
+        return code;
+    }
+    filters::close_all();
+    enter().map_or(code, |mut files| {
         let code = if code == 0 && !files.finish_scratch() { 1 } else { code };
+        files.client.unlock_all();
         files.finish_script(code)
     })
 }
@@ -258,15 +272,24 @@ pub(crate) fn report(text: impl FnOnce() -> String) {
     }
 }
 
-/// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
-pub(crate) fn run_at_launcher(command: &[u8]) -> Option<Result<usize>> {
+/// Names a child that is about to start, and waits until it would find in the files all that has been written.
+pub(crate) fn before_child(notice: impl FnOnce() -> String) {
+    if let Some(mut files) = enter() {
+        files.report(notice());
+        files.client.settle_all();
+    }
+}
+
+/// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program. Without a
+/// `folder`, it runs in the working directory.
+pub(crate) fn run_in(folder: Option<&[u8]>, command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter()?;
     if let Some(problem) = files.scratch_in_command(command) {
         drop(files);
         holdfast_rank::abort(1, &problem);
     }
-    let Files { client, folder, .. } = &mut *files;
-    let answer = client.request(&Request::Run { command, folder });
+    let Files { client, folder: here, .. } = &mut *files;
+    let answer = client.request(&Request::Run { command, folder: folder.unwrap_or(here) });
     drop(files);
     Some(answer.map(|answer| {
         let Answer::Ran { wait_status, stdout, stderr } = answer else { unreachable!("it answers a command") };

@@ -1,6 +1,6 @@
 //! Calls that name a file by its path.
 
-use holdfast_files::wire::{Answer, Request, Target, Timestamp};
+use holdfast_files::wire::{Answer, Entry, Request, Target, Timestamp};
 use libc::c_int;
 use rustix::io::{Errno, Result};
 use std::ffi::CString;
@@ -141,6 +141,24 @@ impl Files {
         rustix::process::fchdir(borrowed(descriptor)?)?;
         self.folder = self.places.respell(rustix::process::getcwd([])?.into_bytes());
         Ok(0)
+    }
+
+    /// Lists installed files by name, since each machine's disk has an order of its own. The descriptor's position counts them.
+    pub(super) fn list_local_folder(&self, descriptor: c_int, into: &mut [u8]) -> Result<Verdict> {
+        let path = self.absolute(Name { folder: descriptor, text: b"", argument: 0 }).unwrap_or_default();
+        if self.places.of(&path) != Place::Installed {
+            return Ok(Verdict::Kernel);
+        }
+        let (folder, mut entries) = (borrowed(descriptor)?, Vec::new());
+        let Ok(listing) = rustix::fs::Dir::read_from(folder) else { return Ok(Verdict::Kernel) };
+        for entry in listing {
+            entries.push(Entry::from(entry?));
+        }
+        entries.sort_by(|a, b| a.name.cmp(&b.name));
+        let mut position = rustix::fs::tell(folder)?;
+        let filled = structures::put_entries(&entries, &mut position, into)?;
+        rustix::fs::seek(folder, rustix::fs::SeekFrom::Start(position))?;
+        Ok(Verdict::Done(filled))
     }
 
     fn absolute(&self, name: Name) -> Result<Vec<u8>> {

@@ -31,7 +31,7 @@ fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
 }
 
 /// For what neither asks the launcher nor records anything. Libraries do that as often as timing has it.
-fn enter_out_of_turn() -> Option<Entered> {
+pub(super) fn enter_out_of_turn() -> Option<Entered> {
     from_program().then(lock).flatten().filter(|entered| entered.files.is_some())
 }
 
@@ -53,8 +53,8 @@ impl Files {
         match call {
             Call::OnName(name, _) => self.job_path(*name).is_ok(),
             Call::OnDescriptor(descriptor, _) => !is_other_thread() || self.is_at_launcher(*descriptor),
-            Call::Replacing(_) | Call::Sync => true,
-            Call::WorkingFolder(_) | Call::LocalFolder(_) | Call::Fails(_) => false,
+            Call::Lock(..) | Call::Replacing(_) | Call::Sync => true,
+            Call::WorkingFolder(_) | Call::LocalFolder(_) | Call::LocalListing(..) | Call::Fails(_) => false,
         }
     }
 
@@ -66,6 +66,7 @@ impl Files {
                     if let Operation::Read { at, .. } | Operation::Write { at, .. } = operation { *at } else { None };
                 (self.path_of(*descriptor), hash((discriminant(operation), at)))
             }
+            Call::Lock(descriptor, _) => (self.path_of(*descriptor), 0),
             _ => (None, 0),
         };
         FileCall { file: hash(&path), action: hash((&path, action)) }

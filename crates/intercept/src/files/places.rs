@@ -85,6 +85,13 @@ impl Places {
         TEMPORARY.iter().any(|root| is_in(root.as_bytes()) && !ours(root.as_bytes()))
     }
 
+    /// Whether the path is in the job's directory or a temporary folder, where a job makes and changes files.
+    pub fn is_workspace(&self, path: &[u8]) -> bool {
+        let path = tidy(path);
+        let is_own = !self.launched_in.is_empty() && is_within(&path, &self.launched_in);
+        self.of(&path) == Place::Job && (is_own || self.is_temporary(&path))
+    }
+
     /// The place of an absolute path, by its text alone, so that the answer is the same on every machine.
     pub fn of(&self, path: &[u8]) -> Place {
         let path = tidy(path);

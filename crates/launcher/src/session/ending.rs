@@ -36,7 +36,7 @@ impl Session {
         self.launcher.take_failing().into_iter().for_each(|ending| self.exits.fail(ending, now));
         let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
         if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.ending.is_none())
-            && (!self.exits.is_aborted() || self.has_last_writes(now))
+            && if self.exits.is_aborted() { self.has_last_writes(now) } else { !self.files.awaits_background() }
         {
             // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
             match self.make_durable() {

@@ -1,0 +1,59 @@
+//! `dlopen` of a library that the job may have made. The loader reads this machine's file, which on a replay may be a newer one.
+//! So the library is also read at the launcher, and if the two differ, the loader is given a copy of that.
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{DupFlags, Errno, Result};
+use std::collections::BTreeMap;
+use std::ffi::{CString, OsStr};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+
+use super::names::Name;
+use super::{Files, enter, write_all};
+
+/// Above the descriptors that the program gets.
+const COPIES_FROM: libc::c_int = 1012;
+
+/// By the program's name for the library. Each keeps its number, since the loader knows by name what it has loaded.
+pub(super) type Copies = BTreeMap<Vec<u8>, OwnedFd>;
+
+/// What the loader must open in place of `name`, if anything.
+pub(crate) fn substitute(name: &[u8]) -> Option<CString> {
+    let mut files = (name.contains(&b'/') && !name.contains(&b'$')).then(super::order::enter_out_of_turn).flatten()?;
+    let path = files.job_path(Name { folder: libc::AT_FDCWD, text: name, argument: 0 }).ok();
+    let path = path.filter(|path| files.places.is_workspace(path))?;
+    drop(files);
+    files = enter()?;
+    let (wanted, local) = (files.read_whole(&path), std::fs::read(OsStr::from_bytes(name)).ok());
+    match wanted {
+        Ok(bytes) if local.as_ref() != Some(&bytes) || files.libraries.contains_key(name) => {
+            let copied = files.copy_library(name, &bytes);
+            CString::new(format!("/proc/self/fd/{}", copied.unwrap_or(-1))).ok()
+        }
+        Err(Errno::NOENT) if local.is_some() => CString::new([b"/proc/self/fd/-1/", name].concat()).ok(),
+        _ => None,
+    }
+}
+
+impl Files {
+    fn read_whole(&mut self, path: &[u8]) -> Result<Vec<u8>> {
+        self.note_read(path);
+        let handle = self.client.open(&self.launchers_name(path), libc::O_RDONLY as u32, 0)?;
+        let bytes = self.client.status(handle).and_then(|status| {
+            let mut bytes = vec![0; status.size as usize];
+            self.client.read(handle, 0, &mut bytes).map(|_| bytes)
+        });
+        self.client.close(handle);
+        bytes
+    }
+
+    fn copy_library(&mut self, name: &[u8], bytes: &[u8]) -> Result<libc::c_int> {
+        let copy = memfd_create(c"library", MemfdFlags::CLOEXEC)?;
+        write_all(&copy, bytes)?;
+        match self.libraries.get_mut(name) {
+            Some(kept) => rustix::io::dup3(&copy, kept, DupFlags::CLOEXEC)?,
+            None => _ = self.libraries.insert(name.into(), rustix::io::fcntl_dupfd_cloexec(&copy, COPIES_FROM)?),
+        }
+        Ok(self.libraries[name].as_raw_fd())
+    }
+}

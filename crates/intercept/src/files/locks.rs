@@ -1,0 +1,88 @@
+//! `flock`, and the record locks of `fcntl`. The launcher keeps them, so they hold among the job's ranks.
+
+use holdfast_files::wire::{Answer, Lock, LockFamily, LockMode, Request};
+use libc::c_int;
+use rustix::io::{Errno, Result};
+use std::time::Duration;
+
+use super::decode::Call;
+use super::descriptors::Operation;
+use super::{Entered, Files, order};
+
+pub(super) const LOCK_COMMANDS: [c_int; 6] =
+    [libc::F_GETLK, libc::F_SETLK, libc::F_SETLKW, libc::F_OFD_GETLK, libc::F_OFD_SETLK, libc::F_OFD_SETLKW];
+/// The pause before asking again doubles from the first of these to the second.
+const PAUSE_MIN: Duration = Duration::from_micros(500);
+const PAUSE_MAX: Duration = Duration::from_millis(100);
+
+pub(super) enum LockCall<'a> {
+    /// `flock`'s operation.
+    Whole(c_int),
+    /// `fcntl`'s command and argument.
+    Range(c_int, &'a mut libc::flock),
+}
+
+/// A wait leaves the files to other threads, one of which may hold the lock. The replies decide how long it is, so it replays.
+pub(super) fn carry_out(mut files: Entered, descriptor: c_int, call: LockCall) -> Result<usize> {
+    let Some(handle) = files.handle_of(descriptor) else { return Ok(0) };
+    let (lock, waits) = match call {
+        LockCall::Whole(operation) => {
+            let mode = mode_of(operation & !libc::LOCK_NB, [libc::LOCK_UN, libc::LOCK_SH, libc::LOCK_EX])?;
+            (Lock { family: LockFamily::Flock, mode, start: 0, end: u64::MAX }, operation & libc::LOCK_NB == 0)
+        }
+        LockCall::Range(command @ (libc::F_GETLK | libc::F_OFD_GETLK), range) => {
+            let lock = files.record_lock(descriptor, command, range)?;
+            let answer = files.client.request(&Request::TestLock { handle, lock })?;
+            let Answer::Lock(found) = answer else { unreachable!("it answers a test") };
+            return Ok(put_lock(found, range));
+        }
+        LockCall::Range(command, range) => {
+            (files.record_lock(descriptor, command, range)?, matches!(command, libc::F_SETLKW | libc::F_OFD_SETLKW))
+        }
+    };
+    let mut pause = PAUSE_MIN;
+    loop {
+        match files.client.lock(handle, lock) {
+            Err(Errno::AGAIN) if waits => drop(files),
+            result => return result.map(|()| 0),
+        }
+        std::thread::sleep(pause);
+        pause = PAUSE_MAX.min(2 * pause);
+        let entered = order::enter_for(&Call::Lock(descriptor, LockCall::Whole(0)));
+        files = entered.filter(|files| files.handle_of(descriptor) == Some(handle)).ok_or(Errno::BADF)?;
+    }
+}
+
+fn mode_of(value: c_int, names: [c_int; 3]) -> Result<LockMode> {
+    let index = names.iter().position(|name| *name == value).ok_or(Errno::INVAL)?;
+    Ok([LockMode::Unlocked, LockMode::Shared, LockMode::Exclusive][index])
+}
+
+/// As for a holder on another computer, there is no process id.
+fn put_lock(found: Option<Lock>, into: &mut libc::flock) -> usize {
+    into.l_type = libc::F_UNLCK as _;
+    if let Some(Lock { family, mode, start, end }) = found {
+        into.l_type = if mode == LockMode::Shared { libc::F_RDLCK } else { libc::F_WRLCK } as _;
+        (into.l_whence, into.l_start) = (libc::SEEK_SET as _, start as i64);
+        into.l_len = if end == u64::MAX { 0 } else { (end - start) as i64 };
+        into.l_pid = if family == LockFamily::Process { 0 } else { -1 };
+    }
+    0
+}
+
+impl Files {
+    fn record_lock(&mut self, descriptor: c_int, command: c_int, range: &libc::flock) -> Result<Lock> {
+        let is_of_process = matches!(command, libc::F_GETLK | libc::F_SETLK | libc::F_SETLKW);
+        let family = if is_of_process { LockFamily::Process } else { LockFamily::Description };
+        let mode = mode_of(range.l_type.into(), [libc::F_UNLCK, libc::F_RDLCK, libc::F_WRLCK])?;
+        let base = match range.l_whence.into() {
+            libc::SEEK_SET => 0,
+            libc::SEEK_CUR => self.operate(descriptor, Operation::Seek { offset: 0, from: libc::SEEK_CUR })? as u64,
+            libc::SEEK_END => self.client.status(self.handle_of(descriptor).ok_or(Errno::BADF)?)?.size,
+            _ => return Err(Errno::INVAL),
+        };
+        let from = base.checked_add_signed(range.l_start).ok_or(Errno::INVAL)?;
+        let to = if range.l_len == 0 { u64::MAX } else { from.checked_add_signed(range.l_len).ok_or(Errno::INVAL)? };
+        Ok(Lock { family, mode, start: from.min(to), end: from.max(to) })
+    }
+}
