@@ -41,9 +41,8 @@ A model test runs random turns of three ranks against links that deliver as late
 system test fails if either rule is taken out. Its first version passed without the launcher's question, because the
 writer happened to make a round trip of its own; it now writes 5 MB and sends at once.
 
-One gap is known. A restored owner is asked only once it has caught up, and it learns how far that is from its
-receivers. For a stream that it first opened after its checkpoint, it relies on hearing from that receiver within the
-100 ms and one roll call that `caught_up` allows.
+A restored owner is asked only once it has caught up, and it learns how far that is from its receivers. At first it had
+100 ms to hear from them; now the roll call waits until it has ([R11](r11-restored-owner.md)).
 
 ## The cost of a round trip
 

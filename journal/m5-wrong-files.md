@@ -19,7 +19,7 @@
 **Fix.** Ranks claim names at the launcher, whose records keep the claims (`Request::Claim`).
 
 - A rank claims its process id when it first asks for it. If that is taken, it gets one above the kernel's range.
-- After `MPI_Comm_split_type`, a rank whose first use of a temporary name is to truncate it claims that (`intercept/src/files/scratch.rs`).
+- After `MPI_Comm_split_type`, a rank whose first use of a temporary name is to truncate or remove it claims that (`intercept/src/files/scratch.rs`).
   If it is taken, the rank gets a file of its own. One that it neither reads nor removes was meant to be shared, so the rank exits with 1.
   A command that names such a file stops the job.
 
@@ -27,7 +27,7 @@
 
 **Rejected.** Made-up ids for all ranks: `ps -p` and `gettid() == getpid()` would break. A private `/tmp`: programs share files and leave results there.
 
-**Cost.** The first `getpid`, and each such truncation, wait for the launcher. Two new requests, and a new field in its records.
+**Cost.** The first `getpid`, and each such truncation or removal, wait for the launcher. Two new requests, and a new field in its records.
 
-**Open.** A file that is created without truncation, or removed first, looks exactly like a shared one, and a rank that reads its local rank from the
+**Open.** A file that is created without truncation looks exactly like a shared one, and a rank that reads its local rank from the
 environment cannot be seen to (`tmp-name-not-truncated.py`).

@@ -23,6 +23,7 @@ int main(int argc, char **argv) {
     MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
     if (chdir(argv[2])) return 9;
     for (int turn = 0; turn < 2; turn++) {
+        if (rank == turn && !strcmp(argv[1], "removed")) remove("draft");
         if (rank == turn) put("draft", rank + 1, strcmp(argv[1], "appended"));
         if (rank == turn && !strcmp(argv[1], "renamed") && rename("draft", "final")) return 9;
         hold();
@@ -30,7 +31,7 @@ int main(int argc, char **argv) {
         MPI_Barrier(MPI_COMM_WORLD);
     }
     if (!strcmp(argv[1], "renamed")) sum = get("final");
-    if (!strcmp(argv[1], "appended")) sum = get("draft");
+    if (!strcmp(argv[1], "appended") || !strcmp(argv[1], "removed")) sum = get("draft");
     MPI_Reduce(&sum, &total, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD);
     if (rank == 0) printf("total %d\n", total);
     MPI_Finalize();

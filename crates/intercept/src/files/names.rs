@@ -178,15 +178,17 @@ impl Files {
         let (replaces, removes) = match operation {
             Open { flags, .. } => (flags & libc::O_CREAT != 0 && flags & libc::O_TRUNC != 0, None),
             Rename { from, flags: 0 } => self.job_path(from).map(|from| (self.is_scratch(&from), Some(from)))?,
-            Remove { folder: false } => (false, Some(given.to_vec())),
+            Remove { folder: false } => (true, Some(given.to_vec())),
             _ => (false, None),
         };
         if replaces {
             self.claim_scratch(given);
         }
-        let result = self.on_launchers_name(given, operation)?;
-        removes.filter(|_| !self.scratch.is_empty()).inspect(|path| self.note_removed(path));
-        Ok(result)
+        let is_removal = matches!(operation, Remove { .. });
+        let result = self.on_launchers_name(given, operation);
+        let is_gone = result.is_ok() || is_removal && matches!(result, Err(Errno::NOENT | Errno::ISDIR));
+        removes.filter(|_| is_gone).inspect(|path| self.note_removed(path));
+        result
     }
 
     fn on_launchers_name(&mut self, given: &[u8], operation: NameOperation) -> Result<usize> {

@@ -1,8 +1,9 @@
 //! Scratch files whose names are unique only on a machine, such as `/tmp/scratch.<rank on the node>`.
 //!
 //! All ranks use the launcher's temporary folders, but one that has been told that it is alone on its machine may take
-//! those for its own. So if its first use of a name there is to truncate it, it claims the name. If another rank has
-//! done so before, it gets a file of its own under another name. Any other first use shows that the file is shared.
+//! those for its own. So if its first use of a name there is to truncate or remove it, it claims the name.
+//! If another rank has done so before, it gets a file of its own under another name.
+//! Any other first use shows that the file is shared.
 
 use holdfast_files::wire::Request;
 use std::collections::BTreeMap;
@@ -34,7 +35,7 @@ impl Files {
         }
     }
 
-    /// For a call that is about to replace the contents of `path`.
+    /// For a call that is about to replace or remove `path`.
     pub(super) fn claim_scratch(&mut self, path: &[u8]) {
         let name = tidy(path);
         if holdfast_rank::is_told_alone() && self.places.is_temporary(&name) && !self.scratch.contains_key(&name) {
