@@ -13,8 +13,8 @@ accusations reached a coordinator and named a live machine.
 
 **Tests.** The three scripts of H5; `stalls::a_deaf_machine_is_given_up_though_all_that_it_knows_but_one_have_restarted`.
 
-In 6 of its 200 timings the simulator's script struck at the founder's own `Join`, and so deafened the only machine before a job was submitted. It now
-always strikes at the second machine's.
+**Attacked** with the simulator's script as first written. 6 of its 200 timings still failed: a founder whose seat served before it had read its own `Found` asked
+to join as well, so the fault that is aimed at the first `Join` deafened the pool's only machine. A founder no longer enters that needless decree, and all 200 hold.
 
 **Cost.** A machine that receives only small packets is given up only if it comes to accuse others that long. Otherwise it is named, and the job pauses until it
 is mended or stopped. A relay does not help, since the last hop is the same.
