@@ -47,11 +47,19 @@ pub(crate) fn to_kernel(pid: pid_t) -> pid_t {
     if PID.get() == Some(&pid) && from_program() { real_pid() } else { pid }
 }
 
-/// Tells the agent of a signal that the program sends to itself or its group, by the kernel's name for that.
+/// Tells the agent of a signal that the program sends to itself or its group, by the kernel's name for that. One that is
+/// blocked is taken to come from its own handler, which passes on what it has caught.
 pub(crate) fn note_signal(to: pid_t, signal: libc::c_int) {
-    if from_program() && signal != 0 && (to == 0 || to.wrapping_abs() == real_pid()) {
+    if from_program() && signal != 0 && (to == 0 || to.wrapping_abs() == real_pid()) && !is_blocked(signal) {
         holdfast_rank::note_own_signal(signal);
     }
+}
+
+fn is_blocked(signal: libc::c_int) -> bool {
+    let mut mask = 0u64;
+    // SAFETY: the set is eight bytes long, and without a new one nothing changes.
+    unsafe { kernel::call(libc::SYS_rt_sigprocmask, [0, 0, &raw mut mask as usize, 8, 0, 0]) }.ok();
+    (1..=64).contains(&signal) && mask >> (signal - 1) & 1 == 1
 }
 
 /// `path` with `self` for the program's own id, if it is in that folder of `/proc`.

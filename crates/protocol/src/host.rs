@@ -129,6 +129,8 @@ pub trait Processes {
     fn end_replay(&mut self, _rank: Rank) {}
     /// Stops or lets run all processes, present and future.
     fn freeze(&mut self, frozen: bool);
+    /// Lets a rank run as far as the snapshot that it has been asked for, even while the others are frozen.
+    fn run_to_snapshot(&mut self, rank: Rank);
     /// Hands over each rank's new outcomes and its `polled`, at a cut that is consistent across the ranks and includes
     /// all that came before any log end that has been read.
     fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64));

@@ -105,6 +105,8 @@ pub(super) struct Process {
     pub pid: Option<u32>,
     /// Set while it runs ahead of the other ranks.
     pub usual_niceness: Option<i32>,
+    /// It is not frozen until it has answered the request for a snapshot.
+    pub runs_to_snapshot: bool,
     pub finalized: bool,
     pub abort: Option<(i32, String)>,
     /// The last that the program has sent itself.
@@ -161,7 +163,13 @@ impl Process {
     pub fn freeze(&self, frozen: bool) {
         let is_restoring = self.pid.is_none() && self.image.is_some();
         if let (State::Alive { child, .. }, false) = (&self.state, is_restoring) {
-            signal_group(child, if frozen { Signal::STOP } else { Signal::CONT });
+            signal_group(child, if frozen && !self.runs_to_snapshot { Signal::STOP } else { Signal::CONT });
+        }
+    }
+
+    pub fn end_run_to_snapshot(&mut self, frozen: bool) {
+        if std::mem::take(&mut self.runs_to_snapshot) {
+            self.freeze(frozen);
         }
     }
 

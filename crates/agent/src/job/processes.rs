@@ -2,6 +2,7 @@
 
 use holdfast_protocol::host::{Exit, Gauges, LogLimits, Processes, Report, Space, Start};
 use holdfast_protocol::manifest::Snapshot;
+use holdfast_protocol::pool::Crash;
 use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
 use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port, Pressure, Ticket, collect_outcomes};
 use holdfast_wire::encode;
@@ -97,6 +98,7 @@ impl Job {
             scratch: self.services.scratch.join(serial.to_string()),
             pid: None,
             usual_niceness: None,
+            runs_to_snapshot: false,
             finalized: false,
             abort: None,
             own_signal: None,
@@ -122,8 +124,7 @@ impl Job {
             let [memory, spill, doorbell] = arena.descriptors_for_rank();
             let inherited =
                 [file_of(&ticket)?, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?.into(), sockets.into()];
-            let output =
-                [self.open_pipe(rank, &mut process, Lane::Stdout)?, self.open_pipe(rank, &mut process, Lane::Stderr)?];
+            let [stdout, stderr] = [Lane::Stdout, Lane::Stderr].map(|lane| self.open_pipe(rank, &mut process, lane));
             self.services.spawner.spawn(Spawn {
                 job: self.id,
                 serial,
@@ -132,7 +133,7 @@ impl Job {
                 runnable,
                 scratch: ticket.scratch,
                 inherited,
-                output,
+                output: [stdout?, stderr?],
                 restored: start.manifest.image.is_some(),
             });
             self.spawning += 1;
@@ -203,7 +204,7 @@ impl Job {
             return self.reports.push_back(Report::CannotRun(rank, complaint));
         }
         match process.judge(rank, ended, progress) {
-            // A program may catch its machine's SIGTERM, and exit. If it fails by itself, it will do so again elsewhere.
+            // A program may catch its machine's SIGTERM, and exit or crash. If it fails by itself, it will do so again elsewhere.
             Ok(exit) if is_shutting_down && exit.abort.is_some() => {
                 process.state = State::Crashed;
                 process.own_signal = None;
@@ -212,7 +213,7 @@ impl Job {
             }
             Err(crash) => {
                 process.state = State::Crashed;
-                self.report_crash(rank, crash);
+                self.report_crash(rank, Crash { is_from_outside: crash.is_from_outside || is_shutting_down, ..crash });
             }
             Ok(exit) => {
                 process.state = State::Exited;
@@ -302,6 +303,7 @@ impl Job {
                 }
                 Note::Snapshotted { length, received: read, journal, polled, micros } => {
                     process.snapshot.1 = length;
+                    process.end_run_to_snapshot(self.frozen);
                     self.snapshot_micros += micros;
                     // The rank stands still, so its logs end where its image has them, and its pipes can be emptied.
                     while self.read_output(rank) {}
@@ -315,7 +317,10 @@ impl Job {
                     };
                     self.reports.push_back(Report::Snapshotted(rank, snapshot));
                 }
-                Note::CannotSnapshot(reason) => self.reports.push_back(Report::CannotSnapshot(rank, reason)),
+                Note::CannotSnapshot(reason) => {
+                    process.end_run_to_snapshot(self.frozen);
+                    self.reports.push_back(Report::CannotSnapshot(rank, reason));
+                }
                 Note::Signals(signal) => process.own_signal = Some(signal),
                 Note::Finalized => process.finalized = true,
                 Note::Abort { code, message } => process.abort = Some((code, message)),
@@ -391,6 +396,17 @@ impl Processes for Job {
     fn freeze(&mut self, frozen: bool) {
         self.frozen = frozen;
         self.processes.values().for_each(|process| process.freeze(frozen));
+    }
+
+    fn run_to_snapshot(&mut self, rank: Rank) {
+        // The answer may have come, and not have been reported yet.
+        let answers =
+            |it: &Report| matches!(it, Report::Snapshotted(of, _) | Report::CannotSnapshot(of, _) if *of == rank);
+        let is_due = self.frozen && !self.reports.iter().any(answers);
+        if let Some(process) = self.processes.get_mut(&rank).filter(|process| is_due && !process.runs_to_snapshot) {
+            process.runs_to_snapshot = true;
+            process.freeze(false);
+        }
     }
 
     fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64)) {

@@ -81,7 +81,7 @@ impl Tenant {
             if ordered && !around.replaying || overdue && may_go_alone || exposed {
                 self.request_snapshot(context, around);
             }
-            return;
+            return self.snapshot_despite_pause(context, around, exposed && may_go_alone);
         };
 
         if let Some(order) = order.filter(|_| ordered) {
@@ -120,6 +120,15 @@ impl Tenant {
             self.pack(context, around, Some(order.generation));
         }
         self.seal_draft(context, around);
+    }
+
+    /// A pause may last for days, and the process of an exposed rank is all that there is of it. No snapshot could be saved
+    /// while another rank is stranded.
+    fn snapshot_despite_pause(&self, context: &Context, around: &mut Surroundings, is_exposed: bool) {
+        let is_asked = self.snapshot_after.is_none() && matches!(self.life, Life::Running);
+        if is_exposed && is_asked && context.job.stranded.is_empty() {
+            around.host.run_to_snapshot(self.rank);
+        }
     }
 
     fn pack(&mut self, context: &Context, around: &mut Surroundings, generation: Option<Generation>) {

@@ -64,6 +64,8 @@ pub(crate) struct Process {
     pub image: Image,
     pub recorder: Recorder,
     pub snapshot_wanted: bool,
+    /// It is not frozen while that snapshot is wanted.
+    pub runs_to_snapshot: bool,
     /// The protocol has been told that it has exited.
     pub reaped: bool,
 }

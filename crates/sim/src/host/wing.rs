@@ -177,6 +177,7 @@ impl Processes for Wing {
             image,
             recorder: Recorder::new(replay, polled, self.protected),
             snapshot_wanted: false,
+            runs_to_snapshot: false,
             reaped: manifest.exited,
         };
         assert!(self.processes.insert(rank, process).is_none(), "rank {rank} runs here already");
@@ -209,7 +210,7 @@ impl Processes for Wing {
             !process.snapshot_wanted && process.state != State::Halted,
             "rank {rank} is asked for a snapshot twice"
         );
-        process.snapshot_wanted = true;
+        (process.snapshot_wanted, process.runs_to_snapshot) = (true, false);
         if process.reaped { self.capture(rank) } else { self.memory.woken.push(rank) }
     }
 
@@ -223,6 +224,12 @@ impl Processes for Wing {
     fn freeze(&mut self, frozen: bool) {
         self.frozen = frozen;
         self.memory.woken.extend(self.processes.keys());
+    }
+
+    fn run_to_snapshot(&mut self, rank: Rank) {
+        if self.frozen && !std::mem::replace(&mut self.process(rank).runs_to_snapshot, true) {
+            self.memory.woken.push(rank);
+        }
     }
 
     fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64)) {

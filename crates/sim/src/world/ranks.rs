@@ -88,14 +88,14 @@ impl World<'_> {
             _ => return,
         }
         process.state = State::Blocked;
-        if wing.frozen {
+        if wing.frozen && !(process.snapshot_wanted && process.runs_to_snapshot) {
             return;
         }
         // A rank waits for room only between two messages, where it can be captured.
         let (snapshot_wanted, can_stop) = (process.snapshot_wanted, process.image.toy.is_at_safe_point());
         let rests = can_stop && wing.logs_are_full();
         wing.has_rested |= rests;
-        if snapshot_wanted && can_stop && (rests || entropy.bool()) {
+        if snapshot_wanted && can_stop && (rests || wing.frozen || entropy.bool()) {
             self.take_snapshot(site, job, rank, flaky);
         } else if rests {
             self.mark(site, "a rank waits for room in the logs");

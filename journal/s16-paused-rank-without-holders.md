@@ -1,0 +1,15 @@
+# S16: a paused job's rank that had lost both holders was never saved again
+
+**How it showed.** Two machines were destroyed together, which took the job below its minimum. A third went half a minute later, and
+a rank was lost for good, although three other machines had had room for its copies all the while.
+
+**Cause.** With no holder to copy from, a rank needs a fresh snapshot. The processes of a paused or suspended job are stopped, so it never took one.
+[S2](s2-paused-job-loses-copies.md) covers only ranks without a process.
+
+**Fix.** Such a rank, and no other, runs as far as that snapshot, and is stopped again (`Processes::run_to_snapshot`). It is then saved alone.
+
+**Tests.** `operations/paused-rank-loses-both-holders.py`; `pauses::a_rank_that_loses_both_holders_in_a_pause_is_saved_again`.
+
+**Cost.** In a pause that rank computes until it next sends, waits or polls.
+
+**What is left.** No snapshot can be saved while another rank is stranded, since it may depend on that rank's lost outcomes; nor alone under `--protect global`.
