@@ -12,5 +12,6 @@
 
 **Tests.** The five scripts of M14 in `tests/bugs/process`, and `process.c` of `crates/image`.
 
-**Cost.** Files in `/dev/shm` pass through the launcher, and cannot be mapped for writing. An input that lies there on each machine must be named in
-`HOLDFAST_LOCAL_PATHS`. A signal that is sent again has lost its sender and value.
+**Cost.** Files in `/dev/shm` pass through the launcher. A signal that is sent again has lost its sender and value.
+
+**Attacked** by running `multiprocessing`, joblib, `numpy.memmap` and `mmap` in `/dev/shm` before and after the fix. The last two had stopped working: [M23](m23-shared-memory-refused.md).

@@ -56,7 +56,7 @@ interpose! {
         arguments: Strings, environment: Strings
     ) -> c_int = |real| spawning(name, || real(pid, name, actions, attributes, arguments, environment));
 
-    // Other files in /dev/shm are the job's, and could not be mapped for writing.
+    // Other files in /dev/shm start as the job's.
     fn shm_open(name: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int = |real| {
         if flags & (libc::O_ACCMODE | libc::O_CREAT) != libc::O_RDONLY {
             files::report(|| files::SHARED_MEMORY_NOTICE.into());

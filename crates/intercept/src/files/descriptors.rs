@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Read;
 use std::ops::RangeInclusive;
-use std::os::fd::{BorrowedFd, IntoRawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -35,6 +35,16 @@ pub(super) struct Description {
     flags: c_int,
     /// None after an append, until it is needed.
     position: Option<u64>,
+    /// Whether opening it made or emptied the file.
+    is_new: bool,
+}
+
+impl Description {
+    fn new(backing: Backing, flags: c_int) -> Rc<RefCell<Description>> {
+        let is_new = flags & (libc::O_EXCL | libc::O_TRUNC) != 0;
+        let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
+        Rc::new(Description { backing, flags, position: Some(0), is_new }.into())
+    }
 }
 
 pub(super) enum Backing {
@@ -86,6 +96,10 @@ pub(super) fn on_placeholder(number: libc::c_long, [a, b, c]: [c_int; 3]) -> Res
     unsafe { kernel::call(number, [a as usize, b as usize, c as usize, 0, 0, 0]) }
 }
 
+fn is_shared_and_writable(access: c_int, flags: c_int) -> bool {
+    flags & libc::MAP_SHARED != 0 && access & libc::PROT_WRITE != 0
+}
+
 fn unsigned(offset: i64) -> Result<u64> {
     u64::try_from(offset).or(Err(Errno::INVAL))
 }
@@ -95,9 +109,7 @@ impl Files {
     pub(super) fn review_inherited(&mut self, is_input: bool) {
         let null = rustix::fs::makedev(1, 3);
         if is_input && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == null) {
-            let input =
-                Description { backing: Backing::Input(VecDeque::new()), flags: libc::O_RDONLY, position: Some(0) };
-            self.bind(0, Rc::new(input.into())).ok();
+            self.bind(0, Description::new(Backing::Input(VecDeque::new()), libc::O_RDONLY)).ok();
         }
         // Programs open few files before MPI_Init, and the lowest numbers are given out first.
         for descriptor in (0..32).filter_map(|number| borrowed(number).ok()) {
@@ -106,7 +118,7 @@ impl Files {
                 |stat: rustix::fs::Stat| FileType::from_raw_mode(stat.st_mode).is_file() && stat.st_nlink > 0;
             if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && rustix::fs::fstat(descriptor).is_ok_and(is_named_file)
             {
-                let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&descriptor));
+                let link = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
                 let path = std::fs::read_link(link).unwrap_or_default();
                 self.report(format!(
                     "writes to {}, which was opened before it joined the job, perhaps by a script. That file stays on \
@@ -121,8 +133,7 @@ impl Files {
     pub(super) fn install(&mut self, backing: Backing, flags: c_int) -> Result<usize> {
         let close_on_exec = OFlags::from_bits_retain(flags as u32) & OFlags::CLOEXEC;
         let placeholder = rustix::fs::open(c"/dev/null", close_on_exec, Mode::empty())?.into_raw_fd();
-        let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
-        self.bind(placeholder, Rc::new(Description { backing, flags, position: Some(0) }.into()))
+        self.bind(placeholder, Description::new(backing, flags))
     }
 
     fn bind(&mut self, descriptor: c_int, description: Rc<RefCell<Description>>) -> Result<usize> {
@@ -205,8 +216,42 @@ impl Files {
                 on_placeholder(libc::SYS_dup3, [descriptor, target, flags])?;
                 self.bind(target, shared)
             }
+            Operation::Map { address, length, access, flags, offset }
+                if is_shared_and_writable(access, flags)
+                    && self.path_of(descriptor).is_some_and(|path| self.places.is_in_memory(&path)) =>
+            {
+                self.hand_to_kernel(shared)?;
+                let arguments = [address, length, access as _, flags as _, descriptor as _, offset as _];
+                // SAFETY: this is the program's own call.
+                unsafe { kernel::call(libc::SYS_mmap, arguments) }
+            }
             _ => self.operate_on(&mut shared.borrow_mut(), operation),
         }
+    }
+
+    /// Makes each descriptor of a file in `/dev/shm` the kernel's.
+    fn hand_to_kernel(&mut self, shared: Rc<RefCell<Description>>) -> Result<()> {
+        let position = self.position(&mut shared.borrow_mut())?;
+        let file = match &*shared.borrow() {
+            Description { backing: Backing::Job { handle, path, .. }, flags, is_new, .. }
+                if flags & libc::O_ACCMODE == libc::O_RDWR =>
+            {
+                let file = self.move_to_machine(*handle, path, *is_new)?;
+                rustix::fs::fcntl_setfl(&file, OFlags::from_bits_retain((flags & libc::O_APPEND) as u32))?;
+                file
+            }
+            _ => return Err(Errno::ACCESS),
+        };
+        rustix::fs::seek(&file, rustix::fs::SeekFrom::Start(position))?;
+        let duplicates = self.descriptors.iter().filter(|(_, other)| Rc::ptr_eq(other, &shared));
+        let duplicates: Vec<c_int> = duplicates.map(|(number, _)| *number).collect();
+        drop(shared);
+        for number in duplicates {
+            let flags = if rustix::io::fcntl_getfd(borrowed(number)?)?.is_empty() { 0 } else { libc::O_CLOEXEC };
+            on_placeholder(libc::SYS_dup3, [file.as_raw_fd(), number, flags])?;
+            self.forget(number as u32..=number as u32);
+        }
+        Ok(())
     }
 
     fn operate_on(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {
@@ -264,7 +309,7 @@ impl Files {
             Operation::Resize { size, grow_only } => {
                 return self.client.resize(handle, unsigned(size)?, grow_only).map(|()| 0);
             }
-            Operation::Map { access, flags, .. } if flags & libc::MAP_SHARED != 0 && access & libc::PROT_WRITE != 0 => {
+            Operation::Map { access, flags, .. } if is_shared_and_writable(access, flags) => {
                 self.report(format!("cannot map {} for writing; use read and write on it", shown(path)));
                 return Err(Errno::NODEV);
             }

@@ -16,6 +16,7 @@ mod places;
 mod polls;
 mod scratch;
 mod script;
+mod shared_memory;
 mod structures;
 mod walks;
 

@@ -72,7 +72,16 @@ impl Files {
         match (place, operation) {
             // Every rank would write it, under one temporary name. Python carries on without.
             (Place::Job, _) if changes && places::is_bytecode(&path) => return Err(Errno::ROFS),
-            (Place::Job, operation) => return self.at_launcher(&path, operation).map(Verdict::Done),
+            (Place::Job, operation) => {
+                let has_one_name = !matches!(operation, NameOperation::Rename { .. } | NameOperation::Link { .. });
+                let may_be_here = has_one_name && !matches!(operation, NameOperation::Enter);
+                return match self.at_launcher(&path, operation) {
+                    Err(Errno::NOENT) if may_be_here && self.places.is_in_memory(&path) => {
+                        self.seek_on_machine(&path, name.argument)
+                    }
+                    result => result.map(Verdict::Done),
+                };
+            }
             (_, NameOperation::Rename { from, .. } | NameOperation::Link { from, .. })
                 if self.places.of(&self.absolute(from)?) == Place::Job =>
             {

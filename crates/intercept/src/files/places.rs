@@ -92,6 +92,12 @@ impl Places {
         self.of(&path) == Place::Job && (is_own || self.is_temporary(&path))
     }
 
+    /// Whether a file of the job's would be in its machine's memory under another MPI.
+    pub fn is_in_memory(&self, path: &[u8]) -> bool {
+        let path = tidy(path);
+        is_within(&path, b"/dev/shm") && self.is_temporary(&path)
+    }
+
     /// The place of an absolute path, by its text alone, so that the answer is the same on every machine.
     pub fn of(&self, path: &[u8]) -> Place {
         let path = tidy(path);
@@ -137,13 +143,14 @@ fn is_within(path: &[u8], root: &[u8]) -> bool {
     matches!(path.strip_prefix(root), Some([] | [b'/', ..]))
 }
 
-/// `/dev/shm` is a temporary folder like any other, but for what glibc's semaphores and Python's `multiprocessing` map.
+/// `/dev/shm` is a temporary folder like any other, but for what glibc's semaphores and Python's process pools map.
 fn is_scratch_in_memory(path: &[u8]) -> bool {
     is_within(path, b"/dev/shm") && !is_shared_memory(path)
 }
 
 pub(super) fn is_shared_memory(path: &[u8]) -> bool {
-    path.starts_with(b"/dev/shm/sem.") || path.starts_with(b"/dev/shm/pym-")
+    let name = path.strip_prefix(b"/dev/shm/").unwrap_or_default();
+    ["sem.", "pym-", "joblib_memmapping_folder"].iter().any(|start| name.starts_with(start.as_bytes()))
 }
 
 /// Whether the path is in a Python installation or virtual environment, wherever that is.
