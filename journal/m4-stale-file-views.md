@@ -18,3 +18,5 @@ rewritten; and ranks that took turns by `mkdir` counted to 100 for 200.
 **Rejected.** Taking the position from the file's size when it is asked for: others may have appended since. Waiting at every append: a log line would cost 12 ms.
 
 **Cost.** One more round trip for the first read of each open file after a call on a name, and for `ftell` after an append. Views and the launcher's records have new fields.
+
+**Attacked** by reading: the new rule uses only the rank's calls, its count of messages and the launcher's replies, and a later launcher gives the stored replies, so a replay asks the same.

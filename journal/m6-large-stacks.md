@@ -15,3 +15,5 @@ checkpointer's addresses and the second stacks moved below that one. All pieces 
 **Cost.** Images of earlier builds cannot be restored.
 
 **Rejected.** One huge limit at `exec`: glibc takes the default size of threads' stacks from it before any code of ours runs.
+
+**Attacked** by running programs with a heap of 40 GiB from `sbrk`, 1 GiB of static data and a mapping of 4 TiB, position-independent and not. All run as before.

@@ -19,6 +19,10 @@ that has a `__pycache__`, or a timer in a dynamic OpenMP loop.
 
 **Rejected.** Letting every count vary: Python's `perf_counter` and its locks read one clock, so a printed timing would have changed on replay.
 
-**What remains.** Under `MPI_THREAD_MULTIPLE` each reading takes a turn, so its count must repeat. LLVM's OpenMP is not recognised. A time that is printed
+**What remains.** Once a second thread has used MPI, if only `MPI_Wtime`, each reading takes a turn, so its count must repeat. LLVM's OpenMP is not recognised. A time that is printed
 replays only if no varying readings of the same clock came before it, since the last message, in the same parallel region or through `chrono`.
-`openmp-timer-among-mpi-threads.py` shows the first, and is expected to fail.
+`mpi-timer-in-dynamic-loop.py` shows the first, and is expected to fail.
+
+**Attacked** with programs that ask for `MPI_THREAD_MULTIPLE` and use MPI on one thread, as many libraries do. Their readings now take no turn until a second thread
+has had one (`openmp-timer-among-mpi-threads.py`). Beyond that a replay would have to look ahead in the journal for each thread's readings, and could not record
+those that a thread makes afresh while others still replay, so a printed time that replays today would not after a second loss.

@@ -1,8 +1,8 @@
 //! The order of file calls among threads. All their requests go on one stream, which a replay must repeat.
 //!
 //! Calls are counted, and known by what they do rather than by their thread, since a pool gives work to whichever is free.
-//! A call leaves a record if it is on another file than the last, unless the threads that use MPI make both. So do the
-//! next few calls, or a replay that has come to the end of the journal could not tell how many of them the launcher has had.
+//! A call leaves a record if it is on another file than the last, unless the threads that use MPI make both. So the journal
+//! does not say how many calls the launcher has had since, and a replay goes on to another file only once it has repeated those.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
@@ -12,13 +12,13 @@ use rustix::thread::futex;
 
 use crate::runtime::{Runtime, recording, visit};
 use crate::turns::{Call, among_threads};
-use crate::{FILES, deadlock, hooks};
+use crate::{deadlock, hooks};
 
 /// The kind of such a record. Like an [`crate::unnumbered`] reading it takes no index.
 pub(crate) const FILE_CALL: u8 = 252;
 /// The call's number, its [`FileCall::action`], and its [`Source`].
 pub(crate) type Record = [u8; 24];
-/// So many calls are recorded from a change of source on.
+/// So many calls are recorded from a change of source on, which orders two threads that share a file.
 const RECORDED_IN_A_ROW: u64 = 64;
 /// How often a thread that waits looks again, and after how many looks it asks whether the awaited call can still come.
 const PAUSE: futex::Timespec = futex::Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
@@ -102,9 +102,7 @@ impl Runtime {
         let (is_replay, known) = (self.has_more_to_replay(), self.next_file_call());
         let (number, is_change) = (self.file_order.made, source != self.file_order.source);
         let needs_record = is_change || number < self.file_order.recorded_until;
-        let replies = self.ports.sources.index(FILES);
-        // Replies that nobody has asked for yet belong to calls that the last source has still to repeat.
-        let is_early = is_replay || (is_change && self.available(replies) > 0);
+        let is_early = is_replay || !self.file_order.passed.is_empty() || (is_change && self.may_be_repeating());
         if !insist && known.map_or(needs_record && is_early, |(action, _)| action != call.action) {
             return false;
         }

@@ -192,6 +192,7 @@ impl Runtime {
 
     /// `past` is what [`Self::past_turn`] has just given.
     pub fn pass_turn_to(&mut self, thread: u64, past: Option<Turn>) {
+        self.unnumbered.note_turn(self.journal.index, crate::turns::is_first_thread(thread));
         let turn = past.unwrap_or_else(|| Turn { thread, elapsed: self.elapsed.total() });
         if self.journal.last_turn.replace(turn) == Some(turn) {
             self.chose_as_usual();

@@ -175,19 +175,17 @@ pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
 /// As [`outcome`], for one of the caller's clocks. In a tight loop it may repeat its last reading for up to 20 µs,
 /// and in a loop of empty polls for a quarter of the wait so far. With `may_vary`, scheduling may decide how many
 /// such readings the caller makes.
-pub fn clock_reading(kind: u8, clock: i32, may_vary: bool, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
-    match try_enter() {
-        Some(mut runtime) => {
-            // Where threads take turns, each reading has one, and so an index.
-            let own = if may_vary && !among_threads() {
-                runtime.read_clock_unnumbered(kind, clock, live)
-            } else {
-                runtime.read_clock(kind, clock, live)
-            };
-            runtime.as_in_first_run(kind, clock, own)
+pub fn clock_reading(kind: u8, clock: i32, may_vary: bool, mut live: impl FnMut() -> [u8; 8]) -> [u8; 8] {
+    if may_vary && recording() && (!among_threads() || turns::is_first_thread(holdfast_image::thread_name())) {
+        let _call = Call::local();
+        let mut runtime = visit();
+        if let Some(own) = runtime.read_clock_unnumbered(kind, clock, &mut live) {
+            return runtime.as_in_first_run(kind, clock, own);
         }
-        None => live(),
     }
+    let Some(mut runtime) = try_enter() else { return live() };
+    let own = runtime.read_clock(kind, clock, live);
+    runtime.as_in_first_run(kind, clock, own)
 }
 
 /// Seconds on a job-wide clock that never runs backwards, even across restores. Recorded.
@@ -204,6 +202,11 @@ pub fn wall_time() -> f64 {
 /// thread whose determinants are not recorded.
 pub fn events() -> Option<u64> {
     try_enter().map(|runtime| runtime.journal.index + runtime.unnumbered.made + heard())
+}
+
+/// Whether an earlier process of this rank may have done what the caller is about to. Nothing that replays may depend on it.
+pub fn may_be_repeating() -> bool {
+    visit().may_be_repeating()
 }
 
 /// Appends to the stream that the launcher's file service reads. It sees each byte once, when every outcome before

@@ -332,7 +332,13 @@ impl Runtime {
     /// What waits at a port during a replay may have been caused by what this rank has yet to send again.
     #[inline]
     fn may_serve_out_of_turn(&self) -> bool {
-        !self.link.berth().keeps_to_turn.load(SeqCst)
+        !self.may_be_repeating()
+    }
+
+    /// Whether this process is a replay, and a roll call has yet to find that all have written again what their receivers had.
+    #[inline]
+    pub fn may_be_repeating(&self) -> bool {
+        self.link.berth().keeps_to_turn.load(SeqCst)
     }
 
     pub fn choose(&mut self, wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {

@@ -10,7 +10,7 @@
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::*};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use holdfast_shm::Port;
@@ -25,6 +25,8 @@ const WATCH: Duration = Duration::from_millis(100);
 const CALLS_IN_A_ROW: u32 = 32;
 
 static ALLOWED: AtomicBool = AtomicBool::new(false);
+/// The name of the thread that allowed it.
+static FIRST_THREAD: OnceLock<u64> = OnceLock::new();
 static LOCK: Mutex<()> = Mutex::new(());
 /// Threads that wait for the lock, and calls that have ended while any did.
 static CONTENDERS: AtomicU32 = AtomicU32::new(0);
@@ -52,7 +54,17 @@ thread_local!(static THREAD: Thread = Thread::default());
 /// From now on any number of threads may be in MPI calls.
 pub fn allow_threads() {
     record_this_thread();
+    FIRST_THREAD.get_or_init(holdfast_image::thread_name);
     ALLOWED.store(true, SeqCst);
+}
+
+pub(crate) fn is_first_thread(name: u64) -> bool {
+    FIRST_THREAD.get() == Some(&name)
+}
+
+/// Whether the next thing that the caller records will be its turn.
+pub(crate) fn needs_turn() -> bool {
+    among_threads() && !THREAD.with(|thread| thread.has_turn.get())
 }
 
 /// Where threads are allowed, the clocks and the like of each that has called this, or taken a turn, are recorded.

@@ -3,10 +3,13 @@
 //! They take no index, so the choices and outcomes around them keep theirs. Each record has the index of the next one that
 //! does. A replay that gets there is given those readings in order. Any that it makes beyond them are fresh, and any
 //! that it leaves are dropped. If that makes a difference to a message or to output, the replay check finds it.
+//!
+//! Where threads take turns, such readings take none, for as long as only the thread that started MPI has had any.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::runtime::Runtime;
+use crate::turns;
 
 /// The kind of such a record.
 pub(crate) const UNNUMBERED: u8 = 253;
@@ -25,6 +28,8 @@ pub(crate) struct Unnumbered {
     /// Since the rank last sent or found a message. Unlike those of [`crate::polling`], a replay counts these too.
     empty_polls: u64,
     in_a_row: u64,
+    /// A second thread has had a turn, so no more are recorded.
+    is_over: bool,
     /// How many the program has made in all.
     pub made: u64,
 }
@@ -35,6 +40,15 @@ impl Unnumbered {
             self.unread.clear();
         }
         self.unread.entry((kind, i32::from_le_bytes([a, b, c, d]))).or_default().push_back(value);
+    }
+
+    /// On a replay the first thread may still be on its way to the readings that it made just before another's first turn.
+    pub fn note_turn(&mut self, index: u64, is_first_threads: bool) {
+        let is_past = if self.is_over { is_first_threads } else { self.unread_before != index };
+        if is_past {
+            self.unread.clear();
+        }
+        self.is_over |= !is_first_threads;
     }
 
     #[inline]
@@ -49,21 +63,32 @@ impl Unnumbered {
 }
 
 impl Runtime {
-    pub fn read_clock_unnumbered(&mut self, kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
-        if self.unnumbered.empty_polls >= EMPTY_POLLS_MAX || self.unnumbered.in_a_row >= READINGS_MAX {
-            return self.read_clock(kind, clock, live);
+    /// None if the reading must have an index after all.
+    pub fn read_clock_unnumbered(&mut self, kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> Option<[u8; 8]> {
+        let is_replay = self.has_more_to_replay();
+        let Unnumbered { empty_polls, in_a_row, is_over, unread_before, .. } = self.unnumbered;
+        if !is_over && (empty_polls >= EMPTY_POLLS_MAX || in_a_row >= READINGS_MAX) {
+            return None;
         }
+        let is_due = is_over || unread_before == self.journal.index;
+        let unread = self.unnumbered.unread.get_mut(&(kind, clock)).filter(|_| is_due);
+        let value = match unread.and_then(VecDeque::pop_front) {
+            Some(value) => value,
+            None if is_over || self.is_another_threads_turn() => return None,
+            None => {
+                let value = live();
+                if !is_replay {
+                    self.append(UNNUMBERED, &[&[kind][..], &clock.to_le_bytes(), &value].concat());
+                }
+                value
+            }
+        };
         self.unnumbered.in_a_row += 1;
         self.unnumbered.made += 1;
-        let is_replay = self.has_more_to_replay();
-        let is_due = self.unnumbered.unread_before == self.journal.index;
-        let unread = self.unnumbered.unread.get_mut(&(kind, clock)).filter(|_| is_due);
-        unread.and_then(VecDeque::pop_front).unwrap_or_else(|| {
-            let value = live();
-            if !is_replay {
-                self.append(UNNUMBERED, &[&[kind][..], &clock.to_le_bytes(), &value].concat());
-            }
-            value
-        })
+        Some(value)
+    }
+
+    fn is_another_threads_turn(&mut self) -> bool {
+        turns::needs_turn() && self.past_turn().is_some_and(|turn| !turns::is_first_thread(turn.thread))
     }
 }
