@@ -274,6 +274,8 @@ pub struct Tally {
     pub unsettled: bool,
     /// A rank lacks a holder.
     pub insecure: bool,
+    /// A rank is being restored from the only replica of its determinant log, which it will give to a second.
+    pub unreplicated: bool,
     /// A rank has no snapshot for the ordered generation.
     pub unpledged: bool,
     /// A rank's checkpoint of that generation is not at its holders yet.
@@ -308,6 +310,7 @@ impl Tally {
         self.unreplayed |= other.unreplayed;
         self.unsettled |= other.unsettled;
         self.insecure |= other.insecure;
+        self.unreplicated |= other.unreplicated;
         self.unpledged |= other.unpledged;
         self.unsealed |= other.unsealed;
         self.wants_generation |= other.wants_generation;

@@ -47,6 +47,7 @@ struct Chair {
     /// What the last call found.
     none_replaying: bool,
     none_unreplayed: bool,
+    none_unreplicated: bool,
     /// A rank has moved since the call that is out was made.
     may_have_missed: bool,
     /// A generation has been committed since then, so a log that was called full may be short now.
@@ -109,6 +110,7 @@ impl RollCall {
             is_verified: false,
             none_replaying: false,
             none_unreplayed: false,
+            none_unreplicated: false,
             may_have_missed: false,
             has_committed: false,
         };
@@ -248,6 +250,9 @@ impl RollCall {
         let all_caught_up = std::mem::replace(&mut chair.none_replaying, !tally.replaying) && !tally.replaying;
         let all_replayed = std::mem::replace(&mut chair.none_unreplayed, !tally.unreplayed) && !tally.unreplayed;
         chair.is_verified |= all_caught_up && all_replayed && !tally.unsettled;
+        // Nothing may come to rely on a log that one disk has. Its second replica writes it during the next call.
+        let was_replicated = std::mem::replace(&mut chair.none_unreplicated, !tally.unreplicated);
+        let is_stable = was_replicated && !tally.unreplicated && !job.is_unverified();
         let pause = match () {
             _ if tally.hurry
                 || job.has_unstable() && chair.stable.is_none()
@@ -265,8 +270,8 @@ impl RollCall {
             layout: job.layout,
             // Holders need write nothing for stamps at which there were no outcomes.
             settled: number.min(tally.outcomes_below),
-            relied_on: if job.is_unverified() { 0 } else { self.call.settled },
-            durable: if job.is_unverified() { 0 } else { chair.closed },
+            relied_on: if is_stable { self.call.settled } else { 0 },
+            durable: if is_stable { chair.closed } else { 0 },
             all_caught_up,
             all_replayed: all_replayed && all_caught_up,
             order,

@@ -7,7 +7,7 @@ use crate::frame::Tally;
 use crate::hearsay::Rumour;
 use crate::host::JobHost;
 use crate::ids::*;
-use crate::pool::{Account, JobDecree};
+use crate::pool::{Account, JobDecree, Origin};
 use crate::schedule;
 use crate::tenant::Tenant;
 
@@ -49,6 +49,16 @@ impl Share {
     fn has_unwritable(&self, context: &Context) -> bool {
         let is_full = |holder| context.members.has_full_disk(holder);
         self.restores.keys().any(|rank| context.post(*rank).sources(context.members).all(is_full))
+    }
+
+    /// Whether a rank that is being restored here has one replica of its log, and gives it to another once it has started.
+    fn has_unreplicated(&self, context: &Context) -> bool {
+        let mut posts = self.restores.keys().map(|rank| context.post(*rank));
+        posts.any(|post| {
+            post.origin != Origin::Launch
+                && post.sources(context.members).count() == 1
+                && post.live_holders(context.members).any(|holder| !holder.ready)
+        })
     }
 
     /// The write that this machine waits for. It is 0 while the open call waits for a full disk, which is tried again and
@@ -103,6 +113,7 @@ impl Share {
             outcomes_below: self.streams.depends.max(self.keep.outcomes_below()).max(self.gate.recorded_below),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
+            unreplicated: self.has_unreplicated(context),
             wants_generation: is_outgrown
                 || self.journal_bytes() > schedule::JOURNALS_MAX
                 || gauges.log_bytes > schedule::log_limit(self.quota.capacity, log_floor, self.meter.sent_while_saving)
