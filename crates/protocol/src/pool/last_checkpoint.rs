@@ -3,7 +3,7 @@
 //! It was never saved, and may depend on any outcome. So it counts only while no holder has a checkpoint, and only with
 //! journals that reach all that it depends on. Once the rank has gone on without it, it never counts again.
 
-use super::revival::witnesses;
+use super::revival::{Offers, relied_on, witnesses};
 use super::{Claim, Job, Members, Place, Post, Protect};
 use crate::ids::*;
 
@@ -17,6 +17,11 @@ impl Post {
     /// Whether it is of the present one.
     pub(crate) fn has_last_checkpoint_on(&self, machine: MachineId, members: &Members) -> bool {
         self.last_checkpoint_on(machine, members) == Some(self.epoch)
+    }
+
+    /// Whether it was to start from one and has not, so that what that depends on may never have become stable.
+    pub(super) fn has_unused_last_checkpoint(&self) -> bool {
+        (self.unstarted || self.is_unstable()) && self.last_checkpoints.iter().any(|(_, of)| of.0 + 1 == self.epoch.0)
     }
 }
 
@@ -35,6 +40,20 @@ impl Job {
             post.last_checkpoints.push((holder, epoch));
             post.former_holders.push(holder);
         }
+    }
+
+    /// The `offers` without the unused last checkpoints, if a revival can do without them.
+    pub(super) fn without_unused_last_checkpoints(&self, offers: &Offers, members: &Members) -> Option<Offers> {
+        let mut offers = self.posts.iter().any(Post::has_unused_last_checkpoint).then(|| offers.clone())?;
+        for (post, (_, claims)) in self.posts.iter().zip(&mut offers) {
+            if post.has_unused_last_checkpoint() {
+                claims.retain(|(witness, _)| post.last_checkpoint_on(*witness, members).is_none());
+            }
+        }
+        let relied_on = relied_on(&offers).max(self.relied_on);
+        let is_usable =
+            |(_, claim): &(MachineId, Claim)| self.has_saved_checkpoint(claim) && claim.settled >= relied_on;
+        offers.iter().all(|(_, claims)| claims.iter().any(is_usable)).then_some(offers)
     }
 
     /// Leaves out the last checkpoints that do not count.

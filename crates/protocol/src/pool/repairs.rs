@@ -55,7 +55,7 @@ impl Post {
         keepers.extend(self.last_checkpoints.iter().filter_map(|(holder, _)| members.heir_to_disk(*holder)));
         keepers.retain(|machine| members.live.get(machine).is_some_and(can_hold));
         let has_run = (self.place, self.origin) != (Place::Waiting, Origin::Launch);
-        Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run)
+        Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run && !self.has_unused_last_checkpoint())
     }
 }
 

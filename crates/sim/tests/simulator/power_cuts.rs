@@ -155,3 +155,27 @@ fn to_one_holder_for_good_just_after_the_other_and_the_machine_have_stood_still(
         });
     }
 }
+
+/// Only that holder has the end of the rank's log, so nothing may rely on it before the rank has started.
+#[test]
+fn to_the_pool_and_for_good_to_the_only_holder_that_a_rank_is_being_restored_from() {
+    completes(60, "decree Revive", |timing| {
+        let mut scenario = Scenario { sync_determinants: timing % 2 == 1, ..plain(timing, 9, 9) };
+        (scenario.delays.transfer, scenario.jobs[0].program.clock_rate) = (600, 100);
+        let away = [HostOf(8), HolderOf(8, 0)].map(|target| Pause(target, 6_000));
+        let cut = vec![Destroy(HolderOf(8, 0)), PowerCut(1_000)];
+        scenario.with(At(5_000 + 37 * timing), Burst(away.into())).with(after("decree Stable", 1, 30), Burst(cut))
+    });
+}
+
+/// It depends on determinants that the power cut takes from the survivors, and the holder that returns does not.
+#[test]
+fn to_the_pool_just_after_a_rescue_from_a_last_checkpoint() {
+    completes(40, "decree LastCheckpoint", |timing| {
+        let cut = Isolate { targets: vec![HostOf(8)], outwards: true, inwards: true, lasting: 6_000 };
+        let faults = vec![cut, Restart(HolderOf(8, 0), DiskFate::Same, 20_000), Destroy(HolderOf(8, 1))];
+        let mut scenario = Scenario { calm_at: 40_000, ..plain(timing, 9, 9) };
+        scenario.jobs[0].program.clock_rate = 100;
+        scenario.with(At(5_000 + 37 * timing), Burst(faults)).with(after("a holder is queried", 1, 0), PowerCut(1_000))
+    });
+}

@@ -1,0 +1,18 @@
+# S15: output came to rely on a log that one disk had
+
+**How it showed.** A rank's machine and one holder were given up. While the rank was being fetched from the other holder, that was destroyed, and the pool lost power.
+The first two came back with their disks, and the job waited for copies for good. One seed of the suite had it (391, with few decrees kept), and 22 of 600 that aimed at it.
+
+**Cause.** A running rank gives its log to new holders at once, but a rank that is being restored does so only when it starts. Roll calls meanwhile called everything stable,
+although the end of that log was on one disk. The disks that came back were then rightly refused as older than the output.
+
+**Fix.** While a rank is being restored from its only replica, and for one roll call more, the watermarks of stability stand still (`Tally::unreplicated`).
+A global rollback can then cut where the returning disks are whole.
+
+**Test.** `to_the_pool_and_for_good_to_the_only_holder_that_a_rank_is_being_restored_from` in the simulator.
+
+**Cost.** After a machine and one of its holders are lost together, survivors' output, checkpoints and moves wait until the rank has been fetched. Answers to roll calls have a new field.
+
+**What is left.** A rank that waits for a machine holds nothing up, so its log has one replica until it is [repaired](s2-paused-job-loses-copies.md).
+
+**Not taken.** Crediting the returning disks by where their logs end. In seed 391 the last determinant was on none of them.
