@@ -12,3 +12,6 @@ Nor can the 4 KiB be avoided that `attach` may show twice, after everything was 
 `tests/bugs/power/script-lost-with-launcher.py` is expected to fail.
 
 **Cost.** A script whose last command is the program in a form that is not recognised, such as `$PROGRAM`, gives code 1 for nothing. `exec` avoids that.
+
+**Attacked** by reading. The program passed for the last command when it was an argument on a continued line, when an earlier line or a function started it too, and when an earlier line had left
+something running. Those now give code 1. A `trap` in a file that the script sources is still not seen.

@@ -12,5 +12,4 @@ process woke, and megabytes of that file became its own.
 
 **Cost.** A job that ends in the middle of a bulk write waits for a copy of that file. The diary's format changed.
 
-**What remains** is L17, with `power/stale-writer-never-fenced.py`. Nobody fences if the job has no launcher, and ends by itself or is cancelled from a computer that lacks its records. A later `attach` must not
-do it: by then another job may have the file open, and would lose its writes to the copy.
+**Attacked** with a job that has no launcher and is cancelled from elsewhere, which is [L17](l17-nobody-fences.md), and with a launcher that stands still itself, which is [L19](l19-stopped-launcher-wakes.md).

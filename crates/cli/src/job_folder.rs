@@ -31,6 +31,8 @@ const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 /// How long a launcher is given to make way; and before it is fenced, if that is allowed.
 const HANDOVER_TIME: Duration = Duration::from_secs(15);
 const COURTESY: Duration = Duration::from_secs(1);
+/// How long the launcher of a cancelled job is given to finish with its files.
+const FINISHING_TIME: Duration = Duration::from_secs(6);
 /// Asks a launcher to make way for another.
 pub const MAKE_WAY: Signal = Signal::USR1;
 /// What is worth keeping of an ended job. The diary is not, and holds what the ranks have read and a script's environment.
@@ -330,12 +332,21 @@ impl JobFolder {
         }
     }
 
-    /// Retires the folder of a job that has ended, unless a launcher is there to do that.
-    pub fn retire_if_abandoned(spec: &JobSpec) {
-        let abandoned = JobFolder::of(spec).ok().filter(|folder| folder.path().is_dir() && !folder.has_launcher());
-        abandoned
-            .into_iter()
-            .for_each(|mut folder| _ = folder.take_lock(false).map(|_| folder.fence_grants().retire()));
+    /// For a job that has ended. Waits for its launcher to finish with its files, or else fences both and retires the folder.
+    /// False if the user's records of it are not here, without which no file can be fenced.
+    pub fn see_off(spec: &JobSpec) -> bool {
+        let Some(mut folder) = JobFolder::of(spec).ok().filter(|folder| folder.path().is_dir()) else { return false };
+        let is_at_work = || folder.has_launcher() && (spec.protect == Protect::None || folder.diary().exists());
+        let deadline = Instant::now() + FINISHING_TIME;
+        while is_at_work() && Instant::now() < deadline {
+            std::thread::sleep(COURTESY / 100);
+        }
+        // One that stands still would wake with writes in hand.
+        let fence = is_at_work();
+        if (fence || !folder.has_launcher()) && folder.take_lock(fence).is_ok() {
+            folder.fence_grants().retire();
+        }
+        folder.grants().is_some()
     }
 
     fn fence_grants(&self) -> &JobFolder {

@@ -78,7 +78,9 @@ proptest! {
         for (number, stretch) in stretches.into_iter().enumerate() {
             let log = root.path().join(number.to_string());
             service.log_changes(UndoLog::create(&log, &[]).unwrap());
-            moments.push((log, tree(&work), service.checkpoint().ok()));
+            let checkpoint = service.checkpoint().map_err(|error| error.to_string());
+            prop_assert!(checkpoint.as_ref().err().is_none_or(|it| it.contains("has lost the name")), "{checkpoint:?}");
+            moments.push((log, tree(&work), checkpoint.ok()));
             for step in stretch {
                 serial += 1;
                 carry_out(&mut service, &work, serial, step);

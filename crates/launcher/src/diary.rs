@@ -207,6 +207,11 @@ impl Diary {
         Ok(())
     }
 
+    /// The job has ended, and this launcher will change none of its files any more. `holdfast cancel` waits for that.
+    pub fn discard(self) {
+        fs::remove_file(&self.book.borrow().path).ok();
+    }
+
     fn whole(&self, files: &mut FileService, tapes: &MemoryTapes) -> Entry {
         let Commit { files, doubts } = files.commit(true);
         let (replies, served) = (tapes.stretches().collect(), self.served.clone().into_iter().collect());

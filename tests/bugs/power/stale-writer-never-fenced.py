@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L17. Expected to fail.
+# Bug L17.
 """As stale-writer-without-launcher.py, but the job is cancelled from a computer that lacks the user's records of it."""
 import os
 import signal

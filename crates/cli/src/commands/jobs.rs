@@ -1,6 +1,7 @@
 //! The verbs that list jobs and change their state.
 
 use anyhow::{Result, ensure};
+use holdfast_files::client::LEASE;
 use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{Decree, JobDecree};
 use signal_hook::consts::SIGTERM;
@@ -66,11 +67,15 @@ impl Chosen {
 
     pub fn cancel(self) -> Result<()> {
         let (mut sight, jobs) = self.find()?;
-        for id in jobs {
+        for &id in &jobs {
             sight.enact(Decree::Job(id, JobDecree::End(cancellation(SIGTERM, "`holdfast cancel`"))), |pool| {
                 pool.has_ended(id)
             })?;
-            sight.pool.jobs.get(&id).inspect(|job| JobFolder::retire_if_abandoned(&job.spec));
+        }
+        let unfenced =
+            jobs.iter().filter_map(|id| sight.pool.jobs.get(id)).filter(|job| !JobFolder::see_off(&job.spec));
+        if unfenced.count() > 0 {
+            std::thread::sleep(LEASE);
         }
         Ok(())
     }

@@ -6,9 +6,16 @@
 //!
 //! Only the process that asked may use a grant. A later one that comes to a write without a determinant must assume
 //! that the earlier one will yet make it, at any time. So it has the launcher fence the file, and sends the rest there.
+//!
+//! A job may end with nobody there to fence its files. So a grant is also a lease, and no write begins after [`LEASE`].
+
+use std::time::Duration;
 
 use super::{Client, Link};
 use crate::wire::{Answer, Grant, Handle, Request};
+
+/// How long a grant lasts from when it was asked for. A pool takes longer to find that a launcher is silent.
+pub const LEASE: Duration = Duration::from_secs(4);
 
 /// A grant costs two waits for stable determinants, in which about this much could have gone through the launcher.
 const WORTHWHILE: u64 = 8 << 20;
@@ -30,6 +37,8 @@ pub enum Direct {
     Declined,
     /// The grant is an earlier process's.
     Inherited,
+    /// Its [`LEASE`] is over.
+    Expired,
 }
 
 /// The writes to one file since the rank's last event.
@@ -70,7 +79,9 @@ impl<L: Link> Client<L> {
         let done = self.link.write_directly(grant, offset, bytes);
         // Later bytes do not depend on that determinant.
         burst.events = self.link.events().unwrap_or(events);
-        if done != Direct::Written {
+        if done == Direct::Expired {
+            self.release(false);
+        } else if done != Direct::Written {
             let threshold = self.bursts.threshold;
             self.release(done == Direct::Inherited);
             self.bursts.threshold = if done == Direct::Inherited { threshold } else { unusable(threshold) };

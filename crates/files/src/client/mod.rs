@@ -16,7 +16,7 @@ use crate::wire::script::{Cue, Progress};
 use crate::wire::{self, Answer, FileId, Grant, Handle, Reply, Request, Status};
 use contents::{Cached, Opened};
 use direct::Bursts;
-pub use direct::Direct;
+pub use direct::{Direct, LEASE};
 
 /// The way to the launcher.
 pub trait Link {

@@ -152,8 +152,16 @@ fn ends_with_program(text: &str, program: &str) -> bool {
     let name = |path: &str| path.trim_matches(['"', '\'']).rsplit('/').next().map(String::from);
     let mut lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
     let last = lines.next_back().unwrap_or_default().replace(">&", ">").replace("&>", ">");
-    let command = last.split_whitespace().find(|word| !word.contains('='));
-    command.and_then(name) == name(program) && !last.contains([';', '&', '|']) && !lines.any(|it| it.contains("trap "))
+    let starts_it =
+        |line: &str| line.split_whitespace().find(|word| !word.contains('=')).and_then(name) == name(program);
+    let has_its_path =
+        |line: &str| line.split([' ', '\t', ';']).any(|word| word.contains('/') && name(word) == name(program));
+    let is_continued = lines.clone().next_back().is_some_and(|line| line.ends_with(['\\', '|']));
+    // It may be an earlier line that has started it, or one that has left something else running.
+    let casts_doubt = |line: &str| {
+        starts_it(line) || has_its_path(line) || line.contains("trap ") || line.ends_with('&') && !line.ends_with("&&")
+    };
+    starts_it(&last) && !last.contains([';', '&', '|']) && !is_continued && !lines.any(casts_doubt)
 }
 
 fn id_at_launcher(descriptor: i32) -> Option<FileId> {
@@ -184,4 +192,11 @@ fn a_program_is_a_scripts_last_command_only_if_nothing_can_follow_it() {
     let others =
         ["./model\nmv log ..", "./model; ls", "./model | tee log", "trap 'rm x' EXIT\n./model", "sh inner ./model"];
     assert!(!others.into_iter().any(is_last));
+    let subtle = [
+        "./model a\nmv log ..\n./model -h",
+        "sh inner \\\n ./model",
+        "model() { ./model; ls; }\nmodel",
+        "post &\n./model",
+    ];
+    assert!(!subtle.into_iter().any(is_last));
 }

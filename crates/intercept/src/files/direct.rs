@@ -2,9 +2,11 @@
 
 use std::fs::File;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
-use holdfast_files::client::Direct;
+use holdfast_files::client::{Direct, LEASE};
 use holdfast_files::wire::Grant;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::Kind;
 
@@ -15,26 +17,37 @@ const DESCRIPTORS_FROM: i32 = 1010;
 struct Own {
     /// This very process has asked for the last grant.
     is_claimed: bool,
+    /// When it did, by [`uptime`].
+    claimed_at: Duration,
     file: Option<File>,
 }
 
 fn own() -> MutexGuard<'static, Own> {
-    static OWN: Mutex<Own> = Mutex::new(Own { is_claimed: false, file: None });
+    static OWN: Mutex<Own> = Mutex::new(Own { is_claimed: false, claimed_at: Duration::ZERO, file: None });
     OWN.lock().expect("a panic aborts")
+}
+
+/// Goes on while the computer sleeps.
+fn uptime() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
 
 /// The determinant is stable before the request leaves. So if this process records it, no earlier one got the grant.
 pub(super) fn claim() {
     own().is_claimed = false;
     holdfast_rank::outcome(Kind::DirectWrite as u8, || {
-        own().is_claimed = true;
+        let mut own = own();
+        (own.is_claimed, own.claimed_at) = (true, uptime());
         []
     });
 }
 
 pub(super) fn write(grant: &Grant, offset: u64, bytes: &[u8]) -> Direct {
     let [done] = holdfast_rank::outcome(Kind::DirectWrite as u8, || [attempt(grant, offset, bytes) as u8]);
-    [Direct::Written, Direct::Declined, Direct::Inherited].into_iter().find(|it| *it as u8 == done).expect("we made it")
+    [Direct::Written, Direct::Declined, Direct::Inherited, Direct::Expired]
+        .into_iter()
+        .find(|it| *it as u8 == done)
+        .expect("we made it")
 }
 
 fn attempt(grant: &Grant, offset: u64, bytes: &[u8]) -> Direct {
@@ -43,6 +56,9 @@ fn attempt(grant: &Grant, offset: u64, bytes: &[u8]) -> Direct {
         return Direct::Inherited;
     }
     own.file = own.file.take().or_else(|| open(grant));
+    if own.file.is_some() && uptime() >= own.claimed_at + LEASE {
+        return Direct::Expired;
+    }
     match own.file.as_ref().map(|file| grant.write(file, offset, bytes)) {
         Some(Ok(())) => Direct::Written,
         _ => Direct::Declined,

@@ -242,6 +242,7 @@ impl Session {
         if matches!(parting, Parting::Ended(_)) && !self.owns_pool {
             let _guard = Guard::enter();
             self.files.fence_grants().into_iter().for_each(|failure| self.chronicle.warn(failure));
+            self.diary.take().into_iter().for_each(Diary::discard);
         }
         self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);

@@ -11,8 +11,8 @@ impl Session {
     /// Returns the ranks whose scripts are to be started.
     pub(super) fn serve_files(&mut self) -> Vec<u32> {
         let mut scripts = Vec::new();
-        // What the last launcher left unanswered has nowhere to go before the job is ours.
-        if self.launcher.job().is_none() || !self.is_on_record() {
+        // What the last launcher left unanswered has nowhere to go before the job is ours. After its end, its files may be another's.
+        if self.launcher.job().is_none_or(|(_, job)| job.ending.is_some()) || !self.is_on_record() {
             return scripts;
         }
         self.shortage.retry(&mut self.files);
