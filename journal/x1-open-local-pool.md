@@ -12,3 +12,5 @@ a secret.
 **Tests.** `tests/bugs/security/local-pool-open.py`, `no-secret-pool.py`, and `without_a_secret_an_agent_listens_nowhere`.
 
 **Cost.** An agent that was started on the loopback network without `--token-file` now refuses to start.
+
+**Attacked** by reading the modes of the local pool's folder and token. Nothing was found.

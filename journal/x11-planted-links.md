@@ -16,3 +16,5 @@ The Slurm template uses `mktemp`.
 
 **Cost.** `--events` refuses a link. Private software that is reached through a link in the job's directory needs
 `--allow-read`.
+
+**Attacked** with links at other options, and with a last slash. Seven ways led through: [X20](x20-planted-links-in-options.md).

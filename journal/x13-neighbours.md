@@ -14,3 +14,5 @@ Before Linux 6.9 it is spared if any process has its id, which misses only a str
 
 **Cost.** Every system call of a job passes a filter of 16 steps, which the kernel caches for all but `prlimit`. A job cannot
 set its own children's limits from outside either.
+
+**Attacked** with a unit test of the way without a pidfd, which had none. It holds.

@@ -13,3 +13,5 @@ lies behind another user's folder, which the job cannot open either. On any othe
 **Tests.** `tests/bugs/security/sandbox-switched-off.py` and `uncover-by-chmod.py`.
 
 **Cost.** While a job keeps its own directory unreadable, its commands and new ranks do not start.
+
+**Attacked** by reading how a policy becomes mounts. With `/` hidden nothing was covered: [X21](x21-data-folder-undoes-hide.md).

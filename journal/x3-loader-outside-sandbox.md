@@ -12,3 +12,5 @@ It is started like a rank, without `fork`, which would stall the agent.
 
 **Cost.** Two sandboxes for each listing: six at a launch, and two on each machine. A library in a private folder that only
 the program's `RPATH` or `--stage-also` names now needs `--allow-read` to be staged.
+
+**Attacked** by reading the loader and staging for paths through `/proc` and links. Nothing was found.

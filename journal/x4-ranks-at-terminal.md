@@ -11,3 +11,5 @@ Consoles and serial lines that the user could open are hidden as `/dev/pts` is.
 **Test.** `tests/bugs/security/rank-types-at-terminal.py`.
 
 **Cost.** Under root, one more mount for each console.
+
+**Attacked** by reading how ranks, scripts and commands leave the terminal. Nothing was found.

@@ -9,3 +9,6 @@
 **Test.** `tests/bugs/security/aws-keys-to-every-machine.py`.
 
 **Cost.** None.
+
+**Attacked** by reading where `attach` and `restart` take the archive's place from. See [X21](x21-data-folder-undoes-hide.md) and
+[X15](x15-records-on-another-computer.md).

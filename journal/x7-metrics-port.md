@@ -10,3 +10,5 @@ idle connections do not keep a scrape out.
 **Test.** `tests/bugs/security/metrics-port-kills-agent.py`.
 
 **Cost.** Each scrape needs a new connection.
+
+**Attacked** by reading, for slow readers, long requests and a lack of descriptors. Nothing was found.

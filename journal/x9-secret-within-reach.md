@@ -13,3 +13,6 @@ here.
 **Tests.** `tests/bugs/security/secret-within-reach.py` and `data-folder-through-launcher.py`.
 
 **Cost.** A machine's entry in the cluster log has the path of its data folder, and a job's the path of the token file.
+
+**Attacked** with an agent that states the job's directory as its data folder, which broke `--hide`:
+[X21](x21-data-folder-undoes-hide.md).

@@ -13,6 +13,7 @@ use holdfast_wire::{ArchiveTerms, Place, Program, decode, encode, random_id};
 use serde::de::DeserializeOwned;
 
 use crate::archived_jobs;
+use crate::confinement::Confinement;
 use crate::staging::Files;
 use crate::units::parse_duration;
 
@@ -35,15 +36,23 @@ pub struct ArchiveOptions {
 
 impl ArchiveOptions {
     /// Gives the job its archive, if it is to have one.
-    pub fn apply(&self, program: &mut Program) {
+    pub fn apply(&self, program: &mut Program, confinement: &Confinement) -> Result<()> {
         let (id, every, keep) = (random_id(), self.archive_every, self.archive_keep);
-        program.archive = self.archive.clone().map(|place| ArchiveTerms { id, place, every, keep, seed: None });
+        let place = self.archive.as_ref().map(|place| settled(place, confinement)).transpose()?;
+        program.archive = place.map(|place| ArchiveTerms { id, place, every, keep, seed: None });
         program.grants.0.extend(UndoFolder::of(program).map(|folder| (folder.0, Access::Hidden)));
         if let Some(Place::Folder(folder)) = &self.archive {
             // What leads to a rule cannot be replaced, so the job cannot put a link in the archive's place.
             program.grants.0.push((resolved(folder).join(MARK), Access::Hidden));
         }
+        Ok(())
     }
+}
+
+/// `place` without the links that a job could turn elsewhere. Others stay, since each machine may have its own.
+pub fn settled(place: &Place, confinement: &Confinement) -> Result<Place> {
+    let Place::Folder(folder) = place else { return Ok(place.clone()) };
+    Ok(confinement.check_links(folder, Access::Read)?.map_or_else(|| place.clone(), Place::Folder))
 }
 
 /// Claims a new job's archive, if it has one, and keeps the job beside its undo log.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use holdfast_agent::Installation;
+use holdfast_files::UNDO_PREFIX;
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::{Member, Pool};
 use holdfast_sandbox::{Access, Grants, Policy, Support, resolved};
@@ -15,7 +16,7 @@ use crate::console::say;
 use crate::{job_folder, remembered};
 
 /// A job writes in its own directory and in temporary folders, and reads all that is not private.
-#[derive(clap::Args, Clone)]
+#[derive(clap::Args, Clone, Default)]
 pub struct Confinement {
     /// Let the job write here too, besides its directory and temporary folders
     #[arg(long, value_name = "PATH", env = "HOLDFAST_ALLOW_WRITE", value_delimiter = ':')]
@@ -32,22 +33,40 @@ impl Confinement {
     /// What the options say.
     pub fn grants(&self) -> Result<Grants> {
         ensure!(self.hide.iter().all(|path| resolved(path) != Path::new("/")), "no program runs with all of / hidden");
-        let basis = policy(&Grants(Vec::from_iter(std::env::current_dir().map(|it| (it, Access::Write)))), None)?;
-        for path in self.allow_read.iter().chain(&self.allow_write) {
-            let target = resolved(path);
-            let is_private = basis.access(&target) == Access::Hidden
-                || std::env::home_dir().is_some_and(|home| resolved(&home).starts_with(&target));
-            ensure!(
-                !is_private || !basis.has_writable_link(&std::path::absolute(path)?),
-                "{} leads to {} through a link that a job may have made; if that is meant, name it itself",
-                path.display(),
-                target.display()
-            );
-        }
+        self.allow_read.iter().try_for_each(|path| self.check_links(path, Access::Read).map(drop))?;
+        self.allow_write.iter().try_for_each(|path| self.check_links(path, Access::Write).map(drop))?;
         let kinds =
             [(&self.hide, Access::Hidden), (&self.allow_read, Access::Read), (&self.allow_write, Access::Write)];
         let all = kinds.into_iter().flat_map(|(paths, access)| paths.iter().map(move |path| (resolved(path), access)));
         Ok(Grants(all.collect()))
+    }
+
+    /// Where a `path` of the command line leads, if that is through a link that an earlier job may have made. Fails if that
+    /// `access` there could give the user's account away.
+    pub fn check_links(&self, path: &Path, access: Access) -> Result<Option<PathBuf>> {
+        let (named, target) = (std::path::absolute(path)?, resolved(path));
+        if named == target {
+            return Ok(None);
+        }
+        let basis = policy(&Grants(Vec::from_iter(std::env::current_dir().map(|it| (it, Access::Write)))), None)?;
+        let mut earlier = basis.clone();
+        self.allow_write.iter().for_each(|path| earlier.allow(&resolved(path), Access::Write));
+        if !earlier.has_writable_link(&named) {
+            return Ok(None);
+        }
+        let home = std::env::home_dir().map(|home| resolved(&home));
+        let is_private = basis.access(&target) == Access::Hidden || home.iter().any(|it| it.starts_with(&target));
+        // Where programs and their settings are.
+        let software = holdfast_sandbox::software("/bin/sh".as_ref(), &std::env::vars_os().collect(), &basis);
+        let mut trusted = software.into_iter().chain(home).chain(["/etc", "/usr", "/var/spool"].map(PathBuf::from));
+        let is_trusted = trusted.any(|it| target.starts_with(&it) || it.starts_with(&target));
+        ensure!(
+            !is_private && (access <= basis.access(&target) || !is_trusted),
+            "{} leads to {} through a link that a job may have made; if that is meant, name it itself",
+            path.display(),
+            target.display()
+        );
+        Ok(Some(target))
     }
 
     /// For a job that is known only from `source`, which may be forged. It gets its directory, where its records must have
@@ -100,13 +119,17 @@ fn token_files() -> impl Iterator<Item = PathBuf> {
     named.into_iter().chain(remembered::read().and_then(|it| it.token_file))
 }
 
-/// The data folders of the pool's agents on this computer. To hide more on the pool's word is safe.
+/// The data folders of the pool's agents on this computer. To hide more on the pool's word is safe, but for the name of an
+/// undo folder: a rule for that vouches that no job has made it.
 pub fn data_folders(pool: &Pool) -> BTreeSet<PathBuf> {
     let here = |member: &Member| {
         let (_, folder): (Processor, OsString) = holdfast_wire::decode(&member.spec.processor)?;
         Some(PathBuf::from(folder)).filter(|folder| holdfast_agent::volume_of(folder) == member.spec.volume)
     };
-    pool.members.live.values().filter_map(here).collect()
+    let is_own =
+        |folder: &Path| folder.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(UNDO_PREFIX.as_bytes()));
+    let folders = pool.members.live.values().filter_map(here).map(|folder| resolved(&folder));
+    folders.filter(|folder| !is_own(folder) && folder.parent().is_some()).collect()
 }
 
 /// The policy for a job's file requests, scripts and commands on this computer.

@@ -67,7 +67,7 @@ pub struct JobOptions {
     #[arg(long)]
     any_processor: bool,
     #[command(flatten)]
-    confinement: Confinement,
+    pub confinement: Confinement,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -82,7 +82,7 @@ enum Protection {
 
 impl JobOptions {
     pub fn program(&self) -> Result<Program> {
-        let program = program::describe(&self.programs)?;
+        let program = program::describe(&self.programs, &self.confinement)?;
         let grants = confinement::grants_of(&program, self.confinement.grants()?)?;
         Ok(Program { log_budget: self.log_budget, log_disk: self.log_disk, grants, ..program })
     }

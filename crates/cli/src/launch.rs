@@ -15,12 +15,13 @@ use holdfast_launcher::fence::TAKEN_OVER;
 use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task, UndoFolder};
 use holdfast_protocol::pool::{Ending, Pool, Protect};
 use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
-use holdfast_sandbox::Policy;
+use holdfast_sandbox::{Access, Policy};
 use holdfast_wire::Program;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::archiving;
+use crate::confinement::Confinement;
 use crate::console::{Outlet, say};
 use crate::contact::Contact;
 use crate::job_folder::{JobFolder, MAKE_WAY};
@@ -51,13 +52,20 @@ impl Telling {
 
 /// The file often lies in the job's directory, where the job may have put a link in its place.
 fn append_to(path: &Path) -> Result<File> {
-    let is_the_kernels = path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm");
-    let follows = is_the_kernels || path.canonicalize().is_ok_and(|it| it == Path::new("/dev/null"));
+    // The target is opened by its own name, since the link may be changed meanwhile.
+    let is_harmless =
+        |target: &PathBuf| ["/dev/null", "/dev/stdout", "/dev/stderr"].map(Path::new).contains(&&**target);
+    let target = [path.read_link(), path.canonicalize()].into_iter().flatten().find(is_harmless);
+    let path = target.as_deref().unwrap_or(path);
+    let follows = path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm");
     ensure!(
         follows || !path.is_symlink(),
         "{} is a link, which a job may have made; give --events a file",
         path.display()
     );
+    if let Some(folder) = std::path::absolute(path)?.parent().filter(|_| !follows) {
+        Confinement::default().check_links(folder, Access::Read)?;
+    }
     let opened =
         File::options().append(true).create(true).custom_flags(if follows { 0 } else { libc::O_NOFOLLOW }).open(path);
     opened.with_context(|| format!("cannot write {}", path.display()))

@@ -17,6 +17,7 @@ use holdfast_sandbox::Policy;
 use holdfast_wire::{App, Program};
 use rustix::fs::{Access, access};
 
+use crate::confinement::Confinement;
 use crate::console::first_paragraph;
 
 /// One of a job's programs.
@@ -43,9 +44,9 @@ fn parse_variable(text: &str) -> Result<(OsString, OsString), &'static str> {
 
 impl AppOptions {
     /// This program, and those that follow it on the command line.
-    fn apps(&self) -> Result<Vec<App>> {
+    fn apps(&self, confinement: &Confinement) -> Result<Vec<App>> {
         let mut sections = self.command.split(|word| word == ":");
-        let mut apps = vec![self.app(sections.next().unwrap_or_default())?];
+        let mut apps = vec![self.app(sections.next().unwrap_or_default(), confinement)?];
         for words in sections {
             let parser = AppOptions::augment_args(clap::Command::new("").no_binary_name(true).disable_help_flag(true));
             let parsed = parser.try_get_matches_from(words).and_then(|found| AppOptions::from_arg_matches(&found));
@@ -53,17 +54,18 @@ impl AppOptions {
                 let usage = "write `: -n N [--wdir DIR] [--env NAME=VALUE] PROGRAM`, and the job's options first";
                 anyhow!("after `:`, {}; {usage}", first_paragraph(&error))
             })?;
-            apps.push(options.app(&options.command)?);
+            apps.push(options.app(&options.command, confinement)?);
         }
         let ranks: u64 = apps.iter().map(|app| u64::from(app.ranks)).sum();
         ensure!(ranks <= MAX_RANKS.into(), "the programs have {ranks} ranks together; a job has at most {MAX_RANKS}");
         Ok(apps)
     }
 
-    fn app(&self, command: &[OsString]) -> Result<App> {
+    fn app(&self, command: &[OsString], confinement: &Confinement) -> Result<App> {
         let name = command.first().context("there is no program before `:`")?;
         let resolve = |wdir: &PathBuf| {
-            let found = wdir.canonicalize().ok().filter(|found| found.is_dir());
+            let found = confinement.check_links(wdir, holdfast_sandbox::Access::Write)?;
+            let found = found.or_else(|| wdir.canonicalize().ok()).filter(|found| found.is_dir());
             let found = found.with_context(|| format!("there is no directory {}; make it first", wdir.display()))?;
             // `holdfast check` runs the job in a copy of its directory.
             anyhow::Ok(found.strip_prefix(std::env::current_dir()?).unwrap_or(&found).to_owned())
@@ -81,8 +83,8 @@ impl AppOptions {
 }
 
 /// The programs of a command line, with our environment and directory.
-pub fn describe(command_line: &AppOptions) -> Result<Program> {
-    let apps = command_line.apps()?;
+pub fn describe(command_line: &AppOptions, confinement: &Confinement) -> Result<Program> {
+    let apps = command_line.apps(confinement)?;
     Ok(Program {
         name: apps[0].path.file_name().unwrap_or_default().to_string_lossy().into(),
         apps,

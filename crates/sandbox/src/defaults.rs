@@ -81,6 +81,8 @@ impl Policy {
         // Outer folders first, and of two grants for one path the wider last.
         for (path, access) in BTreeSet::from_iter(&grants.0) {
             match access {
+                // No mount covers the root, and those beneath it would be left out as needless.
+                Access::Hidden if path.parent().is_none() => return Err(io::Error::other("all of / cannot be hidden")),
                 Access::Hidden => policy.hide(path),
                 Access::Read => policy.allow(path, Access::Read),
                 Access::Write => {

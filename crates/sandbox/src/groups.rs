@@ -73,3 +73,27 @@ impl Groups {
         self.change(|all| all.drain(..).for_each(|group| _ = group.signal(Some(Signal::KILL))));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::unix::process::CommandExt;
+    use std::process::Stdio;
+
+    use super::*;
+
+    #[test]
+    fn without_a_pidfd_an_orphaned_group_is_killed_and_a_stranger_is_spared() {
+        let (groups, mut shell) = (Groups::default(), Command::new("/bin/sh"));
+        let mut leader = groups
+            .spawn(shell.args(["-c", "(sleep 20; echo alive) &"]).process_group(0).stdout(Stdio::piped()))
+            .unwrap();
+        groups.change(|all| all[0].leader = None);
+        groups.wait(&mut leader).unwrap();
+        let mut stranger = Command::new("cat").process_group(0).stdin(Stdio::piped()).spawn().unwrap();
+        groups.change(|all| all.push(Group { id: Pid::from_child(&stranger), leader: None, is_reaped: true }));
+        groups.kill_all();
+        assert_eq!(leader.stdout.unwrap().read(&mut [0]).unwrap(), 0);
+        assert!(stranger.wait().unwrap().success());
+    }
+}

@@ -35,7 +35,8 @@ impl Grants {
     /// Hides `secret`, and takes back all that has been granted in it.
     pub fn hide(&mut self, secret: &Path) {
         let secret = resolved(secret);
-        self.0.retain(|(path, _)| !path.starts_with(&secret));
+        // What is hidden in it stays so, since the job's directory may yet be granted there.
+        self.0.retain(|(path, access)| *access == Access::Hidden || !path.starts_with(&secret));
         self.0.push((secret, Access::Hidden));
     }
 }
@@ -100,12 +101,12 @@ impl Policy {
 
     /// Whether `path` leads through a link that a job with this policy could have made.
     pub fn has_writable_link(&self, path: &Path) -> bool {
-        // The loop of a path that does not exist would have no end.
-        path.exists()
-            && path.ancestors().any(|link| {
-                let Some((text, folder)) = link.read_link().ok().zip(link.parent().map(resolved)) else { return false };
-                self.access(&folder) == Access::Write || self.has_writable_link(&folder.join(text))
-            })
+        // A last slash would have the link followed. Links that lead nowhere are left out, since they may be a loop.
+        let path = PathBuf::from_iter(path.components());
+        path.ancestors().filter(|link| link.exists()).any(|link| {
+            let Some((text, folder)) = link.read_link().ok().zip(link.parent().map(resolved)) else { return false };
+            self.access(&folder) == Access::Write || self.has_writable_link(&folder.join(text))
+        })
     }
 
     /// Whether a rule hides just this path. A job's commands cannot have made it, as they can one with a hidden name.
@@ -248,5 +249,10 @@ mod tests {
         ] {
             assert_eq!(policy.access(path.as_ref()), access, "{path}");
         }
+    }
+
+    #[test]
+    fn the_root_cannot_be_hidden() {
+        assert!(Policy::new(&Grants(vec![("/".into(), Hidden)]), &[]).is_err());
     }
 }

@@ -57,7 +57,14 @@ pub struct Restart {
 }
 
 impl Restart {
-    pub fn run(self) -> Result<i32> {
+    pub fn run(mut self) -> Result<i32> {
+        let place = archiving::settled(&self.archive, &self.confinement)?;
+        ensure!(
+            place == self.archive || archived_jobs::all().iter().any(|job| job.place == place),
+            "{} leads to {place} through a link that a job may have made; if that is meant, name it itself",
+            self.archive
+        );
+        self.archive = place;
         let (_pool, launch) = self.prepare().with_context(|| format!("cannot restart from {}", self.archive))?;
         launch.run()
     }

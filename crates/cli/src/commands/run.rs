@@ -76,7 +76,7 @@ fn parse_name(text: &str) -> Result<String, &'static str> {
 impl Run {
     pub fn run(self) -> Result<ExitCode> {
         let (mut program, mut progress) = (self.job.program()?, self.telling.progress()?);
-        self.archive.apply(&mut program);
+        self.archive.apply(&mut program, &self.job.confinement)?;
         self.token.token_file.iter().for_each(|file| program.grants.hide(file));
         program.name = self.name.clone().unwrap_or(program.name);
         if self.pool.is_empty() {
