@@ -19,6 +19,7 @@ leaves its waits to be counted with its next choice. For those waits the second 
 
 - *It is safe.* Whatever depends on a wait having ended as usual depends on bytes that the rank wrote after it. It is a survivor's memory, a checkpoint, a cached message, the launcher's record,
   or a journal. For all but the last, some stream's receiver has more than its sender has written, if only at the end of a chain of replaying ranks. For the last, that journal's end is not reached.
+  That needed two repairs: [the end of a journal](r13-last-determinant.md), and [a launcher that is away](r14-silent-launcher.md).
 - *It ends.* A wait that first ended out of turn has a record, which closed the direct path and is stable wherever anything depends on it. So no rank needs an unrecorded one in order to catch up.
 
 **Tests.** The scripts of R1 in `tests/bugs`. `replay/killed-together.py` kills two ranks at once, on one machine and on two, and checks every match; it failed without the fix.

@@ -18,6 +18,8 @@ use crate::unnumbered::{self, UNNUMBERED};
 const CHOICE: u8 = 0;
 /// The kind of a record that names a thread.
 const TURN: u8 = 254;
+/// What a choice records that has found no message, where finding one is usual.
+pub(crate) const NO_PORT: Port = Port { peer: u32::MAX, lane: Lane::Data };
 /// A rank that records faster than this is slowed down, since its agent must carry it all to two holders and still
 /// answer pings.
 const MOST_BYTES_A_SECOND: f64 = 16e6;
@@ -29,6 +31,11 @@ pub(crate) struct Journal {
     pub index: u64,
     /// How many of them the agent has been left to hear of.
     pub published: u64,
+    /// How many there were after the last wait that it has not.
+    waited: u64,
+    /// The last one was replayed and has named a port, whose message is yet to come. The replay ends no sooner, since
+    /// that binds its sender.
+    pub awaits_message: bool,
     /// Bytes recorded or replayed so far.
     pub offset: Offset,
     /// Where the tape stood when its pace was last looked at, and when.
@@ -159,10 +166,14 @@ impl Runtime {
             Some(header) if header.index > self.journal.index => Past::Usual,
             Some(header) if header == (OutcomeHeader { index: self.journal.index, kind: CHOICE, length: 5 }) => {
                 let mut bytes = [0; 5];
-                self.read_replayed(&mut bytes);
+                self.take_record(&mut bytes);
                 let [peer @ .., lane] = bytes;
                 let lane = if lane == Lane::Ack as u8 { Lane::Ack } else { Lane::Data };
-                Past::Chose(Port { peer: u32::from_le_bytes(peer), lane })
+                let port = Port { peer: u32::from_le_bytes(peer), lane };
+                self.journal.index += 1;
+                self.journal.awaits_message = port != NO_PORT;
+                self.notice_end_of_replay();
+                Past::Chose(port)
             }
             Some(_) => self.diverged(),
             None if self.journal.index < self.link.ticket.polled => Past::Usual,
@@ -214,27 +225,42 @@ impl Runtime {
     #[inline]
     pub fn chose_as_usual(&mut self) {
         self.journal.index += 1;
+        self.publish_choices();
+        self.notice_end_of_replay();
+    }
+
+    #[inline]
+    fn publish_choices(&mut self) {
         self.journal.published = self.journal.index;
         self.link.berth().choices.publish(&self.link.arena, self.journal.index);
-        self.notice_end_of_replay();
     }
 
     /// Passes a wait that has ended on the port that it named.
     ///
     /// No determinant travels directly, so a rank with direct connections leaves these to be counted with its next
-    /// choice. A replay ends them as before even so, since it serves nobody out of turn while anything may depend on them.
+    /// choice, or with what it next sends to the launcher. A replay ends them as before even so, since it serves nobody
+    /// out of turn while any rank may depend on them.
     #[inline]
     pub fn waited_as_usual(&mut self) {
         if self.ports.is_watchful() || self.direct.descriptors().next().is_none() {
             return self.chose_as_usual();
         }
         self.journal.index += 1;
+        self.journal.waited = self.journal.index;
+        self.link.berth().waits.publish(&self.link.arena, self.journal.index);
         self.notice_end_of_replay();
+    }
+
+    /// Counts the waits that [`Self::waited_as_usual`] has left out.
+    pub fn count_waits(&mut self) {
+        if self.journal.waited > self.journal.published {
+            self.publish_choices();
+        }
     }
 
     #[inline]
     pub fn notice_end_of_replay(&mut self) {
-        if self.link.berth().is_replaying.load(Relaxed) && !self.has_more_to_replay() {
+        if self.link.berth().is_replaying.load(Relaxed) && !self.journal.awaits_message && !self.has_more_to_replay() {
             self.link.berth().is_replaying.store(false, SeqCst);
         }
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::direct::Route;
-use crate::journal::Past;
+use crate::journal::{NO_PORT, Past};
 use crate::link::seconds;
 use crate::runtime::Runtime;
 
@@ -187,6 +187,7 @@ impl Runtime {
 
     pub fn request(&mut self, port: Port, bytes: &[u8]) {
         self.await_room();
+        self.count_waits();
         self.write(port, &[], bytes);
         let index = self.ports.logs.index(port);
         let (known, end) =
@@ -218,6 +219,9 @@ impl Runtime {
         self.end_busy_wait();
         let mut header = [0; Envelope::SIZE];
         self.read(port, &mut header);
+        if std::mem::take(&mut self.journal.awaits_message) {
+            self.notice_end_of_replay();
+        }
         let (sequence, envelope) = Envelope::decode(&header);
         let index = self.ports.sources.index(port);
         let end = &mut self.ports.sources.all[index];
@@ -301,6 +305,7 @@ impl Runtime {
             // Thousands of ranks wait out every recovery, and should leave the cores to those that replay.
             self.sleep((!watchful).then_some(source), (waited / 4).clamp(PATIENCE / 4, 8 * PATIENCE), stirred);
         }
+        self.journal.awaits_message = self.available(source) == 0;
         self.waited_as_usual();
         port
     }
@@ -370,7 +375,6 @@ impl Runtime {
 
     /// As [`Self::choose`] without blocking, but what needs no record is `usual`, if that has a message.
     pub fn choose_at_once(&mut self, usual: Option<Port>, wanted: &dyn Fn(Port) -> bool) -> Option<Port> {
-        const NONE: Port = Port { peer: u32::MAX, lane: Lane::Data };
         let Some(usual) = usual else { return self.choose(wanted, false) };
         self.safe_point();
         let source = self.ports.sources.index(usual);
@@ -378,16 +382,17 @@ impl Runtime {
         let port = match self.past_choice() {
             Past::Chose(port) => port,
             Past::Unknown if self.available(source) == 0 => {
-                let port = self.ready_source(wanted, |_, _| true).unwrap_or(NONE);
+                let port = self.ready_source(wanted, |_, _| true).unwrap_or(NO_PORT);
                 self.record_choice(port);
                 port
             }
             Past::Unknown | Past::Usual => {
+                self.journal.awaits_message = self.available(source) == 0;
                 self.chose_as_usual();
                 usual
             }
         };
-        (port != NONE).then_some(port)
+        (port != NO_PORT).then_some(port)
     }
 
     /// The indices of the `wanted` sources of messages.

@@ -30,6 +30,8 @@ pub struct Berth {
     pub waited: AtomicU32,
     /// How many choices it has made. Those without a record came out as usual.
     pub choices: ChoiceCount,
+    /// The same as of its last wait that `choices` leaves out. Only the rank's output takes this count along.
+    pub waits: ChoiceCount,
     /// The process that took the berth, or zero once that has ended.
     pub pid: AtomicU32,
     /// The rank has waited or polled in vain since the agent last took this.
@@ -49,6 +51,7 @@ impl Berth {
     pub fn reset(&self, replays: bool) {
         self.pid.store(0, SeqCst);
         self.choices.reset();
+        self.waits.reset();
         self.is_polling.store(false, SeqCst);
         self.is_replaying.store(replays, SeqCst);
         self.keeps_to_turn.store(replays, SeqCst);

@@ -68,7 +68,7 @@ impl ChoiceCount {
     }
 
     /// What it was before `round`, which the arena has just begun.
-    fn before_round(&self, round: u32) -> u64 {
+    pub fn before_round(&self, round: u32) -> u64 {
         let latest = self.latest.load(SeqCst);
         if self.round.load(SeqCst) == round { self.before.load(SeqCst) } else { latest }
     }

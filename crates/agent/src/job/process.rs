@@ -91,6 +91,8 @@ pub(super) struct Process {
     pub pipes: Vec<(Lane, OwnedFd)>,
     /// A pipe was left unfinished, so that one rank's output does not hold up the loop.
     pub has_output: bool,
+    /// It has printed on stdout, or exited, since its outcomes were last collected.
+    pub has_printed: bool,
     /// When it was last seen to wait or poll.
     pub waited_at: Instant,
     pub last_words: Vec<u8>,

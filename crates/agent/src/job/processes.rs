@@ -89,6 +89,7 @@ impl Job {
             sockets_are_watched: false,
             pipes: Vec::new(),
             has_output: false,
+            has_printed: false,
             waited_at: Instant::now(),
             last_words: Vec::new(),
             // Fresh pages are dear, so the image that it is restored from becomes its buffer.
@@ -235,6 +236,7 @@ impl Job {
     fn write_for(&mut self, rank: Rank, lane: Lane, bytes: &[u8]) {
         let (arena, stream) = (made(&self.arena), Stream::to_launcher(rank, lane));
         self.logs.entry(stream).or_insert_with(|| Log::new(Cursor::new_tape(arena, 0))).append(arena, bytes);
+        self.processes.entry(rank).and_modify(|process| process.has_printed |= lane != Lane::Stderr);
         self.reports.push_back(Report::Wrote(stream));
     }
 
@@ -415,7 +417,12 @@ impl Processes for Job {
         let mut bytes = Vec::new();
         for (rank, process) in &mut self.processes {
             bytes.clear();
-            let polled = collect_outcomes(arena, arena.berth(process.berth), &mut process.journal, round, &mut bytes);
+            let berth = arena.berth(process.berth);
+            let mut polled = collect_outcomes(arena, berth, &mut process.journal, round, &mut bytes);
+            // The launcher may be away during a replay, and then cannot say how far that must come.
+            if std::mem::take(&mut process.has_printed) {
+                polled = polled.max(berth.waits.before_round(round));
+            }
             process.journal_end += bytes.len() as u64;
             if polled > 0 || !bytes.is_empty() {
                 take(*rank, &bytes, polled);
