@@ -12,3 +12,5 @@ without a neighbour's record that had led to it, and the replay was bound to a c
 **Cost.** One load for each choice.
 
 **Rejected.** Reading all counts before the round begins. A record that is made in between is then collected without the empty polls of a neighbour that led to it.
+
+**Attacked** by reading the order of the loads and stores, and by rerunning its scripts. Nothing came of it.
