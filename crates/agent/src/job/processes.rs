@@ -30,6 +30,7 @@ use crate::spawner::Spawn;
 const AGENTS_LANES: [Lane; 3] = [Lane::Stdout, Lane::Stderr, Lane::Exit];
 /// One read empties a pipe of the usual size.
 const PIPE: usize = 64 << 10;
+const SEALABLE: MemfdFlags = MemfdFlags::CLOEXEC.union(MemfdFlags::ALLOW_SEALING);
 
 fn sent(from: Rank, port: Port) -> Stream {
     Stream { from, to: Rank(port.peer), lane: port.lane }
@@ -74,7 +75,6 @@ impl Job {
             self.runnable.clone().ok_or_else(|| io::Error::other("the job is from another version of Holdfast"))?;
         let (arena, rank, serial) = (self.make_arena()?, start.rank, self.services.serial());
         let (image, logs) = self.fetches.remove(&rank).map(|fetch| fetch.into_parts()).unwrap_or_default();
-        let sealable = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let (sockets_channel, sockets) = std::os::unix::net::UnixDatagram::pair()?;
         let mut process = Process {
             state: if start.manifest.exited { State::Exited } else { State::Spawning(serial) },
@@ -93,7 +93,7 @@ impl Job {
             waited_at: Instant::now(),
             last_words: Vec::new(),
             // Fresh pages are dear, so the image that it is restored from becomes its buffer.
-            snapshot: (Arc::new(image.map_or_else(|| memfd_create("holdfast-snapshot", sealable), Ok)?.into()), 0),
+            snapshot: (Arc::new(image.map_or_else(|| memfd_create("holdfast-snapshot", SEALABLE), Ok)?.into()), 0),
             mapping: None,
             image: start.manifest.image,
             scratch: self.services.scratch.join(serial.to_string()),
