@@ -15,6 +15,7 @@ accusations reached a coordinator and named a live machine.
 
 **Attacked** with the simulator's script as first written. 6 of its 200 timings still failed: a founder whose seat served before it had read its own `Found` asked
 to join as well, so the fault that is aimed at the first `Join` deafened the pool's only machine. A founder no longer enters that needless decree, and all 200 hold.
+That change at first hung every local pool, whose embedded ledger has no founder; such agents now say so (`Machine::expect_no_founder`).
 
 **Cost.** A machine that receives only small packets is given up only if it comes to accuse others that long. Otherwise it is named, and the job pauses until it
 is mended or stopped. A relay does not help, since the last hop is the same.

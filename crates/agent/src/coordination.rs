@@ -109,6 +109,9 @@ impl Coordination {
             Store::Site(_) => seating::Store::Site,
             Store::Embedded(_) => seating::Store::Embedded,
         };
+        if store == seating::Store::Embedded {
+            machine.expect_no_founder();
+        }
         Coordination {
             ledger: opener.open(machine.lineage()),
             seating: Seating::new(store, machine, Ledger::has_seat_data(&opener.dir(era)), 0),

@@ -33,7 +33,7 @@ impl Machine {
         let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
             if self.standing == Standing::Joining {
                 // A founder's seat serves before it has read the decree that makes it a member.
-                let has_yet_to_read = self.node.serving && self.node.pool.view == 0;
+                let has_yet_to_read = self.node.serving && self.node.pool.view == 0 && !self.needs_no_founder;
                 let join = (!self.has_twin() && !has_yet_to_read).then(|| Decree::Join(self.spec.clone()));
                 self.node.outbox.proposals.extend(join);
                 // It has resumed the ledger, and vouches for nothing until the members that it will watch have answered.

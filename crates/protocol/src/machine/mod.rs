@@ -50,6 +50,8 @@ pub struct Machine {
     shares: BTreeMap<JobId, Share>,
     draining: bool,
     voting: bool,
+    /// Its ledger is embedded, and begins with whoever joins first.
+    needs_no_founder: bool,
     /// Processes that were ended when this machine learnt that it had been given up.
     fenced: Vec<(JobId, Event)>,
     herald: Herald,
@@ -86,6 +88,7 @@ impl Machine {
             shares: BTreeMap::new(),
             draining: false,
             voting: false,
+            needs_no_founder: false,
             fenced: Vec::new(),
             herald: Herald::default(),
             overlay: Vec::new(),
@@ -199,6 +202,11 @@ impl Machine {
         self.detector.forget_all();
     }
 
+    /// Lets it join a ledger that is still empty, as an embedded one is at first.
+    pub fn expect_no_founder(&mut self) {
+        self.needs_no_founder = true;
+    }
+
     /// Has this machine emptied, and then leave.
     pub fn drain(&mut self) {
         self.draining = true;
@@ -229,8 +237,9 @@ impl Machine {
     pub fn start_over(&mut self, id: MachineId, now: Millis, host: &mut dyn Host) {
         self.shares.keys().for_each(|job| host.close_job(*job));
         let spec = MachineSpec { id, process: id, ..MachineSpec::clone(&self.spec) };
-        let kept = self.node.kept;
-        *self = Machine { draining: self.draining, ..Machine::new(spec, self.detector.patience, now) };
+        let (kept, needs_no_founder) = (self.node.kept, self.needs_no_founder);
+        *self =
+            Machine { draining: self.draining, needs_no_founder, ..Machine::new(spec, self.detector.patience, now) };
         self.node.kept = kept;
     }
 
