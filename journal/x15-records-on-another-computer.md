@@ -10,3 +10,6 @@ a sandbox cannot make (a device node, an extended attribute) does not work on ne
 and `--hide` again at each `attach` would break an unattended standby.
 
 **Test.** `tests/bugs/security/restart-elsewhere-forgets-hide.py`, expected to fail.
+
+**Attacked** on paper only. The real undo folder cannot be removed by the job, so all `--hide` of the folders in one directory could be
+joined. But the forgery may lie in `/tmp`, so the user would have to name the job's directory at each `restart`. Not built.

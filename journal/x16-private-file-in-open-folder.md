@@ -7,3 +7,6 @@ whole home folder for every process. Under a umask of 077 that is every file. Th
 a command or a rank's child would still read the file.
 
 **Test.** `tests/bugs/security/private-file-in-open-folder.py`, expected to fail.
+
+**Attacked** by giving 2000 such files to `--hide`, as one walk at the launch would. That hides them, but a one-rank job took 3 to 4 s
+instead of 1 to 2 on a busy computer, and each rank and command pays for the mounts. It would also hide inputs of mode 0600. Not adopted.
