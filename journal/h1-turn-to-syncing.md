@@ -14,3 +14,5 @@ The rules for ranks that never started now hold from the turn, and not only from
 **Cost.** The turn, which comes once in a job, takes one write longer.
 
 **Not taken.** Syncing from the start makes fine-grained programs several times slower, and leaves [H2](h2-stable-starts.md).
+
+**Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.

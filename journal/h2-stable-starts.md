@@ -73,3 +73,5 @@ The checker now excuses a halt only if a disk is away, or has been harmed or ful
 
 - *A draining machine should hand over after 3 s whatever happens.* That was most of the 24 halts in 3,000 seeds of the first version. A replay costs less than a halt.
 - *All of a rank's replicas are full* was true of a rank with none, and let ranks start in the middle of a second power cut.
+
+**Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.

@@ -7,3 +7,5 @@
 **Fix.** It stays until the rescue has heard everybody and still falls short (`Job::awaits_verdict`). That costs nothing.
 
 **Tests.** `tests/bugs/run.py H3`, and `a_launcher_stays_for_the_verdict_…` in the simulator.
+
+**Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.

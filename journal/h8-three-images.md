@@ -13,3 +13,5 @@ cancelled pulls have given up theirs and removed files are gone (`make_room` in 
 **Cost.** A checkpoint's transfer may wait for one write of the records, or a quarter of a second for a cancelled pull to notice.
 
 **What failed.** The change to the protocol alone left the test failing now and then. The cancelled drafts and the spares were found by reading.
+
+**Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.

@@ -18,3 +18,5 @@ and the job halted, took its survivors back, and then waited for the destroyed m
 
 **What is left.** A holder that was given up while the rank *ran on* lacks its later determinants. It can borrow them from any newer holder, or from the machine, but not once all of those are destroyed: then they are gone.
 In a job that syncs, the same faults still halt the job in 9 of 40 timings, and lose it in one: the destroyed holder's *own* rank has then lost its disk, and had run on without its holders.
+
+**Attacked** with 600 simulated seeds in which the machine and one holder pause or restart, and the other is destroyed during the restore, half of them with a power cut. 22 lost the job ([S15](s15-log-on-one-disk.md)), and pass now.

@@ -19,3 +19,6 @@ it depends on, and never once the rank has gone on without it (`pool/last_checkp
 - So has one that hears that it was given up before the pool has given up both holders.
 
 **Not taken.** Taking the live process back would need every stream and fence to undo a loss.
+
+**Attacked** with 600 simulated seeds, 433 of which came to a last checkpoint, with up to two more faults aimed at it. None gave wrong bytes. Four lost the job in a power cut
+just after the rescue: two by [S14](s14-unused-last-checkpoint.md), which is fixed, and two by what is left of it.

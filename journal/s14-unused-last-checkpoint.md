@@ -7,7 +7,7 @@ and the pool lost power before it had started. With the slow holder back, the jo
 
 **Fix.** A global rollback leaves out the last checkpoints that no process has started from, if it can do without them. Until a process has started, no repair passes one on.
 
-**Test.** `to_the_pool_just_after_a_rescue_from_a_last_checkpoint` in the simulator.
+**Test.** `to_the_pool_just_after_a_rescue_from_a_last_checkpoint` in the simulator lost the job in 35 of 40 timings.
 
 **Cost.** Such a rank has one copy until its log is stable.
 

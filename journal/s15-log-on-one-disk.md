@@ -9,7 +9,7 @@ although the end of that log was on one disk. The disks that came back were then
 **Fix.** While a rank is being restored from its only replica, and for one roll call more, the watermarks of stability stand still (`Tally::unreplicated`).
 A global rollback can then cut where the returning disks are whole.
 
-**Test.** `to_the_pool_and_for_good_to_the_only_holder_that_a_rank_is_being_restored_from` in the simulator.
+**Test.** `to_the_pool_and_for_good_to_the_only_holder_that_a_rank_is_being_restored_from` in the simulator lost the job in 2 of 60 timings.
 
 **Cost.** After a machine and one of its holders are lost together, survivors' output, checkpoints and moves wait until the rank has been fetched. Answers to roll calls have a new field.
 

@@ -13,3 +13,5 @@
 **Tests.** `tests/bugs/run.py S3`, and in `power_cuts.rs` those in which a holder "is then lost" or "returns late".
 
 **Cost.** A recovery from disks may take one more write and entry in the cluster log, and a copy is deleted some seconds later. Posts have a new field.
+
+**Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.

@@ -10,3 +10,5 @@ never started lacks nothing, and is lent as such (`Keep::credit_unstarted`). Not
 **Tests.** `tests/bugs/run.py S4`, and in `power_cuts.rs` those in which "one holder is damaged".
 
 **Cost.** A new field in posts.
+
+**Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.
