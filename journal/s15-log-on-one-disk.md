@@ -16,3 +16,6 @@ A global rollback can then cut where the returning disks are whole.
 **What is left.** A rank that waits for a machine holds nothing up, so its log has one replica until it is [repaired](s2-paused-job-loses-copies.md).
 
 **Not taken.** Crediting the returning disks by where their logs end. In seed 391 the last determinant was on none of them.
+
+**Seeds.** With this fix and that of [S14](s14-unused-last-checkpoint.md), all of the suite's random seeds passed, before later changes to joining. Of the 1,200 aimed seeds only the 26 that had failed were
+run again, and no campaign of fresh seeds was run. `--direct` seed 184 ends after 385 of its 400 s: with a log of 300 bytes it takes a checkpoint for each step, and never stalls.
