@@ -14,3 +14,5 @@ Locking, unlocking, and a close or exit that may release a lock all wait for the
 
 **Open.** Commands, children and programs outside the job do not see these locks (`lock-unseen-by-command.py`). Taking the kernel's lock at the launcher
 would not outlast a change of launcher. No signal ends a wait, and `EDEADLK` is never given.
+
+**Attacked** by running two ranks that insert into one SQLite database, and that take turns on one HDF5 file. Both were right.

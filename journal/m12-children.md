@@ -16,3 +16,5 @@ streams redirected, or one that a script starts, is still killed at the end.
 
 **Rejected.** Running those children at the launcher: they ask about their own machine and parent, and may never end. Stopping a job that repeats one: most are
 harmless, as those that Python's imports start. Waiting for a command's whole process group: a daemon would hold the job for ever.
+
+**Attacked** by running a program that drives its filter step by step, which this fix breaks: [M24](m24-filters-run-late.md).

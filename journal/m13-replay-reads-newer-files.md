@@ -12,3 +12,5 @@ All gave another total with exit code 0, because the rank's machine was read and
 
 **Open.** That stopped job is lost (`early-read-replays-newer-file.py`): outcomes cannot be replayed before a process has joined, and until `MPI_Init` nothing says
 that it will. Early reads by other programs, and libraries that the loader finds by a search or as dependencies, are not checked. A copy has no `$ORIGIN`.
+
+**Attacked** by running, without faults, `dlopen` of a library that finds another by `$ORIGIN`, and of one that a child had just compiled. Both load.

@@ -31,3 +31,5 @@
 
 **Open.** A file that is created without truncation looks exactly like a shared one, and a rank that reads its local rank from the
 environment cannot be seen to (`tmp-name-not-truncated.py`).
+
+**Attacked** by reading only, which found nothing new.

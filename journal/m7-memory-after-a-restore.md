@@ -16,3 +16,5 @@ mapping of a job's file writable, and `mremap` beyond the copy gives `SIGBUS` in
 
 **What remains.** A snapshot finds the file's bytes behind written pages with `MREMAP_DONTUNMAP` (`discarded-page-keeps-its-bytes.py`). Before Linux 5.13 it
 cannot, so there a written page that is given back after a restore keeps the written bytes.
+
+**Attacked** by running a mapping that is far longer than its file: [M31](m31-oversized-mapping.md).

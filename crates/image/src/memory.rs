@@ -122,11 +122,14 @@ impl Saver<'_, '_> {
             // SAFETY: this is only the vDSO, which is readable.
             Contents::All => unsafe { self.draft.save(mapping.addresses.start, mapping.addresses) }?,
             Contents::AllUnlessZero => {
-                self.save_gently(mapping.addresses.start, mapping.addresses, keep_zeros, true)?
+                // With no descriptor, all that the process can still reach of the file is what it has mapped.
+                let length = self.save_gently(mapping.addresses.start, mapping.addresses, keep_zeros, true)?;
+                let size = &mut self.draft.sources[source as usize].size;
+                *size = (*size).max(mapping.offset + length);
             }
-            _ if !readable => {
-                pages.each_written(mapping.addresses, &mut |run| self.save_gently(run.start, run, keep_zeros, false))?
-            }
+            _ if !readable => pages.each_written(mapping.addresses, &mut |run| {
+                self.save_gently(run.start, run, keep_zeros, false).map(drop)
+            })?,
             // SAFETY: the pages are readable, and have been written so they are not beyond the end of a file.
             _ => pages.each_written(mapping.addresses, &mut |run| unsafe {
                 save_pages(self.draft, run.start, run, keep_zeros)
@@ -184,8 +187,7 @@ impl Saver<'_, '_> {
             // SAFETY: the view is ours, and no longer used.
             unsafe { syscall!(libc::SYS_munmap, view.start, view.length) }.to("read a mapped file")?;
         }
-        saved?;
-        let size = mapping.offset + mapping.addresses.length;
+        let size = mapping.offset + saved?;
         let source = Source { kind: SourceKind::Nameless, mode: 0o600, size, ..Source::default() };
         let contents = if view.is_some() { Contents::Written } else { Contents::Nothing };
         Ok((Backing::Private, self.draft.add_source(NO_INODE, mapping.name, source)?, contents))
@@ -200,9 +202,6 @@ impl Saver<'_, '_> {
                 self.draft.add_source(mapping.inode, mapping.name, source)?
             }
         };
-        // With no descriptor, all that the process can still reach of the file is what it has mapped.
-        let size = &mut self.draft.sources[index as usize].size;
-        *size = (*size).max(mapping.offset + mapping.addresses.length);
         Ok((Backing::Shared, index, Contents::AllUnlessZero))
     }
 
@@ -239,8 +238,8 @@ impl Saver<'_, '_> {
     }
 
     /// Saves, as the contents from `to` on, pages that a plain load might fault on.
-    /// Those beyond the end of a file have no contents to lose.
-    fn save_gently(&mut self, to: u64, addresses: Span, keep_zeros: bool, file_may_end: bool) -> Result<(), Failure> {
+    /// Those beyond the end of a file have no contents to lose. Gives the length of the others.
+    fn save_gently(&mut self, to: u64, addresses: Span, keep_zeros: bool, file_may_end: bool) -> Result<u64, Failure> {
         let mut position = addresses.start;
         while position < addresses.end() {
             let wanted = BOUNCE_BYTES.min((addresses.end() - position) as usize);
@@ -253,7 +252,7 @@ impl Saver<'_, '_> {
             unsafe { save_pages(self.draft, to + (position - addresses.start), pages, keep_zeros) }?;
             position += length;
         }
-        Ok(())
+        Ok(position - addresses.start)
     }
 }
 

@@ -7,15 +7,30 @@ use rustix::io::Result;
 
 use super::{enter, run_in};
 
+const NOTICE: &str = "gave a command to popen for writing. It runs once, at the launcher, when the rank closes it, and so \
+    finds files as they are then";
+
 pub(super) struct Filter {
     input: Vec<u8>,
     command: Vec<u8>,
     folder: Vec<u8>,
 }
 
-/// `popen` for writing. None if the caller is not the program.
+/// Programs drive gnuplot step by step, and rewrite its data between the steps.
+fn must_keep_pace(command: &[u8]) -> bool {
+    let program = command.split(u8::is_ascii_whitespace).find(|word| !word.is_empty()).unwrap_or_default();
+    program.rsplit(|&byte| byte == b'/').next() == Some(b"gnuplot")
+}
+
+/// `popen` for writing. None if the caller is not the program, or the command must be an ordinary child.
 pub(crate) fn open(command: &[u8]) -> Option<*mut FILE> {
-    let folder = enter()?.folder.clone();
+    if must_keep_pace(command) {
+        return None;
+    }
+    let mut files = enter()?;
+    files.report(NOTICE.into());
+    let folder = files.folder.clone();
+    drop(files);
     let mut name = *b"/tmp/holdfast-input-XXXXXX\0";
     // SAFETY: both are C strings, and the first may be changed.
     let stream = unsafe { libc::fdopen(libc::mkostemp(name.as_mut_ptr().cast(), libc::O_CLOEXEC), c"w".as_ptr()) };

@@ -34,7 +34,11 @@ pub(super) fn map_copy(
     // SAFETY: the memory has just been mapped, and is not used again if it is unmapped.
     unsafe {
         read(std::slice::from_raw_parts_mut(start as *mut u8, length))
-            .and_then(|_| map(start, access, sharing | libc::MAP_FIXED, &read_only()?))
+            // A database maps far more than its file has, and a snapshot would give each of those pages memory.
+            .and_then(|size| {
+                rustix::fs::ftruncate(&copy, if access & libc::PROT_WRITE == 0 { size } else { length } as u64)
+            })
+            .and_then(|()| map(start, access, sharing | libc::MAP_FIXED, &read_only()?))
             .inspect_err(|_| _ = kernel::call(libc::SYS_munmap, [start, length, 0, 0, 0, 0]))
     }
 }
