@@ -11,7 +11,9 @@ A long log that arrives with a rank [is unpacked onto the disk](log-on-disk.md#l
 
 **Cost.** The restore of a crashed rank waits for the digests, as it did. A program that records at the greatest rate, 16 MB a second and rank, is checkpointed every few seconds.
 
-**What remains.** `crash-stalls-agent.py` held once, and failed in two runs on a host that was heavily loaded, with standstills of 0.5 and 0.9 s. So it is still expected to fail.
-The likely cause, by reading, is the other half of the check: `ReplayCheck::advance` compares in one turn all that the replay has written since the last, and falls ever further behind a fast writer.
-It should do a bounded part in each turn, and the stream should not be shared before it is done. That was not tried.
+**Attacked** on a heavily loaded host, where `crash-stalls-agent.py` had still failed twice. `ReplayCheck::advance` compared in one turn all that the replay had written since the last,
+and so could fall ever further behind a fast writer. It now checks 8 MiB of a stream in a turn. Until it is done the stream is not shared, nothing new of that rank leaves through the agent, and the rank counts as replaying.
+The script then held in both of two runs under such a load.
+
+**What remains.** Two runs do not show that no standstill is left, so the script is still marked as expected to fail.
 The journal of a rank that cannot be checkpointed still grows, and is still sent at once.

@@ -14,3 +14,5 @@ explicit bounds overrule all others and are never rounded.
 only at a misaligned offset, and there Holdfast gives the standard's extent.
 
 **Cost.** None.
+
+**Attacked** with 3,000 random types, nested up to three deep, whose bounds were compared with MPICH's. None differed.

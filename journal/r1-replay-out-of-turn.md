@@ -37,5 +37,5 @@ After a restore, a synchronous send or a lock that needs serving out of turn wai
 **Tried.** Counting only at the four places that see the order still hung (`mpi/replay-cycle.py`). Counting every wait and letting direct messages ignore the count does not reopen the path:
 each message through the agents brings a new piggyback, which sends the next one through them too.
 
-**Attacked** by running successive kills during a replay, and a stopped launcher, which found R13 and R14. A move, an exited rank, a late first synchronous send or window, a rescue, a global rollback and a restart
-were only reasoned through, and gave neither a wrong match nor a hang.
+**Attacked** by running successive kills during a replay, and a stopped launcher, which found R13 and R14. Three runs with four pairs of kills at random moments, among checkpoints, were right; two were under `--protect global`.
+A move, an exited rank, a late first synchronous send or window, a rescue and a restart were only reasoned through, and gave neither a wrong match nor a hang.

@@ -119,6 +119,7 @@ impl Share {
             .chain(self.door.due())
             .chain(self.group_commit.due.filter(|_| self.gate.can_send()))
             .chain(self.streams.direct_due())
+            .chain(self.streams.is_checking().then_some(0))
             .min()
     }
 

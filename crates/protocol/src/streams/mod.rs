@@ -81,6 +81,8 @@ pub(crate) struct Streams {
     started: BTreeSet<Rank>,
     /// Logs that may have grown.
     written: Vec<Stream>,
+    /// Logs whose replay check has more to do at once.
+    unchecked: BTreeSet<Stream>,
     /// The latest stamp that this node has heard of.
     pub stamp: Stamp,
     /// What `stamp` was when an outcome last had an effect here: one of its own ranks', or one behind a message.
@@ -339,13 +341,18 @@ impl Streams {
     /// be [`Streams::clear`]ed once the outcomes that are collected after this call are safe.
     pub fn take_written(&mut self, context: &mut Context, tapes: &mut dyn Tapes) -> Vec<(Stream, Offset)> {
         let mut leaving = Vec::new();
+        self.written.extend(std::mem::take(&mut self.unchecked));
         for stream in std::mem::take(&mut self.written) {
             let Some(out) = self.outbound.get_mut(&stream).filter(|out| out.open && !out.shared) else { continue };
             tapes.watch_log(stream);
             let end = tapes.log_end(stream);
             let Some(flow) = &mut out.flow else { continue };
-            if let Err(difference) = flow.check.advance(tapes, stream, end) {
+            let checked =
+                if self.unchecked.contains(&stream) { Ok(false) } else { flow.check.advance(tapes, stream, end) };
+            if let Err(difference) = checked {
                 self.failure.get_or_insert(difference);
+            } else if matches!(checked, Ok(false)) {
+                self.unchecked.insert(stream);
             } else if end < flow.next {
                 mark("duplicates are suppressed");
                 out.trim(tapes, stream);
@@ -363,7 +370,15 @@ impl Streams {
                 leaving.push((stream, end));
             }
         }
+        // Nothing new leaves a rank, its exit least of all, before what it wrote earlier has been checked.
+        let held = leaving.extract_if(.., |(stream, _)| self.unchecked.range(sent_by(stream.from)).next().is_some());
+        self.written.extend(held.map(|(stream, _)| stream));
         leaving
+    }
+
+    /// Whether [`Streams::take_written`] has left work for its next call.
+    pub fn is_checking(&self) -> bool {
+        !self.unchecked.is_empty()
     }
 
     pub fn clear(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream, end: Offset) {
@@ -397,8 +412,12 @@ impl Streams {
         if stream.to == Rank::LAUNCHER { (self.relied_on, 0) } else { (self.stamp, self.depends) }
     }
 
-    /// A stream of which some receiver has more than `rank` has written.
+    /// A stream of which some receiver has more than `rank` has written, or than has been checked.
     pub fn lagging(&self, tapes: &mut dyn Tapes, rank: Rank) -> Option<Stream> {
+        self.short_stream(tapes, rank).or_else(|| self.unchecked.range(sent_by(rank)).next().copied())
+    }
+
+    fn short_stream(&self, tapes: &mut dyn Tapes, rank: Rank) -> Option<Stream> {
         let mut checked = self.outbound.range(sent_by(rank)).filter(|(stream, _)| stream.lane != Lane::Stderr);
         let mut end = |stream: Stream, out: &Outbound| if out.open { tapes.log_end(stream) } else { 0 };
         let found =
@@ -423,7 +442,7 @@ impl Streams {
 
     /// Fails the job if `rank`, which has exited, sent less than it did before.
     pub fn check_complete(&mut self, tapes: &mut dyn Tapes, rank: Rank) {
-        if let Some(stream) = self.lagging(tapes, rank) {
+        if let Some(stream) = self.short_stream(tapes, rank) {
             let problem = format!("{} stopped short of the original", name_contents(stream));
             self.failure.get_or_insert(not_deterministic(rank, &problem));
         }

@@ -11,6 +11,8 @@ use crate::pool::ReplayFailure;
 
 /// A receiver keeps at most this many digests of a stream; beyond that, only a sample is checked.
 const MOST_DIGESTS: usize = 1 << 18;
+/// One turn of the event loop checks about this much of a stream. A replay may write faster than it is checked.
+const BYTES_A_TURN: u64 = 8 << 20;
 
 /// A receiver's digests of what its sender might have to write again.
 #[derive(Default)]
@@ -72,13 +74,17 @@ impl ReplayCheck {
         self.digests.is_empty()
     }
 
-    /// Checks as much as the log, which now ends at `end`, allows. An error names what differs.
-    pub fn advance(&mut self, tapes: &mut dyn Tapes, stream: Stream, end: Offset) -> Result<(), ReplayFailure> {
+    /// Checks on in the log, which now ends at `end`. False if it has left some for later. An error names what differs.
+    pub fn advance(&mut self, tapes: &mut dyn Tapes, stream: Stream, end: Offset) -> Result<bool, ReplayFailure> {
+        let mut checked = 0;
         while let Some(&digest) = self.digests.front() {
             let stretch = digest.start..digest.start + u64::from(digest.length);
             if stretch.end > end {
                 break;
+            } else if checked >= BYTES_A_TURN {
+                return Ok(false);
             }
+            checked += u64::from(digest.length);
             let first = self.message_at(tapes, stream, stretch.start, end);
             if crc32fast::hash(&tapes.read_log(stream, stretch.clone())) != digest.checksum {
                 let last = self.message_at(tapes, stream, stretch.end - 1, end);
@@ -86,7 +92,7 @@ impl ReplayCheck {
             }
             self.digests.pop_front();
         }
-        Ok(())
+        Ok(true)
     }
 
     fn message_at(&mut self, tapes: &mut dyn Tapes, stream: Stream, offset: Offset, end: Offset) -> Option<(u64, i32)> {
