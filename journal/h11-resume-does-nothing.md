@@ -9,3 +9,5 @@
 **Test.** `operations/resume-does-nothing.py`.
 
 **Cost.** The decree has another field. Without a majority both commands now fail even if there is nothing to change.
+
+**Attacked** by reading only, which found nothing.

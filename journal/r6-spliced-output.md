@@ -13,3 +13,5 @@ revival's void covers the stamp, which was checked before. Output that depends o
 
 **Cost.** The diary's format changed. Such a job cannot go on: it must be cancelled, and restarted from an archive or run again.
 No rollback of the output is possible, since stdout has been read.
+
+**Attacked** by reading, and with its scripts again, which hold. `operations/rebuild-strands-output.sh` shows that such a job does not finish.

@@ -13,3 +13,5 @@ the folder a new disk. Its copies, like parcels whose records are damaged or unr
 **Test.** `tests/bugs/run.py R8`.
 
 **Cost.** The file's format changed.
+
+**Attacked** by reading, and with its script again, which holds.

@@ -32,3 +32,5 @@ Old disks and the launcher's own write errors ended jobs too. Those are S13 and 
 **Tests.** The five scripts of S1; `pauses::a_rank_that_is_killed_on_every_machine_waits_and_goes_on`; `errors::a_signal_that_a_program_sends_itself_is_its_own_fault`.
 
 **Cost.** `Crash` and `Post` change on the wire. A program that outgrows every machine's memory now pauses until it is cancelled.
+
+**Attacked** by reading, with handlers that pass a signal on. That ended the job: [S17](s17-caught-signal-ends-job.md).

@@ -10,3 +10,5 @@ time: up to 20 s while a rank has nowhere to go, and otherwise up to 10 minutes.
 **Tests.** `operations/passed-over-for-good.py`, also with `disks`; `recovery/file-put-back.py`; the simulator's `pauses`.
 
 **Cost.** While the cause lasts, each try fetches a checkpoint, and the job says `running` for that moment.
+
+**Attacked** by reading only, which found nothing.

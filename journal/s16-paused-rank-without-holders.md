@@ -13,3 +13,4 @@ a rank was lost for good, although three other machines had had room for its cop
 **Cost.** In a pause that rank computes until it next sends, waits or polls.
 
 **What is left.** No snapshot can be saved while another rank is stranded, since it may depend on that rank's lost outcomes; nor alone under `--protect global`.
+`recovery/rank-loses-both-holders-while-another-is-stranded.sh` shows the first.

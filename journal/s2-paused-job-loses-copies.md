@@ -14,3 +14,6 @@ copy is from a ready holder: only then is the journal known to be whole.
 **Tests.** `operations/paused-job-loses-copies.py`, also with `stranded`; four scripts in the simulator's `pauses`.
 
 **Cost.** Two decrees and two frames are new. Nothing is repaired while the coordinators have no majority, since nobody can be named a holder.
+
+**Attacked** with about 1,000 simulated pauses of five kinds, with losses, power cuts and damage aimed at the repairs and rescues. None gave a wrong result, and single losses 15 s apart lost no job.
+One showed [S16](s16-paused-rank-without-holders.md). `operations/no-majority-repairs-nothing.py` shows what is left.

@@ -31,3 +31,5 @@ operator deletes it, also on a machine that was away for 1,000 jobs. Two histori
 
 **What is left.** No command brings a copy back from `set-aside/`. If the superseded side ran the job on, and the other has no copy of some rank, the job waits for good.
 Cutting such a copy back to the fork was considered: its older checkpoint is gone by then, and its `settled` would vouch for outcomes that it never had.
+
+**Attacked** by reading. An agent that must set copies aside on a full disk exits, and deletes nothing. `operations/rebuild-supersedes-the-running-side.py` shows what is left.

@@ -14,3 +14,5 @@ runs out while a job needs the disk of a lost one. `status` counts such copies.
 
 **Cost.** A holder of a rank that runs nowhere cannot leave until that rank runs again. Its copy is [duplicated](s2-paused-job-loses-copies.md)
 meanwhile, so that a machine which must go after SIGTERM takes nothing with it but its memory.
+
+**Attacked** by reading only, which found nothing.

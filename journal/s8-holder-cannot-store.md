@@ -11,3 +11,5 @@ A save that keeps failing for any other reason is [reported](h6-stalls-say-runni
 **Tests.** `recovery/holder-cannot-store.py`, `recovery/holder-refuses-writes.py`.
 
 **Cost.** `status` and the launcher call such a disk full.
+
+**Attacked** by reading only, which found nothing.

@@ -11,3 +11,5 @@ filled as far as that, and a sixteenth more, since like machines report slightly
 
 **Cost.** One more field of a job. Ranks still have no sizes of their own in the fold, so several large ones may meet on one machine. If they are then
 killed, [that machine is passed over](s1-kills-end-a-job.md).
+
+**Attacked** by reading only, which found nothing.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Bug R6.
 """A `rebuild` on the far side of a cut, and then the `attach` that the launcher advises. The job may stop or pause,
-but it must not end with code 0 and output that no execution could give."""
+but it must not end with code 0 and output that no execution could give. With the argument `finish` it must end with 0."""
 import itertools
 import sys
 import time
@@ -42,7 +42,7 @@ def scenario(pool):
     flaw = flaw_in_chain(text + last.text(), STEPS)
     if last.code() == 0 and flaw:
         return False, f"the job ended with code 0, and its output is spliced from two executions: {flaw}"
-    return True, f"code {last.code()}, job {pool.job()}"
+    return last.code() == 0 or "finish" not in sys.argv, f"code {last.code()}, job {pool.job()}"
 
 
 main(scenario)
