@@ -57,6 +57,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The simulator](simulator.md)
 - [The solver and the testbed](testbed.md)
 - [The independent check](independent-check.md)
+- [The check of every promise](promise-check.md)
 
 **What was measured**
 
@@ -64,3 +65,137 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Real machines](real-machines.md)
 - [Scale on one host](scale.md)
 - [A projection to 40 TB](projection.md)
+
+## Bugs
+
+One note for each: how it showed, its cause, the fix and its cost, and the test. What is still open is among the [known issues](../README.md#known-issues).
+
+**Faults gave a wrong answer**
+
+- [R1: a replay served messages from the rank's own future](r1-replay-out-of-turn.md)
+- [R2: the count of empty polls was outside the machine's consistent cut](r2-count-outside-the-cut.md)
+- [R3: what a second thread printed around a snapshot came twice](r3-thread-prints-twice.md)
+- [R4: logs on disk had no checksum](r4-logs-on-disk-unchecked.md)
+- [R5: a replaced process woke and overwrote a later job's output](r5-old-writer-after-the-end.md)
+- [R6: `attach` spliced two executions](r6-spliced-output.md)
+- [R7: a pause dropped part of stdout](r7-pause-cuts-stdout.md)
+- [R8: a flipped bit in a job's description changed a rank's arguments](r8-unchecked-description.md)
+- [R9: a forked cluster log was taken for the same one](r9-forked-log-taken-for-the-same.md)
+- [R10: a machine with an old disk answered before it had caught up](r10-answers-from-an-old-disk.md)
+- [R11: a restored owner of a file might be asked too early](r11-restored-owner.md)
+- [R12: a replay could differ unnoticed, beyond the first 2 MiB of a log on disk](r12-replay-unchecked-on-disk.md)
+- [R13: a replay counted as ended before the message of its last determinant had come](r13-last-determinant.md)
+- [R14: replays counted as ended while only a silent launcher knew better](r14-silent-launcher.md)
+
+**Saved checkpoints were deleted or abandoned**
+
+- [S1: kills from outside ended a healthy job](s1-kills-end-a-job.md)
+- [S2: a paused job repaired no copies](s2-paused-job-loses-copies.md)
+- [S3: going back to the disks struck off a sound holder, which deleted its copy](s3-holder-struck-off.md)
+- [S4: one damaged copy kept the good one from being used](s4-damaged-copy.md)
+- [S5: machines deleted the only copies when histories disagreed](s5-copies-of-another-history.md)
+- [S6: a disk under another host name deleted the last copy](s6-renamed-disk.md)
+- [S7: `drain` succeeded for machines that had the only copies](s7-drain-lets-last-copies-go.md)
+- [S8: a holder that could not store stayed a holder](s8-holder-cannot-store.md)
+- [S9: large ranks ran and were saved, and could never be restored](s9-large-ranks-never-restored.md)
+- [S10: a holder that was given up for a moment no longer counted](s10-holder-given-up.md)
+- [S11: a short cut fenced the only state of a rank](s11-last-checkpoint.md)
+- [S12: a machine that once failed to start a rank was passed over for good](s12-passed-over-for-good.md)
+- [S13: disks that proved to be old ended the job and deleted its checkpoints](s13-old-disks.md)
+- [S14: a last checkpoint lost a job that a returning holder would have saved](s14-unused-last-checkpoint.md)
+- [S15: output came to rely on a log that one disk had](s15-log-on-one-disk.md)
+- [S16: a paused job's rank that had lost both holders was never saved again](s16-paused-rank-without-holders.md)
+- [S17: a signal from outside ended the job if the program's handler passed it on](s17-caught-signal-ends-job.md)
+
+**The launcher and the archive lost output**
+
+- [L1: a power cut at the launcher ended the job, or gave wrong files with code 0](l1-launcher-power-cut.md)
+- [L2: at a job's end, every other copy was given up before the output was durable](l2-end-before-durable.md)
+- [L3: files that had been closed were cut short when a rank aborted or crashed](l3-closed-files-cut-short.md)
+- [L4: one I/O error, or a full disk, at the launcher lost the job](l4-launcher-error-ends-job.md)
+- [L5: an open `tmpfile()` made `attach` impossible](l5-nameless-files-block-attach.md)
+- [L5: a scratch file made every archived set useless](l5-scratch-file-voids-archive.md)
+- [L6: `restart` gave wrong files with code 0, or deleted a file that was older than the job](l6-restart-wrong-files.md)
+- [L7: a program's `O_SYNC` and `syncfs` succeeded and synced nothing](l7-o-sync-ignored.md)
+- [L8: `--sync-files always` had four holes](l8-holes-in-syncing.md)
+- [L9: two restarts both ran](l9-two-restarts.md)
+- [L10: the launcher's own records had no checksums](l10-launcher-records-unchecked.md)
+- [L10: damage in the undo log went unseen](l10-undo-log-unchecked.md)
+- [L11: after a power cut `restart` doubled or lost lines of stdout](l11-restart-doubles-stdout.md)
+- [L12: the fence's unsynced copy could lose a whole file](l12-fence-copy-unsynced.md)
+- [L13: `attach` exited with 0 after writing part of the output](l13-attach-exits-0-with-part.md)
+- [L14: after `attach`, a script's last commands are not run, and a pipe ends the job](l14-script-lost-with-launcher.md)
+- [L15: a job of one rank was never archived](l15-quiet-job-never-archived.md)
+- [L16: files that were still open were cut short when a crash ended the job](l16-open-files-cut-short-by-crash.md)
+- [L17: a process wrote after the end of a job whose files nobody had fenced](l17-nobody-fences.md)
+- [L18: stdout to a pipe went no faster than one sync for each 4 KiB](l18-pipe-at-the-speed-of-syncs.md)
+- [L19: a stopped launcher woke after `cancel`, and wrote into the next job's file](l19-stopped-launcher-wakes.md)
+
+**Security**
+
+- [X1: any user of the computer could take over a local pool, or an agent without a secret](x1-open-local-pool.md)
+- [X2: a job could switch its sandbox off](x2-sandbox-switched-off.md)
+- [X3: the launcher and every agent ran the program's code outside the sandbox](x3-loader-outside-sandbox.md)
+- [X4: local ranks could read and type at the user's terminal](x4-ranks-at-terminal.md)
+- [X5: `restart` and `attach` followed a job's links, and believed forged records](x5-forged-records.md)
+- [X6: cloud keys went to the machines although the archive was a folder](x6-cloud-keys-for-a-folder.md)
+- [X7: a stranger could end any agent through `--metrics`](x7-metrics-port.md)
+- [X8: one rank killed the pool's agents in turn](x8-rank-kills-agents.md)
+- [X9: the pool's secret, or etcd's key, was within a job's reach](x9-secret-within-reach.md)
+- [X10: the templates' head agent gave any machine the launcher's account](x10-head-agent.md)
+- [X11: planted links and folders were followed](x11-planted-links.md)
+- [X12: a job read other jobs' records and private files, inherited descriptors, and could overwrite the installation](x12-records-and-private-files.md)
+- [X13: a job reached or killed unrelated processes of its user](x13-neighbours.md)
+- [X14: every Python that a rank started drew the same "random" bytes](x14-same-random-bytes.md)
+- [X15: without the user's own record, forged records cannot be told from real ones](x15-records-on-another-computer.md)
+- [X16: a file that only its owner may read is not hidden in an open folder](x16-private-file-in-open-folder.md)
+- [X17: a rank that damages its shared memory still disturbs other jobs](x17-damage-restarts-agent.md)
+- [X18: on a cloud, a job's code can ask the metadata service for the pool's secret](x18-secret-in-metadata.md)
+- [X19: a job can read the data folder of another pool's agent on its computer](x19-other-pools-data-folder.md)
+- [X20: a link that one job left had the next one granted `~/.ssh`](x20-planted-links-in-options.md)
+- [X21: a machine could take back a job's `--hide`](x21-data-folder-undoes-hide.md)
+
+**Legal programs went wrong**
+
+- [M1: with `--wdir`, shared file pointers overwrote each other's records](m1-shared-pointer-folders.md)
+- [M2: after `MPI_Win_start` a fetch overtook an accumulate, or hung](m2-fetch-after-start.md)
+- [M3: a structure of resized members sent the wrong bytes](m3-structure-extent.md)
+- [M4: wrong offsets and stale bytes in a file that two ranks have open](m4-stale-file-views.md)
+- [M5: ranks silently used the wrong files](m5-wrong-files.md)
+- [M6: a large stack crashed a rank, or changed its result after a restore](m6-large-stacks.md)
+- [M7: a restore wrote below a signal stack, and a mapped input turned to zeros](m7-memory-after-a-restore.md)
+- [M8: ordinary Python and OpenMP timers ended a job at its first replay](m8-ordinary-python-and-timers.md)
+- [M9: a thread that used files deadlocked, or ended the job at its first replay](m9-threads-and-files.md)
+- [M10: MPI-IO wrote to the wrong file in atomic mode, never saw it grow, and reordered collective writes](m10-mpi-io-order.md)
+- [M11: file locks succeeded and excluded nobody](m11-file-locks.md)
+- [M12: children missed files, ran twice, or were cut off](m12-children.md)
+- [M13: a replay read a newer file, or another machine's listing](m13-replay-reads-newer-files.md)
+- [M14: a restore lost files in /dev/shm, pending signals, the program's path and threads' ids](m14-lost-in-a-restore.md)
+- [M15: `MPI_Init` waited for nobody, an abort lost printed lines, and a freed receive stayed empty](m15-init-abort-freed-receive.md)
+- [M16: `MPI_Waitsome` starved a receive, and polls and full logs defeated flow control](m16-fairness-and-flow-control.md)
+- [M17: threads with windows hung or panicked, and a stuck replay with a spinning thread hung](m17-threads-with-windows.md)
+- [M18: the Open MPI layer overflowed a buffer, and refused `MPI_PROC_NULL`](m18-open-mpi-layer.md)
+- [M19: a core dump took in the whole arena](m19-core-dumps.md)
+- [M20: polling stdin hung, so does `single nowait`, and the count of cores changed](m20-stdin-cores-and-single.md)
+- [M21: a restored rank did not find a staged library](m21-staged-library-after-a-restore.md)
+- [M22: a crash in a job without protection hung it](m22-unprotected-crash-hangs.md)
+- [M23: a file in /dev/shm could no longer be mapped for writing](m23-shared-memory-refused.md)
+- [M24: a command that is written to finds later files](m24-filters-run-late.md)
+- [M25: a restore mapped the lost machine's copy of the program](m25-lost-machines-program.md)
+- [M31: a checkpoint filled a mapping beyond the end of its file](m31-oversized-mapping.md)
+
+**Hangs and needless halts**
+
+- [H1: a job halted if a copyset lost power just as it turned to syncing](h1-turn-to-syncing.md)
+- [H2: a job halted with all three disks back, just after a rank had got a new process](h2-stable-starts.md)
+- [H3: the launcher of a halted job left just as the halt ended](h3-launcher-leaves-early.md)
+- [H4: draining coordinators got no proposals](h4-draining-voters.md)
+- [H5: a machine that could not receive stopped the job, which said `running`](h5-machines-that-cannot-receive.md)
+- [H6: full logs, or a hung disk under them, stopped a job that said `running`](h6-full-logs-and-hung-log-disks.md)
+- [H6: jobs that stood still said `running`](h6-stalls-say-running.md)
+- [H7: coordinators stayed on full disks](h7-seats-on-full-disks.md)
+- [H8: a holder kept three images of a rank](h8-three-images.md)
+- [H9: long logs and journals stopped an agent, so healthy machines were given up](h9-long-logs-stop-the-agent.md)
+- [H10: `check` called an unsafe program safe](h10-check-excuses-results.md)
+- [H11: `resume` exited with 0 and did nothing](h11-resume-does-nothing.md)
+- [H12: wrong names and order in errors and events, and an agent's memory grew](h12-names-order-and-memory.md)
