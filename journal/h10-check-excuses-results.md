@@ -11,3 +11,5 @@ so no replay met the later phases.
 
 **Cost.** A script's own timings, and results that depend on the order of wildcards, need `--ignore`. A rank's clocks do not, since all runs get the same readings.
 The run with faults takes longer. The replays are still a sample: a short phase between two kills may be missed.
+
+**Attacked** with a cycle count in the last message alone, which is still called safe. `check-misses-short-phase.sh` is expected to fail.

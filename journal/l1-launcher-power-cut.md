@@ -21,3 +21,5 @@ those under 64 KiB go through the launcher. Output to a pipe or terminal takes a
 The formats of the diary and the spool changed, and streams have one more frame.
 
 **Not taken.** Syncing every few seconds while replies leave at once. A reply that a cut has lost cannot be made again, because the files have moved on.
+
+**Attacked** by reading the order of syncs, commits and replies, which showed no fault, and with real cuts under a flood of output to a pipe.

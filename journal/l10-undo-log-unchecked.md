@@ -11,3 +11,5 @@ or has zeros for a whole sector, so a flipped bit is damage even there. The job'
 
 **Cost.** Old contents are read once more as they are saved, and at a restart. The formats changed. A damaged log still ends the way back to its sets,
 and files that are kept whole beside it are no better protected than the user's own.
+
+**Attacked** with a log that has lost all of its records, which still ends with 0 and doubled lines. `undo-log-cut-short.sh` is expected to fail.

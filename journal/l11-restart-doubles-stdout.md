@@ -11,3 +11,5 @@ A job on a local pool had no spool. If it has an archive and prints to a file, i
 
 **Cost.** Such a local job keeps a copy of its stdout until it ends, and syncs as it prints. A local job that prints to a pipe or terminal has no spool,
 and its restart may repeat the last lines.
+
+**Attacked** with a real cut of a local job that prints to a pipe: 9 lines came twice. `local-restart-doubles-pipe.py` is expected to fail.

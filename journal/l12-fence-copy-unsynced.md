@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/power/fence-copy-loses-old-data.py`.
 
 **Cost.** A fence waits until the disk has the copy.
+
+**Attacked** only by reading the change, which showed no fault.

@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/operations/attach-exits-0-with-part.py`.
 
 **Cost.** None.
+
+**Attacked** only by reading the change, which showed no fault.

@@ -8,3 +8,5 @@ the holders their writes. So no job was archived that recorded none between its 
 **Fix.** `Commit` also names the last round that was over. A checkpoint from before that round is older than the launcher's, and has all of its determinants below `settled`.
 
 **Test.** `tests/bugs/power/lone-rank-never-archived.py`. **Cost.** One more number in that decree and in the launcher's checkpoint.
+
+**Attacked** only by reading the change, which showed no fault.

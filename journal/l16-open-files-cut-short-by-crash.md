@@ -10,3 +10,5 @@ reason. The decree follows only if the job has no launcher, or that has not ende
 **Test.** `tests/bugs/process/crash-truncates-open-files.py`.
 
 **Cost.** Such a job ends at least 250 ms later. The protocol has one more frame.
+
+**Attacked** only by reading the change, which showed no fault.

@@ -10,3 +10,5 @@
 **Tests.** `tests/bugs/power/end-deletes-before-output-is-durable.py` (also with `LOCAL=1`), `detached-stdout-lost-at-end.py`, and the cut after each job of `random-cuts.py`.
 
 **Cost.** A job ends when its disk has its output, and no longer when the kernel's cache has it.
+
+**Attacked** only by reading the change, which showed no fault.

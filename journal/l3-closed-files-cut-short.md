@@ -11,3 +11,5 @@ that much before it ends the job. It waits 10 s at most for a rank that is lost 
 **Tests.** `tests/bugs/process/abort-truncates-closed-files.py`, `crash-truncates-closed-files.py` and `abort-truncates-open-files.py`.
 
 **Cost.** One wait for the launcher at each such `close`.
+
+**Attacked** only by reading the change, which showed no fault.

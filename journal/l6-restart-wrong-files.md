@@ -21,3 +21,5 @@ whose property test also insists that the dry run refuses nothing sound.
 files are synced. If a command removed something and the launcher died before it ended, the user must put something in its place. The log's format changed.
 
 **Not taken.** Excusing all that is missing once any command has run: one `system("date")` would bring the bug back.
+
+**Attacked** only by reading the change, which showed no fault.

@@ -8,3 +8,5 @@
 the folder has its new owner, so that no `attach` comes between.
 
 **Test.** `tests/bugs/power/two-restarts-both-run.py`. **Cost.** None. `--force` still overrides both locks.
+
+**Attacked** only by reading the change, which showed no fault.

@@ -2,8 +2,9 @@
 # Bug L10.
 """One flipped bit in the length of an undo record passes for a torn end. `restart` ignores the rest, and ends with 0 and doubled lines.
 
-CONTROL=1 flips a bit in the record's body instead, which is found."""
+CONTROL=1 flips a bit in the record's body instead, which is found. With the argument "cut", the log loses all of its records."""
 import os
+import sys
 import powercut as pc
 
 
@@ -20,7 +21,7 @@ def test(lab):
         raise pc.CannotRun("there is no undo log to damage")
     damaged = bytearray(logs[0].read_bytes())
     damaged[20 if os.environ.get("CONTROL") else 2] ^= 1
-    logs[0].write_bytes(damaged)
+    logs[0].write_bytes(b"" if "cut" in sys.argv else damaged)
     lab.boot(lab.desk)
     restart = lab.launch("restart", archive, pool=False)
     code, wrong = restart.wait(60), pc.differences(expected, lab.job)
