@@ -242,3 +242,15 @@ fn claims_outlast_their_launcher() {
     assert!(second.files.carry_out(1, &Request::Claim { name: b"kept" }).is_err());
     assert!(second.files.carry_out(1, &Request::Claim { name: b"gone" }).is_ok());
 }
+
+#[test]
+fn a_file_that_has_never_had_a_byte_is_made_again_if_it_was_lost_with_its_launcher() {
+    let service = || FileService::new(crate::Policy::uniform(crate::Access::Write), || {});
+    let (folder, mut first) = (tempfile::tempdir().unwrap(), service());
+    let (name, flags) = (folder.path().join("scratch"), (OFlags::RDWR | OFlags::CREATE | OFlags::EXCL).bits());
+    let path = name.as_os_str().as_encoded_bytes();
+    first.feed(0, &wire::frame(&Request::Open { handle: Handle(1), path, flags, mode: 0o600, prefetch: 4096 }));
+    let commit = first.commit(true).files;
+    std::fs::remove_file(&name).unwrap();
+    assert_eq!(service().restore(&[commit], &[]), Ok(()));
+}

@@ -68,7 +68,7 @@ pub(super) struct Usage {
     owner: Option<u32>,
     pub changes: u64,
     /// The value of `changes` at the last view, and the file's time of modification then.
-    last_seen: (u64, Timestamp),
+    last_seen: Option<(u64, Timestamp)>,
     /// By rank, the inode that a process of it may be writing directly.
     pub granted: HashMap<u32, Inode>,
     locks: Locks,
@@ -352,8 +352,9 @@ impl OpenFiles {
         let status = Status { id: opened.id, ..disk::status(fs::fstat(&opened.file)?) };
         let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
         // If no rank has changed it, something outside the job has.
-        usage.changes += u64::from(usage.last_seen.0 == usage.changes && usage.last_seen.1 != status.modified);
-        usage.last_seen = (usage.changes, status.modified);
+        usage.changes +=
+            u64::from(usage.last_seen.is_some_and(|seen| seen.0 == usage.changes && seen.1 != status.modified));
+        usage.last_seen = Some((usage.changes, status.modified));
         let alone = usage.users.len() == 1;
         let user = usage.users.get_mut(&rank).expect("a handle has a user");
         let changed = user.changes_seen != usage.changes;
