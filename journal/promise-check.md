@@ -45,6 +45,37 @@ that of S2, `paused` did (276690). `damage_a_copy` has not yet met a build with 
   `left`, and they were `restored` in epoch 3, with no `moved` for epoch 2, which [events.md](../docs/events.md) promises. Probably they were killed as they arrived.
   The output was right. The checker counts it against P4, since by the events nothing had harmed them.
 
+## 0e4cb30
+
+One whole run, under seed 394437, on four cores that it shared with the test suite. **Every promise that was checked held:** P1 to P16, P21, P22, P24, P25, P28,
+P30 to P37, P40 to P42, P45, P51 and P52. It had 69 faults in long jobs, 12 short jobs and 7 restarted ones, with 747,696 messages and 207 restores. The checker
+passed stock MPICH, and noticed 46 of 46 forged records.
+
+Most kinds of fault struck once or twice, so this says little about rare timings. The longest stall was 42 s, in the job that met `no_majority` and `drain_everything`.
+[The known issues](../README.md#known-issues) still break several of these promises, with requests and faults that this check does not make.
+
+### Promises that are weaker than at dcc7773
+
+| Promise | What changed | Since |
+| --- | --- | --- |
+| P40 | After a power cut during a flood of output to a pipe, more than 4 KiB may be shown twice, unless `--sync-files always` is given. `attach` then exits with 1. | [L18](l18-pipe-at-the-speed-of-syncs.md) |
+| P31 | Where an origin fetches after `MPI_Win_start`, and a rank on the way polls or has threads, a wildcard or a lock, the order may depend on timing. It is recorded. | [M2](m2-fetch-after-start.md) |
+| P17 | Every wait is a determinant, so a job with no clocks and no wildcards can halt too. | [R1](r1-replay-out-of-turn.md) |
+| P22, P23 | A command that is written to through `popen` runs only at `pclose`, and ranks on different machines share `/dev/shm`. Each can give a wrong answer that it did not give before. | [M24](m24-filters-run-late.md), [M5](m5-wrong-files.md) |
+| P45 | No set is archived while a file is open for writing that has lost its name and has another. | [archive.md](../docs/archive.md) |
+| P50 | `check` says "cannot tell", where it said "safe", if the order of wildcard receives shows in the output. | [H10](h10-check-excuses-results.md) |
+
+### Tests that changed
+
+These were compared by reading, with their forms at dcc7773 and with the scripts that first showed the bugs.
+
+- `files_return_to_the_start_of_each_log` is looser. It accepts any checkpoint that is refused for a lost name, without asking whether one was lost, and then does not restore it.
+- `power/renamed-machine-deletes-copies.py` brings back a second disk in one layout, where no system could pass without it. The renamed disk is still needed.
+- `stopwatches.c`, which two older tests use, reads five clocks in place of one, as often in all.
+- This check harms each workload for 40 s in place of 60 s, and has five more workloads.
+- The scripts in `power`, and four about security, are skipped on a machine that lacks what they need.
+- The four `halt-*.sh` scripts are now in the simulator's `power_cuts.rs`, with the same timings and seeds. The simulator's checkers are as strict, or stricter.
+
 ## Not covered
 
 The check gives no verdict on P17 to P20, P23, P26, P27, P29, P38, P39, P43, P44, P46 to P50, or P53 to P65. `make independent-check` and the scripts of the
