@@ -12,4 +12,5 @@ Coordinators also trimmed at most 100 batches a second, and now go on at once.
 
 **Cost.** A job whose files are slow to come delays the early check of the next, which is then made when a rank arrives.
 
-**What is left.** In one recorded run, every machine drained, and two ranks were `restored` two epochs on without a `moved` for the epoch between. It has not been reproduced.
+**What is left.** In one recorded run, every machine drained, and two ranks were `restored` two epochs on without a `moved` for the epoch between.
+`tests/bugs/process/killed-on-arrival.py` gives the same gap by killing a rank just as it arrives, and is expected to fail.

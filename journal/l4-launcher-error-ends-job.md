@@ -13,5 +13,6 @@ meanwhile (`launcher/src/session/serving.rs`). Rewriting the diary only shortens
 **Tests.** `tests/bugs/power/io-error-ends-job.py`, `full-disk-deletes-diary.py`, `failed-sync-ends-job.py`, and `operations/launcher-write-error-ends-job.py`.
 
 **Cost.** A job whose error is for good stays in the pool until it is cancelled. One on a local pool, or under `--protect none`, has no next launcher, and still ends with the error.
+`tests/bugs/process/local-write-error-ends-job.py` shows that for a local pool, and is expected to fail.
 
 **Attacked** only by reading the change, which showed no fault.

@@ -8,3 +8,4 @@
 `tests/bugs/process/staged-library-lost-in-restore.py` shows it. It costs nothing.
 
 **What remains.** A staged library that only such a plug-in needs is still sought in the first folder.
+`tests/bugs/process/staged-dependency-lost-in-restore.py` shows that, and is expected to fail.

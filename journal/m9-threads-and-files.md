@@ -16,7 +16,7 @@ and stalled behind a writer that asked `MPI_Comm_rank` for its file's name.
 Where threads alternate on files, each call is a determinant, so each that needs a reply waits until that is stable.
 
 **What remains.** Two threads without MPI that use one file at once, and a thread whose number of calls depends on timing. Such a replay stops the job, or
-waits for a call that never comes.
+waits for a call that never comes. `tests/bugs/process/two-threads-one-file.py` shows the first, and is expected to fail.
 
 **Attacked** with a thread that makes hundreds of writes, which need no reply and leave no record. On a replay the main thread's next, new call came between them,
 and stopped the job. A change of source that the journal lacks now waits until the roll call has found every replay at its end (`log-overtakes-replayed-writer.py`).

@@ -17,5 +17,6 @@ every restarted seat would make each power cut need a `rebuild`. If two leaders 
 [copy](s5-copies-of-another-history.md) is deleted and no [output](r6-spliced-output.md) is spliced. The same holds for the other cases that
 [the documents](../docs/coordinators.md#what-remains-undetectable) list, since each is a fork or a loss of the log's end; a loss without a fork is followed by
 a revival, whose void the launcher checks.
+There is no script: two candidates must ask that seat for its vote in the same term, before and after its rollback, and the harness cannot steer etcd's elections.
 
 **Attacked** by reading, and with its script again, which holds.

@@ -12,6 +12,6 @@
 
 **Still open.** What a program makes of `cpuid`, of `-march=native` or of approximate reciprocals is not seen, nor is a module that it loads later compared for a rank that starts from the beginning
 ([mixed machines](mixed-machines.md#limits)). A replay on another make of processor is stopped if it sends or prints other bytes than were seen, but from there on it may compute other last bits unnoticed.
-No fix was tried, and there is no test, since that needs processors of two makes.
+No fix was tried. `tests/bugs/process/module-differs-between-machines.py` shows the case of the module, and is expected to fail. The rest has no test, since that needs processors of two makes.
 
 **Attacked** by running `difference-on-disk.py` again once the check had been [bounded for each turn](h9-long-logs-stop-the-agent.md). It held.

@@ -17,3 +17,4 @@ of which the user has a record. `--events` takes a link to `/dev/stdout` again.
 
 **What is left.** Only links in the current directory, temporary folders and `--allow-write` are suspected, so not those in the
 directory of a job that was launched elsewhere. A link that `--hide` names can be turned away. docs/security.md says so.
+`tests/bugs/security/links-from-elsewhere.py` shows both, and is expected to fail.
