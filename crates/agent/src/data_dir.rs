@@ -26,7 +26,14 @@ use crate::Error;
 pub(crate) struct DataDir {
     pub path: PathBuf,
     pub disk: DiskId,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for DataDir {
+    /// Closing would not be enough while a child that another thread is starting has a copy of the descriptor.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
 }
 
 impl DataDir {
@@ -39,7 +46,7 @@ impl DataDir {
         let path = path.canonicalize().map_err(failed)?;
         let _ = fs::remove_dir_all(path.join("scratch"));
         DirBuilder::new().mode(0o700).create(path.join("scratch")).map_err(failed)?;
-        Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, _lock: lock })
+        Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, lock })
     }
 
     /// A machine whose folder has been emptied has none of the copies that it is counted on for, so it must leave.
@@ -199,6 +206,13 @@ mod tests {
         let mut damaged = whole;
         damaged[first.len() + second.len() - 1] ^= 1;
         assert_eq!(unpack_records::<Record>(&damaged), [record(0), record(1)]);
+    }
+
+    #[test]
+    fn a_folder_is_free_again_although_a_child_has_yet_to_close_its_lock() {
+        let folder = tempfile::tempdir().unwrap();
+        let _inherited = DataDir::open(folder.path(), "m0").unwrap().lock.try_clone().unwrap();
+        DataDir::open(folder.path(), "m0").unwrap();
     }
 
     #[test]
