@@ -17,3 +17,6 @@ copy is from a ready holder: only then is the journal known to be whole.
 
 **Attacked** with about 1,000 simulated pauses of five kinds, with losses, power cuts and damage aimed at the repairs and rescues. None gave a wrong result, and single losses 15 s apart lost no job.
 One showed [S16](s16-paused-rank-without-holders.md). `operations/no-majority-repairs-nothing.py` shows what is left.
+
+**Tried and undone: `chaos` that strikes during repairs,** as long as a copy is left. A machine that a repair needs is given up 2 s later, and half the faults then met one.
+The tutorial's run with faults took over 100 s on a busy host, and its test ran out of time. So `chaos` waits for repairs as it did, unless it is given `--overlap`.

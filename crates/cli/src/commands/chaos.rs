@@ -27,7 +27,7 @@ pub struct Chaos {
     /// The mean time between faults
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "5s")]
     every: Duration,
-    /// Inject faults during recoveries too, and at a rank's last copy. Three in quick succession may take
+    /// Inject faults during recoveries too, and before lost copies are replaced. Three in quick succession may take
     /// every copy of a rank, or the coordinators' majority
     #[arg(long)]
     overlap: bool,
@@ -62,14 +62,14 @@ impl Chaos {
         loop {
             let gap = self.every.mul_f64(0.5 + mischief.random.f64());
             mischief.linger(gap);
+            if mischief.is_over || !self.overlap && !mischief.wait_for_repair() {
+                return Ok(());
+            }
             if deck.is_empty() {
                 deck = self.faults.clone();
             }
             let fault = deck.swap_remove(mischief.random.usize(..deck.len()));
             let rank = mischief.random.u32(..ranks);
-            if mischief.is_over || !self.overlap && !mischief.wait_until_survivable(fault, rank) {
-                return Ok(());
-            }
             mischief.inject(fault, rank)?;
         }
     }

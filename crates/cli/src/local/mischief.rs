@@ -63,10 +63,6 @@ impl Fault {
         !matches!(self, Fault::Kill | Fault::Destroy | Fault::Reboot | Fault::Freeze | Fault::Drain)
     }
 
-    fn strikes_one_machine(self) -> bool {
-        !matches!(self, Fault::Cut | Fault::Outage | Fault::PowerCut)
-    }
-
     fn name(self) -> String {
         clap::ValueEnum::to_possible_value(&self).expect("none is hidden").get_name().to_owned()
     }
@@ -118,21 +114,18 @@ impl<'a> Mischief<'a> {
         self.wait(Duration::MAX, |tally| tally.all_started() && tally.recovering.is_empty() && tally.pause.is_none())
     }
 
-    /// Like [`Mischief::wait_for_calm`], and while `fault` might take some rank's last copy. Repairs may be under way.
-    pub fn wait_until_survivable(&mut self, fault: Fault, rank: u32) -> bool {
+    /// Like [`Mischief::wait_for_calm`], and gives the pool time to replace the copies that it has lost.
+    pub fn wait_for_repair(&mut self) -> bool {
+        self.wait_for_calm();
+        self.linger_while(NOTICING_TIME, |job, members| job.short_of_copies(members).next().is_some());
+        self.wait_for_calm()
+    }
+
+    fn linger_while(&mut self, limit: Duration, condition: fn(&Job, &Members) -> bool) {
         let began = Instant::now();
-        while self.wait_for_calm() && began.elapsed() < NOTICING_TIME {
-            let victim = self.tally.process(rank).map(|(machine, _)| machine);
-            let is_exposed = |job: &Job, members: &Members| {
-                let is_spared = |holder| fault.strikes_one_machine() && Some(members.name(holder)) != victim;
-                job.short_of_copies(members).any(|it| !job.posts[it.0 as usize].sources(members).any(is_spared))
-            };
-            if !self.pool.may_have_job(is_exposed) {
-                break;
-            }
+        while !self.is_over && self.pool.may_have_job(condition) && began.elapsed() < limit {
             self.linger(Duration::from_millis(20));
         }
-        !self.is_over
     }
 
     pub fn linger(&mut self, time: Duration) {
