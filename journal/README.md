@@ -130,6 +130,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L17: a process wrote after the end of a job whose files nobody had fenced](l17-nobody-fences.md)
 - [L18: stdout to a pipe went no faster than one sync for each 4 KiB](l18-pipe-at-the-speed-of-syncs.md)
 - [L19: a stopped launcher woke after `cancel`, and wrote into the next job's file](l19-stopped-launcher-wakes.md)
+- [L23: a scratch file that still had its name made `attach` impossible](l23-new-scratch-file-blocks-attach.md)
 
 **Security**
 
@@ -183,6 +184,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M24: a command that is written to finds later files](m24-filters-run-late.md)
 - [M25: a restore mapped the lost machine's copy of the program](m25-lost-machines-program.md)
 - [M31: a checkpoint filled a mapping beyond the end of its file](m31-oversized-mapping.md)
+- [M32: two jobs share scratch files in /dev/shm](m32-two-jobs-share-shm.md)
 
 **Hangs and needless halts**
 

@@ -20,3 +20,5 @@ waits for a call that never comes. `tests/bugs/process/two-threads-one-file.py` 
 
 **Attacked** with a thread that makes hundreds of writes, which need no reply and leave no record. On a replay the main thread's next, new call came between them,
 and stopped the job. A change of source that the journal lacks now waits until the roll call has found every replay at its end (`log-overtakes-replayed-writer.py`).
+
+On a host with two tests on each core, the undisturbed run of `reader-thread-ends-job.py` once overran its 40 s, since each of its 8,000 reads waits for the launcher. That cost remains.

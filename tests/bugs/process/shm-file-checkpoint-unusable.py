@@ -16,4 +16,5 @@ def test(folder):
     return False, f"after {len(job.events('saved', rank=1))} saved checkpoints and one lost machine the job {ending}: {reason}"
 
 
+own_shared_memory()
 main(test)

@@ -13,4 +13,5 @@ def test(folder):
     return job.wait(0) == 0, f"exit code {job.wait(0)}, and stdout {job.stdout!r}"
 
 
+own_shared_memory()
 main(test)
