@@ -48,11 +48,11 @@ deploy-check:
 
 SUITES = $(addprefix suite-,$(filter-out site,$(basename $(notdir $(wildcard tests/tests/*)))))
 AT_ONCE = --no-print-directory --jobs --keep-going --output-sync
-.PHONY: quick-test test-binaries crate-tests suites bug-tests $(SUITES)
+.PHONY: quick-test test-binaries crate-tests tutorial-test suites bug-tests $(SUITES)
 
 test:
 	$(MAKE) $(AT_ONCE) lint dist test-binaries build/witness build/other-mpis/ready
-	$(MAKE) --no-print-directory --jobs=1 --keep-going crate-tests suites bug-tests
+	$(MAKE) --no-print-directory --jobs=1 --keep-going crate-tests tutorial-test suites bug-tests
 
 # The unit tests of the protocol and the MPI library, and the tests on real processes that take a few seconds each.
 quick-test: dist
@@ -69,12 +69,17 @@ crate-tests:
 	cargo test --no-fail-fast --workspace --exclude holdfast-testbed
 	cargo test -p holdfast-testbed --lib
 
+# It times what a reader would wait for on a computer of their own. Busy cores slow a virtual machine's other cores, so it runs alone.
+TUTORIAL = documents::the_tutorial_works_from_start_to_end
+tutorial-test:
+	MAKEFLAGS= cargo test -p holdfast-testbed --test commands -- --exact $(TUTORIAL)
+
 # The binaries in tests/ share the cores out among themselves, so none leaves cores idle while its last test ends.
 suites:
 	$(MAKE) $(AT_ONCE) $(SUITES)
 
 $(SUITES): suite-%:
-	MAKEFLAGS= cargo test -p holdfast-testbed --test $*
+	MAKEFLAGS= cargo test -p holdfast-testbed --test $* -- --skip $(TUTORIAL)
 
 bug-tests:
 	MAKEFLAGS= tests/bugs/run.py
