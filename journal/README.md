@@ -131,6 +131,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L18: stdout to a pipe went no faster than one sync for each 4 KiB](l18-pipe-at-the-speed-of-syncs.md)
 - [L19: a stopped launcher woke after `cancel`, and wrote into the next job's file](l19-stopped-launcher-wakes.md)
 - [L23: a scratch file that still had its name made `attach` impossible](l23-new-scratch-file-blocks-attach.md)
+- [L24: a launcher that stood still in a sync said that the pool had no majority](l24-slow-sync-blames-the-pool.md)
 
 **Security**
 

@@ -22,6 +22,8 @@ use crate::streams::Streams;
 const TICK: Millis = 100;
 /// Agents cannot dial a launcher, so it keeps a link open to each of the job's machines.
 const PING: Millis = 1_000;
+/// After a standstill of its own, a launcher has this long to hear of a majority again before it says that there is none.
+const CATCHING_UP: Millis = 3 * PING;
 
 /// What a launcher is there for.
 pub enum Errand {
@@ -60,6 +62,7 @@ pub struct Launcher {
     /// The machines that this launcher has heard from. A power cut ends their ids.
     heard: BTreeSet<MachineId>,
     pause: Option<String>,
+    catching_up_until: Millis,
     /// What the driver cannot write for now.
     no_room: Option<String>,
     is_unread: bool,
@@ -96,6 +99,7 @@ impl Launcher {
             consents_to: None,
             heard: BTreeSet::new(),
             pause: None,
+            catching_up_until: 0,
             no_room: None,
             is_unread: false,
             passed_over: BTreeSet::new(),
@@ -169,6 +173,13 @@ impl Launcher {
     /// Whether the driver is blocked in printing. The job runs on as far as its budget for output allows.
     pub fn handle_unread(&mut self, is_unread: bool) {
         self.is_unread = is_unread;
+    }
+
+    /// The driver has stood still until `now`, say in a slow sync, so the lack of news says nothing of the pool.
+    pub fn handle_standstill(&mut self, now: Millis) {
+        if self.pause.is_none() {
+            self.catching_up_until = now + CATCHING_UP;
+        }
     }
 
     /// The user agrees that survivors go back, if the job is halted when this launcher takes it over. No later halt counts.
@@ -374,7 +385,7 @@ impl Launcher {
             }
             (_, id) => id.zip(request).map(|(id, decree)| Decree::Job(id, decree)),
         };
-        let pause = match self.node.lacks_majority(now) {
+        let pause = match self.node.lacks_majority(now) && now >= self.catching_up_until {
             true => Some("no majority of the coordinators can be reached".into()),
             false => job.map_or_else(|| coming?.pause(&pool.members), |job| job.why_waiting(&pool.members)),
         };

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from rig import expected, main, need, note
+from rig import Missed, expected, main, need, note
 
 STEPS = 800
 
@@ -28,8 +28,7 @@ def scenario(pool):
         pool.heal(name)
     if job.wait(50) == 0 and job.text() == expected(9, STEPS):
         if not any("waiting for a machine" in event["reason"] for event in job.events("paused")):
-            print("skipped: the job ended with the right bytes, but this host moved the copies before it could be cut")
-            sys.exit(77)
+            raise Missed("the copies had moved before the cut")
         return True, "the job ended with the right bytes"
     note(drain.stderr.read().strip() if drain and drain.poll() is not None else "")
     codes = [pool.agents[name].poll() for name in three]

@@ -32,6 +32,8 @@ use crate::reply_queue::ReplyQueue;
 use crate::shortage::Shortage;
 use crate::tapes::MemoryTapes;
 
+/// The protocol is polled ten times a second, unless a disk holds the launcher up or it is stopped.
+const STANDSTILL: Millis = 2_000;
 const WAKER: Token = Token(0);
 /// The shell's code for a process that wrote to a closed pipe.
 const BROKEN_PIPE: i32 = 128 + 13;
@@ -151,6 +153,7 @@ pub struct Session {
     /// Since when it has waited for the last writes of a job that is aborted.
     flushing_since: Option<Instant>,
     leaving: bool,
+    polled_at: Millis,
     /// What it has failed to write. It leaves without another word to the pool.
     trouble: Option<String>,
     /// Why some of the job's stdout or stderr is lost here, even if the job has ended.
@@ -217,6 +220,7 @@ impl Session {
             ending: None,
             flushing_since: None,
             leaving: false,
+            polled_at: 0,
             trouble: None,
             unprinted: None,
             outdated: false,
@@ -319,11 +323,19 @@ impl Session {
         Ok(())
     }
 
+    fn poll_protocol(&mut self) -> Millis {
+        let now = self.millis();
+        if now > std::mem::replace(&mut self.polled_at, now) + STANDSTILL {
+            self.launcher.handle_standstill(now);
+        }
+        self.launcher.poll(now, &mut self.uplink, &mut self.tapes)
+    }
+
     /// Does all that can be done now, and returns when to come again at the latest.
     fn turn(&mut self) -> Instant {
         let guard = Guard::enter();
         self.read_mail();
-        self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
+        self.poll_protocol();
         self.chronicle.follow(&mut self.launcher);
         if self.launcher.is_behind() {
             self.give_up("the job's directory here is older than what its last launcher had published".into());
@@ -351,7 +363,7 @@ impl Session {
             let published: Vec<_> = std::mem::take(&mut self.newly_published).into_iter().collect();
             self.launcher.handle_published(&published, self.millis(), &mut self.tapes);
         }
-        let due = self.launcher.poll(self.millis(), &mut self.uplink, &mut self.tapes);
+        let due = self.poll_protocol();
         self.uplink.0.links.flush();
         if self.launcher.is_adrift(self.millis()) {
             self.scout.search(self.launcher.pool(), self.launcher.pool().view);
