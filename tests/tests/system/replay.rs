@@ -116,11 +116,18 @@ fn an_owner_and_both_holders_restart_alone_although_too_much_was_recorded_to_pig
     assert_eq!(judge(job.finish(), &laps(LAPS), &pool).restorations().count(), 3);
 }
 
+/// Nothing outside can aim a cut between a determinant and its holders' next write. One that destroys no determinant
+/// must be survived without a halt, and does not count.
 #[test]
 fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_to() {
-    const RANKS: usize = MACHINES;
+    const CUTS_MAX: usize = 6;
     let lane = Lane::take();
-    let mut pool = pool(&lane, MACHINES, hardware(&lane, 1));
+    assert!((0..CUTS_MAX).any(|_| halts_without_an_owners_log(&lane)), "no cut made the job halt");
+}
+
+fn halts_without_an_owners_log(lane: &Lane) -> bool {
+    const RANKS: usize = MACHINES;
+    let mut pool = pool(lane, MACHINES, hardware(lane, 1));
     let (mut job, rank, victims) = cut_power_under_a_flood(&mut pool);
     // The holders' own ranks may have a holder left, and are then restored at once, and only once.
     let placement = job.history();
@@ -129,13 +136,20 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
         _ => None,
     };
     let mut may_be_restored: Vec<_> = placement.kinds().filter_map(started_on_holders).collect();
-    // The last determinants were on the disk of the rank's own machine alone.
+    // The last determinants are mostly on the disk of the rank's own machine alone.
     std::fs::remove_dir_all(pool.disk(&victims[0]).join("records")).unwrap();
     victims.iter().for_each(|victim| pool.power_on(victim));
 
+    let first = job.finish();
+    if first.code == Some(0) {
+        // The laps agree only if every determinant that a survivor had seen was replayed.
+        assert_eq!(judge(first, &laps(LAPS), &pool).restorations().count(), 3);
+        return false;
+    }
+
     // Attaching again changes nothing.
     let mut stdout = String::new();
-    for halted in [job.finish(), pool.holdfast("attach", "1").finish()] {
+    for halted in [first, pool.holdfast("attach", "1").finish()] {
         let verdict = halted.stderr.lines().last().unwrap();
         let names_it = ["rank", "ranks"].iter().any(|word| verdict.contains(&format!("of {word} {rank}")));
         assert_eq!(halted.code, Some(69), "{}", halted.stderr);
@@ -150,6 +164,7 @@ fn a_job_whose_outcomes_are_gone_halts_and_takes_survivors_back_only_when_told_t
     let rest = pool.holdfast("attach", "--go-back 1").finish().succeeded();
     assert_eq!(rest.history.restorations().count(), RANKS);
     assert_eq!(stdout + &rest.stdout, laps(LAPS));
+    true
 }
 
 /// To the job this looks like a synced log that has lost its last writes, which a test cannot aim at.
