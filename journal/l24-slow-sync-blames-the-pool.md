@@ -8,4 +8,6 @@
 
 **Test.** `tests/bugs/process/slow-sync-blames-pool.py`.
 
-**Cost.** A real loss of the majority during such a standstill is told up to 3 s later.
+**Cost.** A real loss of the majority is told only 3 s after the last such standstill, so a series of slow syncs delays that for as long as it lasts.
+
+**Attacked** by reading, which found that, and that a launcher which is paused for another reason gets no such time.

@@ -21,3 +21,4 @@ One showed [S16](s16-paused-rank-without-holders.md). `operations/no-majority-re
 **Tried and undone: `chaos` that strikes during repairs,** as long as a copy is left. A machine that a repair needs is given up 2 s later, and half the faults then met one.
 The tutorial's run with faults took over 100 s on a busy host, and its test ran out of time. So `chaos` waits for repairs as it did, unless it is given `--overlap`.
 That was not the only cause: on cores that other tests shared, that run did not end in 110 s on dcc7773 either.
+So `make test` now runs the tutorial's test alone, with its limit and workload unchanged.

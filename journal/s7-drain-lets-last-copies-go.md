@@ -16,3 +16,5 @@ runs out while a job needs the disk of a lost one. `status` counts such copies.
 meanwhile, so that a machine which must go after SIGTERM takes nothing with it but its memory.
 
 **Attacked** by reading only, which found nothing.
+
+`drain-and-short-cut.py` once could not tell, on a host with two tests on each core: the copies had moved before its cut. That still fails the suite, and its aim has not been mended.
