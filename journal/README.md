@@ -58,6 +58,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The solver and the testbed](testbed.md)
 - [The independent check](independent-check.md)
 - [The check of every promise](promise-check.md)
+- [What became of the limits that were admitted before](admitted-limits.md)
 
 **What was measured**
 
@@ -86,6 +87,10 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R12: a replay could differ unnoticed, beyond the first 2 MiB of a log on disk](r12-replay-unchecked-on-disk.md)
 - [R13: a replay counted as ended before the message of its last determinant had come](r13-last-determinant.md)
 - [R14: replays counted as ended while only a silent launcher knew better](r14-silent-launcher.md)
+- [R40: a replay runs the rebuilt program of a script](r40-scripts-program-rebuilt.md)
+- [R41: file calls that bypass the launcher are not replayed](r41-calls-that-bypass-the-launcher.md)
+- [R42: threads that hold a lock across an MPI call cannot replay](r42-threads-and-a-lock.md)
+- [R43: `tmpfile` ends the job at a replay if `/tmp` has no `O_TMPFILE`](r43-tmpfile-fallback.md)
 
 **Saved checkpoints were deleted or abandoned**
 
@@ -106,6 +111,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [S15: output came to rely on a log that one disk had](s15-log-on-one-disk.md)
 - [S16: a paused job's rank that had lost both holders was never saved again](s16-paused-rank-without-holders.md)
 - [S17: a signal from outside ended the job if the program's handler passed it on](s17-caught-signal-ends-job.md)
+- [S40: a file that was opened before joining ties a checkpoint to its machine](s40-early-file-voids-checkpoint.md)
 
 **The launcher and the archive lost output**
 
@@ -132,6 +138,9 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L19: a stopped launcher woke after `cancel`, and wrote into the next job's file](l19-stopped-launcher-wakes.md)
 - [L23: a scratch file that still had its name made `attach` impossible](l23-new-scratch-file-blocks-attach.md)
 - [L24: a launcher that stood still in a sync said that the pool had no majority](l24-slow-sync-blames-the-pool.md)
+- [L40: `restart` repeats commands, and does not undo them](l40-restart-repeats-commands.md)
+- [L41: after `attach`, standard input is cut short or read twice](l41-attach-and-stdin.md)
+- [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)
 
 **Security**
 
@@ -156,6 +165,9 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X19: a job can read the data folder of another pool's agent on its computer](x19-other-pools-data-folder.md)
 - [X20: a link that one job left had the next one granted `~/.ssh`](x20-planted-links-in-options.md)
 - [X21: a machine could take back a job's `--hide`](x21-data-folder-undoes-hide.md)
+- [X40: a job in the home folder can make a login file](x40-login-file-in-home.md)
+- [X41: a private file that appears later is not hidden from a running rank](x41-later-private-file.md)
+- [X42: the stack's canary follows from the time of the launch](x42-canary-from-launch-time.md)
 
 **Legal programs went wrong**
 
@@ -186,6 +198,11 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M25: a restore mapped the lost machine's copy of the program](m25-lost-machines-program.md)
 - [M31: a checkpoint filled a mapping beyond the end of its file](m31-oversized-mapping.md)
 - [M32: two jobs share scratch files in /dev/shm](m32-two-jobs-share-shm.md)
+- [M40: a shared mapping of a file misses later writes](m40-mapping-misses-writes.md)
+- [M41: rarer file calls differ from Linux's](m41-rare-file-calls.md)
+- [M42: commands and children lack their rank's environment and open files](m42-children-inherit-too-little.md)
+- [M43: a mutex with priority inheritance hangs a restored rank](m43-mutexes-after-a-restore.md)
+- [M44: a thread's file call waits while the first thread waits in MPI](m44-thread-file-waits-for-mpi.md)
 
 **Hangs and needless halts**
 
@@ -202,3 +219,6 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [H10: `check` called an unsafe program safe](h10-check-excuses-results.md)
 - [H11: `resume` exited with 0 and did nothing](h11-resume-does-nothing.md)
 - [H12: wrong names and order in errors and events, and an agent's memory grew](h12-names-order-and-memory.md)
+- [H40: a drain does not end while the leader cannot reach the seat that stays](h40-drain-beside-a-dead-link.md)
+- [H41: an `attach` that must make way at once dies of the signal](h41-attach-dies-of-a-signal.md)
+- [H42: after a power cut, a job that lacks one rank's copies names all ranks](h42-pause-names-every-rank.md)

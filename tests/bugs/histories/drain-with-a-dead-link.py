@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 # Bug H4.
 """Of three machines, two are drained, while the link between the third and etcd's leader is dead (and relayed).
-The job must go on, or say `paused`. With --control the link is sound. With --to-the-end the drains run out."""
+The job must go on, or say `paused`. With --control the link is sound. With --to-the-end the drains run out.
+With --must-end the drains must also be over within 15 s."""
 
 import sys
 import time
@@ -37,6 +38,11 @@ def main(folder):
     say("the job goes on; draining", leavers)
     for machine in leavers:
         machine.agent.terminate()
+    if "--must-end" in sys.argv:
+        until(lambda: not any(machine.is_on for machine in leavers), 15)
+        draining = [machine for machine in leavers if machine.is_on]
+        print(f"after 15 s these still drain: {draining}")
+        return int(bool(draining))
     end, running_since = time.time() + 50, None
     while time.time() < end and any(machine.is_on for machine in leavers):
         state, _ = job.state()
