@@ -7,9 +7,13 @@
 **Fix.** Headers and old contents have checksums, which are checked before anything changes. A bad record is torn only if it is the last, and is cut short
 or has zeros for a whole sector, so a flipped bit is damage even there. The job's description, its programs, its owner and the printed lines are frames with checksums.
 
-**Tests.** `tests/bugs/power/undo-log-damage-unseen.py`, `no_flipped_bit_passes_for_a_torn_end`, `a_dry_run_misses_whatever_no_command_has_removed`.
+An attack then showed that a log which had lost whole records, or all, still ended with 0 and doubled lines. So a second file has the log's length, and is synced after each record and before its request.
+The undo folder notes the number of its last log, so that a lost one is missed too. Files that are kept whole beside a log have a size and a checksum.
 
-**Cost.** Old contents are read once more as they are saved, and at a restart. The formats changed. A damaged log still ends the way back to its sets,
-and files that are kept whole beside it are no better protected than the user's own.
+**Tests.** `tests/bugs/power/undo-log-damage-unseen.py`, `undo-log-cut-short.sh`, `process/last-undo-log-lost.py`, `no_flipped_bit_passes_for_a_torn_end`, `a_dry_run_misses_whatever_no_command_has_removed`,
+`a_dry_run_finds_lost_records_and_damaged_copies`.
 
-**Attacked** with a log that has lost all of its records, which still ends with 0 and doubled lines. `undo-log-cut-short.sh` is expected to fail.
+**Cost.** Two syncs for each record. Old contents, and each old file that the job removes or replaces, are read once more as they are saved, and at a restart. The formats changed.
+
+**Still open.** There is no second copy, so a damaged log ends the way back to its sets; `undo-log-not-repaired.sh` is expected to fail. A removed file that has other names, or was swapped, is kept by a link through which it
+may rightly change, so it has no checksum.

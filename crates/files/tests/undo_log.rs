@@ -213,3 +213,33 @@ fn a_dry_run_misses_whatever_no_command_has_removed() {
     assert!(refusal(Some("true"), |work| fs::write(work.join("d/a"), "").unwrap()).contains("has only 1048576 of"));
     assert!(refusal(None, |work| fs::write(work.join("log/data"), vec![6; 1 << 20]).unwrap()).contains("damaged"));
 }
+
+/// Removes the old file `a`, and has had the open `b` without a name at the checkpoint. Does `harm` to the log's folder, and makes a dry run.
+fn dry_run_of_copies(harm: impl FnOnce(&Path)) -> Result<(), String> {
+    let root = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (work, log) = (root.path(), root.path().join("log"));
+    ["a", "b"].iter().for_each(|name| fs::write(work.join(name), "old").unwrap());
+    let mut service = FileService::new(Policy::uniform(Access::Write), || {});
+    [(0, 1, 0), (11, 1, 2)].into_iter().for_each(|step| carry_out(&mut service, work, 0, step));
+    service.log_changes(UndoLog::create(&log, &[]).unwrap());
+    let checkpoint = service.checkpoint().unwrap();
+    carry_out(&mut service, work, 1, (11, 0, 2));
+    harm(&log);
+    dry_run(&[log], &checkpoint)
+}
+
+#[test]
+fn a_dry_run_finds_lost_records_and_damaged_copies() {
+    let refusal = |prefix: &str, contents: &str| {
+        let is_meant = |path: &PathBuf| path.file_name().unwrap().as_bytes().starts_with(prefix.as_bytes());
+        let harm = |log: &Path| {
+            let mut paths = fs::read_dir(log).unwrap().map(|entry| entry.unwrap().path());
+            fs::write(paths.find(|path| is_meant(path) && path.extension().is_none()).unwrap(), contents).unwrap();
+        };
+        dry_run_of_copies(harm).unwrap_err()
+    };
+    assert_eq!(dry_run_of_copies(|_| ()), Ok(()));
+    for (prefix, contents) in [("log", ""), ("length", ""), ("kept-", "odd"), ("kept-", "ol"), ("unnamed-", "odd")] {
+        assert!(refusal(prefix, contents).contains("damaged"), "{prefix}");
+    }
+}

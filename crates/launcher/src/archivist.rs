@@ -96,9 +96,12 @@ impl Archivist {
     fn begin_log(&mut self, files: &mut FileService) -> io::Result<u64> {
         self.lock = self.lock.take().or_else(|| self.folder.lock());
         let earlier = self.folder.numbers();
-        let number = earlier.last().map_or(1, |last| last + 1);
+        // If the last one may be lost, a gap keeps any rollback from passing it.
+        let number = self.folder.last_number().or(earlier.last().map(|last| last + 1)).unwrap_or(0) + 1;
         let earlier = Vec::from_iter(earlier.into_iter().map(|number| self.folder.log(number)));
-        files.log_changes(UndoLog::create(&self.folder.log(number), &earlier)?);
+        let log = UndoLog::create(&self.folder.log(number), &earlier)?;
+        self.folder.set_last_number(number)?;
+        files.log_changes(log);
         self.echoes.keep_in(&self.folder.log(number)).ok();
         Ok(number)
     }

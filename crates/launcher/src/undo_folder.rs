@@ -4,11 +4,12 @@
 //! job, staged      what it runs
 //! owner            the job that last went on from here, and the output that its launchers have not had to print
 //! lock             held by that job's launcher
+//! last             the highest N, so that a lost log is missed
 //! N/checkpoint     the launcher's own part of set N
 //! N/log, ...       undoes the changes to files from then until the next N
 //! N/stdout         what was printed in that time
 //! N/spooled        what a restart has found in the spool of the job that stopped then
-//! spool-ID         the stdout of a job on a local pool, if that goes to a file
+//! spool-ID         the stdout of a job on a local pool
 //! ```
 //!
 //! The job cannot reach this folder, as it can the archive. Its commands can make up another, though, so what the job may
@@ -29,6 +30,7 @@ use crate::{echoes, frames};
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 const OWNER: &str = "owner";
+const LAST: &str = "last";
 
 /// The path of one.
 #[derive(Clone)]
@@ -120,14 +122,28 @@ impl UndoFolder {
         numbers
     }
 
+    /// The number of the last log that has been begun, even if it is lost. None if that is not known.
+    pub(crate) fn last_number(&self) -> Option<u64> {
+        let noted = match self.read(LAST) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            bytes => decode(&bytes.ok()?)?,
+        };
+        Some(self.numbers().into_iter().fold(noted, u64::max))
+    }
+
+    /// Before the log of this number is used.
+    pub(crate) fn set_last_number(&self, number: u64) -> io::Result<()> {
+        self.write(LAST, &encode(&number))
+    }
+
     pub(crate) fn log(&self, number: u64) -> PathBuf {
         self.0.join(number.to_string())
     }
 
     /// The sets to whose moments the files can be returned, with the newest first.
     pub fn reachable_sets(&self) -> Vec<u64> {
-        let numbers = self.numbers();
-        let in_a_row = numbers.iter().rev().zip((0..=numbers.last().copied().unwrap_or(0)).rev());
+        let (last, numbers) = (self.last_number().unwrap_or(0), self.numbers());
+        let in_a_row = numbers.iter().rev().zip((0..=last).rev());
         let whole = in_a_row.take_while(|(number, wanted)| *number == wanted && UndoLog::is_whole(&self.log(*wanted)));
         whole.map(|(_, number)| number).filter(|number| self.log(*number).join(CHECKPOINT).exists()).collect()
     }

@@ -2,7 +2,8 @@
 # Bug L10.
 """One flipped bit in the length of an undo record passes for a torn end. `restart` ignores the rest, and ends with 0 and doubled lines.
 
-CONTROL=1 flips a bit in the record's body instead, which is found. With the argument "cut", the log loses all of its records."""
+CONTROL=1 flips a bit in the record's body instead, which is found. With the argument "cut", the log loses all of its records.
+With "repair", a refusal is not enough."""
 import os
 import sys
 import powercut as pc
@@ -25,7 +26,7 @@ def test(lab):
     lab.boot(lab.desk)
     restart = lab.launch("restart", archive, pool=False)
     code, wrong = restart.wait(60), pc.differences(expected, lab.job)
-    return code not in (0, None) or not wrong, f"restart exited with {code}; {wrong if code == 0 else restart.last_words()}"
+    return code not in (0, None) and "repair" not in sys.argv or not wrong, f"restart exited with {code}; {wrong if code == 0 else restart.last_words()}"
 
 
 pc.main(test)

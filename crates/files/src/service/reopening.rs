@@ -82,6 +82,12 @@ impl Closed {
         })
     }
 
+    /// The copies beside an undo log of the files that had no name.
+    pub fn unnamed_copies(&self) -> HashSet<&Path> {
+        let unnamed = self.handles.values().flatten().filter(|handle| handle.source == Source::Unnamed);
+        unnamed.map(|handle| handle.path.as_ref()).collect()
+    }
+
     /// Follows a renaming that was carried out and not recorded.
     pub fn rename(&mut self, from: &Path, to: &Path) {
         for handle in self.handles.values_mut().flatten() {
@@ -198,7 +204,7 @@ impl OpenFiles {
             } else if file.metadata()?.is_file() {
                 let copy = folder.join(format!("unnamed-{:x}-{:x}", handle.id.device, handle.id.inode));
                 if !copy.exists() {
-                    undo::copy(File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?, &Place::of(&copy)?)?;
+                    undo::copy_unnamed(File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?, &copy)?;
                 }
                 (handle.path, handle.source) = (copy.into(), Source::Unnamed);
             } else {

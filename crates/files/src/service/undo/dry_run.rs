@@ -16,7 +16,7 @@ use rustix::io::Errno;
 
 use super::record::{self, DATA, Record};
 use super::rollback::{kept_at, permit};
-use super::{disk, gone};
+use super::{check_unnamed, disk, gone};
 use crate::service::paths::Place;
 use crate::service::reopening::Closed;
 use crate::wire::FileId;
@@ -87,6 +87,9 @@ impl DryRun {
             let path = path.display();
             return Err(io::Error::other(format!("{path} is missing, not mounted, or behind a symbolic link{advice}")));
         }
+        for path in open.unnamed_copies() {
+            check_unnamed(path).map_err(|error| record::cannot_restore(path, &error))?;
+        }
         for (id, (path, size)) in self.sizes.iter().filter(|(_, (path, _))| !self.is_gone(path)) {
             let mut ranges = self.bytes[id].clone();
             ranges.sort_by_key(|range| range.start);
@@ -136,10 +139,11 @@ impl DryRun {
                 self.file(path)?.inspect(|id| _ = self.sizes.remove(id));
                 self.set(path, Entry::Absent);
             }
-            Record::File { kept, .. } if found.is_none() => {
+            Record::File { kept, digest, .. } if found.is_none() => {
                 let kept = kept_at(folder, kept)?;
                 kept.stat().map_err(|error| io::Error::other(format!("the undo log lacks its copy: {error}")))?;
-                self.set(path, Entry::At(kept.path));
+                self.set(path, Entry::At(kept.path.clone()));
+                digest.iter().try_for_each(|digest| digest.check(&kept))?;
             }
             Record::Link { .. } if found.is_none() => self.set(path, Entry::Made(FileType::Symlink)),
             Record::Folder { .. } if found.is_none() => self.set(path, Entry::Made(FileType::Directory)),

@@ -28,13 +28,15 @@ use crate::wire::script::Cue;
 use crate::wire::{FileId, Request, Status, Target};
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
-use record::{DATA, LOG, Record};
+use record::{DATA, Digest, LENGTH, LOG, Record, note_length};
 pub use rollback::roll_back;
 
 /// The start of the name of a folder of undo logs. A job does not see those when it lists its directory.
 pub const UNDO_PREFIX: &str = ".holdfast-undo-";
 /// Old contents are saved in aligned pieces of this size, so that small writes share a sync.
 const BLOCK: u64 = 1 << 20;
+/// The extension of the file beside the copy of one that has no name.
+const DIGEST: &str = "digest";
 
 type FindName<'a> = &'a dyn Fn() -> io::Result<Name>;
 
@@ -44,6 +46,7 @@ pub struct UndoLog {
     /// Each with its length.
     log: (File, u64),
     data: (File, u64),
+    length: File,
     changed: HashMap<FileId, Changed>,
     /// The file that the last request was to create.
     creating: Option<PathBuf>,
@@ -70,12 +73,28 @@ fn status(path: &Path) -> Option<Status> {
 }
 
 /// Copies a file with its mode and time, durably. The kernel shares the blocks where the file system can.
-pub(super) fn copy(mut from: File, to: &Place) -> io::Result<()> {
+fn copy(mut from: File, to: &Place) -> io::Result<()> {
     let (original, mut copy) = (from.metadata()?, to.create()?);
     io::copy(&mut from, &mut copy)?;
     copy.set_permissions(original.permissions())?;
     copy.set_modified(original.modified()?)?;
     copy.sync_all()
+}
+
+/// Copies a file that has no name to beside a log, with its digest.
+pub(super) fn copy_unnamed(from: File, to: &Path) -> io::Result<()> {
+    let place = Place::of(to)?;
+    copy(from, &place)?;
+    let file = Place::of(&to.with_extension(DIGEST))?.create()?;
+    file.write_all_at(&postcard::to_allocvec(&Digest::of(&place)?).expect("plain data"), 0)?;
+    file.sync_all()
+}
+
+/// Fails unless that copy is as it was made.
+fn check_unnamed(path: &Path) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    Place::of(&path.with_extension(DIGEST))?.open_plain(OFlags::RDONLY)?.take(BLOCK).read_to_end(&mut bytes)?;
+    postcard::from_bytes::<Digest>(&bytes).map_err(io::Error::other)?.check(&Place::of(path)?)
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {
@@ -96,12 +115,25 @@ impl UndoLog {
         fs::create_dir_all(&draft)?;
         let create = |name| File::options().read(true).write(true).create(true).truncate(true).open(draft.join(name));
         let (log, data, _) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?);
+        let length = create(LENGTH)?;
+        note_length(&length, 0)?;
         sync_folder(&draft)?;
         fs::rename(&draft, folder)?;
         sync_folder(folder.parent().unwrap_or(folder))?;
         let (changed, file_systems) = (HashMap::new(), HashSet::from([folder.metadata()?.dev()]));
         let folder = folder.into();
-        Ok(UndoLog { folder, log, data, changed, creating: None, last_request: 0, unsynced, file_systems, needed })
+        Ok(UndoLog {
+            folder,
+            log,
+            data,
+            length,
+            changed,
+            creating: None,
+            last_request: 0,
+            unsynced,
+            file_systems,
+            needed,
+        })
     }
 
     /// Whether the log in `folder` has every change that was made while it was in use.
@@ -169,7 +201,7 @@ impl UndoLog {
                 path.map_or(Ok(()), |path| self.append(Record::Absent(path.clone().into())))
             }
             (&Request::Remove { path, .. }, _) => {
-                named(path, false).map_or(Ok(()), |path| self.before_removal(&path, is_open))
+                named(path, false).map_or(Ok(()), |path| self.before_removal(&path, false, is_open))
             }
             (&Request::Rename { from, to, flags }, _) => match named(from, false).zip(named(to, false)) {
                 Some((from, to)) => self.before_rename(from, to, RenameFlags::from_bits_retain(flags), is_open),
@@ -184,7 +216,7 @@ impl UndoLog {
     /// Takes back the records of a rename that has failed. Once other changes follow, a rollback could not tell that it has.
     pub(super) fn retract(&mut self) {
         fs::remove_file(self.folder.join(format!("kept-{}", self.last_request))).ok();
-        if self.log.0.set_len(self.last_request).is_ok() {
+        if note_length(&self.length, self.last_request).and_then(|()| self.log.0.set_len(self.last_request)).is_ok() {
             // Or a power cut could leave the next record mixed with these, which is damage.
             self.log.0.sync_data().ok();
             self.log.1 = self.last_request;
@@ -246,7 +278,8 @@ impl UndoLog {
         Ok(())
     }
 
-    fn before_removal(&mut self, path: &Path, is_open: impl Fn(FileId) -> bool) -> io::Result<()> {
+    /// A file that `is_swapped` gets another name for this one.
+    fn before_removal(&mut self, path: &Path, is_swapped: bool, is_open: impl Fn(FileId) -> bool) -> io::Result<()> {
         let Some(status) = status(path) else { return Ok(()) };
         let record = match FileType::from_raw_mode(status.mode) {
             FileType::Directory => Record::Folder { path: path.into(), mode: status.mode },
@@ -259,11 +292,14 @@ impl UndoLog {
                 // A rank may go on writing to a file that has no name.
                 let place = Place::exactly(path)?;
                 let link = || rustix::fs::linkat(&place.folder, place.name(), CWD, &to, AtFlags::empty());
-                if is_open(status.id) && status.links == 1 || link().is_err() {
+                let is_copied = is_open(status.id) && status.links == 1 || link().is_err();
+                if is_copied {
                     copy(place.open_plain(OFlags::RDONLY)?, &Place::of(&to)?)?;
                 }
                 sync_folder(&self.folder)?;
-                Record::File { path: path.into(), kept }
+                let is_final = is_copied || status.links == 1 && !is_swapped;
+                let digest = Place::of(&to).ok().filter(|_| is_final).and_then(|kept| Digest::of(&kept).ok());
+                Record::File { path: path.into(), kept, digest }
             }
             _ => return Ok(()),
         };
@@ -283,11 +319,11 @@ impl UndoLog {
                 return Err(io::Error::other("it swapped a folder"));
             }
             return [from, to].into_iter().try_for_each(|path| {
-                self.before_removal(&path, &is_open)?;
+                self.before_removal(&path, true, &is_open)?;
                 self.append(Record::Absent(path.clone().into()))
             });
         }
-        self.before_removal(&to, is_open)?;
+        self.before_removal(&to, false, is_open)?;
         self.append(Record::Moved { from: from.into(), to: (&to).into() })
     }
 
@@ -314,8 +350,13 @@ impl UndoLog {
     /// After a failure the next record takes its place.
     fn write(&mut self, record: &Record) -> io::Result<()> {
         let (bytes, (log, length)) = (record.encode(), &mut self.log);
-        log.write_all_at(&bytes, *length).and_then(|()| log.sync_data()).inspect_err(|_| _ = log.set_len(*length))?;
-        *length += bytes.len() as u64;
+        let end = *length + bytes.len() as u64;
+        let written = log.write_all_at(&bytes, *length).and_then(|()| log.sync_data());
+        written.and_then(|()| note_length(&self.length, end)).inspect_err(|_| {
+            note_length(&self.length, *length).ok();
+            log.set_len(*length).ok();
+        })?;
+        *length = end;
         Ok(())
     }
 }

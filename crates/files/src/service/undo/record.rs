@@ -7,13 +7,17 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
+use crate::service::paths::Place;
 use crate::wire::Status;
 
 pub(super) const LOG: &str = "log";
 /// The old contents of files, one stretch after another.
 pub(super) const DATA: &str = "data";
+/// How far the log reaches at least, with a checksum. It grows after the log, and shrinks before it.
+pub(super) const LENGTH: &str = "length";
 const HEADER: usize = 12;
 /// A disk writes this much whole or not at all.
 const SECTOR: usize = 512;
@@ -24,7 +28,8 @@ pub(super) enum Record {
     /// Nothing had this name.
     Absent(OsString),
     /// A file that was about to lose this name. It is kept beside the log under another.
-    File { path: OsString, kept: String },
+    /// It has no digest if it can still be changed under a third.
+    File { path: OsString, kept: String, digest: Option<Digest> },
     /// A symbolic link that was about to be removed.
     Link { path: OsString, text: OsString },
     /// An empty folder that was about to be removed.
@@ -78,9 +83,38 @@ impl Record {
             records.push((at as u64, record));
             at += HEADER + length;
         }
-        is_torn(&log, at)
+        let length = fs::read(folder.join(LENGTH))?;
+        let noted = length.first_chunk().map(|it| u64::from_le_bytes(*it)).filter(|it| encode_length(*it) == length);
+        (is_torn(&log, at) && noted.is_some_and(|noted| noted <= at as u64))
             .then_some(records)
             .ok_or(io::Error::new(io::ErrorKind::InvalidData, "the undo log is damaged"))
+    }
+}
+
+fn encode_length(length: u64) -> Vec<u8> {
+    [&length.to_le_bytes()[..], &crc32fast::hash(&length.to_le_bytes()).to_le_bytes()].concat()
+}
+
+/// Replaces what the file [`LENGTH`] says, durably.
+pub(super) fn note_length(file: &File, length: u64) -> io::Result<()> {
+    file.write_all_at(&encode_length(length), 0).and_then(|()| file.sync_data())
+}
+
+/// The size and checksum of a file that is kept whole beside a log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Digest(u64, u32);
+
+impl Digest {
+    pub fn of(place: &Place) -> io::Result<Digest> {
+        let file = place.open_plain(OFlags::RDONLY)?;
+        let size = file.metadata()?.len();
+        Ok(Digest(size, checksum(&file, 0..size)?))
+    }
+
+    /// Something outside the job, such as the shell that has redirected its stdout, may go on appending to the file.
+    pub fn check(self, place: &Place) -> io::Result<()> {
+        let is_sound = checksum(&place.open_plain(OFlags::RDONLY)?, 0..self.0).ok() == Some(self.1);
+        is_sound.then_some(()).ok_or_else(|| io::Error::other(format!("the copy {} is damaged", place.path.display())))
     }
 }
 
@@ -123,6 +157,7 @@ mod tests {
     #[test]
     fn no_flipped_bit_passes_for_a_torn_end() {
         let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(LENGTH), encode_length(0)).unwrap();
         let read = |log: &[u8]| {
             fs::write(folder.path().join(LOG), log).unwrap();
             Record::read_all(folder.path()).map(|records| records.len()).ok()

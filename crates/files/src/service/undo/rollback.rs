@@ -15,7 +15,7 @@ use holdfast_sandbox::{Access, Policy};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, renameat, symlinkat, unlinkat};
 use rustix::io::Errno;
 
-use super::record::{DATA, LOG, Record, cannot_restore};
+use super::record::{DATA, LENGTH, LOG, Record, cannot_restore, note_length};
 use super::{copy, disk};
 use crate::service::paths::{Place, is_the_launchers};
 
@@ -24,6 +24,7 @@ use crate::service::paths::{Place, is_the_launchers};
 /// effects stay.
 pub fn roll_back(folder: &Path, policy: &Policy, mut unknown: impl FnMut(String)) -> io::Result<()> {
     let log = Place::of(&folder.join(LOG))?.open_plain(OFlags::WRONLY)?;
+    let length = Place::of(&folder.join(LENGTH))?.open_plain(OFlags::WRONLY)?;
     for (offset, record) in Record::read_all(folder)?.into_iter().rev() {
         if let Record::Command(command) = &record {
             unknown(command.clone());
@@ -36,6 +37,7 @@ pub fn roll_back(folder: &Path, policy: &Policy, mut unknown: impl FnMut(String)
             }
         });
         applied.map_err(|error| cannot_restore(paths[0], &error))?;
+        note_length(&length, offset)?;
         log.set_len(offset)?;
         log.sync_data()?;
     }
