@@ -141,6 +141,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L40: `restart` repeats commands, and does not undo them](l40-restart-repeats-commands.md)
 - [L41: after `attach`, standard input is cut short or read twice](l41-attach-and-stdin.md)
 - [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)
+- [L55: no set was archived while an open file had lost its name and had another](l55-lost-name-stops-archive.md)
 
 **Security**
 

@@ -110,6 +110,7 @@ impl FileService {
     /// Logs all changes from now on in `log`.
     pub fn log_changes(&mut self, log: UndoLog) {
         self.files.undo_log = Some(log);
+        self.files.find_lost_names();
         // A command that is running goes on changing files.
         for (rank, stream) in &self.streams {
             let request = wire::first_frame(&stream.errand).and_then(|body| postcard::from_bytes(body).ok());

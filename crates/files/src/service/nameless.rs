@@ -6,18 +6,21 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use holdfast_sandbox::Access;
 use rustix::fs::{self, AtFlags, CWD, Mode};
 use rustix::io::{Errno, Result};
 
 use super::grants::end_grants;
 use super::open_files::{OpenFiles, Opened};
-use super::paths::{Place, errno};
+use super::paths::{Place, errno, is_the_launchers};
 use super::unsynced::sync_path;
 use crate::wire::{Answer, FileId};
 
 const PREFIX: &str = "removed-";
+/// The search for a file's other name looks at no more names than this.
+const SEARCHED_MAX: usize = 1 << 18;
 
 /// A copy among the records that is not in use yet, and the mode of its original.
 type Copy = Option<(File, Mode)>;
@@ -57,6 +60,35 @@ impl OpenFiles {
     pub fn note_link(&mut self, path: &[u8]) {
         let (id, path) = (self.found_at(path).map(|it| it.id), self.paths.writable(path, false));
         self.handles.values_mut().filter(|it| Some(it.id) == id).for_each(|opened| opened.linked_to.clone_from(&path));
+    }
+
+    /// Looks for another name of each file that is open for writing and has lost its own, wherever the job may write.
+    pub fn find_lost_names(&mut self) {
+        let lost = self.handles.values().filter(|it| it.writable && matches!(self.name_of(it), Ok(Name::Unknown)));
+        let lost: std::collections::HashMap<_, _> = lost.map(|opened| (opened.real_id, opened.path())).collect();
+        for (id, old) in lost {
+            let path = self.search(id, &old);
+            self.handles.values_mut().filter(|it| it.real_id == id).for_each(|it| it.linked_to.clone_from(&path));
+        }
+    }
+
+    /// Goes through the folders around its `old` name first.
+    fn search(&self, id: FileId, old: &Path) -> Option<PathBuf> {
+        let policy = &self.paths.policy;
+        let mut unseen = Vec::from_iter(policy.writable().map(Path::to_owned));
+        unseen.sort_by_key(|root| old.starts_with(root).then(|| root.as_os_str().len()));
+        for _ in 0..SEARCHED_MAX {
+            let path = unseen.pop()?;
+            let found = path.symlink_metadata().ok().filter(|it| it.dev() == id.device);
+            match found.filter(|_| policy.access(&path) == Access::Write && !is_the_launchers(&path)) {
+                Some(found) if found.ino() == id.inode => return Some(path),
+                Some(found) if found.is_dir() => {
+                    unseen.extend(path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()));
+                }
+                _ => {}
+            }
+        }
+        None
     }
 
     /// Keeps the open file at `path`, if there is one, and only then calls `act`, which may take that name from it.
