@@ -10,9 +10,12 @@ succeed without them. For the same reason a program's own `fsync` is left to the
 not passed to the program. An entry of the diary that finds no room waits in memory while the job is paused, and nothing is served, printed or acknowledged
 meanwhile (`launcher/src/session/serving.rs`). Rewriting the diary only shortens it, so it is skipped if it does not fit.
 
-**Tests.** `tests/bugs/power/io-error-ends-job.py`, `full-disk-deletes-diary.py`, `failed-sync-ends-job.py`, and `operations/launcher-write-error-ends-job.py`.
+A job on a local pool, or under `--protect none`, has no next launcher. There an error that may pass (`may_pass`) is treated as a full disk is: the job pauses and says why, and the request or the line
+of stdout is tried again. An append is repeated only if the file has its old size. A request that works after an `EIO` is followed by a sync, since the error may have been that of earlier writes.
 
-**Cost.** A job whose error is for good stays in the pool until it is cancelled. One on a local pool, or under `--protect none`, has no next launcher, and still ends with the error.
-`tests/bugs/process/local-write-error-ends-job.py` shows that for a local pool, and is expected to fail.
+**Tests.** `tests/bugs/power/io-error-ends-job.py`, `full-disk-deletes-diary.py`, `failed-sync-ends-job.py`, `operations/launcher-write-error-ends-job.py`, `process/local-write-error-ends-job.py` and `local-outage-ends-job.py`.
 
-**Attacked** only by reading the change, which showed no fault.
+**Cost.** A job whose error is for good stays until it is cancelled. On a local pool that includes a descriptor which has gone stale. Each append costs one more `fstat`.
+
+**Still open.** Without a next launcher, a failed sync ends the job with that error. Such a launcher acknowledges writes unsynced, so the ranks have forgotten what the kernel has dropped, and trying again would
+hide the loss. A fix needs the diary and its syncs on local pools too. `process/local-failed-sync-ends-job.sh` is expected to fail.

@@ -89,6 +89,10 @@ impl Sink for Outlet {
         if *self == Outlet::Stderr { Ok(()) } else { written }
     }
 
+    fn waits_for_storage(&self) -> bool {
+        *self == Outlet::Stdout && self.file().is_some()
+    }
+
     fn sync(&mut self) -> io::Result<()> {
         let synced = sync_file(self.descriptor()).and_then(|()| self.sync_name());
         if *self == Outlet::Stderr { Ok(()) } else { synced }

@@ -18,5 +18,6 @@ pub mod wire;
 pub use direct::boot_id;
 pub use holdfast_sandbox::{Access, Policy};
 pub use service::{
-    Action, Commit, Doubt, DryRun, FileService, FileSystems, UNDO_PREFIX, UndoLog, roll_back, sync_file, sync_path,
+    Action, Commit, Doubt, DryRun, FileService, FileSystems, UNDO_PREFIX, UndoLog, may_pass, roll_back, sync_file,
+    sync_path,
 };

@@ -5,7 +5,9 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use holdfast_files::may_pass;
 use holdfast_protocol::Lane;
+use rustix::io::Errno;
 
 use crate::lines::{Chunk, Lines};
 use crate::mailbox::{Mail, Remote};
@@ -28,11 +30,22 @@ pub(crate) fn lacks_room(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// What to tell the user after the error that pauses a job.
+pub(crate) fn advice(lacks_room: bool) -> &'static str {
+    if lacks_room { "free some space on that disk" } else { "put that right, and the job goes on" }
+}
+
 /// Where the job's stdout or stderr goes.
 pub trait Sink: Send {
     /// Takes as long as it needs. Afterwards the ranks are free to forget these bytes. An error stops the launcher,
     /// so a write that fails is first put to `retry`.
     fn publish(&mut self, chunks: &[Chunk], retry: Retry) -> io::Result<()>;
+
+    /// Whether it retries only writes to files, and no other launcher could print the rest. Any error that may pass
+    /// then pauses the job.
+    fn waits_for_storage(&self) -> bool {
+        false
+    }
 
     /// Makes all that it has taken durable, as the session ends.
     fn sync(&mut self) -> io::Result<()> {
@@ -60,14 +73,16 @@ impl Printer {
         // Nothing is sent: it is dropped when the session is over.
         let (patience, impatient) = channel::<()>();
         let thread = std::thread::spawn(move || {
+            let waits_for_storage = sink.waits_for_storage();
             while let Ok(mut chunks) = batches.recv() {
                 chunks.extend(batches.try_iter().flatten());
                 let mut retry = |error: io::Error| {
-                    if lacks_room(&error) {
-                        session.post(Mail::NoRoom(lane, error.to_string()));
+                    let may_pass =
+                        lacks_room(&error) || waits_for_storage && Errno::from_io_error(&error).is_none_or(may_pass);
+                    if may_pass {
+                        session.post(Mail::NoRoom(lane, format!("{error}; {}", advice(lacks_room(&error)))));
                     }
-                    let waits =
-                        lacks_room(&error) && impatient.recv_timeout(RETRY_EVERY) == Err(RecvTimeoutError::Timeout);
+                    let waits = may_pass && impatient.recv_timeout(RETRY_EVERY) == Err(RecvTimeoutError::Timeout);
                     if waits { Ok(()) } else { Err(error) }
                 };
                 if let Err(error) = sink.publish(&chunks, &mut retry) {

@@ -1,4 +1,4 @@
-//! A full disk at the launcher: what waits for room, and why the job is paused meanwhile.
+//! A full or failing disk at the launcher: what waits for it, and why the job is paused meanwhile.
 
 use std::io;
 use std::time::Instant;
@@ -6,7 +6,7 @@ use std::time::Instant;
 use holdfast_files::FileService;
 use holdfast_protocol::Stream;
 
-use crate::printer::{Printer, RETRY_EVERY};
+use crate::printer::{Printer, RETRY_EVERY, advice};
 
 #[derive(Default)]
 pub(crate) struct Shortage {
@@ -33,8 +33,12 @@ impl Shortage {
 
     pub fn reason(&self, files: &FileService, printers: [&Printer; 2]) -> Option<String> {
         let output = || printers.iter().find_map(|it| Some(format!("the job's output: {}", it.no_room.as_ref()?)));
-        let diary = || Some(format!("its records of the job: {}", self.diary.as_ref()?));
-        let what = files.no_room().map(|(_, what)| what.to_owned()).or_else(output).or_else(diary)?;
-        Some(format!("the launcher cannot write {what}; free some space on that disk"))
+        let diary = || Some(format!("its records of the job: {}; {}", self.diary.as_ref()?, advice(true)));
+        let what = files
+            .no_room()
+            .map(|(_, what)| format!("{what}; {}", advice(files.outage().is_none())))
+            .or_else(output)
+            .or_else(diary)?;
+        Some(format!("the launcher cannot write {what}"))
     }
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L4. Expected to fail.
+# Bug L4.
 """The launcher of a local pool cannot write its files for two seconds. The job must not end for that.
 
 The error is EFBIG, by a limit on the launcher alone, whose output therefore goes to pipes."""

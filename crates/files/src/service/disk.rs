@@ -11,6 +11,7 @@ use rustix::io::{Errno, ReadWriteFlags, Result};
 
 use super::paths::{Paths, Use, errno};
 use super::undo::UNDO_PREFIX;
+use super::unsynced::is_outage;
 use crate::wire::{Answer, Entry, FileId, Request, Space, Status, Target, Timestamp};
 
 /// Carries out a request that names its file by path.
@@ -150,6 +151,18 @@ pub(super) fn read(file: &File, offset: u64, length: u64) -> Result<Vec<u8>> {
     }
     bytes.truncate(filled);
     Ok(bytes)
+}
+
+/// Returns the file's new size. Storage that fails may have taken some bytes all the same, so the append is repeated only
+/// if the file still has the size that it `failed_at`.
+pub(super) fn append(file: &File, bytes: &[u8], failed_at: &mut Option<u64>) -> Result<u64> {
+    let size = || fs::fstat(file).map(|it| it.st_size as u64);
+    let before = size()?;
+    if failed_at.take().is_some_and(|size| size != before) {
+        return Err(Errno::NOTRECOVERABLE);
+    }
+    write(file, None, bytes).inspect_err(|error| *failed_at = is_outage(*error).then_some(before))?;
+    size().or(Err(Errno::NOTRECOVERABLE))
 }
 
 pub(super) fn write(file: &File, offset: Option<u64>, mut bytes: &[u8]) -> Result<()> {

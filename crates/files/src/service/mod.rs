@@ -28,7 +28,7 @@ pub use handover::{Commit, Doubt};
 use open_files::OpenFiles;
 pub use undo::{DryRun, UNDO_PREFIX, UndoLog, roll_back};
 use unsynced::is_outage;
-pub use unsynced::{FileSystems, sync_file, sync_path};
+pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
 
 /// Beyond this many different notices, the rest are dropped.
 const NOTICES_MAX: usize = 100;
@@ -75,6 +75,8 @@ pub struct FileService {
     /// The ranks whose requests wait for room on a disk, or behind one that does, in order; and what the first has met.
     blocked: Vec<u32>,
     no_room: String,
+    /// The error, if it is another than a full disk.
+    outage: Option<Errno>,
 }
 
 /// One rank's requests.
@@ -121,6 +123,7 @@ impl FileService {
             has_run_commands: false,
             blocked: Vec::new(),
             no_room: String::new(),
+            outage: None,
         }
     }
 
@@ -235,6 +238,12 @@ impl FileService {
     /// caller should neither [`Self::feed`] any nor call [`Self::flushed`].
     pub fn no_room(&self) -> Option<(u32, &str)> {
         self.blocked.first().map(|rank| (*rank, self.no_room.as_str()))
+    }
+
+    /// What that request has met instead, if its disk is not full. Only a service without a witness waits for that, since
+    /// no other will repeat the request.
+    pub fn outage(&self) -> Option<Errno> {
+        self.outage
     }
 
     /// Tries that request again.
@@ -363,19 +372,30 @@ impl FileService {
                     (Some(text), _) => self.notice(rank, &text),
                     (None, _) => {}
                 }
-                match outcome {
-                    Err(error @ (Errno::NOSPC | Errno::DQUOT)) => {
-                        self.no_room = format!("{} for rank {rank}: {error}", self.files.name(rank, request));
-                        return false;
-                    }
-                    Err(error) if request.is_one_way() || self.witness.is_some() && is_outage(error) => {
-                        let name = self.files.name(rank, request);
-                        self.actions.push_back(Action::Failed(format!("cannot use {name} for rank {rank}: {error}")));
-                    }
-                    _ if request.is_one_way() => {}
-                    _ => self.reply(rank, &outcome.map_err(|error| error.raw_os_error())),
-                }
+                return self.answer(rank, request, outcome);
             }
+        }
+        true
+    }
+
+    /// False if the request must wait, and be tried again.
+    fn answer(&mut self, rank: u32, request: &Request, outcome: Result<Answer, Errno>) -> bool {
+        match outcome {
+            Err(error) if is_full(error) || self.witness.is_none() && is_worth_waiting(request, error) => {
+                self.outage = self.outage.filter(|it| is_outage(*it)).or((!is_full(error)).then_some(error));
+                self.no_room = format!("{} for rank {rank}: {error}", self.files.name(rank, request));
+                return false;
+            }
+            Err(error) if request.is_one_way() || self.witness.is_some() && is_outage(error) => {
+                let name = self.files.name(rank, request);
+                self.actions.push_back(Action::Failed(format!("cannot use {name} for rank {rank}: {error}")));
+            }
+            _ if request.is_one_way() => {}
+            _ => self.reply(rank, &outcome.map_err(|error| error.raw_os_error())),
+        }
+        // The error may have been that of earlier writes, which no rank has any more.
+        if self.outage.take().is_some_and(is_outage) {
+            self.actions.extend(self.files.sync().err().map(Action::Failed));
         }
         true
     }
@@ -394,6 +414,15 @@ impl FileService {
             self.actions.push_back(Action::Notice(format!("rank {rank} {text}")));
         }
     }
+}
+
+fn is_full(error: Errno) -> bool {
+    matches!(error, Errno::NOSPC | Errno::DQUOT)
+}
+
+/// Other errors are the program's to hear of, or its own fault.
+fn is_worth_waiting(request: &Request, error: Errno) -> bool {
+    is_outage(error) || matches!(request, Request::Write { .. } | Request::Resize { .. }) && may_pass(error)
 }
 
 /// Whether the flags of an `open` have this access mode, and leave the file's contents.

@@ -46,6 +46,8 @@ pub(super) struct OpenFiles {
     /// The open files that have a name only there.
     pub kept: HashSet<FileId>,
     pub notice: Option<String>,
+    /// The size of a file before an append that waits to be repeated.
+    failed_append: Option<u64>,
 }
 
 pub(super) struct Opened {
@@ -107,6 +109,7 @@ impl OpenFiles {
             appended: HashSet::new(),
             kept: HashSet::new(),
             notice: None,
+            failed_append: None,
         }
     }
 
@@ -117,8 +120,7 @@ impl OpenFiles {
         let name = || opened.map_or(Ok(Name::None), |opened| self.name_of(opened));
         let file = opened.map(|opened| (&opened.file, &name as _));
         let users = |id| self.files.get(&self.aliases.id(id)).into_iter().flat_map(|usage| usage.users.values());
-        let may_pass =
-            |error| matches!(error, Errno::NOSPC | Errno::DQUOT) || self.records.is_some() && is_outage(error);
+        let may_pass = |error| matches!(error, Errno::NOSPC | Errno::DQUOT) || is_outage(error);
         let logged = match log.before(request, file, &self.paths, |id| users(id).any(|user| user.writable_handles > 0))
         {
             Err(error) if !Errno::from_io_error(&error).is_some_and(may_pass) => match log.abandon() {
@@ -286,10 +288,11 @@ impl OpenFiles {
         match *request {
             Request::Write { offset, bytes, .. } => {
                 usage.changed_by(rank);
-                disk::write(file, offset, bytes)?;
-                if offset.is_none() {
-                    let user = usage.users.get_mut(&rank).expect("a handle has a user");
-                    user.appended_to.insert(handle, disk::status(fs::fstat(file)?).size);
+                if offset.is_some() {
+                    disk::write(file, offset, bytes)?;
+                } else {
+                    let end = disk::append(file, bytes, &mut self.failed_append)?;
+                    usage.users.get_mut(&rank).expect("a handle has a user").appended_to.insert(handle, end);
                 }
             }
             Request::Resize { size, grow_only, .. } => {

@@ -177,6 +177,14 @@ pub(super) fn is_outage(error: Errno) -> bool {
     matches!(error, Errno::IO | Errno::STALE | Errno::NOTCONN | Errno::CONNABORTED | Errno::TIMEDOUT | Errno::HOSTDOWN)
 }
 
+/// Whether a write to an open file that has met this error may work once the user has put something right.
+pub fn may_pass(error: Errno) -> bool {
+    let is_limited = || rustix::process::getrlimit(rustix::process::Resource::Fsize).current.is_some();
+    is_outage(error)
+        || matches!(error, Errno::ROFS | Errno::ACCESS | Errno::PERM | Errno::KEYEXPIRED | Errno::NOMEM)
+        || error == Errno::FBIG && is_limited()
+}
+
 fn named(path: &Path, synced: io::Result<()>) -> Result<(), String> {
     synced.map_err(|error| format!("cannot sync {}: {error}", path.display()))
 }
