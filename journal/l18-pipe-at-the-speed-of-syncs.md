@@ -4,10 +4,10 @@
 
 **Cause.** A pipe cannot be asked what it has taken. To be unsure of only 4 KiB after a power cut, the launcher must sync its count before each write.
 
-**Fix.** Once 32 writes in a row have not filled a pipe, one synced record names the rest of that portion, and the count goes on in the kernel's cache until the portion ends or the reader stalls
-(`cli/src/spool/cursor.rs`). A launcher under the same kernel still finds it exact. One under another names all that is in doubt, shows it, and does not exit with 0.
-Terminals, sockets, network file systems and `--sync-files always` sync each write, as they always have. So only a case that used to have no sync at all has the wider doubt, and there the cut takes the pipe's reader too.
+**Tried, and undone.** While a pipe's reader kept up, one synced record named the rest of a portion, and the count went on in the kernel's cache. A real cut in a flood then showed 2.3 MB twice,
+where 4 KiB are promised. Between any two writes that together exceed that, something must become durable, so no scheme has both the bound and the speed. The bound was kept.
 
-**Tests.** `tests/bugs/process/pause-cuts-stdout.py` for the speed, and `power/cut-in-a-flood.py` for what a real cut then shows.
+**Test.** `tests/bugs/power/cut-in-a-flood.py`.
 
-**Cost.** The format of `stdout.shown` changed.
+**Cost.** Output to a pipe or terminal goes at 4 KiB for each sync: about 15 MB/s where one takes 0.2 ms, and 2 MB/s on that busy disk. Output to a file, `--sync-files never` and a local pool without an archive are not
+held back. `--sync-files always` is now another name for the default.

@@ -58,11 +58,10 @@ Most kinds of fault struck once or twice, so this says little about rare timings
 
 | Promise | What changed | Since |
 | --- | --- | --- |
-| P40 | After a power cut during a flood of output to a pipe, more than 4 KiB may be shown twice, unless `--sync-files always` is given. `attach` then exits with 1. | [L18](l18-pipe-at-the-speed-of-syncs.md) |
 | P31 | Where an origin fetches after `MPI_Win_start`, and a rank on the way polls or has threads, a wildcard or a lock, the order may depend on timing. It is recorded. | [M2](m2-fetch-after-start.md) |
 | P17 | Every wait is a determinant, so a job with no clocks and no wildcards can halt too. | [R1](r1-replay-out-of-turn.md) |
 | P22, P23 | A command that is written to through `popen` runs only at `pclose`, and ranks on different machines share `/dev/shm`. Each can give a wrong answer that it did not give before. | [M24](m24-filters-run-late.md), [M5](m5-wrong-files.md) |
-| P45 | No set is archived while a file is open for writing that has lost its name and has another. | [archive.md](../docs/archive.md) |
+| P45 | No set is archived while a file is open for writing that has lost its name, and has others only where the job may not write. | [L55](l55-lost-name-stops-archive.md) |
 | P50 | `check` says "cannot tell", where it said "safe", if the order of wildcard receives shows in the output. | [H10](h10-check-excuses-results.md) |
 
 ### Tests that changed

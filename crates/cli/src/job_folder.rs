@@ -37,20 +37,14 @@ const FINISHING_TIME: Duration = Duration::from_secs(6);
 pub const MAKE_WAY: Signal = Signal::USR1;
 /// What is worth keeping of an ended job. The diary is not, and holds what the ranks have read and a script's environment.
 const KEPT: [&str; 5] = ["stdout", "stdout.shown", "stderr", "stderr.shown", "events"];
-/// By `statfs`: NFS, SMB (three kinds), Lustre, GPFS, BeeGFS, Ceph, PanFS, Weka, AFS, GFS2, OCFS2, 9P and FUSE.
-const NETWORKED: [u32; 15] = [
-    0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x0bd00bd0, 0x47504653, 0x19830326, 0x00c36400, 0xaad7aaea, 0x18031977,
-    0x5346414f, 0x01161970, 0x7461636f, 0x01021997, 0x65735546,
-];
 
 /// Whether each step of a job's files and output is made durable before the ranks may forget it.
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 pub enum Syncing {
     /// The job outlives a power cut here, and can be taken over by a computer that gets its directory
     #[default]
+    #[value(alias = "always")]
     Auto,
-    /// Also for each 4 KiB of a flood of output to a pipe, as `auto` does only on a network file system
-    Always,
     /// Only as the launcher ends: the job then outlives its launcher's process, but not its computer
     Never,
 }
@@ -136,11 +130,6 @@ impl JobFolder {
         }
         if spec.protect != Protect::None && syncing != Syncing::Never {
             File::create(folder.path().join("synced"))?;
-            let is_networked =
-                rustix::fs::statfs(folder.path()).is_ok_and(|it| NETWORKED.contains(&(it.f_type as u32)));
-            if syncing == Syncing::Always || is_networked {
-                File::create(folder.path().join("synced-always"))?;
-            }
         }
         folder.is_new = true;
         folder.take_over(false)?;
@@ -192,11 +181,7 @@ impl JobFolder {
     }
 
     pub fn syncing(&self) -> Syncing {
-        match self.is_synced() {
-            true if self.path().join("synced-always").exists() => Syncing::Always,
-            true => Syncing::Auto,
-            false => Syncing::Never,
-        }
+        if self.is_synced() { Syncing::Auto } else { Syncing::Never }
     }
 
     pub fn diary_place(&self) -> DiaryPlace {

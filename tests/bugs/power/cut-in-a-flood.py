@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 # Bug L18.
 """A power cut at the launcher while stdout floods a pipe, whose reader is spared. No byte may be missing, those that are shown twice
-must be named, and they are at most 4 KiB under `--sync-files always`, and whenever the code is 0."""
+must be named, and they are at most 4 KiB."""
 import os
 import re
 import signal
@@ -43,7 +43,7 @@ def test(lab):
         doubtful = int(named[1]) if named else 0
         said.append(f"{when}: {twice} bytes twice, {doubtful} named, code {code}")
         is_whole = RIGHT.startswith(first) and RIGHT.endswith(rest) and 0 <= twice <= doubtful
-        if not is_whole or code != int(doubtful > 4096) or when == "always" and doubtful > 4096:
+        if not is_whole or code != 0 or doubtful > 4096:
             return False, f"{said[-1]}: {second.last_words()}"
     return True, "; ".join(said)
 

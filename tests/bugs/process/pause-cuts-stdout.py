@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # Bug R7.
-"""A pause for want of machines must not cost any stdout. A slow reader keeps the rank in its write, so that the pause lands there."""
+"""A pause for want of machines must not cost any stdout. A slow reader keeps the rank in its write, so that the pause lands there.
+The launcher does not sync, or the 37,000 syncs for this much output to a pipe would make this a test of the disk."""
 import sys
 sys.dont_write_bytecode = True
 from harness import *
@@ -13,7 +14,7 @@ def run(folder, name, pool, pauses):
     cwd, events = fresh(folder, name), folder / f"{name}.events"
     launcher = subprocess.Popen(
         [HOLDFAST, "run", "--pool", pool.addresses(), "--events", events, "--quiet", "-n", "1", "--min-machines", "4",
-         "--log-budget", "16M", "--log-disk", "16M", PYTHON, "-u", HERE / "prints_table.py"],
+         "--log-budget", "16M", "--log-disk", "16M", "--sync-files", "never", PYTHON, "-u", HERE / "prints_table.py"],
         cwd=cwd, env=pool.env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=True)
     cleanups.append(lambda: stop(launcher))
     signal.signal(signal.SIGALRM, lambda *_: stop(launcher))

@@ -131,7 +131,7 @@ impl Restart {
         let spool = records.as_ref().map_or_else(|| folder.spool(earlier), |records| records.spool(Lane::Stdout));
         let output = records.map(|records| Output::spooled(records, true)).transpose()?;
         if output.is_none() && spool.exists() {
-            Spool::open(&spool, Some(Outlet::Stdout), Syncing::Always, Arc::default())?;
+            Spool::open(&spool, Some(Outlet::Stdout), Syncing::Auto, Arc::default())?;
         }
         if spool.exists() {
             let mut reader = Reader::open(&spool)?;

@@ -18,7 +18,7 @@ use holdfast_files::{sync_file, sync_path};
 use holdfast_launcher::fence::Guard;
 use holdfast_launcher::{Chunk, Retry, Sink, frames, records};
 
-use self::cursor::{Cursor, PIPE_BUF, doubt};
+use self::cursor::{Cursor, doubt};
 use crate::console::{Outlet, say};
 use crate::job_folder::Syncing;
 
@@ -64,7 +64,7 @@ pub struct Spool {
     target: Option<PathBuf>,
     /// What is recorded as shown there must outlive this computer.
     sync: bool,
-    /// Set when the outlet has failed, so that some output is only here, or if more than one write may be shown twice.
+    /// Set when the outlet has failed, so that some output is only here.
     broken: Arc<AtomicBool>,
     /// No launcher can attach and show the rest, so the outlet's failure is the spool's.
     needs_outlet: bool,
@@ -83,9 +83,6 @@ impl Spool {
         let (cursor, doubtful, writing) = Cursor::open(&path.with_extension("shown"), syncing)?;
         if doubtful > 0 {
             say(doubt(path, cursor.shown, doubtful));
-        }
-        if doubtful > PIPE_BUF as u64 && outlet == Some(Outlet::Stdout) {
-            broken.store(true, Relaxed);
         }
         let target = outlet.and_then(Outlet::file);
         outlet.filter(|_| sync).map(Outlet::sync_name);
@@ -124,7 +121,7 @@ impl Spool {
 
     /// For the stdout of a job that only a restart can go on with.
     pub fn for_restart(path: &Path) -> io::Result<Spool> {
-        let (spool, _) = Spool::open(path, Some(Outlet::Stdout), Syncing::Always, Arc::default())?;
+        let (spool, _) = Spool::open(path, Some(Outlet::Stdout), Syncing::Auto, Arc::default())?;
         path.parent().map_or(Ok(()), sync_path)?;
         Ok(Spool { needs_outlet: true, ..spool })
     }
@@ -146,7 +143,9 @@ impl Spool {
             let written = outlet.write(bytes, retry).and_then(|()| synced());
             if written.is_ok() {
                 self.cursor.shown += bytes.len() as u64;
-                self.cursor.record(None)?;
+                while let Err(error) = self.cursor.record(None) {
+                    retry(error)?;
+                }
             }
             written
         } else {
@@ -200,6 +199,10 @@ impl Sink for Spool {
             }
         };
         self.show(&plain, retry)
+    }
+
+    fn waits_for_storage(&self) -> bool {
+        self.needs_outlet
     }
 
     fn sync(&mut self) -> io::Result<()> {
