@@ -6,8 +6,11 @@
 
 **Fix.** After a standstill of 2 s it has 3 s to hear of a majority again (`Launcher::handle_standstill`). The sync still holds the launcher up.
 
-**Test.** `tests/bugs/process/slow-sync-blames-pool.py`.
+At first each standstill gave that time anew, so a series of them could hide a real loss, and a launcher that was paused for another reason got none. Now any launcher gets it that has not said so yet,
+for three standstills in a row without news of a majority.
 
-**Cost.** A real loss of the majority is told only 3 s after the last such standstill, so a series of slow syncs delays that for as long as it lasts.
+**Tests.** `tests/bugs/process/slow-sync-blames-pool.py` and `paused-launcher-blames-pool.py`. The bound of three has none.
 
-**Attacked** by reading, which found that, and that a launcher which is paused for another reason gets no such time.
+**Cost.** A real loss of the majority is told up to three slow syncs late.
+
+**Not taken.** A sync on another thread. No reply may leave before it ends anyway, so that would only keep the pool from calling the launcher silent meanwhile.

@@ -24,6 +24,9 @@ const TICK: Millis = 100;
 const PING: Millis = 1_000;
 /// After a standstill of its own, a launcher has this long to hear of a majority again before it says that there is none.
 const CATCHING_UP: Millis = 3 * PING;
+/// It gets that after so many in a row without such news. The answer to a ping may be read only two standstills later.
+const STANDSTILLS_EXCUSED: u32 = 3;
+const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
 
 /// What a launcher is there for.
 pub enum Errand {
@@ -63,6 +66,8 @@ pub struct Launcher {
     heard: BTreeSet<MachineId>,
     pause: Option<String>,
     catching_up_until: Millis,
+    /// The last news of a majority before a standstill, and how many standstills there have been since.
+    standstills: (Option<Millis>, u32),
     /// What the driver cannot write for now.
     no_room: Option<String>,
     is_unread: bool,
@@ -100,6 +105,7 @@ impl Launcher {
             heard: BTreeSet::new(),
             pause: None,
             catching_up_until: 0,
+            standstills: (None, 0),
             no_room: None,
             is_unread: false,
             passed_over: BTreeSet::new(),
@@ -177,14 +183,19 @@ impl Launcher {
 
     /// The driver has stood still until `now`, say in a slow sync, so the lack of news says nothing of the pool.
     pub fn handle_standstill(&mut self, now: Millis) {
-        if self.pause.is_none() {
+        let (news, count) = self.standstills;
+        self.standstills = (self.node.majority_at, if news == self.node.majority_at { count + 1 } else { 1 });
+        if self.standstills.1 <= STANDSTILLS_EXCUSED && self.pause.as_deref() != Some(NO_MAJORITY) {
             self.catching_up_until = now + CATCHING_UP;
         }
     }
 
-    /// The user agrees that survivors go back, if the job is halted when this launcher takes it over. No later halt counts.
+    /// The user agrees that survivors go back, if the job is halted now, or when this launcher takes it over. No later halt counts.
     pub fn consent_to_go_back(&mut self) {
-        self.offers_consent = true;
+        match self.job() {
+            Some((_, job)) => self.consents_to = job.halted_in(),
+            None => self.offers_consent = true,
+        }
     }
 
     /// Why the job is halted, once that has been told and if this launcher has nothing more to ask of the pool.
@@ -386,7 +397,7 @@ impl Launcher {
             (_, id) => id.zip(request).map(|(id, decree)| Decree::Job(id, decree)),
         };
         let pause = match self.node.lacks_majority(now) && now >= self.catching_up_until {
-            true => Some("no majority of the coordinators can be reached".into()),
+            true => Some(NO_MAJORITY.into()),
             false => job.map_or_else(|| coming?.pause(&pool.members), |job| job.why_waiting(&pool.members)),
         };
         // The job may end before the ledger has heard that there is room again.

@@ -62,7 +62,7 @@ pub(crate) struct Node {
     /// below its minimum of machines while the verdict waits, and then for as long again once the majority has gone.
     pub undecided_since: Option<Millis>,
     /// When a majority was last known of. A node that has never heard of one gives it time, but vouches for none.
-    majority_at: Option<Millis>,
+    pub majority_at: Option<Millis>,
     born_at: Millis,
     recounting_until: Millis,
     /// Later news of one, and the view that goes with it.
