@@ -2,16 +2,24 @@
 
 **How it showed.** As [R5](r5-old-writer-after-the-end.md), but the job had no launcher and was cancelled from a computer without the user's records of it. A job that ends by itself has nobody to fence either.
 
-**Cause.** A grant lasted for as long as its run of writes did.
+Likewise, a launcher that stood still with requests in hand carried those out when it woke, unless [`cancel` had fenced it](l19-stopped-launcher-wakes.md).
 
-**Partly fixed.** A grant is also a lease: no direct write begins later than 4 s after the rank asked for it, by a clock that counts a suspended computer's sleep. The rank then asks again.
+**Cause.** A grant lasted for as long as its run of writes did, and a launcher's right to write until it heard otherwise.
+
+**Fix, for ranks.** A grant is also a lease: no direct write begins later than 4 s after the rank asked for it, by a clock that counts a suspended computer's sleep. The rank then asks again.
 A `cancel` that lacks the records returns only after that long.
 
-**Still open.** A lease does not stop a process that stands still between its look at the clock and its write, nor a write that a frozen kernel has begun. That is one write, where nobody has fenced.
-And a launcher that stands still with requests in hand carries those out when it wakes, unless [`cancel` has fenced it](l19-stopped-launcher-wakes.md).
+**Fix, for the launcher.** It carries out file requests only under a lease of 3 s (`launcher/src/lease.rs`), which it renews while it runs and has news of a majority. Once that has lapsed, only an agent's
+word that the job still runs renews it, so Ctrl-Z and `fg` work as before. A launcher that was stopped between two batches just serves no files until then. One that was stopped within a batch gets the
+signal of [the fence](takeover.md#the-fence) before its next instruction, and waits in the handler while another thread asks. If the job has ended, it exits there with the job's code.
+Nor does a launcher fence grants long after its lease, since the copy would take the file from under the next job.
 
-**Tests.** `tests/bugs/power/stale-writer-never-fenced.py`. `stopped-launcher-never-fenced.sh` is expected to fail.
+**Still open.** A rank's lease does not stop a process that stands still between its look at the clock and its write, and no lease stops a write that a frozen kernel has begun. That is one write, where nobody has fenced.
+The signal was not tried in ranks, where the program owns the handlers and the masks.
 
-**Cost.** A long run of direct writes waits for the launcher every 4 s, and so pauses without one. Such a `cancel` takes 4 s.
+**Tests.** In `tests/bugs/power`: `stale-writer-never-fenced.py`, `stopped-launcher-never-fenced.sh` and `stopped-launcher-goes-on.py`. `stale-writer-stops-before-write.py` is expected to fail.
+
+**Cost.** A long run of direct writes waits for the launcher every 4 s, and so pauses without one. Such a `cancel` takes 4 s. No files are served from 6 s after the last news of a majority; the job pauses at 8 s anyway.
+A launcher that exits in the handler writes no `finished` event, and leaves its records in the job's directory until an `attach`. If it was stopped inside the allocator, and the asking thread needs that lock, it leaves with 75 after 15 s.
 
 **Not taken.** A fence by a later `attach`: by then another job may have the file open, and would lose its writes to the copy. Nor should every launcher that has stood still give up, since that would end Ctrl-Z and `fg`.

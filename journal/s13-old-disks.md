@@ -35,6 +35,7 @@ With a crash, a drain, a loss or a power cut added, 2,500 of 2,500 completed. On
 
 - *Ranks may migrate meanwhile.* A receiver's checksums stay behind when it moves, so the difference went unseen: **wrong messages** in 2 of 150 timings. No rank now migrates until the job is verified.
 - A replay from a short log that sends the same bytes is not noticed, and one that waits for a message which now never comes says `running`. Neither has been seen.
-- In a local pool a halt still ends the job, since the pool ends with its launcher. `tests/bugs/process/local-halt-ends-job.py` shows that, and is expected to fail.
+- *A halt leaves the job in the pool.* A local pool ends with its launcher, which left, and so took the checkpoints along. That launcher now stays, says how to consent, and takes SIGUSR2 as `attach --go-back`
+  (`tests/bugs/process/local-halt-ends-job.py`). So an unattended run waits there unless it has `--go-back`. `chaos` and `check` are trials, and still end.
 
 **Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.

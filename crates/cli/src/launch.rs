@@ -17,7 +17,7 @@ use holdfast_protocol::pool::{Ending, Pool, Protect};
 use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
 use holdfast_sandbox::{Access, Policy};
 use holdfast_wire::Program;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR2};
 use signal_hook::iterator::Signals;
 
 use crate::archiving;
@@ -127,20 +127,20 @@ pub struct Launch {
 impl Launch {
     /// Returns the job's code.
     pub fn run(self) -> Result<i32> {
-        self.run_with(channel())
+        self.run_with(channel(), true)
     }
 
-    /// Runs the job on another thread. Meanwhile `companion` hears its events, and may add some.
+    /// Runs the job on another thread. Meanwhile `companion` hears its events, and may add some. A halt ends such a trial.
     pub fn run_beside(mut self, companion: impl FnOnce(Receiver<Record>, Sender<Record>) -> Result<()>) -> Result<i32> {
         let ((listener, heard), (records, to_tell)) = (channel(), channel());
         self.progress.listener = Some(listener);
         let additions = records.clone();
-        let job = std::thread::spawn(move || self.run_with((records, to_tell)));
+        let job = std::thread::spawn(move || self.run_with((records, to_tell), false));
         companion(heard, additions)?;
         job.join().expect("a panic aborts")
     }
 
-    fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>)) -> Result<i32> {
+    fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>), outlasts_halts: bool) -> Result<i32> {
         let Launch { contact, annals, mut task, policy, output, mut progress } = self;
         let rank_command = stage_task(&mut task, &policy, &annals.pool, contact.clone())?;
         let Contact { addresses, secret } = contact;
@@ -164,6 +164,7 @@ impl Launch {
             task,
             policy,
             owns_pool,
+            how_to_go_back: (owns_pool && outlasts_halts).then(how_to_go_back),
             diary,
             rank_command,
             stdout,
@@ -195,11 +196,16 @@ impl Launch {
     }
 }
 
-/// Where a job without records spools its stdout, so that a restart can tell how much of it a power cut has left in the file.
+/// Nobody can attach to a local pool, so there the launcher itself takes the user's consent.
+fn how_to_go_back() -> String {
+    let pid = std::process::id();
+    format!("to take every rank back to its saved checkpoint and go on, as under `--go-back`, run `kill -USR2 {pid}`")
+}
+
+/// Where a job without records spools its stdout, so that a restart can tell how much of it has been shown.
 fn spool_for_restart(task: &Task) -> Option<PathBuf> {
     let (Task::Submit(spec) | Task::Restart(spec, _)) = task else { return None };
-    let folder = UndoFolder::of(&holdfast_wire::decode(&spec.program)?)?;
-    Outlet::Stdout.file().map(|_| folder.spool(spec.submitter))
+    Some(UndoFolder::of(&holdfast_wire::decode(&spec.program)?)?.spool(spec.submitter))
 }
 
 /// Says how the job can go on, unless it has ended, and gives the launcher's code.
@@ -279,7 +285,7 @@ pub fn exit_code(code: i32) -> ExitCode {
 
 /// A local pool ends with its terminal, by default or not at all as `nohup` has it. Any other job goes on.
 fn signals_to_heed(owns_pool: bool) -> Vec<i32> {
-    if owns_pool { vec![SIGINT, SIGTERM] } else { vec![SIGINT, SIGTERM, SIGHUP, MAKE_WAY.as_raw()] }
+    if owns_pool { vec![SIGINT, SIGTERM, SIGUSR2] } else { vec![SIGINT, SIGTERM, SIGHUP, MAKE_WAY.as_raw()] }
 }
 
 /// Any other signal only ends the launcher. SIGTERM is what it gets when its computer shuts down.
@@ -296,6 +302,10 @@ fn cancelling_signals(task: &Task, owns_pool: bool, is_detached: bool) -> &'stat
 fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bool) -> Option<i32> {
     let mut stopping = None;
     for signal in signals.forever().filter(|signal| *signal != SIGHUP) {
+        if signal == SIGUSR2 {
+            session.go_back();
+            continue;
+        }
         let cancelled = cancelling.contains(&signal);
         if stopping.replace(signal).is_some() {
             std::process::exit(128 + signal);

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
 
-use crate::records;
+use crate::{lease, records};
 
 /// `EX_TEMPFAIL`: a script must not take the job to be done.
 pub const TAKEN_OVER: i32 = 75;
@@ -55,8 +55,21 @@ impl Marker {
     pub fn heed(self) -> io::Result<()> {
         OWN.set(self).map_err(|_| io::Error::other("a process launches one job"))?;
         // SAFETY: the handler makes only system calls.
-        unsafe { signal_hook_registry::register(libc::SIGRTMIN(), exit_if_replaced) }.map(drop)
+        unsafe { signal_hook_registry::register(libc::SIGRTMIN(), look) }.map(drop)
     }
+}
+
+fn look() {
+    exit_if_replaced();
+    if let Err((text, code)) = lease::wait(exit_if_replaced) {
+        exit(text, code.unwrap_or(TAKEN_OVER));
+    }
+}
+
+fn exit(text: &str, code: i32) -> ! {
+    rustix::io::write(rustix::stdio::stderr(), text.as_bytes()).ok();
+    // SAFETY: it has no preconditions.
+    unsafe { libc::_exit(code) }
 }
 
 fn exit_if_replaced() {
@@ -66,9 +79,7 @@ fn exit_if_replaced() {
     // A user who has cleaned out the job's directory has not asked for another launcher.
     let is_only_deleted = || file.metadata().is_ok_and(|found| found.nlink() == 0 && found.len() == *size);
     if matches!(missing, Some(rustix::io::Errno::NOENT | rustix::io::Errno::STALE)) && !is_only_deleted() {
-        rustix::io::write(rustix::stdio::stderr(), b"holdfast: another launcher has taken over the job\n").ok();
-        // SAFETY: it has no preconditions.
-        unsafe { libc::_exit(TAKEN_OVER) }
+        exit("holdfast: another launcher has taken over the job\n", TAKEN_OVER);
     }
 }
 

@@ -13,6 +13,7 @@ pub mod event;
 mod exits;
 pub mod fence;
 pub mod frames;
+mod lease;
 mod legacy;
 mod lines;
 mod mailbox;

@@ -24,6 +24,7 @@ pub(crate) enum Mail {
     Warning(String),
     End(Ending),
     Leave,
+    GoBack,
 }
 
 /// A handle on a running [`Session`](crate::Session), for any thread.
@@ -42,6 +43,11 @@ impl Remote {
     /// Has the session return, and leave the job as it is.
     pub fn leave(&self) {
         self.post(Mail::Leave);
+    }
+
+    /// The user agrees that survivors go back, if the job is halted now.
+    pub fn go_back(&self) {
+        self.post(Mail::GoBack);
     }
 
     pub(crate) fn post(&self, mail: Mail) {

@@ -1,7 +1,9 @@
 #!/usr/bin/env -S python3 -B
-# Bug L11. Expected to fail.
-"""As local-restart-doubles-stdout.py, but the job prints to a pipe, whose reader outlives the cut."""
+# Bug L11.
+"""As local-restart-doubles-stdout.py, but the job prints to a pipe, whose reader outlives the cut.
+If the cut falls between a write and its record, `restart` must name those bytes, and only they may come twice."""
 import os
+import re
 import subprocess
 import powercut as pc
 
@@ -20,8 +22,12 @@ def test(lab):
     if lab.events("finished"):
         raise pc.CannotRun("the job ended too soon")
     lab.boot(lab.desk)
+    first = pc.read(stdout)
     restart = lab.launch("restart", archive, pool=False, stdout=stdout)
-    code, lines = restart.wait(60), restart.stdout().splitlines()
+    code, named = restart.wait(60), re.search(r"they are the first (\d+)", restart.stderr())
+    rest = restart.stdout()[len(first):]
+    doubtful = rest[:min(int(named[1]), 4096)] if named else b""
+    lines = (first.removesuffix(doubtful) + rest).splitlines()
     return code == 0 and len(lines) == 101, f"restart exited with {code}; {len(lines)} lines for 101"
 
 

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug L17. Expected to fail.
+# Bug L17.
 exec "$(dirname "$0")/stopped-launcher-wakes.py" elsewhere

@@ -6,6 +6,7 @@ use holdfast_protocol::pool::Ending;
 use holdfast_protocol::{Lane, Stream};
 
 use super::Session;
+use crate::diary::Diary;
 use crate::fence::Guard;
 
 /// How long an abort waits for the writes of a rank that does not answer, because it is lost or replays.
@@ -60,6 +61,24 @@ impl Session {
             self.chronicle.warn(format!("the open files of {count} ranks, such as {rank}, may lack their last writes"));
         }
         is_late || ranks.is_empty() && self.shortage.is_over(&self.files)
+    }
+
+    pub(super) fn tell_of_halt(&mut self) {
+        let how = self.how_to_go_back.as_ref().filter(|_| self.launcher.why_halted().is_some());
+        if !std::mem::replace(&mut self.has_told_of_halt, how.is_some()) {
+            how.into_iter()
+                .for_each(|how| self.chronicle.warn(format!("the job has halted with all that it has; {how}")));
+        }
+    }
+
+    /// Fences the processes that the job may have left behind, which a pool that ends with this session does not.
+    pub(super) fn leave_files(&mut self, ending: &Ending) {
+        let (Some(lease), _guard) = (&self.lease, Guard::enter()) else { return };
+        // The copy would take a file from under the next job.
+        if !lease.is_long_over() || self.ending.as_ref() == Some(ending) {
+            self.files.fence_grants().into_iter().for_each(|failure| self.chronicle.warn(failure));
+        }
+        self.diary.take().into_iter().for_each(Diary::discard);
     }
 
     /// Syncs the job's files, as far as no commit has.

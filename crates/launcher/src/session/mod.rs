@@ -1,5 +1,6 @@
 //! The launcher's event loop.
 
+mod arrivals;
 mod ending;
 mod serving;
 
@@ -24,8 +25,8 @@ use crate::diary::{Diary, DiaryPlace};
 use crate::event::{Event, Record};
 use crate::exits::Exits;
 use crate::fence::Guard;
+use crate::lease::{Lease, Writing};
 use crate::legacy::Legacy;
-use crate::lines::Chunk;
 use crate::mailbox::{Mail, Remote};
 use crate::printer::{Printer, Sink};
 use crate::reply_queue::ReplyQueue;
@@ -74,6 +75,8 @@ pub struct Settings {
     pub diary: Option<DiaryPlace>,
     /// The pool ends with this session, so it need not be told that the job has.
     pub owns_pool: bool,
+    /// How the user can call [`Remote::go_back`]. With this, the session stays through a halt.
+    pub how_to_go_back: Option<String>,
     /// How a rank starts.
     pub rank_command: RankCommand,
     /// Takes the job's stdout.
@@ -141,6 +144,9 @@ pub struct Session {
     files: FileService,
     rank_command: RankCommand,
     diary: Option<Diary>,
+    lease: Option<Lease>,
+    /// Without it, no file request is carried out.
+    writing: Option<Writing>,
     replies: ReplyQueue,
     archivist: Option<Archivist>,
     exits: Exits,
@@ -149,6 +155,8 @@ pub struct Session {
     newly_published: BTreeMap<Stream, Offset>,
     shortage: Shortage,
     owns_pool: bool,
+    how_to_go_back: Option<String>,
+    has_told_of_halt: bool,
     ending: Option<Ending>,
     /// Since when it has waited for the last writes of a job that is aborted.
     flushing_since: Option<Instant>,
@@ -170,7 +178,7 @@ impl Session {
         let (sender, mail) = channel();
         let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
         let (for_scout, for_files) = (remote.clone(), remote.clone());
-        let scout = Scout::new(settings.addresses, &settings.secret, move |_, answer| {
+        let scout = Scout::new(settings.addresses.clone(), &settings.secret, move |_, answer| {
             answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(survey)));
         });
         let mut files = FileService::new(settings.policy, move || for_files.wake());
@@ -190,6 +198,9 @@ impl Session {
             legacy.tapes.store.file = tempfile::tempfile().ok();
         }
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
+        let lineage = settings.annals.lineage.clone();
+        let lease = || Lease::start(me, settings.addresses, settings.secret, lineage, remote.clone());
+        let lease = (!settings.owns_pool).then(lease);
         let mut launcher = Launcher::new(me, errand, settings.annals, 0);
         if consents {
             launcher.consent_to_go_back();
@@ -210,6 +221,8 @@ impl Session {
             files,
             rank_command: settings.rank_command,
             diary,
+            lease,
+            writing: None,
             replies: ReplyQueue::default(),
             archivist,
             exits: Exits::default(),
@@ -217,6 +230,8 @@ impl Session {
             newly_published: BTreeMap::new(),
             shortage: Shortage::default(),
             owns_pool: settings.owns_pool,
+            how_to_go_back: settings.how_to_go_back,
+            has_told_of_halt: false,
             ending: None,
             flushing_since: None,
             leaving: false,
@@ -242,11 +257,8 @@ impl Session {
             }
             self.wait(&mut events, due)?;
         };
-        // A pool that ends with this session leaves no process behind.
-        if matches!(parting, Parting::Ended(_)) && !self.owns_pool {
-            let _guard = Guard::enter();
-            self.files.fence_grants().into_iter().for_each(|failure| self.chronicle.warn(failure));
-            self.diary.take().into_iter().for_each(Diary::discard);
+        if let Parting::Ended(ending) = &parting {
+            self.leave_files(ending);
         }
         self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);
@@ -292,7 +304,8 @@ impl Session {
             Some(Parting::Forked(id))
         } else if self.outdated {
             Some(Parting::Outdated)
-        } else if let Some((id, reason)) = id.zip(self.launcher.why_halted()) {
+        } else if let Some((id, reason)) = id.zip(self.launcher.why_halted()).filter(|_| self.how_to_go_back.is_none())
+        {
             // Nobody can attach to a pool that ends with this session.
             let advice = "run the job again with `--go-back`, which lets survivors go back to their saved checkpoints";
             Some(match self.owns_pool {
@@ -328,7 +341,9 @@ impl Session {
         if now > std::mem::replace(&mut self.polled_at, now) + STANDSTILL {
             self.launcher.handle_standstill(now);
         }
-        self.launcher.poll(now, &mut self.uplink, &mut self.tapes)
+        let due = self.launcher.poll(now, &mut self.uplink, &mut self.tapes);
+        self.lease.iter().for_each(|lease| lease.follow(&self.launcher, self.launcher.is_adrift(now)));
+        due
     }
 
     /// Does all that can be done now, and returns when to come again at the latest.
@@ -337,16 +352,21 @@ impl Session {
         self.read_mail();
         self.poll_protocol();
         self.chronicle.follow(&mut self.launcher);
+        self.tell_of_halt();
         if self.launcher.is_behind() {
             self.give_up("the job's directory here is older than what its last launcher had published".into());
         }
         self.note_relied_on();
+        self.begin_writing();
         self.take_arrivals();
         let scripts = self.serve_files();
+        let has_served = self.writing.take().is_some();
         self.launcher.handle_unread(self.stdout.is_blocked() || self.stderr.is_blocked());
         self.launcher.handle_no_room(self.shortage.reason(&self.files, [&self.stdout, &self.stderr]));
         if self.is_on_record() {
             self.look_for_the_end();
+        }
+        if self.is_on_record() && has_served {
             self.follow_archive();
         }
         // Its signal would keep a wait for the network from ever timing out.
@@ -396,6 +416,7 @@ impl Session {
                 Mail::Archived(generation) => self.chronicle.note(Event::Archived { generation }),
                 Mail::Warning(text) => self.chronicle.warn(text),
                 Mail::End(ending) => self.end(ending),
+                Mail::GoBack => self.launcher.consent_to_go_back(),
                 Mail::Leave => self.leaving = true,
             }
         }
@@ -408,21 +429,6 @@ impl Session {
         }
     }
 
-    fn publish(&mut self, stream: Stream, length: u64) {
-        self.newly_published.insert(stream, self.tapes.publish(stream, length));
-    }
-
-    fn printed(&mut self, lane: Lane, Chunk { rank, bytes }: Chunk) {
-        let stream = Stream::to_launcher(Rank(rank), lane);
-        let (start, printer) =
-            (self.tapes.published(stream), if lane == Lane::Stdout { &mut self.stdout } else { &mut self.stderr });
-        printer.printed(rank, bytes.len(), Instant::now());
-        self.publish(stream, bytes.len() as u64);
-        if let Some(archivist) = self.archivist.as_mut().filter(|_| lane == Lane::Stdout) {
-            archivist.echoes.printed(rank, start, bytes);
-        }
-    }
-
     fn follow_archive(&mut self) {
         let Some(archivist) = &mut self.archivist else { return };
         archivist.echoes.warnings.drain(..).for_each(|text| self.chronicle.warn(text));
@@ -430,41 +436,6 @@ impl Session {
             && let Err(error) = archivist.follow(&self.launcher, &mut self.files, &self.tapes)
         {
             self.chronicle.warn(format!("a generation was not archived: {error}"));
-        }
-    }
-
-    fn take_stdout(&mut self, stream: Stream, bytes: Vec<u8>, now: Instant) {
-        let sifted = match &mut self.archivist {
-            Some(archivist) => archivist.sift(stream, bytes),
-            None => Ok((0, bytes)),
-        };
-        let (repeated, new) = match sifted {
-            Ok(sifted) => sifted,
-            Err(error) => return self.give_up(format!("cannot note the lines that are not printed again: {error}")),
-        };
-        if repeated > 0 {
-            self.publish(stream, repeated);
-        }
-        self.stdout.push(stream.from.0, &new, now);
-    }
-
-    fn take_arrivals(&mut self) {
-        let now = Instant::now();
-        let arrivals = std::mem::take(&mut self.tapes.arrivals);
-        for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
-            match stream.lane {
-                _ if !self.is_on_record() => self.shortage.requests.push((stream, bytes)),
-                Lane::Files if self.files.no_room().is_some() => self.shortage.requests.push((stream, bytes)),
-                Lane::Stdout => self.take_stdout(stream, bytes, now),
-                Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
-                Lane::Files => {
-                    self.files.feed(stream.from.0, &bytes);
-                    self.tapes.publish(stream, bytes.len() as u64);
-                }
-                // An exit is never called published, so its rank keeps it for any later launcher.
-                Lane::Exit => self.exits.feed(stream.from, &bytes),
-                Lane::Data | Lane::Ack => unreachable!("{stream:?} runs between ranks"),
-            }
         }
     }
 }

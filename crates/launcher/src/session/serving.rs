@@ -6,13 +6,18 @@ use holdfast_protocol::{Lane, Rank, Stream};
 
 use super::Session;
 use crate::diary::{Uncommitted, take_served};
+use crate::lease::Writing;
 
 impl Session {
+    /// What the last launcher left unanswered has nowhere to go before the job is ours. After its end, its files may be another's.
+    pub(super) fn begin_writing(&mut self) {
+        self.writing = self.launcher.job().filter(|(_, job)| job.ending.is_none()).and_then(|_| Writing::begin());
+    }
+
     /// Returns the ranks whose scripts are to be started.
     pub(super) fn serve_files(&mut self) -> Vec<u32> {
         let mut scripts = Vec::new();
-        // What the last launcher left unanswered has nowhere to go before the job is ours. After its end, its files may be another's.
-        if self.launcher.job().is_none_or(|(_, job)| job.ending.is_some()) || !self.is_on_record() {
+        if self.writing.is_none() || !self.is_on_record() {
             return scripts;
         }
         self.shortage.retry(&mut self.files);
@@ -22,6 +27,7 @@ impl Session {
             self.files.flushed(rank.0);
         }
         while self.is_on_record()
+            && self.writing.is_some()
             && let Some(action) = self.files.poll()
         {
             match action {
@@ -60,10 +66,12 @@ impl Session {
         }
     }
 
-    pub(super) fn commit(&mut self) {
+    fn commit(&mut self) {
         if !self.is_on_record() {
             return;
         }
+        // A sync changes nothing, and may outlast the lease.
+        self.writing = None;
         let served = take_served(&mut self.files, &self.tapes);
         if let Some(diary) = &mut self.diary {
             let committed = diary.commit(&served, &mut self.files, &mut self.tapes);
@@ -74,6 +82,7 @@ impl Session {
             self.tapes.uncommitted.clear();
             self.tapes.store.free();
         }
+        self.begin_writing();
     }
 
     fn follow_diary(&mut self, written: Result<(), Uncommitted>) {

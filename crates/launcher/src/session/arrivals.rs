@@ -1,0 +1,62 @@
+//! Hands what has come from the ranks to the printers and the file service, and counts what is published.
+
+use std::time::Instant;
+
+use holdfast_protocol::{Lane, Rank, Stream};
+
+use super::Session;
+use crate::lines::Chunk;
+
+impl Session {
+    fn publish(&mut self, stream: Stream, length: u64) {
+        self.newly_published.insert(stream, self.tapes.publish(stream, length));
+    }
+
+    pub(super) fn printed(&mut self, lane: Lane, Chunk { rank, bytes }: Chunk) {
+        let stream = Stream::to_launcher(Rank(rank), lane);
+        let (start, printer) =
+            (self.tapes.published(stream), if lane == Lane::Stdout { &mut self.stdout } else { &mut self.stderr });
+        printer.printed(rank, bytes.len(), Instant::now());
+        self.publish(stream, bytes.len() as u64);
+        if let Some(archivist) = self.archivist.as_mut().filter(|_| lane == Lane::Stdout) {
+            archivist.echoes.printed(rank, start, bytes);
+        }
+    }
+
+    fn take_stdout(&mut self, stream: Stream, bytes: Vec<u8>, now: Instant) {
+        let sifted = match &mut self.archivist {
+            Some(archivist) => archivist.sift(stream, bytes),
+            None => Ok((0, bytes)),
+        };
+        let (repeated, new) = match sifted {
+            Ok(sifted) => sifted,
+            Err(error) => return self.give_up(format!("cannot note the lines that are not printed again: {error}")),
+        };
+        if repeated > 0 {
+            self.publish(stream, repeated);
+        }
+        self.stdout.push(stream.from.0, &new, now);
+    }
+
+    pub(super) fn take_arrivals(&mut self) {
+        let now = Instant::now();
+        let arrivals = std::mem::take(&mut self.tapes.arrivals);
+        for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
+            match stream.lane {
+                _ if !self.is_on_record() => self.shortage.requests.push((stream, bytes)),
+                Lane::Files if self.files.no_room().is_some() || self.writing.is_none() => {
+                    self.shortage.requests.push((stream, bytes))
+                }
+                Lane::Stdout => self.take_stdout(stream, bytes, now),
+                Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
+                Lane::Files => {
+                    self.files.feed(stream.from.0, &bytes);
+                    self.tapes.publish(stream, bytes.len() as u64);
+                }
+                // An exit is never called published, so its rank keeps it for any later launcher.
+                Lane::Exit => self.exits.feed(stream.from, &bytes),
+                Lane::Data | Lane::Ack => unreachable!("{stream:?} runs between ranks"),
+            }
+        }
+    }
+}
