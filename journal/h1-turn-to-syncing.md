@@ -20,4 +20,4 @@ The rules for ranks that never started now hold from the turn, and not only from
 **A test was replaced.** `a_job_whose_outcomes_are_gone_halts_…` took it for granted that its cut destroys a determinant which a survivor needs. In 3 of 9 runs
 the job went on without a halt, as it must if the holders' disks have them all. Probably the needless halt used to hide that, since the cut comes just at the turn to syncing.
 The test now judges such a run as strictly as its neighbour does, cuts a new pool, and fails if none of six cuts halts the job. All that it demands of a halt is unchanged.
-The laps' tallies do not cover a leaf of the reduction, whose different replay only Holdfast's own check of its messages would notice.
+Each rank tallies its own readings beside the others' slots of the sum, so a leaf of the reduction whose replay differs is noticed too.

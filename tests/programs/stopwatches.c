@@ -1,5 +1,6 @@
 /* Every rank reads its clocks far more often than survivors can keep up with, and all share what they have read.
- * Their tallies agree only if no rank has seen a history that the others have not.
+ * Their tallies agree only if no rank has seen a history that the others have not. Each rank has a slot of its own in the
+ * sum, and counts what it has read itself in place of that, so the replay of a leaf of the reduction shows too.
  * With a second argument they also exchange, and ignore, something that no replay repeats. */
 #include <mpi.h>
 #include <stdint.h>
@@ -13,12 +14,13 @@ static const clockid_t CLOCKS[] = {CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_MONOTO
 
 int main(int argc, char **argv)
 {
-    int rank, laps = atoi(argv[1]);
+    int rank, size, laps = atoi(argv[1]);
     uint64_t tally = 0;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
     for (int lap = 1; lap <= laps; lap++) {
-        uint64_t own = 0, all, highest;
+        uint64_t own = 0, all, highest, given[size], slots[size];
         for (int reading = 0; reading < READINGS; reading += 5) {
             own = own * 31 + (uint64_t)(MPI_Wtime() * 1e9);
             for (int clock = 0; clock < 4; clock++) {
@@ -27,8 +29,11 @@ int main(int argc, char **argv)
                 own = own * 31 + (uint64_t)now.tv_nsec;
             }
         }
-        MPI_Allreduce(&own, &all, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
-        tally = tally * 31 + all;
+        for (int slot = 0; slot < size; slot++)
+            given[slot] = slot == rank ? own : 0;
+        MPI_Allreduce(given, slots, size, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
+        for (int slot = 0; slot < size; slot++)
+            tally = tally * 31 + (slot == rank ? own : slots[slot]);
         MPI_Allreduce(&tally, &highest, 1, MPI_UINT64_T, MPI_BOR, MPI_COMM_WORLD);
         if (argc > 2) {
             own = __builtin_ia32_rdtsc();
