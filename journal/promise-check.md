@@ -12,6 +12,7 @@ Its first form passed code that gives wrong answers. These workloads were added 
 | `damaged` | A ring | Flipped bits in one holder's copy while the other stands still, and in any file of a machine that is off; a holder lost during a restore |
 | `spilled` | A ring whose logs go to disk | Flipped bits in those logs, and then a replay |
 | `paused` | A ring, and wildcards | A rank's three machines destroyed and replaced in turn, while the job is below its minimum |
+| `outside` | A word through an open file, `system()`, stdin, the process's identity, and a floating-point sum | Nine kinds of loss, cut and pause, but none of the launcher |
 
 ## dcc7773
 
@@ -68,15 +69,44 @@ Most kinds of fault struck once or twice, so this says little about rare timings
 
 These were compared by reading, with their forms at dcc7773 and with the scripts that first showed the bugs.
 
-- `files_return_to_the_start_of_each_log` is looser. It accepts any checkpoint that is refused for a lost name, without asking whether one was lost, and then does not restore it.
+- `files_return_to_the_start_of_each_log` accepted any checkpoint that was refused for a lost name. It now asks whether one was lost, which found [L42](l42-log-link-stops-archive.md).
 - `power/renamed-machine-deletes-copies.py` brings back a second disk in one layout, where no system could pass without it. The renamed disk is still needed.
 - `stopwatches.c`, which two older tests use, reads five clocks in place of one, as often in all.
-- This check harms each workload for 40 s in place of 60 s, and has five more workloads.
+- This check harmed each workload for 40 s in place of 60 s. It is 60 s again, and half that for the workloads above.
 - The scripts in `power`, and four about security, are skipped on a machine that lacks what they need.
 - The four `halt-*.sh` scripts are now in the simulator's `power_cuts.rs`, with the same timings and seeds. The simulator's checkers are as strict, or stricter.
 
+## dc71865
+
+All runs shared four cores, three at a time. Every seed was fresh, and these are all the runs that were made.
+
+| Run | Seed | Verdict |
+| --- | --- | --- |
+| `make promise-check`, whole: 87 faults in long jobs, 26 short jobs, 14 restarted ones, 916,896 messages, 288 restores | 17192 | **Held:** P1 to P16, P21 to P26, P28 to P37, P40 to P42, P45, P51, P52, P57, P58. 51 of 51 forgeries were noticed. |
+| `wild` with `--sync always`, and ten copysets that restart with a stale disk | 542669 | Held, through four halts and their rollbacks |
+| `make independent-check`: random; aimed; zones on one disk; without outcomes | 809861; 60421; 994397; 376629 | Held |
+| Halts; consented; feigned loans; archives | 412425; 755037; 988265; 386518 | Held. One of eight loans did not come within 40 s. |
+| Disks; with a site's etcd; ledgers with a site's etcd | 32019; 818170; 898236 | Held |
+| Ledgers | 509864 | **Broken: P7, P9 and P19.** After a power cut both holders of two ranks came back empty, and the job waited for good ([S11](s11-last-checkpoint.md)). It named all ranks ([H42](h42-pause-names-every-rank.md)). |
+| Ledgers again, since that job's records could not be checked | 286156 | Held |
+
+Seed 17192 was started three times, since the check itself was wrong twice:
+
+- Its control failed on stock MPICH, which gives uninitialised memory where a view with gaps reaches beyond the end of an empty file. That file is now filled beforehand, for MPICH alone.
+- A copyset of a job that syncs restarted, and a rank's own disk came back empty. The job halted, and its launcher stayed for that disk, both as P17 says. The check consented to such a halt
+  only once the launcher had left. It now does so too if the one disk that is away is the one that it has just emptied.
+
+`make independent-check` needed no change. Requests that neither check makes broke more promises: see [the admitted limits](admitted-limits.md).
+
 ## Not covered
 
-The check gives no verdict on P17 to P20, P23, P26, P27, P29, P38, P39, P43, P44, P46 to P50, or P53 to P65. `make independent-check` and the scripts of the
-bugs cover some of these. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
+`make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
 recorded (P8), and P4 is checked for ranks that the pool has not declared lost.
+
+| Promises | Are put to the test by |
+| --- | --- |
+| P17, P18, P20, P44, P47, P55 | `make independent-check`, and tests |
+| P19, P27, P38, P39, P43, P46, P48 to P50, P53, P56, P59 to P64 | Tests in `make test` alone, with fixed faults |
+| P54 | A test of a pool that starts with two machines. None shrinks to two and compares the output. |
+| P58 under `attach` | The script of [L41](l41-attach-and-stdin.md) |
+| P65 | `make portability-check`, which was not run. A test checks the versions of glibc that are asked for. |
