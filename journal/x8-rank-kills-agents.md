@@ -12,7 +12,8 @@ hardware's or our own, and a replay may then succeed.
 
 **Tests.** `tests/bugs/security/rank-kills-pool.py` and `rank-shrinks-memory.py`.
 
-**Cost.** A test of one field at each use of the arena. What is left is [X17](x17-damage-restarts-agent.md).
+**Cost.** A test of one field at each use of the arena. Since [X17](x17-damage-restarts-agent.md) no check panics, and the agent starts again only
+for the pool's one job.
 
 **Attacked** by reading each panic in `shm`. All are checks of shared memory or limits that only that job can reach, so no other
 job is blamed. A bug of our own there would get the wrong advice.

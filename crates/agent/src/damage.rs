@@ -1,8 +1,9 @@
-//! Keeps a job that overwrites its shared memory from costing the pool one machine after another.
+//! What becomes of a job whose shared memory is corrupt. The protocol has stopped working for it here, and other jobs go on.
 //!
-//! The agent cannot go on from a failed check, so it starts again in place, which the pool takes as a reboot. It then
-//! refuses the job. The job ends once two machines have, since one failure may be the hardware's or Holdfast's own.
+//! If there are others, the job ends. Otherwise it gets a second chance, since one failure may be the hardware's or Holdfast's
+//! own: the agent starts again in place, which the pool takes as a reboot, and refuses the job. It ends once two machines have.
 
+use holdfast_protocol::host::Processes;
 use holdfast_protocol::pool::{Decree, Ending, JobDecree};
 use holdfast_protocol::{JobId, Machine, Millis};
 use rustix::process::{WaitOptions, wait};
@@ -11,7 +12,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 
 use crate::job::Job;
@@ -19,6 +20,7 @@ use crate::job::Job;
 /// Tells the new agent of the job.
 const VARIABLE: &str = "HOLDFAST_DAMAGED_JOB";
 const REASON: &str = "the program has overwritten the memory that it shares with Holdfast";
+const ADVICE: &str = "look for a stray write, as with AddressSanitizer";
 const MACHINES_MAX: usize = 2;
 const PROPOSE_AGAIN: Millis = 200;
 const DYING_TIME: Duration = Duration::from_secs(10);
@@ -28,6 +30,8 @@ pub(crate) struct Damage {
     job: Option<JobId>,
     /// The first proposal is made at once, ahead of the job's next start here.
     due: Millis,
+    start_again: Sender<JobId>,
+    terminated: Arc<AtomicBool>,
 }
 
 impl Damage {
@@ -45,20 +49,31 @@ impl Damage {
         // The new agent inherits this thread's priority and cores, which are those that the old one was given.
         std::thread::spawn(move || {
             let Ok(job) = damaged.recv() else { return };
-            tracing::error!(job = job.0, "{REASON}; the agent starts again");
+            tracing::error!(job = job.0, "the agent starts again");
             let error = again.env(VARIABLE, job.0.to_string()).exec();
             tracing::error!("the agent cannot start again: {error}");
             std::process::abort();
         });
-        let report = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            report(panic);
-            let job = panic.location().and_then(holdfast_shm::job_last_touched).filter(|_| !terminated.load(Relaxed));
-            if job.is_some_and(|job| sender.send(job).is_ok()) {
-                std::thread::sleep(DYING_TIME);
+        Ok(Damage { job, due: 0, start_again: sender, terminated })
+    }
+
+    /// Acts on the `jobs` whose shared memory has been found corrupt.
+    pub fn contain(&self, machine: &mut Machine, jobs: &mut BTreeMap<JobId, Job>) {
+        for (&id, job) in jobs {
+            let Some(check) = job.corruption() else { continue };
+            if !job.is_frozen() {
+                tracing::error!(job = id.0, check, "{REASON}");
+                job.freeze(true);
             }
-        }));
-        Ok(Damage { job, due: 0 })
+            if machine.pool().running().map(|(running, _)| running).eq([id]) {
+                if !self.terminated.load(Relaxed) && self.start_again.send(id).is_ok() {
+                    std::thread::sleep(DYING_TIME);
+                }
+                std::process::abort();
+            }
+            let reason = format!("on {} {REASON}; {ADVICE}", machine.spec().name);
+            machine.propose(Decree::Job(id, JobDecree::End(Ending::failure(reason))));
+        }
     }
 
     /// Proposes what the pool does not show yet. This machine must be a member.
@@ -71,8 +86,7 @@ impl Damage {
         let (Some((id, job)), me) = (running, machine.spec().id) else { return self.job = None };
         jobs.get(&id).inspect(|job| job.stay_unfit());
         let decree = if job.unfit.values().filter(|reason| *reason == REASON).count() >= MACHINES_MAX {
-            let advice = "look for a stray write, as with AddressSanitizer";
-            JobDecree::End(Ending::failure(format!("on {MACHINES_MAX} machines {REASON}; {advice}")))
+            JobDecree::End(Ending::failure(format!("on {MACHINES_MAX} machines {REASON}; {ADVICE}")))
         } else if !job.unfit.contains_key(&me) {
             JobDecree::Unfit { machine: me, rank: None, reason: REASON.into() }
         } else {

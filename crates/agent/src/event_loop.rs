@@ -358,6 +358,7 @@ impl Agent {
 
     /// Looks after the agent's own life. True when that is over.
     fn tend(&mut self, now: Millis) -> bool {
+        self.damage.contain(&mut self.machine, &mut self.host.jobs);
         if self.host.has_damaged_log() {
             tracing::error!(
                 "a message log on this machine's disk is damaged; it goes on as if restarted, and its ranks replay"

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use holdfast_protocol::Offset;
 use holdfast_protocol::frame::Digest;
 use holdfast_shm::{Arena, BLOCK, Cursor, Extent, Pressure, SEGMENT_BLOCKS, Segment};
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -18,6 +19,8 @@ pub(crate) struct Log {
     ahead: Cursor,
     /// The end, as long as it is the agent that writes.
     pub tail: Cursor,
+    /// The furthest end that has been seen.
+    end: Cell<Offset>,
     /// In the last block that has been spilled, unless the head is further on.
     spilled: Cursor,
     /// A write of some of its blocks is under way.
@@ -36,12 +39,20 @@ impl Log {
             recent: head,
             ahead: head,
             tail: head,
+            end: Cell::new(head.offset),
             spilled: head,
             is_spilling: false,
             loaded: 0..0,
             loading: None,
             digests: Vec::new(),
         }
+    }
+
+    /// It never goes back, whatever a rank does to the tape.
+    pub fn end(&self, arena: &Arena) -> Offset {
+        let (seen, end) = (self.end.get().max(self.tail.offset), self.head.offset + self.head.available(arena));
+        self.end.set(if arena.require(end >= seen) { end } else { seen });
+        self.end.get()
     }
 
     pub fn append(&mut self, arena: &Arena, bytes: &[u8]) {

@@ -112,6 +112,11 @@ pub trait Processes {
     fn start(&mut self, start: Start<'_>) -> Result<(), String>;
     /// Whether this machine has refused a rank for a reason that it knows to hold still.
     fn is_unfit(&self) -> bool;
+    /// Whether the job's memory here has been overwritten, so that no answer about it can be believed. It stays so, and
+    /// the driver must have the job ended, or start again.
+    fn is_corrupt(&self) -> bool {
+        false
+    }
     /// Ends the process, and drops any log of it that was never reported. Its other logs and its inboxes are closed next,
     /// and nothing more is reported of it.
     fn stop(&mut self, rank: Rank);

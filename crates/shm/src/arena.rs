@@ -1,6 +1,5 @@
 //! The mapping, its blocks, and the bell that wakes the agent.
 
-use holdfast_protocol::JobId;
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use std::io;
@@ -9,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*};
 use std::time::Duration;
 
 use crate::berth::{Berth, BerthId};
-use crate::damage;
+use crate::damage::Findings;
 use crate::doorbell::{Doorbell, DoorbellState};
 use crate::supply::Supply;
 use crate::tape::{TapeHeader, TapeId};
@@ -20,7 +19,7 @@ pub const BLOCK: usize = 16 << 10;
 const BERTHS: usize = 1 << 14;
 const TAPES: usize = 1 << 21;
 /// Memory and spill together: 1 TiB.
-const BLOCKS: usize = 1 << 26;
+pub(crate) const BLOCKS: usize = 1 << 26;
 /// Blocks from this one on lie in the spill file.
 pub(crate) const FIRST_ON_DISK: u32 = BLOCKS as u32 / 2;
 /// The spill file is written and freed in segments of this many blocks: 1 MiB.
@@ -28,6 +27,8 @@ pub const SEGMENT_BLOCKS: u32 = 64;
 pub(crate) const SEGMENTS: usize = BLOCKS / 2 / SEGMENT_BLOCKS as usize;
 /// The most blocks that are touched before they are needed: 256 MiB.
 const WARM_AHEAD: u32 = 1 << 14;
+
+const CANARY: u32 = 0x4846_5354;
 
 const BERTHS_AT: usize = 4096;
 const TAPES_AT: usize = BERTHS_AT + BERTHS * size_of::<Berth>();
@@ -77,7 +78,10 @@ struct Header {
     berths: AtomicU32,
     cores: AtomicU32,
     is_transferring: AtomicBool,
-    is_damaged: AtomicBool,
+    /// A block of the spill file that a rank has found changed or unreadable, or zero.
+    suspect: AtomicU32,
+    /// Always [`CANARY`].
+    canary: AtomicU32,
 }
 
 /// What a writer does when the log's memory is used up.
@@ -108,8 +112,8 @@ pub struct Arena {
     doorbell: OwnedFd,
     /// The block on disk that this process last found sound, with its checksum.
     pub(crate) last_checked: AtomicU64,
-    /// Set only in the agent, for [`crate::job_last_touched`].
-    pub job: Option<JobId>,
+    /// Only in the agent.
+    pub(crate) findings: Option<Box<Findings>>,
 }
 
 // SAFETY: the mapping is made to be shared; it is reached through atomics, or through blocks that have one writer.
@@ -132,8 +136,10 @@ impl Arena {
         rustix::fs::ftruncate(&memory, MEMORY_SPAN as u64)?;
         // A rank that cut it short would have the agent die of SIGBUS.
         rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::SEAL)?;
-        let arena = Self::map(None, memory, spill, doorbell)?;
+        let mut arena = Self::map(None, memory, spill, doorbell)?;
+        arena.findings = Some(Box::default());
         let header = arena.header();
+        header.canary.store(CANARY, Relaxed);
         header.memory_blocks.store(blocks as u32, Relaxed);
         header.memory.fresh.store(1, Relaxed);
         header.tapes.fresh.store(1, Relaxed);
@@ -163,7 +169,7 @@ impl Arena {
             let _ = rustix::mm::madvise(base, SPAN, Advice::LinuxDontDump);
             base
         };
-        Ok(Arena { base: base.cast(), memory, spill, doorbell, last_checked: AtomicU64::new(0), job: None })
+        Ok(Arena { base: base.cast(), memory, spill, doorbell, last_checked: AtomicU64::new(0), findings: None })
     }
 
     /// The memory, spill file and doorbell.
@@ -179,9 +185,20 @@ impl Arena {
 
     #[inline]
     fn table<T>(&self, at: usize, count: usize) -> &[T] {
-        damage::touch(self.job);
         // SAFETY: callers name a table of the layout above, whose items are atomics and valid when zeroed.
         unsafe { std::slice::from_raw_parts(self.base.add(at).cast(), count) }
+    }
+
+    /// One item of a table. The first of each is never in use.
+    #[inline]
+    fn item<T>(&self, at: usize, count: usize, index: u32) -> &T {
+        &self.table(at, count)[if self.require((index as usize) < count) { index as usize } else { 0 }]
+    }
+
+    /// Whether the canary is as it was written.
+    #[inline]
+    pub(crate) fn has_canary(&self) -> bool {
+        self.header().canary.load(Relaxed) == CANARY
     }
 
     #[inline]
@@ -192,17 +209,23 @@ impl Arena {
     /// The berth of this number.
     #[inline]
     pub fn berth(&self, berth: BerthId) -> &Berth {
-        &self.table(BERTHS_AT, BERTHS)[berth.0 as usize]
+        self.item(BERTHS_AT, BERTHS, berth.0)
     }
 
     #[inline]
     pub(crate) fn tape(&self, tape: TapeId) -> &TapeHeader {
-        &self.table(TAPES_AT, TAPES)[tape.0 as usize]
+        self.item(TAPES_AT, TAPES, tape.0)
     }
 
     #[inline]
-    pub(crate) fn block_links(&self) -> &[AtomicU32] {
+    fn block_links(&self) -> &[AtomicU32] {
         self.table(BLOCK_LINKS_AT, BLOCKS)
+    }
+
+    /// Which block follows this one.
+    #[inline]
+    pub(crate) fn link(&self, block: u32) -> &AtomicU32 {
+        self.item(BLOCK_LINKS_AT, BLOCKS, block)
     }
 
     /// For each segment of the spill file, how many of its blocks are in use.
@@ -215,15 +238,8 @@ impl Arena {
         self.table(CHECKSUMS_AT, BLOCKS / 2)
     }
 
-    /// Whether some reader has found a block of the spill file changed or unreadable.
-    #[inline]
-    pub fn is_damaged(&self) -> bool {
-        self.header().is_damaged.load(Relaxed)
-    }
-
-    /// Sets [`Self::is_damaged`].
-    pub fn set_damaged(&self, is_damaged: bool) {
-        self.header().is_damaged.store(is_damaged, SeqCst);
+    pub(crate) fn suspect(&self) -> &AtomicU32 {
+        &self.header().suspect
     }
 
     pub(crate) fn segments_in_use(&self) -> &AtomicU32 {
@@ -236,14 +252,21 @@ impl Arena {
 
     #[inline]
     pub(crate) fn block(&self, block: u32) -> *mut u8 {
-        damage::touch(self.job);
-        assert!((1..BLOCKS).contains(&(block as usize)), "a tape's chain of blocks is damaged");
+        let block = if self.require((1..BLOCKS).contains(&(block as usize))) { block } else { 0 };
         self.base.wrapping_add(BLOCKS_AT + block as usize * BLOCK)
+    }
+
+    /// Only such a block can be written, or read without a check.
+    #[inline]
+    pub(crate) fn block_in_memory(&self, block: u32) -> *mut u8 {
+        self.block(if block < FIRST_ON_DISK { block } else { 0 })
     }
 
     pub(crate) fn take_tape(&self) -> TapeId {
         let taken = self.header().tapes.take(self.table(TAPE_LINKS_AT, TAPES), TAPES as u32, 1);
-        TapeId(taken.expect("a machine has at most two million open streams").0)
+        // A machine has at most two million open streams.
+        self.require(taken.is_some());
+        TapeId(taken.map_or(0, |(tape, _)| tape))
     }
 
     pub(crate) fn give_back_tape(&self, tape: TapeId) {
@@ -253,13 +276,13 @@ impl Arena {
     /// The first of a chain of up to `most` blocks, and its length.
     pub(crate) fn take_blocks(&self, most: u32, pressure: Pressure) -> (u32, u32) {
         let header = self.header();
-        let memory_blocks = header.memory_blocks.load(Relaxed);
+        let memory_blocks = header.memory_blocks.load(Relaxed).min(FIRST_ON_DISK);
         while pressure == Pressure::SlowDown && self.blocks_in_memory() >= header.allowance.load(Relaxed) {
             self.doorbell().ring();
             std::thread::sleep(Duration::from_micros(500));
         }
         let (used, step) = (header.memory.used.load(Relaxed), (Self::GROWTH_STEP / BLOCK as u64) as u32);
-        if pressure == Pressure::SlowDown && used / step != (used + most) / step {
+        if pressure == Pressure::SlowDown && used / step != used.wrapping_add(most) / step {
             self.doorbell().ring();
         }
         if let Some(chain) = header.memory.reuse(self.block_links(), most) {
@@ -274,15 +297,18 @@ impl Arena {
         }
         let excess = header.excess.reuse(self.block_links(), most);
         let excess = excess.or_else(|| header.released.take(self.block_links(), FIRST_ON_DISK, most));
-        excess.expect("a machine's logs have less than 512 GiB in memory")
+        // A machine's logs have less than 512 GiB in memory.
+        self.require(excess.is_some());
+        excess.unwrap_or((0, 1))
     }
 
     /// Gives the kernel back the pages of the free blocks that lie beyond the budget. This takes a while.
     pub fn release_excess(&self) {
         let (header, links) = (self.header(), self.block_links());
-        while let Some((block, _)) = header.excess.reuse(links, 1) {
+        let freed = std::iter::from_fn(|| header.excess.reuse(links, 1).filter(|_| !self.is_corrupt()));
+        for (block, _) in freed.take(FIRST_ON_DISK as usize) {
             // SAFETY: the block is mapped, and ours until it is given back.
-            let _ = unsafe { rustix::mm::madvise(self.block(block).cast(), BLOCK, Advice::LinuxRemove) };
+            let _ = unsafe { rustix::mm::madvise(self.block_in_memory(block).cast(), BLOCK, Advice::LinuxRemove) };
             header.released.give_back(links, (block, block), 1);
         }
     }
@@ -298,17 +324,17 @@ impl Arena {
         // A block last used by another process is not mapped in this one. A read maps its neighbours too, where a write
         // would fault on each page.
         // SAFETY: the block is mapped, and nobody else writes to it.
-        unsafe { self.block(block).read_volatile() };
+        unsafe { self.block_in_memory(block).read_volatile() };
         // The link names the block that is likely to be next, whose read then need not wait for memory.
-        prefetch(self.block(self.block_links()[block as usize].load(Relaxed).max(1)));
+        prefetch(self.block(self.link(block).load(Relaxed).max(1)));
     }
 
     /// Frees a chain of `count` blocks. They keep their order, and go in one step where writers would contend for each.
     pub(crate) fn give_back_blocks(&self, mut first: u32, mut count: u32) {
         let (header, links) = (self.header(), self.block_links());
         let budget = header.memory_blocks.load(Relaxed);
-        let after = |block: u32| links[block as usize].load(Relaxed);
-        while count > 0 {
+        let after = |block: u32| self.link(block).load(Relaxed);
+        while count > 0 && self.require((1..BLOCKS).contains(&(first as usize))) {
             let (mut last, mut run) = (first, 1);
             while run < count && first < budget && after(last) < budget {
                 (last, run) = (after(last), run + 1);
@@ -385,7 +411,7 @@ impl Arena {
     /// What a waiting rank may do with its core.
     #[inline]
     pub fn spinning(&self) -> Spinning {
-        [Spinning::Never, Spinning::Briefly, Spinning::Freely][self.header().spinning.load(Relaxed) as usize]
+        [Spinning::Never, Spinning::Briefly, Spinning::Freely][self.header().spinning.load(Relaxed).min(2) as usize]
     }
 
     /// Sets [`Self::spinning`].
@@ -410,7 +436,8 @@ impl Arena {
     /// How many cores no rank would have a use for, if this one slept. Only a hint.
     pub fn idle_cores_without(&self, sleeper: Option<BerthId>) -> usize {
         let (berths, cores) = (self.header().berths.load(Relaxed), self.header().cores.load(Relaxed).max(1) as usize);
-        let others = (1..=berths).map(BerthId).filter(|id| Some(*id) != sleeper).map(|id| self.berth(id));
+        let others =
+            (1..=berths.min(Self::BERTHS)).map(BerthId).filter(|id| Some(*id) != sleeper).map(|id| self.berth(id));
         cores - others.filter(|berth| berth.pid.load(Relaxed) != 0 && !berth.is_asleep()).take(cores).count()
     }
 

@@ -20,11 +20,60 @@ const DIGEST: u64 = 1 << 20;
 static ZEROS: [u8; BLOCK] = [0; BLOCK];
 
 impl Arena {
-    /// # Safety
-    /// The block must have pages. If it is written meanwhile, the sum means nothing.
-    pub(crate) unsafe fn checksum_of(&self, block: u32) -> u32 {
-        // SAFETY: the caller says so.
-        crc32fast::hash(unsafe { std::slice::from_raw_parts(self.block(block), BLOCK) })
+    /// For the agent, as it writes the blocks of the spill file from `first` on, and when it has.
+    pub(crate) fn note_checksums(&self, first: usize, checksums: impl Iterator<Item = Option<u32>>) {
+        let mut own = self.findings().checksums.lock().expect("a panic aborts");
+        for (index, checksum) in (first..).zip(checksums) {
+            let length = own.len().max(index + 1);
+            own.resize(length, None);
+            own[index] = checksum;
+            checksum.inspect(|checksum| self.checksums()[index].store(*checksum, SeqCst));
+        }
+    }
+
+    pub(crate) fn forget_checksums(&self, first: usize) {
+        self.findings().checksums.lock().expect("a panic aborts").truncate(first);
+    }
+
+    /// The agent goes by its own copy.
+    fn expected_checksum(&self, index: usize) -> Option<u32> {
+        match &self.findings {
+            Some(findings) => *findings.checksums.lock().expect("a panic aborts").get(index)?,
+            None => Some(self.checksums()[index].load(SeqCst)),
+        }
+    }
+
+    /// Whether a block of the spill file that was needed has been found changed or unreadable. A rank's word is checked.
+    #[inline]
+    pub fn is_damaged(&self) -> bool {
+        if self.suspect().load(Relaxed) != 0 {
+            self.check_suspect();
+        }
+        self.findings().is_damaged.load(Relaxed)
+    }
+
+    #[cold]
+    fn check_suspect(&self) {
+        let index = self.suspect().swap(0, SeqCst).wrapping_sub(FIRST_ON_DISK) as usize;
+        let shared = self.checksums().get(index).map(|checksum| checksum.load(SeqCst));
+        self.last_checked.store(0, Relaxed);
+        // If it is sound after all, the rank will find that too.
+        if self.require(shared.is_some() && shared == self.expected_checksum(index)) && !self.check(index) {
+            self.report_unsound();
+        }
+    }
+
+    /// For the agent, when bytes that it needs are not sound. Unless the disk has failed, a chain has been led astray.
+    pub fn report_unsound(&self) {
+        if self.require(self.findings().disk_has_failed.load(SeqCst)) {
+            self.findings().is_damaged.store(true, SeqCst);
+        }
+    }
+
+    /// For when all logs have been closed.
+    pub fn forget_damage(&self) {
+        self.suspect().store(0, SeqCst);
+        self.findings().is_damaged.store(false, SeqCst);
     }
 
     /// Digests what [`crate::Cursor::lend`] gave from `start` on. Whole blocks on disk are not read. This takes a while.
@@ -69,7 +118,9 @@ impl Arena {
 
     #[cold]
     fn check(&self, index: usize) -> bool {
-        let (block, expected) = (FIRST_ON_DISK + index as u32, self.checksums()[index].load(SeqCst));
+        let (block, Some(expected)) = (FIRST_ON_DISK + index as u32, self.expected_checksum(index)) else {
+            return false;
+        };
         // Small messages are read from one block many times in a row.
         let key = u64::from(block) << 32 | u64::from(expected);
         if self.last_checked.load(Relaxed) == key {
@@ -77,25 +128,29 @@ impl Arena {
         }
         // SAFETY: the advice changes no byte. It fails where a read would raise SIGBUS, and before Linux 5.14 is unknown.
         let loaded = unsafe { rustix::mm::madvise(self.block(block).cast(), BLOCK, Advice::LinuxPopulateRead) };
-        // SAFETY: it has just been given pages.
-        let is_sound =
-            !matches!(loaded, Err(Errno::FAULT | Errno::IO)) && unsafe { self.checksum_of(block) } == expected;
+        // SAFETY: it has just been given pages. If it is written meanwhile, the sum means nothing.
+        let checksum = || crc32fast::hash(unsafe { std::slice::from_raw_parts(self.block(block), BLOCK) });
+        let is_sound = !matches!(loaded, Err(Errno::FAULT | Errno::IO)) && checksum() == expected;
         self.last_checked.store(if is_sound { key } else { 0 }, Relaxed);
+        if let Some(findings) = self.findings.as_ref().filter(|_| !is_sound) {
+            findings.disk_has_failed.fetch_or(self.expected_checksum(index) == Some(expected), SeqCst);
+        }
         is_sound
     }
 
-    /// `piece`, which lies within one block, if that is sound. Otherwise the arena [`Self::is_damaged`]: a rank then waits
-    /// for its end, and the agent gets zeros, and must let nothing out.
+    /// `piece`, which lies within one block, if that is sound. Otherwise a rank tells its agent and waits. The agent gets
+    /// zeros, and must let nothing out: the arena [`Self::is_damaged`] or [`Self::is_corrupt`].
     #[inline]
     pub(crate) fn checked<'a>(&self, piece: &'a [u8]) -> &'a [u8] {
-        if self.is_sound(piece) {
-            return piece;
-        }
-        self.set_damaged(true);
-        while Self::IN_RANKS.contains(&(piece.as_ptr() as usize)) {
+        while !self.is_sound(piece) {
+            if self.findings.is_some() {
+                self.report_unsound();
+                return &ZEROS[..piece.len()];
+            }
+            self.suspect().store(FIRST_ON_DISK + (self.place_on_disk(piece).unwrap_or(0) / BLOCK) as u32, SeqCst);
             self.doorbell().ring();
             std::thread::sleep(Duration::from_secs(1));
         }
-        &ZEROS[..piece.len()]
+        piece
     }
 }

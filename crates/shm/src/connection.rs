@@ -54,7 +54,7 @@ impl SharedConnection {
 
     /// Where the rank's last read from the socket ended.
     pub fn read(&self, arena: &Arena) -> Offset {
-        self.state(arena).load(SeqCst) & !CLOSED
+        arena.checked_offset(self.state(arena).load(SeqCst) & !CLOSED)
     }
 
     /// The fence. The rank may use the bytes up to `end` only if this is true.
@@ -84,12 +84,15 @@ impl SharedConnection {
 
     /// For the agent.
     pub fn take_sent(&mut self, arena: &Arena) -> Vec<Range<Offset>> {
-        take_all(arena, &mut self.sent)
+        let mut ranges: Vec<Range<Offset>> = take_all(arena, &mut self.sent);
+        ranges.retain(|range| arena.require(range.start <= arena.checked_offset(range.end)));
+        ranges
     }
 
     /// For the agent.
     pub fn take_digests(&mut self, arena: &Arena) -> Vec<Digest> {
-        take_all(arena, &mut self.digests)
+        let digests: Vec<Digest> = take_all(arena, &mut self.digests);
+        digests.into_iter().map(|digest| Digest { start: arena.checked_offset(digest.start), ..digest }).collect()
     }
 }
 

@@ -19,7 +19,6 @@ mod tape;
 pub use arena::{Arena, BLOCK, Pressure, SEGMENT_BLOCKS, Spinning};
 pub use berth::{Berth, BerthId};
 pub use connection::SharedConnection;
-pub use damage::job_last_touched;
 pub use doorbell::{Attention, Doorbell};
 pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};
 pub use outcomes::{OutcomeHeader, collect_outcomes};

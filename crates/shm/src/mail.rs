@@ -190,18 +190,24 @@ impl Cursor {
 
     /// Takes the next piece of mail or note, if there is one.
     pub fn collect<T: DeserializeOwned>(&mut self, arena: &Arena) -> Option<T> {
-        if self.available(arena) == 0 {
+        let available = self.available(arena);
+        if available == 0 {
             return None;
         }
         let mut length = [0; 4];
         self.read(arena, &mut length);
         let length = u32::from_le_bytes(length) as usize;
+        if !arena.require(4 + length as u64 <= available) {
+            return None;
+        }
         let (mut small, mut large) = ([0; 64], Vec::new());
         let bytes = small.get_mut(..length).unwrap_or_else(|| {
             large.resize(length, 0);
             &mut large
         });
         self.read(arena, bytes);
-        Some(postcard::from_bytes(bytes).expect("the program has overwritten Holdfast's shared memory"))
+        let message = postcard::from_bytes(bytes).ok();
+        arena.require(message.is_some());
+        message
     }
 }

@@ -79,16 +79,17 @@ impl ChoiceCount {
 pub fn collect_outcomes(arena: &Arena, berth: &Berth, head: &mut Cursor, round: u32, journal: &mut Vec<u8>) -> u64 {
     let polled = berth.choices.before_round(round);
     let mut taken = *head;
-    while taken.available(arena) > 0 {
+    while let available @ 1.. = taken.available(arena) {
         let mut record = taken;
         let mut stamp = [0; 4];
         record.read(arena, &mut stamp);
         let header = OutcomeHeader::read(&mut record, arena);
-        if u32::from_le_bytes(stamp) == round {
+        let is_whole = arena.require(record.offset - taken.offset + u64::from(header.length) <= available);
+        if !is_whole || u32::from_le_bytes(stamp) == round {
             break;
         }
         journal.extend_from_slice(&header.encode());
-        record.visit(arena, header.length.into(), |piece| journal.extend_from_slice(piece));
+        record.visit(arena, header.length.into(), |piece| journal.extend_from_slice(arena.checked(piece)));
         taken = record;
     }
     head.trim(arena, taken.offset);

@@ -20,6 +20,8 @@ use crate::tape::Cursor;
 pub const SEGMENT: u64 = SEGMENT_BLOCKS as u64 * BLOCK as u64;
 /// A rank reports how far it has come after reading at most this much, so that the agent knows which blocks it may be in.
 pub const READ_STEP: usize = 128 << 10;
+/// A write past the page cache starts at a multiple of this.
+const PAGE: usize = 4096;
 /// Set in a segment's count of blocks while there is a [`Segment`] for it.
 const CLAIMED: u32 = 1 << 31;
 
@@ -69,21 +71,20 @@ impl Segment {
         let (blocks, mut at) = (self.blocks.clone(), u64::from(self.number) * SEGMENT);
         let first = (self.number * SEGMENT_BLOCKS) as usize;
         move |arena| {
-            for (block, checksum) in blocks.iter().zip(&arena.checksums()[first..]) {
-                // SAFETY: the block is in memory.
-                checksum.store(unsafe { arena.checksum_of(*block) }, SeqCst);
+            arena.note_checksums(first, blocks.iter().map(|_| None));
+            // From a copy, or a rank that changed a block just now could have the disk blamed.
+            let mut buffer: Vec<u8> = Vec::with_capacity(PAGE + blocks.len() * BLOCK);
+            let start = buffer.as_ptr().align_offset(PAGE);
+            buffer.resize(start, 0);
+            for block in &blocks {
+                // SAFETY: the block is mapped, and in memory.
+                buffer.extend_from_slice(unsafe { std::slice::from_raw_parts(arena.block_in_memory(*block), BLOCK) });
             }
-            // SAFETY: the blocks are mapped, and only the kernel reads through these slices.
-            let bytes = |block: &u32| IoSlice::new(unsafe { std::slice::from_raw_parts(arena.block(*block), BLOCK) });
-            let (mut pieces, file) = (blocks.iter().map(bytes).collect::<Vec<_>>(), arena.spill_file());
-            let mut pieces = &mut pieces[..];
+            let (mut rest, file) = (&buffer[start..], arena.spill_file());
             let mut is_direct = rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok();
-            while !pieces.is_empty() {
-                match rustix::io::pwritev(file, pieces, at) {
-                    Ok(length) => {
-                        IoSlice::advance_slices(&mut pieces, length);
-                        at += length as u64;
-                    }
+            while !rest.is_empty() {
+                match rustix::io::pwritev(file, &[IoSlice::new(rest)], at) {
+                    Ok(length) => (rest, at) = (&rest[length..], at + length as u64),
                     Err(Errno::INTR) => {}
                     Err(Errno::INVAL) if std::mem::take(&mut is_direct) => {
                         rustix::fs::fcntl_setfl(file, OFlags::empty())?
@@ -91,6 +92,8 @@ impl Segment {
                     Err(error) => return Err(error.into()),
                 }
             }
+            let checksums = Vec::from_iter(buffer[start..].chunks(BLOCK).map(|block| Some(crc32fast::hash(block))));
+            arena.note_checksums(first, checksums.into_iter());
             Ok(())
         }
     }
@@ -104,12 +107,7 @@ impl Extent {
     /// Has a reader that is still in these blocks go on to the copy of `next`, if that follows them.
     pub fn lead_to(&self, arena: &Arena, next: &Extent, segment: &Segment) {
         if self.range.end == next.range.start {
-            let _ = arena.block_links()[self.last as usize].compare_exchange(
-                next.first,
-                next.copy(segment),
-                SeqCst,
-                SeqCst,
-            );
+            let _ = arena.link(self.last).compare_exchange(next.first, next.copy(segment), SeqCst, SeqCst);
         }
     }
 
@@ -139,14 +137,14 @@ impl Cursor {
         if (self.offset + 1).next_multiple_of(BLOCK as u64) != extent.range.start {
             return None;
         }
-        let (links, first) = (arena.block_links(), extent.copy(segment));
+        let first = extent.copy(segment);
         let last = first + extent.blocks() - 1;
-        (first..last).for_each(|block| links[block as usize].store(block + 1, Relaxed));
-        links[last as usize].store(links[extent.last as usize].load(Relaxed), Relaxed);
+        (first..last).for_each(|block| arena.link(block).store(block + 1, Relaxed));
+        arena.link(last).store(arena.link(extent.last).load(Relaxed), Relaxed);
         if arena.segments()[segment.number as usize].fetch_add(extent.blocks(), Relaxed) == CLAIMED {
             arena.segments_in_use().fetch_add(1, Relaxed);
         }
-        links[self.block as usize].store(first, SeqCst);
+        arena.link(self.block).store(first, SeqCst);
         Some(Cursor { tape: self.tape, offset: extent.range.end - BLOCK as u64, block: last })
     }
 }
@@ -194,6 +192,7 @@ impl Arena {
 
     /// Cuts the spill file to `length`, which is at least [`Self::spill_end`]. Nobody may write meanwhile. This takes a while.
     pub fn cut_spill(&self, length: u64) -> io::Result<()> {
+        self.forget_checksums(length as usize / BLOCK);
         Ok(rustix::fs::ftruncate(self.spill_file(), length)?)
     }
 }

@@ -19,7 +19,7 @@ impl Stash {
     pub(crate) fn put(&mut self, arena: &Arena, mut first: u32, mut count: u32) {
         while count > 0 && self.0.len() < MOST && first < FIRST_ON_DISK {
             self.0.push(first);
-            (first, count) = (arena.block_links()[first as usize].load(Relaxed), count - 1);
+            (first, count) = (arena.link(first).load(Relaxed), count - 1);
         }
         arena.give_back_blocks(first, count);
     }

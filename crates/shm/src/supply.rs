@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*};
 
-/// A lock-free supply of numbers: those given back first, then fresh ones. Zero means none.
+/// A lock-free supply of numbers: those given back first, then fresh ones. Zero means none. Whoever takes one checks it.
 #[repr(C, align(64))]
 pub(crate) struct Supply {
     /// The top of the stack, and above it a count of changes that defeats ABA.
@@ -19,7 +19,7 @@ impl Supply {
             let mut rest = top as u32;
             count = 0;
             while rest != 0 && count < most {
-                (rest, count) = (links[rest as usize].load(Relaxed), count + 1);
+                (rest, count) = (links.get(rest as usize).map_or(0, |link| link.load(Relaxed)), count + 1);
             }
             (count > 0).then(|| Self::changed(top, rest))
         });
@@ -30,7 +30,7 @@ impl Supply {
 
     /// As [`Self::reuse`], for consecutive numbers below `limit` that have never been taken.
     pub fn take_fresh(&self, links: &[AtomicU32], limit: u32, most: u32) -> Option<(u32, u32)> {
-        let after = |fresh: u32| (fresh < limit).then_some(limit.min(fresh + most));
+        let after = |fresh: u32| (fresh < limit).then(|| limit.min(fresh + most));
         let first = self.fresh.fetch_update(Relaxed, Relaxed, after).ok()?;
         let end = after(first)?;
         (first + 1..end).for_each(|number| links[number as usize - 1].store(number, Relaxed));
@@ -45,7 +45,7 @@ impl Supply {
     /// Gives back `count` numbers, which `links` already chains from `first` to `last`.
     pub fn give_back(&self, links: &[AtomicU32], (first, last): (u32, u32), count: u32) {
         let _ = self.top.fetch_update(AcqRel, Acquire, |top| {
-            links[last as usize].store(top as u32, Relaxed);
+            links.get(last as usize)?.store(top as u32, Relaxed);
             Some(Self::changed(top, first))
         });
         self.used.fetch_sub(count, Relaxed);

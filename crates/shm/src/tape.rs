@@ -78,7 +78,8 @@ impl Cursor {
     /// How many bytes have been published beyond this cursor.
     #[inline]
     pub fn available(&self, arena: &Arena) -> u64 {
-        self.tape.end(arena) - self.offset
+        let length = self.tape.end(arena).wrapping_sub(self.offset);
+        if arena.could_hold(length) { length } else { 0 }
     }
 
     /// Asks for the cache line `ahead` bytes on. A small message costs two misses, one for the tape's end and one for
@@ -118,12 +119,12 @@ impl Cursor {
         let is_long = bytes.len() >= LONG;
         while !bytes.is_empty() {
             let (piece, rest) = bytes.split_at(bytes.len().min(BLOCK - self.within_block()));
-            let to = arena.block(self.block).wrapping_add(self.within_block());
+            let to = arena.block_in_memory(self.block).wrapping_add(self.within_block());
             // SAFETY: the piece fits in the block, and nobody else touches bytes beyond a tape's end.
             unsafe { if is_long { copying::write_long(piece, to) } else { to.copy_from(piece.as_ptr(), piece.len()) } };
             self.offset += piece.len() as u64;
             if self.within_block() == 0 {
-                let link = &arena.block_links()[self.block as usize];
+                let link = arena.link(self.block);
                 if taken == 0 {
                     let (first, count) = take_blocks(1 + (rest.len() / BLOCK) as u32);
                     link.store(first, Relaxed);
@@ -169,7 +170,7 @@ impl Cursor {
             self.offset += size;
             length -= size;
             if self.within_block() == 0 {
-                self.block = arena.block_links()[self.block as usize].load(Relaxed);
+                self.block = arena.link(self.block).load(Relaxed);
             }
         }
     }
@@ -215,8 +216,10 @@ impl Cursor {
 
     /// This cursor moved forward to `offset`, which must not be beyond the end.
     pub fn at(mut self, arena: &Arena, offset: Offset) -> Cursor {
-        assert!((self.offset..=self.tape.end(arena)).contains(&offset), "a seek beyond a tape's window");
-        self.visit(arena, offset - self.offset, |_| {});
+        let is_in_window = (self.offset..=self.tape.end(arena)).contains(&offset);
+        if arena.require(is_in_window) && arena.could_hold(offset - self.offset) {
+            self.visit(arena, offset - self.offset, |_| {});
+        }
         self
     }
 
@@ -224,6 +227,7 @@ impl Cursor {
     /// only if [`Arena::is_sound`] says so.
     pub fn lend(mut self, arena: &Arc<Arena>, length: u64) -> Vec<Bytes> {
         let mut runs: Vec<Range<usize>> = Vec::new();
+        let length = if arena.could_hold(length) { length } else { 0 };
         self.visit(arena, length, |piece| match (runs.last_mut(), piece.as_ptr() as usize) {
             (Some(run), start) if run.end == start => run.end += piece.len(),
             (_, start) => runs.push(start..start + piece.len()),
@@ -247,7 +251,7 @@ impl Cursor {
     /// Moves to `offset`. Returns the first of the blocks that this leaves, and how many they are.
     fn leave(&mut self, arena: &Arena, offset: Offset) -> (u32, u32) {
         let left = std::mem::replace(self, self.at(arena, offset));
-        (left.block, (offset / BLOCK as u64 - left.offset / BLOCK as u64) as u32)
+        (left.block, (self.offset / BLOCK as u64 - left.offset / BLOCK as u64) as u32)
     }
 
     /// Frees the tape whose head this is. Its writer and reader must be done with it.
@@ -275,7 +279,7 @@ impl TapeId {
     /// The offset after the last published byte.
     #[inline]
     pub fn end(self, arena: &Arena) -> Offset {
-        arena.tape(self).writer.end.load(SeqCst)
+        arena.checked_offset(arena.tape(self).writer.end.load(SeqCst))
     }
 
     /// Says that the tape's bytes will come from another machine.
@@ -290,7 +294,7 @@ impl TapeId {
 
     /// How far the reading rank has come.
     pub fn consumed(self, arena: &Arena) -> Offset {
-        arena.tape(self).reader.consumed.load(SeqCst)
+        arena.checked_offset(arena.tape(self).reader.consumed.load(SeqCst))
     }
 
     /// Runs `scan`, in which the reading rank may go further than [`READ_STEP`] beyond what it has reported.

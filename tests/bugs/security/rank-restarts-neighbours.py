@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X17. Expected to fail.
+# Bug X17.
 """A rank overwrites the memory that it shares with its agent. Another job's rank on that machine must not notice."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

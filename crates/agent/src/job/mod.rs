@@ -120,8 +120,7 @@ impl Job {
     fn make_arena(&mut self) -> io::Result<Arc<Arena>> {
         if self.arena.is_none() {
             let spill = self.services.janitor.spill_file()?;
-            let mut arena = Arena::create(self.log_budget(), spill, self.services.doorbell.try_clone()?)?;
-            arena.job = Some(self.id);
+            let arena = Arena::create(self.log_budget(), spill, self.services.doorbell.try_clone()?)?;
             self.arena = Some(Arc::new(arena));
         }
         Ok(self.arena.clone().expect("made above"))
@@ -130,6 +129,10 @@ impl Job {
     /// Keeps this machine from offering itself again.
     pub fn stay_unfit(&self) {
         self.runnable.iter().for_each(|runnable| runnable.is_unfit.store(true, Relaxed));
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.frozen
     }
 
     pub fn processes(&self) -> usize {
@@ -149,7 +152,7 @@ impl Job {
             JobNews::Loaded(serial, stream) => self.handle_loaded(serial, stream),
             // The blocks of a parcel that has been withdrawn may have been used again.
             JobNews::Damaged(parcel) if !self.published.contains(&parcel) => {}
-            JobNews::Damaged(_) => self.arena.iter().for_each(|arena| arena.set_damaged(true)),
+            JobNews::Damaged(_) => self.arena.iter().for_each(|arena| arena.report_unsound()),
             JobNews::Digested(serial, digests) => self.handle_digested(serial, digests),
             JobNews::Dialled(id, socket) => drop(self.hand_over_socket(id, socket)),
             JobNews::Spilled(serial, result) => self.handle_spilled(serial, result),
@@ -158,16 +161,22 @@ impl Job {
 
     /// Whether a log on disk has been found damaged.
     pub fn is_damaged(&self) -> bool {
-        self.arena.as_ref().is_some_and(|arena| arena.is_damaged())
+        self.arena.as_ref().is_some_and(|arena| !arena.is_corrupt() && arena.is_damaged())
+    }
+
+    /// The check that has found the shared memory overwritten, if one has.
+    pub fn corruption(&self) -> Option<String> {
+        let arena = self.arena.as_ref().filter(|arena| arena.is_corrupt())?;
+        Some(arena.failed_check().map(ToString::to_string).unwrap_or_default())
     }
 
     /// For when all logs have been closed.
     pub fn forget_damage(&self) {
-        self.arena.iter().for_each(|arena| arena.set_damaged(false));
+        self.arena.iter().for_each(|arena| arena.forget_damage());
     }
 
     pub fn doorbell(&self) -> Option<Doorbell<'_>> {
-        self.arena.as_ref().map(|arena| arena.doorbell())
+        self.arena.as_ref().filter(|arena| !arena.is_corrupt()).map(|arena| arena.doorbell())
     }
 
     /// Whether some rank sleeps.

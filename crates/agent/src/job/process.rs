@@ -5,7 +5,7 @@ use holdfast_protocol::host::Exit;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::Crash;
 use holdfast_protocol::{JobId, Lane, Offset, Rank};
-use holdfast_shm::{Arena, BerthId, Cursor, Mail};
+use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port};
 use mio::Token;
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
 use std::collections::BTreeMap;
@@ -150,6 +150,20 @@ impl Process {
         let mut pages = figures.split(' ').skip(1).map(|figure| figure.parse::<u64>().ok());
         let (resident, shared) = (pages.next()??, pages.next()??);
         Some(resident.saturating_sub(shared) * 4096)
+    }
+
+    /// Whether Holdfast's library could have written this `note`, in a job of this `size`.
+    pub fn could_note(&self, note: &Note, size: u32, has_log: impl Fn(Port) -> bool) -> bool {
+        let exists = |port: &Port| port.peer < size || Rank(port.peer) == Rank::LAUNCHER;
+        match note {
+            Note::Opened(port, head) => exists(port) && head.offset == 0,
+            Note::Wrote(port) => has_log(*port),
+            Note::Snapshotted { length, received, .. } => {
+                let is_in_buffer = self.snapshot.0.metadata().is_ok_and(|buffer| *length <= buffer.len());
+                is_in_buffer && received.iter().all(|(port, _)| exists(port))
+            }
+            _ => true,
+        }
     }
 
     pub fn has_news(&self, arena: &Arena) -> bool {

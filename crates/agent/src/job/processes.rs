@@ -230,7 +230,7 @@ impl Job {
 
     fn log_ends(&self, rank: Rank) -> impl Iterator<Item = (Stream, Offset)> + '_ {
         let logs = self.logs.iter().filter(move |(stream, _)| stream.from == rank);
-        logs.map(|(stream, log)| (*stream, log.head.tape.end(made(&self.arena))))
+        logs.map(|(stream, log)| (*stream, log.end(made(&self.arena))))
     }
 
     fn write_for(&mut self, rank: Rank, lane: Lane, bytes: &[u8]) {
@@ -274,9 +274,13 @@ impl Job {
     }
 
     fn read_notes(&mut self, rank: Rank) {
+        // A rank that never stops must not keep the loop here.
+        let end = self.processes[&rank].notes.cursor.tape.end(made(&self.arena));
         loop {
             let (arena, process) = (made(&self.arena), self.processes.get_mut(&rank).expect("only a process notes"));
-            let Some(note) = process.notes.cursor.collect(arena) else {
+            let note = (process.notes.cursor.offset < end).then(|| process.notes.cursor.collect(arena)).flatten();
+            let has_log = |port| self.logs.contains_key(&sent(rank, port));
+            let Some(note) = note.filter(|note| arena.require(process.could_note(note, self.size, has_log))) else {
                 process.notes.cursor.report_consumed(arena);
                 return;
             };
@@ -338,6 +342,10 @@ impl Processes for Job {
 
     fn is_unfit(&self) -> bool {
         self.runnable.as_ref().is_none_or(|runnable| runnable.is_unfit.load(SeqCst))
+    }
+
+    fn is_corrupt(&self) -> bool {
+        self.arena.as_ref().is_some_and(|arena| arena.is_corrupt())
     }
 
     fn stop(&mut self, rank: Rank) {

@@ -102,7 +102,7 @@ impl Job {
     fn choose_logs(&self, blocks: u64, is_pressing: bool) -> Vec<(Stream, Cursor, Offset)> {
         let arena = made(&self.arena);
         let before = |kind, stream: &Stream, log: &Log| match (kind, self.inboxes.get(stream)) {
-            (Kind::Unread, _) => log.head.tape.end(arena),
+            (Kind::Unread, _) => log.end(arena),
             (_, Some(inbox @ Inbox::Shared(_))) => inbox.consumed(arena),
             (Kind::Sent, _) => log.sent(),
             (Kind::ReadHere, _) => 0,

@@ -54,7 +54,7 @@ impl Job {
 
 impl Tapes for Job {
     fn log_end(&mut self, stream: Stream) -> Offset {
-        self.logs[&stream].head.tape.end(made(&self.arena))
+        self.logs[&stream].end(made(&self.arena))
     }
 
     fn watch_log(&mut self, stream: Stream) {

@@ -1,5 +1,6 @@
 //! The protocol of one agent.
 
+mod corruption;
 mod departure;
 mod membership;
 mod retention;
@@ -336,9 +337,8 @@ impl Machine {
         host: &mut dyn Host,
         act: impl FnOnce(&mut Share, &mut Context, &mut dyn JobHost),
     ) {
-        if let Some(mut context) = Context::new(&mut self.node, id, now) {
-            let job = context.job;
-            act(self.shares.entry(id).or_default(), &mut context, host.job(id, &job.spec));
+        if self.node.pool.jobs.get(&id).is_some_and(|job| job.ending.is_none()) {
+            corruption::act_unless_corrupt(&mut self.node, id, self.shares.entry(id).or_default(), now, host, act);
         }
     }
 
@@ -349,10 +349,7 @@ impl Machine {
         mut act: impl FnMut(&mut Share, &mut Context, &mut dyn JobHost),
     ) {
         for (id, share) in &mut self.shares {
-            if let Some(mut context) = Context::new(&mut self.node, *id, now) {
-                let job = context.job;
-                act(share, &mut context, host.job(*id, &job.spec));
-            }
+            corruption::act_unless_corrupt(&mut self.node, *id, share, now, host, &mut act);
         }
     }
 
