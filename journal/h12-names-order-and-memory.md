@@ -12,5 +12,7 @@ Coordinators also trimmed at most 100 batches a second, and now go on at once.
 
 **Cost.** A job whose files are slow to come delays the early check of the next, which is then made when a rank arrives.
 
-**What is left.** In one recorded run, every machine drained, and two ranks were `restored` two epochs on without a `moved` for the epoch between.
-`tests/bugs/process/killed-on-arrival.py` gives the same gap by killing a rank just as it arrives, and is expected to fail.
+**A rank that was killed as it arrived had no `moved` event,** since only a process that runs reports its start. The launcher now tells such a move, with
+`pid` 0, when the cluster log gives the rank a later epoch for another reason (`tests/bugs/process/killed-on-arrival.py`).
+
+**What is left.** `make soak` has not been run on this build.

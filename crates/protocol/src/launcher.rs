@@ -360,7 +360,7 @@ impl Launcher {
                 changed.iter().for_each(|rank| self.streams.follow_rank(&mut context, tapes, *rank));
             }
         }
-        self.news.follow_layout(context.job);
+        self.news.follow_layout(context.job, now);
         let unfit = context.job.unfit.iter().filter(|(machine, _)| self.passed_over.insert(**machine));
         self.news.ready.extend(unfit.map(|(machine, reason)| Event::PassedOver(*machine, reason.clone())));
     }

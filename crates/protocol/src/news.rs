@@ -4,6 +4,7 @@
 //! therefore held back until the start of its earlier ones has been told.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeBounds;
 
 use crate::event::{Event, RankEvent};
 use crate::ids::*;
@@ -53,20 +54,25 @@ pub(crate) struct News {
 
 impl News {
     /// Follows each decree. The first call only looks, since an attaching launcher has missed the starts so far.
-    pub fn follow_layout(&mut self, job: &Job) {
+    pub fn follow_layout(&mut self, job: &Job, now: Millis) {
         if self.places.is_empty() {
             return self.places = job.ranks().map(|(rank, _)| job.locate(rank)).collect();
         }
         for &rank in job.posts.changed() {
+            // A process that is killed as it arrives never says that it runs.
+            let post = &job.posts[rank.0 as usize];
+            if post.origin != Origin::Move {
+                self.presume_moves((rank, Epoch(0))..(rank, post.epoch), |_| true, now);
+            }
             let known = &mut self.places[rank.0 as usize];
             if let Some(place) = job.locate(rank).filter(|place| known.replace(*place) != Some(*place)) {
-                self.unstarted.insert((rank, place.0), (place.1, job.posts[rank.0 as usize].origin));
+                self.unstarted.insert((rank, place.0), (place.1, post.origin));
             }
         }
     }
 
     pub fn lost(&mut self, lost: MachineId, now: Millis) {
-        self.presume_moves(|machine| machine == lost, now);
+        self.presume_moves(.., |machine| machine == lost, now);
         self.unstarted.retain(|_, (machine, _)| *machine != lost);
         self.release(now);
         self.ready.push_back(Event::Lost(lost));
@@ -74,14 +80,19 @@ impl News {
 
     /// Survivors go back, for the sake of these ranks.
     pub fn rolled_back(&mut self, cause: &[Rank], now: Millis) {
-        self.presume_moves(|_| true, now);
+        self.presume_moves(.., |_| true, now);
         self.ready.push_back(Event::RolledBack(cause.to_vec()));
         self.rollback = Rollback { cause: cause.to_vec(), ended: self.places.clone(), late: BTreeSet::new() };
     }
 
     /// Tells of the ranks that have moved to where their processes are about to end, though these were never heard of.
-    fn presume_moves(&mut self, ends: impl Fn(MachineId) -> bool, now: Millis) {
-        let untold = self.unstarted.iter().filter(|(_, (machine, origin))| ends(*machine) && *origin == Origin::Move);
+    fn presume_moves(&mut self, among: impl RangeBounds<(Rank, Epoch)>, ends: impl Fn(MachineId) -> bool, now: Millis) {
+        let moves =
+            self.unstarted.range(among).filter(|(_, (machine, origin))| ends(*machine) && *origin == Origin::Move);
+        // One that is held back has been reported, or presumed before.
+        let is_held =
+            |key| self.held.get(key).is_some_and(|it| it.2.iter().any(|it| matches!(it, RankEvent::Moved { .. })));
+        let untold = moves.filter(|(key, _)| !is_held(key));
         for ((rank, epoch), machine) in untold.map(|(key, (machine, _))| (*key, *machine)).collect::<Vec<_>>() {
             self.report(rank, epoch, machine, RankEvent::Moved { pid: 0 }, now);
             self.presumed.insert((rank, epoch));

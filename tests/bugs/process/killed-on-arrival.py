@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H12. Expected to fail.
+# Bug H12.
 """Every machine drains, and a rank is killed just as it arrives at a newcomer. Each of its epochs must have its event."""
 import sys
 sys.dont_write_bytecode = True
