@@ -91,7 +91,7 @@ site-check: tarball build/site/debian
 build/site/debian:
 	@scripts/install-packages.sh site-packages.txt
 	@rm -rf $@.new && mkdir -p $@.new
-	debootstrap --variant=minbase --include=systemd-sysv,cloud-init,curl,python3-cffi-backend bookworm $@.new
+	debootstrap --variant=minbase --include=systemd-sysv,cloud-init,curl,nftables,python3-cffi-backend bookworm $@.new
 	printf 'datasource_list: [NoCloud]\nnetwork: {config: disabled}\n' > $@.new/etc/cloud/cloud.cfg.d/90_here.cfg
 	mv $@.new $@
 

@@ -26,7 +26,7 @@ put "$built/holdfast-restore" bin/holdfast-restore
 portable build/ocean bin/ocean
 portable "$(command -v etcd)" bin/etcd
 
-put deploy/systemd/holdfast-agent.service share/holdfast-agent.service
+for file in deploy/systemd/holdfast-*; do put "$file" "share/${file##*/}"; done
 
 # Debian names MPICH's libraries libmpich*, and everyone else libmpi*.
 portable "$built/libmpi.so" lib/libmpich.so.12

@@ -103,21 +103,23 @@ Resources:
             set -euo pipefail
             export AWS_DEFAULT_REGION=${AWS::Region}
             head=10.74.0.10 address=$(hostname -I | cut -d ' ' -f 1)
-            dnf install -y libgfortran libgomp
+            dnf install -y libgfortran libgomp nftables
             until aws s3 cp --quiet s3://${Bucket}/holdfast.tar.gz /root/; do sleep 10; done
             tar --extract --gzip --file /root/holdfast.tar.gz --directory /opt
             useradd --create-home holdfast
             install -d /etc/holdfast
             install -m 600 -o holdfast /dev/null /etc/holdfast/token
             aws secretsmanager get-secret-value --secret-id ${PoolSecret} --query SecretString --output text >/etc/holdfast/token
-            [ "$address" = $head ] && options="--slots 0" || options="--notices aws"
+            [ "$address" = $head ] && options="--slots 0" || options=
             cat >/etc/holdfast/agent.env <<END
             HOLDFAST_LISTEN=$address:7400
             HOLDFAST_JOIN=$head:7400
+            HOLDFAST_CLOUD=aws
             HOLDFAST_OPTIONS=$options --metrics $address:7409
             END
-            cp /opt/holdfast/share/holdfast-agent.service /etc/systemd/system
+            cp /opt/holdfast/share/holdfast-*.service /etc/systemd/system
             systemctl daemon-reload
+            systemctl enable holdfast-metadata
             systemctl enable --now holdfast-agent
             [ "$address" = $head ] || exit 0
             echo "export PATH=/opt/holdfast/bin:\$PATH HOLDFAST_POOL=$head:7400 HOLDFAST_TOKEN_FILE=/etc/holdfast/token" \

@@ -15,6 +15,21 @@ spec:
   selector: {app: holdfast, role: head}
   ports: [{name: agent, port: 7400}]
 ---
+# Keeps jobs from the metadata service of a cloud, which has the node's credentials. The cluster's network must enforce policies.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata: {name: holdfast}
+spec:
+  podSelector:
+    matchLabels: {app: holdfast}
+  policyTypes: [Egress]
+  egress:
+    - ports: [{protocol: UDP, port: 53}, {protocol: TCP, port: 53}]
+    - to:
+        - namespaceSelector: {}
+        - ipBlock: {cidr: 0.0.0.0/0, except: [169.254.169.254/32, 168.63.129.16/32]}
+        - ipBlock: {cidr: "::/0", except: ["fd00:ec2::254/128", "fd20:ce::254/128"]}
+---
 apiVersion: v1
 kind: List
 items:

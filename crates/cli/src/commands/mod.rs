@@ -61,6 +61,8 @@ pub enum Command {
     Doctor(doctor::Doctor),
     Use(current_pool::Use),
     Agent(agent::Agent),
+    #[command(hide = true, after_help = "Example:\n  holdfast await-notice aws")]
+    AwaitNotice(agent::AwaitNotice),
     #[command(after_help = "Example:\n  holdfast init --pool a:7400,b:7400,c:7400")]
     Init(init::Init),
     #[command(after_help = "Example:\n  holdfast drain --pool a:7400 m7 m8")]
@@ -101,6 +103,7 @@ impl Command {
                 print(String::from_utf8(script)?.trim_end());
             }
             Command::Agent(command) => command.run()?,
+            Command::AwaitNotice(command) => command.run()?,
             Command::Use(command) => command.run()?,
             Command::Init(command) => command.run()?,
             Command::Drain(command) => command.run()?,

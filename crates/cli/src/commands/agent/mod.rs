@@ -12,6 +12,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+pub use self::notices::AwaitNotice;
 use self::notices::Cloud;
 use crate::contact::Token;
 use crate::units::{parse_duration, parse_size};
@@ -82,7 +83,7 @@ pub struct Agent {
     #[arg(long, value_enum, value_name = "CLOUD")]
     notices: Option<Cloud>,
     /// Where the cloud's metadata service is
-    #[arg(long, value_name = "URL", default_value = "http://169.254.169.254", requires = "notices")]
+    #[arg(long, value_name = "URL", default_value = notices::METADATA_URL, requires = "notices")]
     metadata_url: String,
     /// Write the log on stderr as one JSON object a line
     #[arg(long)]

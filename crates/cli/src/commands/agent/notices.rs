@@ -9,6 +9,28 @@ use ureq::Agent;
 /// Of the shortest notice, 30 s, little must be spent on finding it.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(3);
+pub const METADATA_URL: &str = "http://169.254.169.254";
+
+/// Wait until the cloud gives notice that it will take this machine
+///
+/// For a machine whose agent's user, and so its jobs, are kept from the metadata service.
+#[derive(clap::Args)]
+pub struct AwaitNotice {
+    #[arg(value_enum)]
+    cloud: Cloud,
+    /// Where the cloud's metadata service is
+    #[arg(long, value_name = "URL", default_value = METADATA_URL)]
+    metadata_url: String,
+}
+
+impl AwaitNotice {
+    pub fn run(self) -> Result<()> {
+        tracing_subscriber::fmt().with_writer(std::io::stderr).init();
+        let (sender, notice) = std::sync::mpsc::channel();
+        watch(self.cloud, self.metadata_url, move || _ = sender.send(()));
+        Ok(notice.recv()?)
+    }
+}
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Cloud {
