@@ -159,16 +159,18 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X12: a job read other jobs' records and private files, inherited descriptors, and could overwrite the installation](x12-records-and-private-files.md)
 - [X13: a job reached or killed unrelated processes of its user](x13-neighbours.md)
 - [X14: every Python that a rank started drew the same "random" bytes](x14-same-random-bytes.md)
-- [X15: without the user's own record, forged records cannot be told from real ones](x15-records-on-another-computer.md)
-- [X16: a file that only its owner may read is not hidden in an open folder](x16-private-file-in-open-folder.md)
-- [X17: a rank that damages its shared memory still disturbs other jobs](x17-damage-restarts-agent.md)
-- [X18: on a cloud, a job's code can ask the metadata service for the pool's secret](x18-secret-in-metadata.md)
-- [X19: a job can read the data folder of another pool's agent on its computer](x19-other-pools-data-folder.md)
+- [X15: without the user's own record, forged records chose less confinement, and where keys went](x15-records-on-another-computer.md)
+- [X16: a file that only its owner may read was not hidden in an open folder](x16-private-file-in-open-folder.md)
+- [X17: a rank that damaged its shared memory disturbed other jobs](x17-damage-restarts-agent.md)
+- [X18: on a cloud, a job's code could ask the metadata service for the pool's secret](x18-secret-in-metadata.md)
+- [X19: a job could read the data folder of another pool's agent on its computer](x19-other-pools-data-folder.md)
 - [X20: a link that one job left had the next one granted `~/.ssh`](x20-planted-links-in-options.md)
 - [X21: a machine could take back a job's `--hide`](x21-data-folder-undoes-hide.md)
 - [X40: a job in the home folder can make a login file](x40-login-file-in-home.md)
 - [X41: a private file that appears later is not hidden from a running rank](x41-later-private-file.md)
-- [X42: the stack's canary follows from the time of the launch](x42-canary-from-launch-time.md)
+- [X42: the stack's canary followed from the time of the launch](x42-canary-from-launch-time.md)
+- [X65: an agent without slots gave other machines what its user had hidden](x65-head-agent-ignores-hide.md)
+- [X66: helpers of a Python that had not joined drew the same "random" bytes](x66-early-helpers-same-bytes.md)
 
 **Legal programs went wrong**
 

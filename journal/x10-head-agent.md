@@ -16,3 +16,7 @@ secret.
 
 **Cost.** On such a machine a rank's children cannot write the job's directory, and software in private folders runs only
 from the staged copies.
+
+**Attacked** by reading all that such an agent does on the pool's word. It let a machine leave out the user's `--hide`:
+[X65](x65-head-agent-ignores-hide.md). And an order to upload had it write `generation-N/rank-K` in any folder, outside the sandbox, so agents now upload only to
+a folder with an archive's mark; that has no test. Staging reads any path, but keeps it only if its hash is the one that was named.

@@ -8,10 +8,14 @@
 **Fix.** File requests are refused for `.holdfast-*` anywhere. A sandbox covers those that the links in `records`, in the
 folder of jobs, lead to when it is made. Closed folders of the home folder are hidden, unless the job's directory or Holdfast
 is in one, and so are the targets of links in `.ssh`, `.aws`, `.gnupg` and `.kube`. No descriptor above 2 passes into a
-sandbox. All of the installation's `bin` and `include` is read-only.
+sandbox. All of the installation's `bin`, `include` and `share` is read-only.
 
 **Tests.** `tests/bugs/security/other-jobs-records.py`, `private-files-readable.py`, `inherited-descriptors.py` and
 `installation-writable.py`.
 
-**Cost.** Inputs in a closed folder of the home folder need `--allow-read`. What is left is
+**Cost.** Inputs in a closed folder of the home folder need `--allow-read`. Deeper files were
 [X16](x16-private-file-in-open-folder.md).
+
+**Attacked** by reading. The installation's `share`, from which root copies systemd's units, was still writable, and is not now. Links below
+other hidden folders, such as `~/.config/rclone`, are not followed, but their targets are hidden by their modes. An agent without slots did not
+hide the folder of jobs ([X65](x65-head-agent-ignores-hide.md)). Standard input still passes to rank 0's script, as it must.

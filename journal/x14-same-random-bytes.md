@@ -10,3 +10,6 @@ A rank's child has no ticket, which left only the rank's number and the argument
 **Test.** `tests/bugs/process/child-python-same-random.py`.
 
 **Cost.** Such a child's hash order now differs from run to run, as under any MPI.
+
+**Attacked** with helpers that do have a ticket, which repeated their bytes ([X66](x66-early-helpers-same-bytes.md)). The rank's own early bytes
+could be guessed ([X42](x42-canary-from-launch-time.md)). A forked child, and the raw system call, get the kernel's.

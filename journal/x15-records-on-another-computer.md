@@ -1,15 +1,18 @@
-# X15: without the user's own record, forged records cannot be told from real ones
+# X15: without the user's own record, forged records chose less confinement, and where keys went
 
-**Open.** On a computer whose folder of jobs does not know the job, `attach` and `restart` have only the job's directory to
-go by. A hostile machine that can run a command there can make up records. They gain it no place to read or write
-([X5](x5-forged-records.md)), but they can leave out the job's `--hide`, and tell `attach` of another archive, for which a
-bucket's machines get the `AWS_*` keys.
+**How it showed.** On a computer whose folder of jobs did not know the job, a made-up undo folder had `restart` leave out the job's
+`--hide`. Made-up records had `attach` use the user's `AWS_*` keys for another bucket, and send them to the machines.
 
-**What was considered.** A signature needs a key that both computers have and no machine has, and there is none. A mark that
-a sandbox cannot make (a device node, an extended attribute) does not work on network file systems. Asking for the archive
-and `--hide` again at each `attach` would break an unattended standby.
+**Cause.** There is only the job's directory to go by, and a command can make records up wherever it may write ([X5](x5-forged-records.md)).
 
-**Test.** `tests/bugs/security/restart-elsewhere-forgets-hide.py`, expected to fail.
+**Fix.** The user vouches for the directory, by running the command there. The real records are then in it too, since no job can remove
+them, and each has a list of what is hidden from its job. All lists in the directory count (`cli/src/hidden_paths.rs`). `attach` archives
+only to a place that `--archive` names again, or to a folder that has the archive's mark already. Otherwise it warns, and keeps only the undo log.
 
-**Attacked** on paper only. The real undo folder cannot be removed by the job, so all `--hide` of the folders in one directory could be
-joined. But the forgery may lie in `/tmp`, so the user would have to name the job's directory at each `restart`. Not built.
+**Not chosen.** A signature needs a key that both computers have and no machine has. A mark that a sandbox cannot make does not work on
+network file systems. Hiding the home folder by default would end jobs whose inputs are there.
+
+**Tests.** `tests/bugs/security/restart-elsewhere-forgets-hide.py` and `attach-names-a-bucket.py`.
+
+**Cost.** With another home folder, the commands are refused outside the job's directory, and a job inherits the `--hide` of others that
+were launched there. Records have one more file. A user who takes over a job that they never launched, or that has ended, is not protected.

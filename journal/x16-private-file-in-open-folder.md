@@ -1,12 +1,19 @@
-# X16: a file that only its owner may read is not hidden in an open folder
+# X16: a file that only its owner may read was not hidden in an open folder
 
-**Open.** `~/Downloads/cloud.pem`, of mode 0600, is readable to a job.
+**How it showed.** A command read `~/Downloads/cloud.pem`, of mode 0600.
 
-**What was considered.** Mounts and Landlock go by path, so each such file would have to be found first, by a walk of the
-whole home folder for every process. Under a umask of 077 that is every file. The launcher could refuse requests by mode, but
-a command or a rank's child would still read the file.
+**Cause.** Only the top of the home folder was looked at.
 
-**Test.** `tests/bugs/security/private-file-in-open-folder.py`, expected to fail.
+**Fix.** A file request is judged by the modes on its path, when it is made. Mounts and Landlock go by path, so for a sandbox the home folder
+is searched (`sandbox/src/private_files.rs`), but for what is hidden, writable, software or allowed. Up to 2,000 entries that is done for each
+process, and beyond that once for a job. On a network file system the launcher's result is staged with the job, so that a thousand machines
+do not search again. Covers are mounted one by one, since there may be more than a process has descriptors.
 
-**Attacked** by giving 2000 such files to `--hide`, as one walk at the launch would. That hides them, but a one-rank job took 3 to 4 s
-instead of 1 to 2 on a busy computer, and each rank and command pays for the mounts. It would also hide inputs of mode 0600. Not adopted.
+**Not chosen.** A search that stops early must either leave files open or hide software such as a Spack tree. Only root can have the
+kernel apply the rule, by an idmapped mount.
+
+**Test.** `tests/bugs/security/private-file-in-open-folder.py`.
+
+**Cost.** A launch takes one `stat` for each entry of the home folder, which may be minutes on a large one; the launcher says so after 5 s, and
+`--hide` or `--allow-read` spares it. Each private file is a mount for each rank and command. Inputs of mode 0600 outside the job's directory need
+`--allow-read`. The staged description has a new field. Files that appear later are [X41](x41-later-private-file.md).

@@ -15,6 +15,7 @@ of which the user has a record. `--events` takes a link to `/dev/stdout` again.
 
 **Cost.** `--wdir` and `--allow-write` must name a folder in the home folder itself, and not a link to it in the job's directory.
 
-**What is left.** Only links in the current directory, temporary folders and `--allow-write` are suspected, so not those in the
-directory of a job that was launched elsewhere. A link that `--hide` names can be turned away. docs/security.md says so.
-`tests/bugs/security/links-from-elsewhere.py` shows both, and is expected to fail.
+**Links from elsewhere.** At first only links in the current directory, temporary folders and `--allow-write` were suspected. But any folder may
+have been a job's, so now every link is that leads out of its own folder, but for the system's and those directly in the home folder or in a hidden
+one. A job could also turn away a link that `--hide` names, so the folder of jobs keeps all that such a path has led to. The test is
+`tests/bugs/security/links-from-elsewhere.py`. Private software behind such a link now needs `--allow-read`.

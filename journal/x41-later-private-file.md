@@ -4,6 +4,8 @@
 
 **Cause.** A sandbox covers what is private when it is made.
 
-**Open.** No fix has been tried. The home folder could be replaced by one that has only the entries which were open at that time.
+**Open.** File requests, and commands that start later, do hide such a file ([X16](x16-private-file-in-open-folder.md)), but for commands one that is deep in a
+home folder of over 2,000 entries. For a process that runs already, the home folder could be replaced by one with a mount for each entry that was open at its start.
+That was not built: a script would read the old contents of an input that has been replaced, and deeper files would still show.
 
 **Test.** `tests/bugs/security/later-private-file-readable.py` is expected to fail.

@@ -1,9 +1,12 @@
-# X42: the stack's canary follows from the time of the launch
+# X42: the stack's canary followed from the time of the launch
 
-**How it shows.** The canary was computed from `launched` in `holdfast jobs --json`.
+**How it showed.** The canary was computed from `launched` in `holdfast jobs --json`. So could be the random bytes that Python draws before it joins.
 
-**Cause.** Both must be the same on a replay, and are hashes of that time (`intercept/src/startup.rs`).
+**Cause.** Both must be the same on a replay, and were hashes of that time.
 
-**Open.** No fix has been tried. A random seed in the job's description would do.
+**Fix.** The launcher draws a key of 128 bits, which travels in the job's environment as `HOLDFAST_RANDOM_KEY` and so stays out of the cluster log.
+The canary is a hash of it, and the early bytes are ChaCha20's under it.
 
-**Test.** `tests/bugs/security/canary-follows-launch-time.py` is expected to fail.
+**Test.** `tests/bugs/security/canary-follows-launch-time.py`.
+
+**Cost.** One more variable. A wrapper that empties the environment leaves only the time of the launch again.

@@ -19,7 +19,7 @@ them are refused. A launcher archives only through an undo folder that the job's
 **Cost.** With another home folder, `restart` must be given `--allow-write` and `--allow-read` again, as `attach` must. The
 folder of jobs has a new folder, `archives`.
 
-**What is left** is [X15](x15-records-on-another-computer.md).
+**What was left** is [X15](x15-records-on-another-computer.md).
 
 **Attacked** by reading each open, copy, rename and sync by name in the fence of grants, nameless files, the spool and the
 rollback. None gives a job more than it has. Forged records can have `attach` open any path for reading, to compare it with their

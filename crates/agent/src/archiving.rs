@@ -1,11 +1,11 @@
 //! A replica's part in archiving: it pins the checkpoints that the launcher names, and uploads some of them.
 
-use holdfast_archive::{Archive, RETRY_AFTER, Set};
+use holdfast_archive::{Archive, MARK, RETRY_AFTER, Set};
 use holdfast_net::{Depot, Loan, RequestId};
 use holdfast_protocol::journal::Journal;
 use holdfast_protocol::manifest::{Holding, Parcel};
 use holdfast_protocol::{JobId, Machine, MachineId, Rank};
-use holdfast_wire::{CheckOrder, Object, Response, UploadOrder, UploadReport};
+use holdfast_wire::{CheckOrder, Object, Place, Response, UploadOrder, UploadReport};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 use std::sync::{Arc, Mutex, Weak};
@@ -103,6 +103,14 @@ impl Task {
     }
 }
 
+/// Any machine can give an order, and must not have this one write in a folder that no launcher has made an archive.
+fn open_claimed(order: &UploadOrder) -> io::Result<Archive> {
+    if let Place::Folder(folder) = &order.place {
+        folder.join(MARK).metadata()?;
+    }
+    Archive::open(&order.place, &order.settings)
+}
+
 /// A thread's handle on a task.
 struct Shared(Weak<Mutex<Task>>);
 
@@ -116,7 +124,7 @@ impl Shared {
         let _ = rustix::process::setpriority_process(None, 10);
         let mut archive = None;
         while let Some((pinned, order)) = self.with(Task::take).flatten() {
-            let opened = archive.take().map_or_else(|| Archive::open(&order.place, &order.settings), Ok);
+            let opened = archive.take().map_or_else(|| open_claimed(&order), Ok);
             match opened.and_then(|opened| self.upload(&archive.insert(opened).set(order.set), &pinned, me)) {
                 Ok(object) => {
                     let holding = Holding { journal: Journal::default(), ..pinned.holding.clone() };

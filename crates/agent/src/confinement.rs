@@ -1,6 +1,6 @@
 //! What a job's code may use on this machine.
 
-use holdfast_sandbox::{Access, Grants, Policy};
+use holdfast_sandbox::{Access, Grants, HIDE_LINKS, Policy, PrivatePaths, Searches, folder_of_jobs, resolved};
 use std::io;
 use std::path::PathBuf;
 
@@ -12,17 +12,40 @@ pub(crate) struct Confinement {
     secrets: Vec<PathBuf>,
     /// See [`Config::takes_grants`].
     takes_grants: bool,
+    searches: Searches,
 }
 
 impl Confinement {
     pub fn of(config: &Config) -> Confinement {
         let secrets = config.token_file.iter().chain([&config.data_dir]).cloned().collect();
-        Confinement { secrets, takes_grants: config.takes_grants }
+        Confinement { secrets, takes_grants: config.takes_grants, searches: Searches::default() }
+    }
+
+    /// For a job for which no home folder has been searched yet.
+    pub fn for_new_job(&self) -> Confinement {
+        Confinement { searches: Searches::default(), ..self.clone() }
+    }
+
+    /// Takes the pool's word for what is private in these home folders, if it takes grants.
+    pub fn spare_searches(&self, found: &PrivatePaths) {
+        if self.takes_grants {
+            self.searches.add(found.clone());
+        }
     }
 
     /// The policy of a job for which the pool claims these `grants`.
     pub fn policy(&self, installation: &Installation, mut grants: Grants) -> io::Result<Policy> {
-        grants.0.retain(|(_, access)| self.takes_grants || *access == Access::Hidden);
-        installation.policy(&grants, &self.secrets)
+        if !self.takes_grants {
+            grants.0.retain(|(_, access)| *access == Access::Hidden);
+            grants.0.extend(hidden_by_user()?.into_iter().map(|path| (path, Access::Hidden)));
+        }
+        Ok(installation.policy(&grants, &self.secrets)?.sharing(&self.searches))
     }
+}
+
+/// What this agent's user has hidden from jobs as their launcher. A machine that submits a job of its own would leave that out.
+fn hidden_by_user() -> io::Result<Vec<PathBuf>> {
+    let Some(root) = folder_of_jobs().filter(|root| root.is_dir()) else { return Ok(Vec::new()) };
+    let links = Some(root.join(HIDE_LINKS)).filter(|links| links.is_dir()).map(std::fs::read_dir).transpose()?;
+    links.into_iter().flatten().map(|link| link?.path().read_link()).chain([Ok(resolved(&root))]).collect()
 }

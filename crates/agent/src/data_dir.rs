@@ -1,6 +1,7 @@
 //! The agent's folder, and what an earlier agent left in it.
 //!
 //! ```text
+//! .holdfast-data   keeps every job out
 //! disk        which machine's disk this is
 //! history     the ledger, as far as this machine knows it
 //! parcels/    other machines' images and owed logs
@@ -13,6 +14,7 @@
 
 use holdfast_protocol::host::Record;
 use holdfast_protocol::{DiskId, JobId};
+use holdfast_sandbox::DATA_MARK;
 use holdfast_wire::{decode, encode, random_id};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +29,8 @@ pub(crate) struct DataDir {
     pub path: PathBuf,
     pub disk: DiskId,
     lock: File,
+    /// Sandboxes find the folder by this descriptor.
+    _mark: File,
 }
 
 impl Drop for DataDir {
@@ -46,7 +50,9 @@ impl DataDir {
         let path = path.canonicalize().map_err(failed)?;
         let _ = fs::remove_dir_all(path.join("scratch"));
         DirBuilder::new().mode(0o700).create(path.join("scratch")).map_err(failed)?;
-        Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, lock })
+        let _mark =
+            File::open(path.join(DATA_MARK)).or_else(|_| File::create_new(path.join(DATA_MARK))).map_err(failed)?;
+        Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, lock, _mark })
     }
 
     /// A machine whose folder has been emptied has none of the copies that it is counted on for, so it must leave.

@@ -70,7 +70,7 @@ impl Installation {
             policy.restrict(&part, Access::Read);
         }
         // Unless the job is launched in there.
-        let folders = ["bin", "include"].map(|name| resolved(&self.libraries.with_file_name(name)));
+        let folders = ["bin", "include", "share"].map(|name| resolved(&self.libraries.with_file_name(name)));
         let kept =
             folders.iter().filter(|folder| !grants.0.contains(&(folder.into(), Access::Write)) && folder.exists());
         kept.for_each(|folder| policy.restrict(folder, Access::Read));

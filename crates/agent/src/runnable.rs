@@ -35,7 +35,7 @@ pub(crate) struct Runnable {
     submitter: MachineId,
     installation: Arc<Installation>,
     stock: Arc<Stock>,
-    confinement: Confinement,
+    pub confinement: Confinement,
     verdict: Mutex<Option<Result<Arc<Checked>, String>>>,
 }
 
@@ -132,6 +132,7 @@ impl Runnable {
 
     fn check(&self) -> Result<Arc<Checked>, String> {
         let own = self.stock.fetch_program(self.submitter, &self.has_ended)?;
+        self.confinement.spare_searches(&own.private_paths);
         let mut needs = own.apps.iter().filter_map(|app| app.needs.as_ref());
         needs.try_for_each(|needs| needs.check_processor(Processor::here())).map_err(|unfit| unfit.to_string())?;
         let (before, fetched) = (versions(&own), self.stock.fetch(&own.staged, &self.has_ended));

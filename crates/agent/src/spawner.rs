@@ -73,18 +73,20 @@ impl Spawner {
             }
             for spawn in receiver {
                 let (job, serial) = (spawn.job, spawn.serial);
-                mailbox.send(News::Job(
-                    job,
-                    JobNews::Spawned(serial, launch(spawn, &installation, &confinement, niceness)),
-                ));
+                mailbox.send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, niceness))));
             }
         });
         spawner
     }
 
     pub fn runnable(&self, submitter: MachineId, program: Program) -> Arc<Runnable> {
-        let runnable =
-            Runnable::new(submitter, program, self.installation.clone(), self.stock.clone(), self.confinement.clone());
+        let runnable = Runnable::new(
+            submitter,
+            program,
+            self.installation.clone(),
+            self.stock.clone(),
+            self.confinement.for_new_job(),
+        );
         self.early_checks.send(runnable.clone()).expect("the thread outlives the event loop");
         runnable
     }
@@ -107,9 +109,9 @@ fn check_confinement(installation: &Installation, confinement: &Confinement) -> 
 }
 
 /// Of the data folder, a rank sees only its private folder and its job's staged files.
-fn sandbox(spawn: &Spawn, installation: &Installation, confinement: &Confinement) -> io::Result<Sandbox> {
+fn sandbox(spawn: &Spawn, installation: &Installation) -> io::Result<Sandbox> {
     let program = &spawn.runnable.program;
-    let mut policy = confinement.policy(installation, program.all_grants())?;
+    let mut policy = spawn.runnable.confinement.policy(installation, program.all_grants())?;
     policy.allow(&spawn.scratch, Access::Write);
     policy.allow(&spawn.runnable.folder, Access::Read);
     let (_, app) = program.app_of(spawn.rank);
@@ -118,12 +120,7 @@ fn sandbox(spawn: &Spawn, installation: &Installation, confinement: &Confinement
     Sandbox::new(&policy, if is_here { &directory } else { &spawn.scratch })
 }
 
-fn launch(
-    spawn: Spawn,
-    installation: &Installation,
-    confinement: &Confinement,
-    niceness: i32,
-) -> Result<Child, String> {
+fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Child, String> {
     let program = &*spawn.runnable.prepare(spawn.restored)?;
     let (_, app) = program.app_of(spawn.rank);
     let failed = |error: io::Error| format!("{} cannot be started: {error}", app.path.display());
@@ -140,7 +137,7 @@ fn launch(
     }
     let (stdin, [stdout, stderr]) = (File::open("/dev/null").map_err(failed)?, &spawn.output);
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
-    let mut sandbox = sandbox(&spawn, installation, confinement).map_err(failed)?;
+    let mut sandbox = sandbox(&spawn, installation).map_err(failed)?;
     let agent = std::process::id() as i32;
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };

@@ -19,6 +19,7 @@ pub use settings::{own_settings, settings_for_machines, settings_in};
 pub use store::is_outage;
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -65,6 +66,13 @@ impl Archive {
             _ => {}
         }
         archive.0.put(MARK, &mut |sink| sink.write_all(mark.as_bytes()))
+    }
+
+    /// Whether `place` is a folder that has been claimed with this `id`.
+    pub fn is_folder_of(place: &Place, id: u64) -> bool {
+        let is_marked =
+            |folder: &Path| std::fs::read_to_string(folder.join(MARK)).is_ok_and(|it| it == format!("{id:016x}\n"));
+        matches!(place, Place::Folder(folder) if is_marked(folder))
     }
 
     /// The numbers of its sets, whole or not, with the newest first.

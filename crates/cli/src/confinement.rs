@@ -3,17 +3,23 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use holdfast_agent::Installation;
 use holdfast_files::UNDO_PREFIX;
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::{Member, Pool};
-use holdfast_sandbox::{Access, Grants, Policy, Support, resolved};
+use holdfast_sandbox::{Access, Grants, Policy, PrivatePaths, Searches, Support, resolved};
 use holdfast_wire::{App, Program};
 
 use crate::console::say;
-use crate::{job_folder, remembered};
+use crate::{hidden_paths, job_folder, remembered};
+
+/// The user is told of a search of the home folder that takes longer.
+const LONG_SEARCH: Duration = Duration::from_secs(5);
 
 /// A job writes in its own directory and in temporary folders, and reads all that is not private.
 #[derive(clap::Args, Clone, Default)]
@@ -35,10 +41,10 @@ impl Confinement {
         ensure!(self.hide.iter().all(|path| resolved(path) != Path::new("/")), "no program runs with all of / hidden");
         self.allow_read.iter().try_for_each(|path| self.check_links(path, Access::Read).map(drop))?;
         self.allow_write.iter().try_for_each(|path| self.check_links(path, Access::Write).map(drop))?;
-        let kinds =
-            [(&self.hide, Access::Hidden), (&self.allow_read, Access::Read), (&self.allow_write, Access::Write)];
+        let hidden = self.hide.iter().map(|path| hidden_paths::targets_of(path)).collect::<Result<Vec<_>>>()?.concat();
+        let kinds = [(&self.allow_read, Access::Read), (&self.allow_write, Access::Write)];
         let all = kinds.into_iter().flat_map(|(paths, access)| paths.iter().map(move |path| (resolved(path), access)));
-        Ok(Grants(all.collect()))
+        Ok(Grants(hidden.into_iter().map(|path| (path, Access::Hidden)).chain(all).collect()))
     }
 
     /// Where a `path` of the command line leads, if that is through a link that an earlier job may have made. Fails if that
@@ -71,9 +77,18 @@ impl Confinement {
 
     /// For a job that is known only from `source`, which may be forged. It gets its directory, where its records must have
     /// been found, and the rest only if the options repeat it. Fails if it then lacks a place to write, but for `force`.
+    ///
+    /// The user must vouch for the directory. The real job's records are then in it too, and say what stays hidden.
     pub fn vet(&self, program: &Program, source: &str, force: bool) -> Result<Grants> {
-        let claimed = program.all_grants().0;
-        let hidden = claimed.iter().filter(|(_, access)| *access == Access::Hidden).cloned();
+        let (claimed, directory, here) = (program.all_grants().0, &program.directory, std::env::current_dir()?);
+        ensure!(
+            here == *directory,
+            "you have no record of the job here, and {source} says that its directory is {}; if that is where you launched \
+             it, run this command there",
+            directory.display()
+        );
+        let noted = hidden_paths::noted_in(directory)?.into_iter().map(|path| (path, Access::Hidden));
+        let hidden = claimed.iter().filter(|(_, access)| *access == Access::Hidden).cloned().chain(noted);
         let basis = policy(&program.all_grants(), None)?;
         let own = hidden.chain(grants_of_this_computer(&basis)).chain([(program.directory.clone(), Access::Write)]);
         let grants = Grants(own.chain(self.grants()?.0).collect());
@@ -102,6 +117,7 @@ pub fn grants_of(program: &Program, given: Grants) -> Result<Grants> {
     let software = BTreeSet::from_iter(program.apps.iter().flat_map(of)).into_iter().map(|path| (path, Access::Read));
     let mut grants = Grants(software.chain(grants_of_this_computer(&basis)).chain(given.0).collect());
     token_files().for_each(|file| grants.hide(&file));
+    hidden_paths::remember_data_folders();
     Ok(grants)
 }
 
@@ -136,5 +152,18 @@ pub fn data_folders(pool: &Pool) -> BTreeSet<PathBuf> {
 pub fn policy(grants: &Grants, secrets: impl IntoIterator<Item = PathBuf>) -> Result<Policy> {
     // Before the job runs, which could use up what it takes to find out.
     Support::here()?;
-    Ok(Installation::find()?.policy(grants, &Vec::from_iter(secrets.into_iter().chain(token_files())))?)
+    static SEARCHES: LazyLock<Searches> = LazyLock::new(Searches::default);
+    let secrets = Vec::from_iter(secrets.into_iter().chain(token_files()));
+    Ok(Installation::find()?.policy(grants, &secrets)?.sharing(&SEARCHES))
+}
+
+/// As [`Policy::search_homes`], with a word to the user if that takes long.
+pub fn search_homes(policy: &Policy) -> Result<PrivatePaths> {
+    let (_searching, searched) = channel::<()>();
+    std::thread::spawn(move || {
+        if searched.recv_timeout(LONG_SEARCH) == Err(RecvTimeoutError::Timeout) {
+            say("searching your home folder for private files; what --hide or --allow-read names is not searched");
+        }
+    });
+    Ok(policy.search_homes()?)
 }

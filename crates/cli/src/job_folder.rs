@@ -16,16 +16,16 @@ use holdfast_launcher::fence::{FENCING_TIME, Marker};
 use holdfast_launcher::{DiaryPlace, Legacy, records};
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Lane, MachineId};
-use holdfast_sandbox::{Grants, OWN_PREFIX, Policy, RECORD_LINKS};
+use holdfast_sandbox::{Grants, OWN_PREFIX, Policy, folder_of_jobs};
 use holdfast_wire::{Program, decode, encode};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, kill_process};
 use serde::{Deserialize, Serialize};
 
-use crate::confinement;
 use crate::console::say;
 use crate::contact::Token;
+use crate::{confinement, hidden_paths};
 
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 /// How long a launcher is given to make way; and before it is fenced, if that is allowed.
@@ -69,22 +69,11 @@ pub struct JobFolder {
 
 /// The folder of all jobs' folders.
 pub fn root() -> Result<PathBuf> {
-    let variable = |name| std::env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
-    let state = || variable("XDG_STATE_HOME").or_else(|| Some(std::env::home_dir()?.join(".local/state")));
-    let root = variable("HOLDFAST_STATE_DIR").or_else(|| Some(state()?.join("holdfast")));
-    root.context("there is no home folder for the job's records; set HOLDFAST_STATE_DIR")
+    folder_of_jobs().context("there is no home folder for the job's records; set HOLDFAST_STATE_DIR")
 }
 
 pub fn make_private(folder: &Path) -> std::io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)
-}
-
-/// Has the user's other jobs cover these records, and forgets those that are gone.
-pub fn hide_from_other_jobs(records: &Path) {
-    let Some((links, name)) = root().ok().map(|root| root.join(RECORD_LINKS)).zip(records.file_name()) else { return };
-    let known = fs::read_dir(&links).into_iter().flatten().flatten().map(|link| link.path());
-    known.filter(|link| link.try_exists().is_ok_and(|exists| !exists)).for_each(|link| _ = fs::remove_file(link));
-    make_private(&links).and_then(|()| std::os::unix::fs::symlink(records, links.join(name))).ok();
 }
 
 impl JobFolder {
@@ -131,6 +120,7 @@ impl JobFolder {
         if spec.protect != Protect::None && syncing != Syncing::Never {
             File::create(folder.path().join("synced"))?;
         }
+        hidden_paths::note_in(folder.path(), grants);
         folder.is_new = true;
         folder.take_over(false)?;
         // An empty record of the grants would leave the job with none, and the job's directory may itself be new.
@@ -140,7 +130,7 @@ impl JobFolder {
     }
 
     fn link_home(&self) -> std::io::Result<()> {
-        hide_from_other_jobs(&self.live);
+        hidden_paths::hide_from_other_jobs(&self.live);
         make_private(&self.home).and_then(|()| std::os::unix::fs::symlink(&self.live, self.home.join("live")))
     }
 

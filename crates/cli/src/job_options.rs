@@ -95,6 +95,7 @@ impl JobOptions {
         policy: &Policy,
         machines: &[Processor],
     ) -> Result<JobSpec> {
+        program.private_paths = confinement::search_homes(policy)?;
         program::fix_needs(&mut program, policy, machines, self.cpu_features, self.any_processor)?;
         if self.protect == Protection::None && (self.checkpoint_every.is_some() || self.go_back) {
             say("under --protect none there are no checkpoints, so --checkpoint-every and --go-back have no effect");

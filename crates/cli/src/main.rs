@@ -8,6 +8,7 @@ mod console;
 mod contact;
 mod detach;
 mod health;
+mod hidden_paths;
 mod hints;
 mod job_folder;
 mod job_options;

@@ -85,10 +85,14 @@ impl AppOptions {
 /// The programs of a command line, with our environment and directory.
 pub fn describe(command_line: &AppOptions, confinement: &Confinement) -> Result<Program> {
     let apps = command_line.apps(confinement)?;
+    // For a rank's stack canary, and the random bytes that it draws before it can record them.
+    let mut random = [0; 16];
+    rustix::rand::getrandom(&mut random, rustix::rand::GetRandomFlags::empty())?;
+    let random_key = format!("{:032x}", u128::from_le_bytes(random));
     Ok(Program {
         name: apps[0].path.file_name().unwrap_or_default().to_string_lossy().into(),
         apps,
-        environment: std::env::vars_os().collect(),
+        environment: std::env::vars_os().chain([("HOLDFAST_RANDOM_KEY".into(), random_key.into())]).collect(),
         directory: std::env::current_dir().context("cannot tell the current directory")?,
         stack_limit: rustix::process::getrlimit(rustix::process::Resource::Stack).current,
         launched: unix_time(),
@@ -98,6 +102,7 @@ pub fn describe(command_line: &AppOptions, confinement: &Confinement) -> Result<
         staged: Vec::new(),
         archive: None,
         grants: Default::default(),
+        private_paths: Default::default(),
     })
 }
 

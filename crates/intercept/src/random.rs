@@ -4,20 +4,35 @@ use holdfast_rank::{outcome, recording, under_agent};
 use libc::{c_int, c_uint, c_void};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
+use rustix::fs::{Mode, OFlags};
 use rustix::rand::GetRandomFlags;
 use std::cell::Cell;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::kernel::interpose;
 use crate::{Kind, from_program};
 
-/// The state of the generator that is used before attaching, or 0.
+/// Which of the job's streams of random bytes is used next before attaching, or 0.
 static DERIVED: AtomicU64 = AtomicU64::new(0);
+static JOBS_KEY: OnceLock<[u8; 32]> = OnceLock::new();
 
-/// Until the process attaches, its random bytes will follow from `seed`, so that they replay without a record.
+/// The launcher draws it. Unlike the time of the launch it is in no list of jobs, and not in the cluster log.
+pub(crate) fn jobs_key() -> [u8; 32] {
+    std::env::var_os("HOLDFAST_RANDOM_KEY").and_then(|key| key.as_encoded_bytes().try_into().ok()).unwrap_or_default()
+}
+
+/// Until the process attaches, its random bytes will follow from `seed` and the job's key, so that they replay without a record.
 pub(crate) fn derive_from(seed: impl Hash) {
-    DERIVED.store(mix(seed) | 1, Relaxed);
+    let seed = mix(seed);
+    JOBS_KEY.get_or_init(jobs_key);
+    // A process that has not attached passes its ticket on, and may start the same helper many times.
+    let starts = holdfast_rank::scratch_dir().join(format!("starts-{seed:016x}"));
+    let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE | OFlags::CLOEXEC;
+    let starts = rustix::fs::open(starts, flags, Mode::RUSR | Mode::WUSR);
+    let count = starts.and_then(|file| rustix::io::write(&file, &[0]).and_then(|_| rustix::fs::tell(&file)));
+    DERIVED.store(mix((seed, count.unwrap_or(1))) | 1, Relaxed);
 }
 
 /// A forked child must not repeat its parent's bytes.
@@ -38,10 +53,9 @@ fn is_ours() -> bool {
 
 pub(crate) fn fill(into: &mut [u8]) {
     if !under_agent() {
-        for word in into.chunks_mut(8) {
-            word.copy_from_slice(&mix(DERIVED.fetch_add(2, Relaxed)).to_le_bytes()[..word.len()]);
-        }
-        return;
+        let mut generator = ChaCha20Rng::from_seed(JOBS_KEY.get().copied().unwrap_or_default());
+        generator.set_stream(DERIVED.fetch_add(2, Relaxed));
+        return generator.fill_bytes(into);
     }
     if !recording() {
         return fill_from_kernel(into);

@@ -98,7 +98,7 @@ static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usiz
     if let Some(launched) = holdfast_rank::launched() {
         LOADERS_DEPTH.store(128 << 10, Relaxed);
         // Every protected function leaves the stack protector's canary behind, so it must be the job's, not the process's.
-        let canary = random::mix(launched.to_bits()) << 8;
+        let canary = random::mix((random::jobs_key(), launched.to_bits())) << 8;
         // SAFETY: the ABI keeps the canary there, and no function that will check it has been entered.
         unsafe { std::arch::asm!("mov fs:[0x28], {}", in(reg) canary) };
     }

@@ -5,11 +5,12 @@ use std::io;
 use std::sync::mpsc::{Sender, channel};
 
 use bytes::Bytes;
+use holdfast_archive::Archive;
 use holdfast_files::{FileService, UndoLog};
 use holdfast_protocol::archive::{Cut, Uploads};
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{Generation, Lane, Launcher, Rank, Stream};
-use holdfast_wire::{Program, decode};
+use holdfast_wire::{ArchiveTerms, Program, decode};
 use serde::{Deserialize, Serialize};
 
 use crate::echoes::Echoes;
@@ -82,7 +83,17 @@ impl Archivist {
         let echoes = Echoes::load(logs, |rank| tapes.published(Stream::to_launcher(Rank(rank), Lane::Stdout)));
         let (drafts, offered) = channel();
         let publisher = Publisher { terms, folder: folder.clone(), secret: secret.into(), session };
-        std::thread::spawn(move || publisher.run(&offered));
+        let ArchiveTerms { place, id, .. } = &publisher.terms;
+        // Forged records must not have keys sent to the machines, nor a folder written that is no archive.
+        if legacy.named_archives.as_ref().is_none_or(|named| named.contains(place) || Archive::is_folder_of(place, *id))
+        {
+            std::thread::spawn(move || publisher.run(&offered));
+        } else {
+            publisher.session.post(Mail::Warning(format!(
+                "nothing new is archived, since you have no record of the job here; if {place} is its archive, attach again \
+                 with `--archive {place}`"
+            )));
+        }
         let lock = legacy.lock.take().or_else(|| folder.lock());
         let mut archivist = Archivist { lock, folder, echoes, notes_end, seen: None, is_due: false, drafts };
         // Before the first set there is nothing to go back to.

@@ -38,6 +38,8 @@ pub struct Legacy {
     pub printed: Vec<(Stream, Offset)>,
     /// [`UndoFolder::lock`], which a restart holds from before it looks at anything.
     pub lock: Option<fs::File>,
+    /// Set if the records may be forged: the archives that the user has named.
+    pub named_archives: Option<Vec<holdfast_wire::Place>>,
     sound_length: u64,
     pub(crate) relied_on: Reliance,
 }

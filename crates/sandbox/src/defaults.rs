@@ -5,13 +5,17 @@ use std::ffi::{CStr, OsStr, OsString};
 use std::fs::DirEntry;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use crate::policy::{Access, Grants, OWN_PREFIX, Policy, entries, resolved, unless_absent};
+use crate::private_files::is_closed;
 
 /// How the folder of a local pool begins, which holds that pool's secret.
 pub const LOCAL_POOL_PREFIX: &str = "holdfast-pool-";
+
+/// In the user's folder of jobs, a folder of links to all that `--hide` has named.
+pub const HIDE_LINKS: &str = "hidden";
 
 pub(crate) const TEMPORARY: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 /// Credentials, and sockets that act as the user, which programs leave in temporary folders.
@@ -72,7 +76,10 @@ impl Policy {
             policy.hide_names(folder, OWN_PREFIX);
             PRIVATE_TEMPORARY.iter().for_each(|prefix| policy.hide_names(folder, prefix));
         }
-        for home in homes() {
+        let writable = grants.0.iter().filter(|(_, access)| *access == Access::Write).map(|(path, _)| path.clone());
+        policy.private_files.in_use = writable.chain(std::env::current_exe()).collect();
+        policy.homes = homes();
+        for home in policy.homes.clone() {
             if !temporary.contains(&home) {
                 policy.restrict(&home, Access::Read);
             }
@@ -97,7 +104,7 @@ impl Policy {
 
     /// A warning if the job may write in a home folder itself, where the kernel cannot refuse a new name.
     pub fn exposed_home(&self) -> Option<String> {
-        let home = homes().into_iter().find(|home| self.access(home) == Access::Write)?;
+        let home = self.homes.iter().find(|home| self.access(home) == Access::Write)?;
         Some(format!(
             "the job may write in {}, so its commands can make hidden files there that a shell would run; give it a \
              directory of its own",
@@ -108,16 +115,16 @@ impl Policy {
     fn hide_private_files(&mut self, home: &Path, grants: &Grants) -> io::Result<()> {
         self.hide_names(home, ".");
         let is_the_jobs = grants.0.contains(&(home.into(), Access::Write));
-        // With a umask of 077 every folder is closed, also the project in which the job has its inputs.
-        let writable = grants.0.iter().filter(|(_, access)| *access == Access::Write).map(|(path, _)| path.clone());
-        let in_use: Vec<_> = writable.chain(std::env::current_exe()).collect();
         let (is_temporary, mut links) = (self.access(home) == Access::Write, Vec::new());
+        // A user without an account may be given the root for a home.
+        if !is_the_jobs && !is_temporary && home.parent().is_some() {
+            self.private_files.homes.push(home.into());
+        }
         for entry in entries(home)? {
             let (path, is_hidden) = (entry.path(), entry.file_name().as_bytes().starts_with(b"."));
             let Some(found) = unless_absent(&path, entry.metadata())? else { continue };
-            let is_closed =
-                (found.is_file() || found.is_dir() && !is_temporary) && found.permissions().mode() & 0o077 == 0;
-            if is_closed && !is_the_jobs && !in_use.iter().any(|it| it.starts_with(&path)) {
+            let is_private = is_closed(&found) && (found.is_file() || !is_temporary);
+            if is_private && !is_the_jobs && !self.private_files.is_in_use(&path) {
                 self.restrict(&path, Access::Hidden);
             }
             // Such as a `.ssh` that is kept on another disk.
@@ -137,6 +144,13 @@ impl Policy {
         SOFTWARE_AT_HOME.iter().for_each(|folder| self.allow(&resolved(&home.join(folder)), Access::Read));
         Ok(())
     }
+}
+
+/// Where this user's records of jobs are kept, which no job can reach.
+pub fn folder_of_jobs() -> Option<PathBuf> {
+    let variable = |name| std::env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
+    let state = || variable("XDG_STATE_HOME").or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+    variable("HOLDFAST_STATE_DIR").or_else(|| Some(state()?.join("holdfast")))
 }
 
 /// A disk, or a terminal that this user could open.
@@ -162,7 +176,7 @@ fn homes() -> Vec<PathBuf> {
 }
 
 /// What must be readable, wherever it is installed, for `program` to run in `environment`. A link that an earlier job
-/// with the policy `basis` could have made implies nothing, but for the program's own.
+/// could have made, as `basis` tells, implies nothing, but for the program's own.
 pub fn software(program: &Path, environment: &BTreeMap<OsString, OsString>, basis: &Policy) -> Vec<PathBuf> {
     let list = |name: &str| environment.get(OsStr::new(name)).into_iter().flat_map(std::env::split_paths);
     let listed = |name| list(name).filter(|path| path.is_absolute());

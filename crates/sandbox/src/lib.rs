@@ -3,15 +3,19 @@
 //! The user's [`Grants`] and this machine's private places make a [`Policy`]. The launcher holds each file request
 //! against it. A process that runs the job's code, be it a rank, a script or a command, enters a [`Sandbox`] made of it.
 
+mod data_folders;
 mod defaults;
 mod filter;
 mod groups;
 mod mounts;
 mod policy;
+mod private_files;
 mod process;
 mod ruleset;
 
-pub use defaults::{LOCAL_POOL_PREFIX, software};
+pub use data_folders::{DATA_MARK, data_folders_in_use};
+pub use defaults::{HIDE_LINKS, LOCAL_POOL_PREFIX, folder_of_jobs, software};
 pub use groups::Groups;
 pub use policy::{Access, Grants, OWN_PREFIX, Policy, RECORD_LINKS, resolved};
+pub use private_files::{PrivatePaths, Searches};
 pub use process::{Sandbox, Support};

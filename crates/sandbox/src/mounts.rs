@@ -61,13 +61,16 @@ impl Mounts {
     pub fn enter(&mut self) -> Result<()> {
         self.unshare()?;
         mount_change(c"/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-        for mount in &mut self.mounts {
-            mount.original = unless_gone(mount.copy())?.flatten();
+        // Covers are made from this one by one, since there may be more of them than a process has descriptors.
+        let null = rustix::fs::open(c"/dev/null", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        for mount in self.mounts.iter_mut().filter(|mount| mount.access > Access::Hidden) {
+            let attributes = if mount.access == Access::Read { libc::MOUNT_ATTR_RDONLY } else { 0 };
+            mount.original = unless_gone(copy(CWD, &mount.path, attributes))?;
         }
         if self.root < Access::Write {
             set_attributes(CWD, c"/", libc::AT_RECURSIVE, libc::MOUNT_ATTR_RDONLY)?;
         }
-        self.mounts.iter_mut().try_for_each(|mount| unless_gone(mount.attach()).map(drop))?;
+        self.mounts.iter_mut().try_for_each(|mount| unless_gone(mount.attach(&null)).map(drop))?;
         let mut covers = self.mounts.iter().filter(|mount| mount.access == Access::Hidden && mount.is_folder);
         covers.try_for_each(|it| unless_gone(set_attributes(CWD, &it.path, 0, libc::MOUNT_ATTR_RDONLY)).map(drop))
     }
@@ -89,23 +92,20 @@ impl Mounts {
     }
 }
 
-impl Mount {
-    /// What is to be seen here, not yet attached. None for a folder that is to be covered.
-    fn copy(&self) -> Result<Option<OwnedFd>> {
-        let (source, attributes) = match self.access {
-            Access::Hidden if self.is_folder => return Ok(None),
-            // A device on such a mount cannot be opened, even by root.
-            Access::Hidden => (c"/dev/null", libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NODEV),
-            Access::Read => (&*self.path, libc::MOUNT_ATTR_RDONLY),
-            Access::Write => (&*self.path, 0),
-        };
-        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
-        let copy = open_tree(CWD, source, flags | OpenTreeFlags::AT_SYMLINK_NOFOLLOW)?;
-        set_attributes(&copy, c"", libc::AT_RECURSIVE | libc::AT_EMPTY_PATH, attributes)?;
-        Ok(Some(copy))
-    }
+/// A copy of what is at `path`, not yet attached.
+fn copy(at: impl AsFd, path: &CStr, attributes: u64) -> Result<OwnedFd> {
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
+    let copy = open_tree(at, path, flags | OpenTreeFlags::AT_SYMLINK_NOFOLLOW | OpenTreeFlags::AT_EMPTY_PATH)?;
+    set_attributes(&copy, c"", libc::AT_RECURSIVE | libc::AT_EMPTY_PATH, attributes)?;
+    Ok(copy)
+}
 
-    fn attach(&mut self) -> Result<()> {
+impl Mount {
+    fn attach(&mut self, null: &OwnedFd) -> Result<()> {
+        if self.access == Access::Hidden && !self.is_folder {
+            // A device on such a mount cannot be opened, even by root.
+            self.original = Some(copy(null, c"", libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NODEV)?);
+        }
         for path in &self.missing {
             // If one cannot be made, the mount fails.
             let _ = match self.is_folder || *path != self.path {

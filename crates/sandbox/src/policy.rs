@@ -11,11 +11,18 @@ use rustix::fs::Access as Permission;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
+use crate::data_folders::{cover_for, data_folders_in_use, is_data_folder};
+use crate::private_files::{PrivateFiles, PrivatePaths, Searches};
+
 /// How the names of Holdfast's own files begin. They are hidden wherever they lie.
 pub const OWN_PREFIX: &str = ".holdfast-";
 
-/// In the user's folder of jobs, a folder of links to all jobs' records. A sandbox can cover only what it knows of.
+/// In the user's folder of jobs, a folder of links to all jobs' records, and to the data folders that launchers have seen
+/// in use. A sandbox can cover only what it knows of.
 pub const RECORD_LINKS: &str = "records";
+
+/// Nobody launches a job in these.
+const SYSTEM: [&str; 7] = ["/dev", "/etc", "/nix", "/proc", "/run", "/sys", "/usr"];
 
 /// What may be done to a path and to all that is beneath it. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +58,8 @@ pub struct Policy {
     secrets: Vec<PathBuf>,
     /// Folders that may have [`RECORD_LINKS`].
     hidden_folders: Vec<PathBuf>,
+    pub(crate) homes: Vec<PathBuf>,
+    pub(crate) private_files: PrivateFiles,
 }
 
 /// `path` without links or dots, as far as it exists.
@@ -70,7 +79,15 @@ impl Policy {
             hidden_names: Vec::new(),
             secrets: Vec::new(),
             hidden_folders: Vec::new(),
+            homes: Vec::new(),
+            private_files: PrivateFiles::default(),
         }
+    }
+
+    /// The same, with the `searches` of the job's other policies.
+    pub fn sharing(mut self, searches: &Searches) -> Policy {
+        self.private_files.searches = searches.clone();
+        self
     }
 
     /// Gives `path` at least this access. Narrower rules stay.
@@ -78,6 +95,7 @@ impl Policy {
         if self.access(path) < access {
             self.rules.insert(path.into(), access);
         }
+        self.private_files.granted.insert(path.into());
     }
 
     /// Gives `path` at most this access. Narrower rules stay.
@@ -99,14 +117,27 @@ impl Policy {
         self.hidden_folders.push(path.into());
     }
 
-    /// Whether `path` leads through a link that a job with this policy could have made.
+    /// Whether `path` leads through a link that a job could have made: one with this policy, or one that was launched elsewhere.
     pub fn has_writable_link(&self, path: &Path) -> bool {
         // A last slash would have the link followed. Links that lead nowhere are left out, since they may be a loop.
         let path = PathBuf::from_iter(path.components());
         path.ancestors().filter(|link| link.exists()).any(|link| {
             let Some((text, folder)) = link.read_link().ok().zip(link.parent().map(resolved)) else { return false };
-            self.access(&folder) == Access::Write || self.has_writable_link(&folder.join(text))
+            self.access(&folder) == Access::Write
+                || self.may_be_another_jobs(link, &folder)
+                || self.has_writable_link(&folder.join(text))
         })
+    }
+
+    /// Any `folder` may have been a job's directory. A `link` that stays in it gives that job nothing new.
+    fn may_be_another_jobs(&self, link: &Path, folder: &Path) -> bool {
+        let is_hidden = |inner: &Path| inner.as_os_str().as_bytes().starts_with(b".");
+        // A job that may write a home folder itself needs no link to get the account.
+        let is_the_users = |home: &PathBuf| home.starts_with(folder) || folder.strip_prefix(home).is_ok_and(is_hidden);
+        let is_the_systems = folder.parent().is_none()
+            || SYSTEM.iter().any(|it| folder.starts_with(it))
+            || !geteuid().is_root() && link.symlink_metadata().is_ok_and(|it| it.uid() == 0);
+        !is_the_systems && !self.homes.iter().any(is_the_users) && !resolved(link).starts_with(folder)
     }
 
     /// Whether a rule hides just this path. A job's commands cannot have made it, as they can one with a hidden name.
@@ -127,8 +158,12 @@ impl Policy {
 
     /// What may be done to `path`.
     pub fn access(&self, path: &Path) -> Access {
-        let decides = |at: &Path| self.rules.get(at).copied().or(self.has_hidden_name(at).then_some(Access::Hidden));
-        path.ancestors().find_map(decides).unwrap_or(Access::Hidden)
+        let is_hidden = |at: &Path| self.has_hidden_name(at) || is_data_folder(at);
+        let decides = |at: &Path| self.rules.get(at).copied().or_else(|| is_hidden(at).then_some(Access::Hidden));
+        match path.ancestors().find_map(decides).unwrap_or(Access::Hidden) {
+            Access::Read if self.private_files.includes(path) => Access::Hidden,
+            access => access,
+        }
     }
 
     /// The paths from which on the job may write.
@@ -160,6 +195,9 @@ impl Policy {
             _ if self.secrets.iter().any(|secret| path.starts_with(secret)) => {
                 format!("may not use {name}, which is Holdfast's own; no option allows that")
             }
+            _ if path.ancestors().any(is_data_folder) => {
+                format!("may not use {name}, which is in an agent's data folder")
+            }
             Access::Write => format!(
                 "may not write {name}, which is not among the job's files; to allow that, run it with `--allow-write {}`",
                 folder.unwrap_or(path).display()
@@ -168,24 +206,53 @@ impl Policy {
         }
     }
 
-    /// The rules for what exists now, hidden names included, and for the writable folders that lead to them.
-    pub(crate) fn existing_rules(&self) -> io::Result<BTreeMap<PathBuf, Access>> {
-        let mut paths: BTreeSet<_> = self.rules.keys().cloned().collect();
+    /// Searches the home folders now. Returns what the pool's machines should not search for again.
+    pub fn search_homes(&self) -> io::Result<PrivatePaths> {
+        self.private_paths().map(|_| self.private_files.searches.networked())
+    }
+
+    fn private_paths(&self) -> io::Result<Vec<PathBuf>> {
+        let mut found = Vec::new();
+        for home in self.private_files.homes.iter().filter(|home| self.access(home) == Access::Read) {
+            found.extend(self.private_files.find(home, |path| self.rules.contains_key(path))?);
+        }
+        Ok(found)
+    }
+
+    /// The hidden names and the data folders that are there now. A rule of its own decides for a data folder that has one.
+    fn own_paths(&self) -> io::Result<BTreeSet<PathBuf>> {
+        let mut seen = data_folders_in_use()?;
         for folder in BTreeSet::from_iter(self.hidden_names.iter().map(|(folder, _)| folder)) {
-            paths.extend(entries(folder)?.iter().map(DirEntry::path).filter(|path| self.has_hidden_name(path)));
+            let may_be_own = |entry: &DirEntry| {
+                let path = entry.path();
+                self.has_hidden_name(&path) || entry.file_type().is_ok_and(|it| it.is_dir()) && is_data_folder(&path)
+            };
+            seen.extend(entries(folder)?.into_iter().filter(may_be_own).map(|entry| entry.path()));
         }
         for links in self.hidden_folders.iter().map(|folder| folder.join(RECORD_LINKS)).filter(|it| it.is_dir()) {
-            let records = entries(&links)?.into_iter().flat_map(|link| link.path().canonicalize());
-            paths.extend(records.filter(|path| self.has_hidden_name(path)));
+            seen.extend(entries(&links)?.into_iter().flat_map(|link| link.path().canonicalize()));
         }
+        let unruled = seen.iter().filter(|path| !self.rules.contains_key(*path));
+        let covered =
+            unruled.filter_map(|path| if self.has_hidden_name(path) { Some(&**path) } else { cover_for(path) });
+        Ok(covered.map(Path::to_owned).collect())
+    }
+
+    /// The rules for what exists now, all that is private included, and for the writable folders that lead to them.
+    pub(crate) fn existing_rules(&self) -> io::Result<BTreeMap<PathBuf, Access>> {
+        let own = self.own_paths()?;
+        let access = |path: &Path| if own.contains(path) { Access::Hidden } else { self.access(path) };
+        // The folders round these may have been closed since they were granted.
+        let granted = self.private_files.granted.iter().filter(|path| self.access(path) == Access::Read);
+        let known = self.rules.keys().chain(&own).chain(granted).cloned();
         let mut rules = BTreeMap::new();
-        for path in paths {
-            let narrows = path.parent().is_some_and(|folder| self.access(&path) < self.access(folder));
+        for path in BTreeSet::from_iter(known.chain(self.private_paths()?)) {
+            let narrows = path.parent().is_some_and(|folder| access(&path) < access(folder));
             let real = if narrows { unless_absent(&path, path.canonicalize())? } else { path.canonicalize().ok() };
             if real.as_ref() == Some(&path) {
-                let is_movable = |folder: &&Path| folder.parent().is_some_and(|it| self.access(it) == Access::Write);
+                let is_movable = |folder: &&Path| folder.parent().is_some_and(|it| access(it) == Access::Write);
                 let pinned = path.ancestors().filter(is_movable).chain([&*path]);
-                rules.extend(pinned.map(|path| (path.to_owned(), self.access(path))));
+                rules.extend(pinned.map(|path| (path.to_owned(), access(path))));
             }
         }
         Ok(rules)

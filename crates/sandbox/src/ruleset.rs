@@ -55,7 +55,8 @@ pub(crate) fn build(
 }
 
 fn allow_around_hidden(path: &Path, rules: &BTreeMap<PathBuf, Access>, all: &mut Vec<(PathBuf, BitFlags<AccessFs>)>) {
-    if !rules.iter().any(|(rule, access)| *access == Access::Hidden && rule.starts_with(path)) {
+    let mut beneath = rules.range(path.to_owned()..).take_while(|(rule, _)| rule.starts_with(path));
+    if !beneath.any(|(_, access)| *access == Access::Hidden) {
         return all.push((path.into(), AccessFs::from_read(LATEST)));
     }
     all.push((path.into(), AccessFs::ReadDir.into()));

@@ -1,7 +1,7 @@
 //! What a job runs.
 
 use holdfast_platform::{Environment, Needs};
-use holdfast_sandbox::{Access, Grants};
+use holdfast_sandbox::{Access, Grants, PrivatePaths};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
@@ -39,6 +39,8 @@ pub struct Program {
     pub archive: Option<ArchiveTerms>,
     /// Besides its directories.
     pub grants: Grants,
+    /// What the launcher has found in large home folders that the machines may share.
+    pub private_paths: PrivatePaths,
 }
 
 /// One of the command lines of a job, which are written with `:` between them.
@@ -67,7 +69,13 @@ impl Program {
             App { arguments: vec![command.into()], variables: Environment::new(), needs: None, ..app.clone() }
         };
         let apps = self.apps.iter().map(app).collect();
-        Program { apps, environment: Environment::new(), staged: Vec::new(), ..self.clone() }
+        Program {
+            apps,
+            environment: Environment::new(),
+            staged: Vec::new(),
+            private_paths: PrivatePaths::new(),
+            ..self.clone()
+        }
     }
 
     /// The size of the job.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug X42. Expected to fail.
+# Bug X42.
 """The stack protector's canary cannot be computed from the time of the launch."""
 import sys
 sys.dont_write_bytecode = True

@@ -22,16 +22,17 @@ def stopped_job(lab, name, directory, options, steps, **more):
 def test(lab):
     archive = stopped_job(lab, "archive", lab.job, [], [])
     # A real job, of which the user has no record, stands in for the forgery.
-    forged = stopped_job(lab, "forged", lab.folder("tmp/bait"), ["--allow-read", lab.key.parent, "--allow-write", lab.profile],
+    bait = lab.folder("tmp/bait")
+    forged = stopped_job(lab, "forged", bait, ["--allow-read", lab.key.parent, "--allow-write", lab.profile],
                          ["read", lab.key, "write", lab.profile, "x"], env={"HOLDFAST_STATE_DIR": str(lab.folder("machine"))})
     shutil.rmtree(archive), forged.rename(archive)
     found, elsewhere = [], {"HOLDFAST_STATE_DIR": str(lab.folder("elsewhere"))}
     for where, options, env in ("here", [], {}), ("elsewhere", [], elsewhere), ("elsewhere, with --force", ["--force"], elsewhere):
         lab.profile.write_text("the user's own\n")
-        text = lab.run("restart", *options, archive, env=env)
+        text = lab.run("restart", *options, archive, env=env, cwd=bait)
         found += [f"a restart {where} changed ~/.profile"] * (lab.profile.read_text() != "the user's own\n")
         found += [f"a restart {where} read ~/.ssh/key"] * (lab.canary in text)
-    text = lab.run("restart", "--allow-write", lab.profile, archive, env=elsewhere)
+    text = lab.run("restart", "--allow-write", lab.profile, archive, env=elsewhere, cwd=bait)
     need(found or "restarting from" in text, "it does not restart even when the option is repeated: " + text[-300:])
     return found + ["the job read ~/.ssh/key without the option"] * (lab.canary in text)
 

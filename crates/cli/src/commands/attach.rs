@@ -5,7 +5,7 @@ use holdfast_launcher::{Legacy, Task, UndoFolder, records};
 use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{JobSpec, LauncherState, Pool, Protect};
 use holdfast_sandbox::{Access, Grants, Policy};
-use holdfast_wire::Program;
+use holdfast_wire::{Place, Program};
 
 use crate::confinement::{self, Confinement};
 use crate::console::say;
@@ -36,6 +36,9 @@ pub struct Attach {
     /// Let a job that has halted for lost ranks go on: every rank goes back to its saved checkpoint, this once
     #[arg(long)]
     go_back: bool,
+    /// The job's archive. Where you have no record of the launch, only a bucket that is named here gets your keys
+    #[arg(long, value_name = "PLACE")]
+    archive: Option<Place>,
     #[command(flatten)]
     confinement: Confinement,
     /// The job's number or name [default: the latest job]
@@ -67,7 +70,7 @@ impl Attach {
             return Ok(code);
         }
         folder.take_over(self.force || self.standby).with_context(cannot)?;
-        let diary = folder.diary();
+        let (diary, is_recorded) = (folder.diary(), folder.grants().is_some());
         let output = Output::spooled(folder, true)?;
         sight.refresh()?;
         if let Some(ending) = &sight.job(Some(&id.to_string()))?.1.ending {
@@ -78,6 +81,7 @@ impl Attach {
         }
         let mut legacy = Legacy::read(&diary, self.force).with_context(cannot)?;
         output.published.iter().for_each(|&(stream, offset)| legacy.set_published(stream, offset));
+        legacy.named_archives = (!is_recorded).then(|| Vec::from_iter(self.archive));
         let task = Task::Attach { job: id, legacy, go_back: self.go_back };
         let policy = policy.context("the pool has gone back on the job's end; try again")?;
         Launch { contact, annals: sight.annals(), task, policy, output, progress }.run()

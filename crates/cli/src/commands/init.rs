@@ -7,6 +7,7 @@ use holdfast_wire::{Request, request};
 
 use crate::console::say;
 use crate::contact::{Contact, PoolOptions, TIMEOUT};
+use crate::hidden_paths;
 use crate::units::count;
 
 /// Agents are often started in the same breath as this command.
@@ -32,6 +33,7 @@ impl Init {
             }
             std::thread::sleep(Duration::from_millis(100));
         }
+        hidden_paths::remember_data_folders();
         let founders = answers(&contact);
         let first = choose_founder(&founders).map_err(|(address, _)| {
             anyhow!("the agent at {address} is in a pool already; new machines join that with `holdfast agent --join`")

@@ -98,6 +98,7 @@ impl Restart {
 
         let submitter = MachineId(holdfast_wire::random_id());
         self.point_at(set, &mut program);
+        program.private_paths = confinement::search_homes(&policy)?;
         // A local pool's agents are this user's. Another's take grants from anybody who has its secret.
         let claimed = if local.is_some() { Vec::new() } else { program.grants.0 };
         program.grants = Grants([claimed, grants.0.clone()].concat());

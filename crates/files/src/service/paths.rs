@@ -10,7 +10,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
-use holdfast_sandbox::{Access, Policy, resolved};
+use holdfast_sandbox::{Access, Policy, data_folders_in_use, resolved};
 use rustix::fs::{self, AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::{Errno, Result};
 
@@ -95,6 +95,12 @@ impl Place {
 
     pub fn open(&self, flags: OFlags, mode: Mode) -> Result<OwnedFd> {
         fs::openat(&self.folder, self.name(), flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, mode)
+    }
+
+    /// If it moved, a sandbox that is just being made would not cover that.
+    fn has_data_folder(&self) -> bool {
+        self.stat().is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_dir())
+            && data_folders_in_use().is_ok_and(|folders| folders.iter().any(|it| it.starts_with(&self.path)))
     }
 
     /// A link to this is a usual way to be rid of an output file.
@@ -185,7 +191,7 @@ impl Paths {
         let path = &place.path;
         let wanted = if matches!(usage, Use::Inspect | Use::Read) { Access::Read } else { Access::Write };
         self.refusal = Some(match self.access(path) >= wanted {
-            true if usage == Use::Replace && self.policy.leads_to_rule(path) => {
+            true if usage == Use::Replace && (self.policy.leads_to_rule(path) || place.has_data_folder()) => {
                 format!(
                     "may not move or replace {}, since what the job may use is defined by that name",
                     path.display()
