@@ -49,8 +49,11 @@ impl Installation {
         let numbers = [("HOLDFAST_RANK", rank), ("HOLDFAST_JOB", job.0), ("PMI_RANK", rank), ("PMI_SIZE", size)];
         environment.extend(numbers.map(|(name, number)| (name.into(), number.to_string().into())));
         environment.insert("HOLDFAST_APPNUM".into(), appnum.to_string().into());
-        // And these from Open MPI's. As far as a rank can tell, it is alone on its machine.
-        let numbers = [("RANK", rank), ("SIZE", size), ("LOCAL_RANK", 0), ("LOCAL_SIZE", 1)];
+        // Scripts name scratch files by the local rank, and all have the launcher's temporary folders.
+        let numbers = [("MPI_LOCALRANKID", rank), ("MPI_LOCALNRANKS", size)];
+        environment.extend(numbers.map(|(name, number)| (name.into(), number.to_string().into())));
+        // The same from Open MPI's launcher.
+        let numbers = [("RANK", rank), ("SIZE", size), ("LOCAL_RANK", rank), ("NODE_RANK", rank), ("LOCAL_SIZE", size)];
         environment.extend(numbers.map(|(name, it)| (format!("OMPI_COMM_WORLD_{name}").into(), it.to_string().into())));
         environment.insert("HOLDFAST_DIR".into(), program.directory_of(app).into());
         pad(&mut environment, &app.path);

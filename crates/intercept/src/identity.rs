@@ -9,6 +9,9 @@ use crate::{Kind, files, from_program};
 
 /// The kernel's ids are below this.
 const PID_MAX: pid_t = 1 << 22;
+/// Ours are above it, and have no more digits.
+const JOBS_MAX: pid_t = 256;
+const RANKS_MAX: pid_t = 1 << 14;
 
 static PID: OnceLock<pid_t> = OnceLock::new();
 static PARENT: OnceLock<pid_t> = OnceLock::new();
@@ -34,11 +37,14 @@ fn real_pid() -> pid_t {
     rustix::process::getpid().as_raw_nonzero().get()
 }
 
-/// Programs name files by it, and all ranks share their files. So of two that have the same id, the second gets another.
+/// Programs name files by it, and all jobs of a launcher's computer share their files. So of two ranks that have the same id,
+/// the second gets another.
 pub(crate) fn pid() -> pid_t {
+    let claim = |pid: pid_t| files::claim(format!("/proc/{pid}").as_bytes());
     first_pid(&PID, real_pid, |pid| {
-        let refused = recording().then(|| files::claim(format!("/proc/{pid}").as_bytes()).err()).flatten();
-        refused.map_or(pid, |rank| PID_MAX + rank as pid_t)
+        let Some(rank) = recording().then(|| claim(pid).err()).flatten() else { return pid };
+        let mut others = (0..JOBS_MAX).map(|job| PID_MAX + job * RANKS_MAX + rank as pid_t);
+        others.find(|other| claim(*other).is_ok()).unwrap_or(PID_MAX + rank as pid_t)
     })
 }
 

@@ -1,7 +1,7 @@
 //! Where the code that stands in for libc's clocks and files meets the runtime.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use crate::runtime::World;
 
@@ -31,7 +31,7 @@ pub struct Hooks {
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
 static ARMED: AtomicBool = AtomicBool::new(false);
-static TOLD_ALONE: AtomicBool = AtomicBool::new(false);
+static TOLD_ALONE: AtomicU8 = AtomicU8::new(0);
 static HEARD: AtomicU64 = AtomicU64::new(0);
 
 /// Sets the hooks, once and before attaching.
@@ -49,14 +49,23 @@ pub fn heard() -> u64 {
     HEARD.load(Relaxed)
 }
 
-/// The program has asked which ranks share its machine, and has been told that none does.
-pub fn note_told_alone() {
-    TOLD_ALONE.store(true, Relaxed);
+/// How the program has been told that no other rank shares its machine.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ToldAlone {
+    /// It has asked for the machine's name, which most programs only print.
+    ByName = 1,
+    /// It has asked for the machine's ranks.
+    ByCommunicator,
 }
 
-/// Whether [`note_told_alone`] has been called.
-pub fn is_told_alone() -> bool {
-    TOLD_ALONE.load(Relaxed)
+/// Notes that for [`told_alone`].
+pub fn note_told_alone(how: ToldAlone) {
+    TOLD_ALONE.fetch_max(how as u8, Relaxed);
+}
+
+/// The plainest way in which it has been told, if any.
+pub fn told_alone() -> Option<ToldAlone> {
+    [ToldAlone::ByName, ToldAlone::ByCommunicator].into_iter().find(|how| *how as u8 == TOLD_ALONE.load(Relaxed))
 }
 
 pub(crate) fn run(hook: impl FnOnce(&Hooks)) {

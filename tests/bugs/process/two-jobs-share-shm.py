@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M32. Expected to fail.
+# Bug M32.
 """Two jobs of one launcher's computer, on machines of their own, must not share scratch files in /dev/shm. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -233,15 +233,15 @@ fn claims_outlast_their_launcher() {
     let service = || FileService::new(crate::Policy::uniform(crate::Access::Write), || {});
     let (mut first, mut second) = (service(), service());
     first.set_witness(std::env::temp_dir(), false, |_| Ok(()));
-    let requests =
-        [Request::Claim { name: b"kept" }, Request::Claim { name: b"gone" }, Request::Unclaim { name: b"gone" }];
+    let claim = |name: &'static [u8]| Request::Claim { name, creation: wire::Creation::Replace };
+    let requests = [claim(b"kept"), claim(b"gone"), Request::Unclaim { name: b"gone" }];
     let commits = requests.map(|request| {
         first.feed(0, &wire::frame(&request));
         first.commit(false).files
     });
     second.restore(&commits, &[]).unwrap();
-    assert!(second.files.carry_out(1, &Request::Claim { name: b"kept" }).is_err());
-    assert!(second.files.carry_out(1, &Request::Claim { name: b"gone" }).is_ok());
+    assert!(second.files.carry_out(1, &claim(b"kept")).is_err());
+    assert!(second.files.carry_out(1, &claim(b"gone")).is_ok());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The launcher's side: takes each rank's requests in order, and holds back those that could overtake another's.
 
 mod aliases;
+mod claims;
 mod disk;
 mod errands;
 mod grants;

@@ -13,6 +13,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::aliases::Aliases;
+use super::claims::Claims;
 use super::disk;
 use super::locks::Locks;
 use super::nameless::Name;
@@ -32,8 +33,7 @@ pub(super) struct OpenFiles {
     pub paths: Paths,
     pub handles: HashMap<Key, Opened>,
     pub files: HashMap<FileId, Usage>,
-    /// The rank that has claimed each name.
-    pub claims: HashMap<Vec<u8>, u32>,
+    pub claims: Claims,
     pub aliases: Aliases,
     pub undo_log: Option<UndoLog>,
     /// The folder of the launcher's records, if it keeps any; whether it syncs them; and what they lack.
@@ -99,7 +99,7 @@ impl OpenFiles {
             paths: Paths { policy, refusal: None },
             handles: HashMap::new(),
             files: HashMap::new(),
-            claims: HashMap::new(),
+            claims: Claims::default(),
             aliases: Aliases::default(),
             undo_log: None,
             records: None,
@@ -229,8 +229,13 @@ impl OpenFiles {
             Request::Open { handle, .. } | Request::Close { handle } => {
                 self.unrecorded.handles.insert((rank, handle));
             }
-            Request::Claim { name } | Request::Unclaim { name } => _ = self.unrecorded.claims.insert(name.into()),
-            Request::Remove { path, .. } => return self.keep_through(path, |files| files.apply(rank, request)),
+            Request::Claim { name, .. } | Request::Unclaim { name } | Request::Locate { name, creation: Some(_) } => {
+                self.unrecorded.claims.insert(name.into());
+            }
+            Request::Remove { path, .. } => {
+                self.unrecorded.claims.extend(self.claims.by_name.contains_key(path).then(|| path.into()));
+                return self.keep_through(path, |files| files.apply(rank, request));
+            }
             Request::Rename { from, to, .. } => {
                 if self.found_at(from).is_some_and(|it| it.is_folder() || self.files.contains_key(&it.id)) {
                     self.doubt_paths();
@@ -265,9 +270,17 @@ impl OpenFiles {
                 Ok(Answer::Done)
             }
             Request::Settle => Ok(Answer::Done),
-            Request::Claim { name } if *self.claims.entry(name.into()).or_insert(rank) == rank => Ok(Answer::Done),
-            Request::Claim { .. } => Err(Errno::EXIST),
-            Request::Unclaim { name } => self.claims.remove(name).map(|_| Answer::Done).ok_or(Errno::NOENT),
+            Request::Claim { name, creation } => self.claims.claim(rank, name, creation).map(|()| Answer::Done),
+            Request::Locate { name, creation } => Ok(Answer::Bytes(self.claims.locate(name, creation).into())),
+            Request::Unclaim { name: path } | Request::Remove { path, folder: true } => {
+                if !self.claims.leave_folder(rank, path) {
+                    if let Request::Remove { .. } = request {
+                        disk::carry_out(&mut self.paths, request)?;
+                    }
+                    self.claims.release(path);
+                }
+                Ok(Answer::Done)
+            }
             Request::Link { to, .. } => disk::carry_out(&mut self.paths, request).inspect(|_| self.note_link(to)),
             Request::Rename { .. } => disk::carry_out(&mut self.paths, request).inspect_err(|_| {
                 self.undo_log.iter_mut().for_each(UndoLog::retract);

@@ -12,6 +12,7 @@ use holdfast_sandbox::Access;
 use rustix::fs::{self, AtFlags, MemfdFlags, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
+use super::claims::Claim;
 use super::disk;
 use super::nameless::{Name, UNKNOWN_NAME, is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
@@ -26,7 +27,7 @@ pub(super) struct Closed {
     handles: HashMap<Key, Option<ClosedHandle>>,
     files: HashMap<FileId, Usage>,
     /// None for a claim that has been given up.
-    claims: HashMap<Vec<u8>, Option<u32>>,
+    claims: HashMap<Vec<u8>, Option<Claim>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -145,7 +146,8 @@ impl OpenFiles {
             self.files.insert(id, usage.clone());
             self.handles.insert(key, Opened { file, id, real_id, name, linked_to: None, writable, changeable });
         }
-        self.claims.extend(closed.claims.into_iter().filter_map(|(name, rank)| Some((name, rank?))));
+        let claims = closed.claims.into_iter().filter_map(|(name, claim)| Some((name, claim?)));
+        claims.for_each(|(name, claim)| self.claims.restore(name, claim));
         self.remove_unused_kept();
         Ok(replaced)
     }
@@ -166,7 +168,7 @@ impl OpenFiles {
 
     pub fn closed(&self) -> Closed {
         let handles = self.handles.keys().map(|key| (*key, self.closed_handle(key))).collect();
-        let claims = self.claims.iter().map(|(name, rank)| (name.clone(), Some(*rank))).collect();
+        let claims = self.claims.by_name.iter().map(|(name, claim)| (name.clone(), Some(claim.clone()))).collect();
         Closed { handles, files: self.files.clone(), claims }
     }
 
@@ -174,7 +176,7 @@ impl OpenFiles {
     pub fn take_changes(&mut self) -> Closed {
         let Unrecorded { handles, files, claims } = std::mem::take(&mut self.unrecorded);
         let files = files.into_iter().filter_map(|id| Some((id, self.files.get(&id)?.clone()))).collect();
-        let claims = claims.iter().map(|name| (name.clone(), self.claims.get(name).copied())).collect();
+        let claims = claims.iter().map(|name| (name.clone(), self.claims.by_name.get(name).cloned())).collect();
         Closed { handles: handles.into_iter().map(|key| (key, self.closed_handle(&key))).collect(), files, claims }
     }
 

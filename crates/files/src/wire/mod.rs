@@ -182,14 +182,36 @@ pub enum Request<'a> {
     Sync,
     /// Answered once all that ranks have written before it is in the files.
     Settle,
-    /// Fails with `EEXIST` if another rank has claimed the name: a scratch file's, or a process's in `/proc`.
+    /// Claims a scratch file's name, or a process's in `/proc`. Fails with `EEXIST` if it is another's own, and with `EBUSY`
+    /// if it is shared.
     Claim {
         name: &'a [u8],
+        creation: Creation,
     },
-    /// Gives up a claim.
+    /// Gives up all claims to a name that is gone.
     Unclaim {
         name: &'a [u8],
     },
+    /// Answered by the path that this job uses for a name in `/dev/shm`. With a `creation`, it takes the name from other jobs.
+    Locate {
+        name: &'a [u8],
+        creation: Option<Creation>,
+    },
+}
+
+/// How a rank makes a name its own.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Creation {
+    /// Whatever file is there is lost.
+    Replace,
+    /// It is removed, to make way.
+    Removal,
+    /// It is written to.
+    Add,
+    /// None may be there.
+    New,
+    /// `mkdir`.
+    Folder,
 }
 
 /// An advisory lock on the bytes from `start` to before `end`.

@@ -1,7 +1,7 @@
 //! The descriptors that are ours rather than the kernel's, and the calls on them.
 
 use holdfast_files::wire::script::Cue;
-use holdfast_files::wire::{Answer, Entry, Handle, Request, Target, Timestamp};
+use holdfast_files::wire::{Answer, Creation, Entry, Handle, Request, Target, Timestamp};
 use libc::c_int;
 use rustix::fs::{FileType, Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use super::Files;
 use super::mapping::map_copy;
 use super::names::{NameOperation, shown};
+use super::places::tidy;
 use super::structures::{self, StatusInto};
 use crate::{Kind, kernel, random};
 
@@ -205,6 +206,9 @@ impl Files {
             return on_placeholder(libc::SYS_close, [descriptor, 0, 0]);
         }
         let shared = self.descriptors.get(&descriptor).ok_or(Errno::BADF)?.clone();
+        if !self.scratch.is_empty() {
+            self.note_operation(descriptor, &operation, &shared);
+        }
         match operation {
             Operation::Read { .. } if shared.borrow().flags & libc::O_NONBLOCK != 0 && self.would_wait(descriptor) => {
                 Err(Errno::AGAIN)
@@ -226,6 +230,39 @@ impl Files {
                 unsafe { kernel::call(libc::SYS_mmap, arguments) }
             }
             _ => self.operate_on(&mut shared.borrow_mut(), operation),
+        }
+    }
+
+    fn note_operation(&mut self, descriptor: c_int, operation: &Operation, description: &RefCell<Description>) {
+        let Description { flags, position, .. } = *description.borrow();
+        let offset = match *operation {
+            Operation::Write { at: Some(at), .. } => Some(at as u64),
+            Operation::Write { .. } => position.filter(|_| flags & libc::O_APPEND == 0),
+            Operation::Resize { .. } => None,
+            _ => return,
+        };
+        self.path_of(descriptor).inspect(|path| self.before_change(&tidy(path), offset));
+    }
+
+    /// Has the descriptors of `name` lead to the file that is this rank's by that name now, which is made if need be.
+    pub(super) fn reopen(&mut self, name: &[u8], mode: u32) {
+        for description in Vec::from_iter(self.descriptors.values().cloned()) {
+            let Description { backing: Backing::Job { handle, path, .. }, flags, .. } = &mut *description.borrow_mut()
+            else {
+                continue;
+            };
+            if tidy(path) != name {
+                continue;
+            }
+            let path = self.locate(name, Some(Creation::Add));
+            let Ok(mut other) = self.client.open(&path, (*flags | libc::O_CREAT) as u32, mode) else {
+                holdfast_rank::abort(1, &format!("rank {} cannot make its scratch file {}", self.rank, shown(&path)))
+            };
+            // Otherwise the old one stays, with its locks.
+            if self.client.status(other).map(|it| it.id) != self.client.status(*handle).map(|it| it.id) {
+                std::mem::swap(handle, &mut other);
+            }
+            self.client.close(other);
         }
     }
 
@@ -281,11 +318,11 @@ impl Files {
             }
             Operation::Fail(error) => Err(error),
             _ => match (&mut description.backing, operation) {
-                (Backing::Job { handle, entries, .. }, Operation::List(into)) => {
+                (Backing::Job { handle, path, entries }, Operation::List(into)) => {
                     if entries.is_none() || description.position == Some(0) {
                         let answer = self.client.request(&Request::List { handle: *handle })?;
                         let Answer::Entries(listed) = answer else { unreachable!("a listing gives entries") };
-                        *entries = Some(listed);
+                        *entries = Some(self.as_rank_sees(path, listed));
                     }
                     let position = description.position.get_or_insert(0);
                     structures::put_entries(entries.as_deref().unwrap_or_default(), position, into)

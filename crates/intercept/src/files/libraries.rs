@@ -38,7 +38,8 @@ pub(crate) fn substitute(name: &[u8]) -> Option<CString> {
 impl Files {
     fn read_whole(&mut self, path: &[u8]) -> Result<Vec<u8>> {
         self.note_read(path);
-        let handle = self.client.open(&self.launchers_name(path), libc::O_RDONLY as u32, 0)?;
+        let path = self.launchers_name(path);
+        let handle = self.client.open(&path, libc::O_RDONLY as u32, 0)?;
         let bytes = self.client.status(handle).and_then(|status| {
             let mut bytes = vec![0; status.size as usize];
             self.client.read(handle, 0, &mut bytes).map(|_| bytes)

@@ -22,7 +22,7 @@ mod walks;
 
 use holdfast_files::client::{Client, Direct, Link};
 use holdfast_files::wire::script::Setting;
-use holdfast_files::wire::{Answer, Grant, Request};
+use holdfast_files::wire::{Answer, Creation, Grant, Request};
 use libc::c_long;
 use rustix::io::Result;
 use std::cell::UnsafeCell;
@@ -98,6 +98,8 @@ pub(crate) struct Files {
     filters: Vec<filters::Filter>,
     libraries: libraries::Copies,
     scratch: scratch::Scratch,
+    /// The names in `/dev/shm` for which the job has others, as far as this rank has used them.
+    taken: BTreeSet<Vec<u8>>,
     script: Option<script::Awaiting>,
 }
 
@@ -185,6 +187,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         filters: Vec::new(),
         libraries: Default::default(),
         scratch: Default::default(),
+        taken: BTreeSet::new(),
         script: None,
     };
     files.review_inherited(rank == 0);
@@ -255,7 +258,7 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
 /// Claims a name at the launcher. If another rank has it, the error is this rank's number.
 pub(crate) fn claim(name: &[u8]) -> std::result::Result<(), u32> {
     let Some(mut files) = enter() else { return Ok(()) };
-    files.client.request(&Request::Claim { name }).map(drop).or(Err(files.rank))
+    files.client.request(&Request::Claim { name, creation: Creation::Replace }).map(drop).or(Err(files.rank))
 }
 
 /// Writes to a descriptor of the kernel's.

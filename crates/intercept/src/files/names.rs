@@ -182,35 +182,16 @@ impl Files {
         Ok([&base, &b"/"[..], name.text].concat())
     }
 
-    pub(super) fn at_launcher(&mut self, given: &[u8], operation: NameOperation) -> Result<usize> {
+    /// Carries out a call on what the program calls `given`, and the launcher `path`.
+    pub(super) fn on_launchers_name(&mut self, given: &[u8], path: &[u8], operation: NameOperation) -> Result<usize> {
         use NameOperation::*;
-        let (replaces, removes) = match operation {
-            Open { flags, .. } => (flags & libc::O_CREAT != 0 && flags & libc::O_TRUNC != 0, None),
-            Rename { from, flags: 0 } => self.job_path(from).map(|from| (self.is_scratch(&from), Some(from)))?,
-            Remove { folder: false } => (true, Some(given.to_vec())),
-            _ => (false, None),
-        };
-        if replaces {
-            self.claim_scratch(given);
-        }
-        let is_removal = matches!(operation, Remove { .. });
-        let result = self.on_launchers_name(given, operation);
-        let is_gone = result.is_ok() || is_removal && matches!(result, Err(Errno::NOENT | Errno::ISDIR));
-        removes.filter(|_| is_gone).inspect(|path| self.note_removed(path));
-        result
-    }
-
-    fn on_launchers_name(&mut self, given: &[u8], operation: NameOperation) -> Result<usize> {
-        use NameOperation::*;
-        let (path, source) =
-            (&self.launchers_name(given)[..], |from| self.job_path(from).map(|it| self.launchers_name(&it)));
         let from_path;
         let request = match operation {
             Open { flags, mode } => {
                 // Without these flags the mode is whatever lay in a register, which a replay would not repeat.
                 let creates = flags & libc::O_CREAT != 0 || flags & libc::O_TMPFILE == libc::O_TMPFILE;
                 let handle = self.client.open(path, flags as u32, if creates { mode & 0o7777 } else { 0 })?;
-                self.note_opened(given);
+                self.note_opened(given, handle, flags, mode);
                 let backing = Backing::Job { handle, path: given.to_vec(), entries: None };
                 return self.install(backing, flags).inspect_err(|_| self.client.close(handle));
             }
@@ -242,11 +223,11 @@ impl Files {
             }
             Remove { folder } => Request::Remove { path, folder },
             Rename { from, flags } => {
-                from_path = source(from)?;
+                from_path = self.launchers_name(&self.job_path(from)?);
                 Request::Rename { from: &from_path, to: path, flags }
             }
             Link { from, flags } => {
-                from_path = source(from)?;
+                from_path = self.launchers_name(&self.job_path(from)?);
                 Request::Link { from: &from_path, to: path, flags }
             }
             Symlink(text) => Request::Symlink { text, path },

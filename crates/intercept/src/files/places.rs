@@ -85,6 +85,16 @@ impl Places {
         TEMPORARY.iter().any(|root| is_in(root.as_bytes()) && !ours(root.as_bytes()))
     }
 
+    /// Whether a tidy path may hold the rank on the node, which is 0: if a number in it is that, ends a word, and is no part
+    /// of the way to the job's directory.
+    pub fn has_local_rank(&self, path: &[u8]) -> bool {
+        let common = parts(path).zip(parts(&self.launched_in)).take_while(|(own, jobs)| own == jobs).count();
+        let mut words = parts(path).skip(common).flat_map(|part| part.split(|byte| !byte.is_ascii_alphanumeric()));
+        words.any(|word| {
+            word.ends_with(b"0") && word.iter().rfind(|byte| **byte != b'0').is_none_or(u8::is_ascii_alphabetic)
+        })
+    }
+
     /// Whether the path is in the job's directory or a temporary folder, where a job makes and changes files.
     pub fn is_workspace(&self, path: &[u8]) -> bool {
         let path = tidy(path);
@@ -203,6 +213,13 @@ mod tests {
         ] {
             assert_eq!(places.of(path.as_bytes()), place, "{path}");
         }
+    }
+
+    #[test]
+    fn only_a_zero_of_its_own_can_be_the_rank_on_the_node() {
+        let has = |path: &str| Places::new(b"/tmp/case.0/run", b"").has_local_rank(path.as_bytes());
+        assert!(["/tmp/scratch.0", "/tmp/r000.dat", "/tmp/0/fort.10", "/tmp/case.0/r0"].into_iter().all(has));
+        assert!(!["/tmp/log", "/tmp/fort.10", "/tmp/a0b", "/tmp/step01", "/tmp/case.0/log"].into_iter().any(has));
     }
 
     #[test]

@@ -1,15 +1,19 @@
 //! Scratch files whose names are unique only on a machine, such as `/tmp/scratch.<rank on the node>`.
 //!
 //! All ranks use the launcher's temporary folders, but one that has been told that it is alone on its machine may take
-//! those for its own. So if its first use of a name there is to truncate or remove it, it claims the name.
-//! If another rank has done so before, it gets a file of its own under another name.
-//! Any other first use shows that the file is shared.
+//! those for its own. So it claims a name that it makes before it has read or written anything under it. If another
+//! rank has made the name in the same way, it gets a file of its own under another name. Folders stay common.
+//!
+//! In `/dev/shm` jobs are kept apart likewise. There the launcher knows the other name, since all ranks must use it.
 
-use holdfast_files::wire::Request;
+use holdfast_files::wire::{Creation, Entry, Handle, Request};
+use holdfast_rank::ToldAlone;
+use libc::c_int;
+use rustix::io::{Errno, Result};
 use std::collections::BTreeMap;
 
 use super::Files;
-use super::names::shown;
+use super::names::{NameOperation, shown};
 use super::places::tidy;
 
 pub(super) type Scratch = BTreeMap<Vec<u8>, Use>;
@@ -17,17 +21,118 @@ pub(super) type Scratch = BTreeMap<Vec<u8>, Use>;
 /// What a name in a temporary folder is to this rank.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Use {
+    /// Opened, but neither read nor written: Fortran opens its inputs and its scratch files alike. If the opening would have
+    /// made the file, this has the mode for that and the size that was found.
+    Opened(Option<(u32, u64)>),
     Shared,
     Claimed,
-    Private { is_read: bool },
+    Private {
+        is_read: bool,
+    },
 }
 
 const ADVICE: &str = "it has been told that it is alone on its machine. Name scratch files by the rank in \
     MPI_COMM_WORLD, and keep shared files in the job's directory";
 
+/// How `operation` makes its name, if it does.
+fn creation_by(operation: &NameOperation) -> Option<Creation> {
+    match *operation {
+        NameOperation::Open { flags, .. } if flags & libc::O_CREAT == 0 => None,
+        NameOperation::Open { flags, .. } if flags & libc::O_EXCL != 0 => Some(Creation::New),
+        NameOperation::Open { flags, .. } if flags & libc::O_TRUNC != 0 => Some(Creation::Replace),
+        NameOperation::Open { flags, .. } => (flags & libc::O_ACCMODE != libc::O_RDONLY).then_some(Creation::Add),
+        NameOperation::Remove { folder: false } => Some(Creation::Removal),
+        NameOperation::Rename { flags: 0, .. } => Some(Creation::Replace),
+        NameOperation::Link { .. } | NameOperation::Symlink(_) => Some(Creation::New),
+        NameOperation::MakeFolder(_) => Some(Creation::Folder),
+        _ => None,
+    }
+}
+
 impl Files {
-    /// The launcher's name for what the program calls `path`.
-    pub(super) fn launchers_name(&self, path: &[u8]) -> Vec<u8> {
+    /// Carries out a call on a name among the job's files.
+    pub(super) fn at_launcher(&mut self, given: &[u8], operation: NameOperation) -> Result<usize> {
+        let name = tidy(given);
+        let source = match operation {
+            NameOperation::Rename { from, .. } => Some(tidy(&self.job_path(from)?)),
+            _ => None,
+        };
+        source.iter().for_each(|source| self.before_change(source, None));
+        let creation = creation_by(&operation).filter(|_| self.scratch.get(&name) != Some(&Use::Shared));
+        let is_claimed = creation.is_some_and(|creation| {
+            let is_wanted = match operation {
+                NameOperation::Open { flags, .. } if creation == Creation::Add && flags & libc::O_RDWR != 0 => false,
+                NameOperation::Rename { .. } => {
+                    source.as_ref().is_some_and(|source| self.is_own(source)) || self.may_be_own(&name, Creation::New)
+                }
+                _ => self.may_be_own(&name, creation),
+            };
+            is_wanted && self.places.is_temporary(&name) && !self.is_own(&name) && self.claim(&name, creation)
+        });
+        let removes_folder = matches!(operation, NameOperation::Remove { folder: true });
+        let removes_file = matches!(operation, NameOperation::Remove { folder: false });
+        // The launcher knows a claim by its tidy name.
+        let path = if removes_folder && self.is_own(&name) { &name } else { given };
+        let path = self.locate(path, creation.filter(|creation| *creation != Creation::Folder));
+        let result = match self.on_launchers_name(given, &path, operation) {
+            Err(Errno::EXIST) if is_claimed && creation == Some(Creation::Folder) => Ok(0),
+            result => result,
+        };
+        match result {
+            Ok(_) if removes_folder => _ = self.scratch.remove(&name),
+            Ok(_) | Err(Errno::NOENT) if removes_file => self.note_gone(&name),
+            Ok(_) => source.iter().filter(|source| **source != name).for_each(|source| self.note_gone(source)),
+            Err(_) if is_claimed => self.note_gone(&name),
+            Err(_) => {}
+        }
+        result
+    }
+
+    /// Whether the program may expect no other rank to make `name` so. Many open one file to write their parts of it, or make
+    /// one as a lock; but then nothing in its name depends on the rank.
+    fn may_be_own(&self, name: &[u8], creation: Creation) -> bool {
+        let discards = matches!(creation, Creation::Replace | Creation::Removal);
+        match holdfast_rank::told_alone() {
+            Some(ToldAlone::ByCommunicator) => discards || self.places.has_local_rank(name),
+            Some(ToldAlone::ByName) => discards && self.places.has_local_rank(name),
+            None => false,
+        }
+    }
+
+    fn is_own(&self, name: &[u8]) -> bool {
+        matches!(self.scratch.get(name), Some(Use::Claimed | Use::Private { .. }))
+    }
+
+    /// False if the name proves to be shared.
+    fn claim(&mut self, name: &[u8], creation: Creation) -> bool {
+        let found = match self.client.request(&Request::Claim { name, creation }) {
+            Ok(_) => Use::Claimed,
+            Err(Errno::EXIST) if creation != Creation::Folder => Use::Private { is_read: false },
+            Err(_) => Use::Shared,
+        };
+        let before = self.scratch.insert(name.into(), found);
+        if let (Use::Private { .. }, Creation::Add | Creation::New) = (found, creation) {
+            // An earlier job may have left one.
+            let path = self.locate(name, Some(Creation::Removal));
+            self.client.request(&Request::Remove { path: &path, folder: false }).ok();
+        }
+        if let Some(Use::Opened(Some((mode, _)))) = before.filter(|_| found != Use::Shared) {
+            self.reopen(name, mode);
+        }
+        found != Use::Shared
+    }
+
+    /// For a file that is about to be changed, perhaps by a write at `offset`.
+    pub(super) fn before_change(&mut self, name: &[u8], offset: Option<u64>) {
+        let Some(&Use::Opened(made)) = self.scratch.get(name) else { return };
+        // A rank that goes on at the end of what it has found has used that.
+        let starts_afresh = made.is_some_and(|(_, size)| size == 0 || offset != Some(size));
+        if !(starts_afresh && self.may_be_own(name, Creation::Add) && self.claim(name, Creation::Add)) {
+            self.scratch.insert(name.into(), Use::Shared);
+        }
+    }
+
+    fn ranks_name(&self, path: &[u8]) -> Vec<u8> {
         let name = tidy(path);
         match self.scratch.get(&name) {
             Some(Use::Private { .. }) => [name, format!(".rank-{}", self.rank).into_bytes()].concat(),
@@ -35,46 +140,81 @@ impl Files {
         }
     }
 
-    /// For a call that is about to replace or remove `path`.
-    pub(super) fn claim_scratch(&mut self, path: &[u8]) {
-        let name = tidy(path);
-        if holdfast_rank::is_told_alone() && self.places.is_temporary(&name) && !self.scratch.contains_key(&name) {
-            let is_first = self.client.request(&Request::Claim { name: &name }).is_ok();
-            self.scratch.insert(name, if is_first { Use::Claimed } else { Use::Private { is_read: false } });
-        }
+    /// The launcher's name for what the program calls `path`.
+    pub(super) fn launchers_name(&mut self, path: &[u8]) -> Vec<u8> {
+        self.locate(path, None)
     }
 
-    pub(super) fn is_scratch(&self, path: &[u8]) -> bool {
-        self.scratch.get(&tidy(path)).is_some_and(|it| *it != Use::Shared)
+    /// Likewise, for a call that may make it.
+    pub(super) fn locate(&mut self, path: &[u8], creation: Option<Creation>) -> Vec<u8> {
+        let own = self.ranks_name(path);
+        let name = tidy(&own);
+        let located =
+            self.places.is_in_memory(&name).then(|| self.request_bytes(&Request::Locate { name: &name, creation }));
+        let Some(alias) = located.and_then(Result::ok).filter(|located| *located != name) else { return own };
+        self.report(format!("uses {} in place of {}, which another job has made", shown(&alias), shown(&name)));
+        self.taken.insert(tidy(path));
+        alias
     }
 
-    pub(super) fn note_opened(&mut self, path: &[u8]) {
+    pub(super) fn note_opened(&mut self, path: &[u8], handle: Handle, flags: c_int, mode: u32) {
         let name = tidy(path);
-        if self.places.is_temporary(&name) {
-            self.scratch.entry(name).or_insert(Use::Shared);
+        let before = self.scratch.get(&name).copied();
+        if !self.places.is_temporary(&name) || !matches!(before, None | Some(Use::Opened(_))) {
+            return;
         }
+        let now = match creation_by(&NameOperation::Open { flags, mode }) {
+            None => before.unwrap_or(Use::Opened(None)),
+            Some(Creation::Add) => Use::Opened(self.client.status(handle).ok().map(|it| (mode & 0o7777, it.size))),
+            Some(_) => Use::Shared,
+        };
+        self.scratch.insert(name, now);
     }
 
     pub(super) fn note_read(&mut self, path: &[u8]) {
-        if !self.scratch.is_empty()
-            && let Some(Use::Private { is_read }) = self.scratch.get_mut(&tidy(path))
-        {
-            *is_read = true;
+        match (!self.scratch.is_empty()).then(|| self.scratch.get_mut(&tidy(path))).flatten() {
+            Some(Use::Private { is_read }) => *is_read = true,
+            Some(opened @ Use::Opened(_)) => *opened = Use::Shared,
+            _ => {}
         }
     }
 
-    pub(super) fn note_removed(&mut self, path: &[u8]) {
-        let name = tidy(path);
-        if self.scratch.remove(&name) == Some(Use::Claimed) {
-            self.client.request(&Request::Unclaim { name: &name }).ok();
+    fn note_gone(&mut self, name: &[u8]) {
+        let own = self.ranks_name(name);
+        if self.scratch.remove(name) == Some(Use::Claimed) || self.places.is_in_memory(name) {
+            self.client.request(&Request::Unclaim { name: &own }).ok();
         }
     }
 
-    /// Why `command` must not run, if it would find another rank's file in place of this one's.
+    /// A folder's listing with this rank's own files under their names, and without the other ranks' of those names.
+    pub(super) fn as_rank_sees(&self, folder: &[u8], mut entries: Vec<Entry>) -> Vec<Entry> {
+        let use_of = |name: &str| self.scratch.get(&tidy(&[folder, b"/", name.as_bytes()].concat()));
+        let is_private = |name: &str| matches!(use_of(name), Some(Use::Private { .. }));
+        entries.retain_mut(|entry| {
+            let name = shown(&entry.name).into_owned();
+            match name.rsplit_once(".rank-").and_then(|(stem, rank)| Some((stem, rank.parse::<u32>().ok()?))) {
+                Some((stem, rank)) if rank == self.rank && is_private(stem) => entry.name.truncate(stem.len()),
+                Some((stem, _)) if is_private(stem) || use_of(stem) == Some(&Use::Claimed) => return false,
+                _ => return !is_private(&name),
+            }
+            true
+        });
+        entries
+    }
+
+    /// Why `command` must not run, if it would find another rank's or job's file in place of this one's.
     pub(super) fn scratch_in_command(&self, command: &[u8]) -> Option<String> {
-        let mut private = self.scratch.iter().filter(|(_, it)| matches!(it, Use::Private { .. }));
         let is_named = |path: &str| shown(command).contains(path.rsplit('/').next().unwrap_or(path));
-        let path = private.find_map(|(path, _)| Some(shown(path)).filter(|path| is_named(path)))?;
+        let named = |path| Some(shown(path)).filter(|path| is_named(path));
+        if let Some(path) = self.taken.iter().find_map(|path| named(path)) {
+            let advice = "give files in /dev/shm names that differ from job to job";
+            return Some(format!(
+                "rank {} runs a command on {path}, which another job has made too; {advice}",
+                self.rank
+            ));
+        }
+        let mut private = self.scratch.iter().filter(|(_, it)| matches!(it, Use::Private { .. }));
+        let path = private.find_map(|(path, _)| named(path))?;
         Some(format!("rank {} runs a command on {path}, which another rank has made too, and {ADVICE}", self.rank))
     }
 
