@@ -1,5 +1,5 @@
-//! Files that Python uses before it has joined the job. They are the machine's own, so the user is told of a write, and a
-//! replay must have read the same.
+//! Files that Python uses before it has joined the job. Those that `files::early` does not serve are the machine's own, so the
+//! user is told of a write, and a replay must have read the same.
 
 use std::ffi::{CStr, c_char, c_int};
 use std::hash::{DefaultHasher, Hasher};

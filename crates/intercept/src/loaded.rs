@@ -64,6 +64,26 @@ pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
     })
 }
 
+/// The folders in which the loader seeks a library for the program, in order.
+pub(crate) fn search_path() -> Vec<Vec<u8>> {
+    const RTLD_DI_SERINFO: c_int = 4;
+    const RTLD_DI_SERINFOSIZE: c_int = 5;
+    // A `Dl_serinfo` has its size and count, and then for each folder its name and flags.
+    let mut head = [0_usize; 4];
+    // SAFETY: the first call says how much room the second needs, which points the names to C strings within that.
+    unsafe {
+        let program = libc::dlopen(std::ptr::null(), libc::RTLD_LAZY);
+        if libc::dlinfo(program, RTLD_DI_SERINFOSIZE, head.as_mut_ptr().cast()) != 0 {
+            return Vec::new();
+        }
+        let mut whole = head.to_vec();
+        whole.resize(head.len() + head[0].div_ceil(8), 0);
+        libc::dlinfo(program, RTLD_DI_SERINFO, whole.as_mut_ptr().cast());
+        let names = whole[2..].iter().step_by(2).take(head[1] as u32 as usize);
+        names.map(|name| CStr::from_ptr(*name as _).to_bytes().to_vec()).collect()
+    }
+}
+
 /// The folder that this library was loaded from, as the loader was told it.
 pub(crate) fn own_folder() -> Vec<u8> {
     // SAFETY: the address is in this library, so the loader fills in its name, which lasts.

@@ -190,7 +190,15 @@ const NEWER: [&CStr; 11] = [
 
 /// Redirects every wrapper.
 pub(crate) fn install() -> Result<(), String> {
-    let table = [on_descriptors(), on_names(), on_processes()].concat();
+    redirect(&[on_descriptors(), on_names(), on_processes()].concat())
+}
+
+/// Redirects those that a process needs before it joins.
+pub(crate) fn install_early() -> Result<(), String> {
+    redirect(&[on_names(), vec![(&[c"getdents64"], same!(SYS_getdents64))]].concat())
+}
+
+fn redirect(table: &Table) -> Result<(), String> {
     // Before glibc 2.34, libpthread had copies of some.
     for file in [c"libc.so.6", c"libpthread.so.0"] {
         // SAFETY: this finds a library that is loaded, and runs nothing.

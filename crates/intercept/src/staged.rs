@@ -52,11 +52,24 @@ pub(crate) fn note_folder() {
 }
 
 fn substitute(name: &CStr) -> Option<CString> {
-    // The agent's folders and the installation may lie in a temporary folder.
-    let path = Path::new(OsStr::from_bytes(name.to_bytes()));
-    let is_staged = FIRST.get().iter().chain(&holdfast_rank::staged_dir().as_ref()).any(|it| path.starts_with(it));
-    let is_agents = is_staged || path.ends_with("libmpich.so.12");
-    on_this_machine(name).or_else(|| (!is_agents).then(|| files::libraries::substitute(name.to_bytes())).flatten())
+    // The agent's folders and the installation may lie in a temporary folder, or in the job's.
+    let own = PathBuf::from(OsStr::from_bytes(&loaded::own_folder()));
+    let agents = Vec::from_iter(FIRST.get().cloned().into_iter().chain(holdfast_rank::staged_dir()).chain([own]));
+    let is_agents = |path: &[u8]| agents.iter().any(|folder| Path::new(OsStr::from_bytes(path)).starts_with(folder));
+    let bytes = name.to_bytes();
+    let is_staged = || {
+        holdfast_rank::staged_dir()
+            .is_some_and(|folder| rustix::fs::stat(folder.join(OsStr::from_bytes(bytes))).is_ok())
+    };
+    on_this_machine(name).or_else(|| match bytes.contains(&b'/') {
+        _ if is_agents(bytes) || bytes.ends_with(b"libmpich.so.12") => None,
+        true => files::libraries::substitute(bytes),
+        false if is_staged() => None,
+        false => files::libraries::substitute_sought(
+            bytes,
+            loaded::search_path().into_iter().filter(|it| !is_agents(it)).collect(),
+        ),
+    })
 }
 
 fn on_this_machine(name: &CStr) -> Option<CString> {

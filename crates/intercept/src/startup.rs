@@ -28,7 +28,10 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
     other_interfaces::put_layer_first(command_line);
     stack::use_second_stacks();
     holdfast_rank::set_hooks(Hooks {
-        before_attach: stand_in::stand_in_late,
+        before_attach: || {
+            files::early::stop();
+            stand_in::stand_in_late();
+        },
         after_attach,
         when_attached: other_interfaces::refuse_unserved,
         before_snapshot: || {
@@ -60,6 +63,9 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         return;
     }
     wrappers::meet();
+    if wrappers::is_first_program() && redirect::install_early().is_ok() {
+        files::early::start();
+    }
     // A rank's child has no ticket, and so nothing to tell it from the next.
     if let Some(launched) = holdfast_rank::launched().filter(|_| is_python || !early) {
         // It may yet be the MPI program, and Python seeds its hashes and its `random` module before anything else.
@@ -108,7 +114,6 @@ static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usiz
 
 fn after_attach(world: World) {
     files::start(world.rank, SETTING.get().cloned());
-    // It reads a file of this machine's, which it could not once the calls are redirected.
     wrappers::report();
     if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));

@@ -41,9 +41,18 @@ pub(crate) fn meet() {
     IS_FIRST.store(noted.and_then(|file| files::write_all(file, name.as_bytes())).is_ok(), Relaxed);
 }
 
+/// Whether this process, after [`meet`], is the rank's first, and no script that is meant to use the machine's files.
+pub(crate) fn is_first_program() -> bool {
+    let path = std::env::current_exe().unwrap_or_default();
+    IS_FIRST.load(Relaxed) && !SHELLS.contains(&&*path.file_name().unwrap_or_default().to_string_lossy())
+}
+
 /// Tells the user, now that the program has attached, of what ran on this machine before.
 pub(crate) fn report() {
+    // The file is this machine's.
+    let suspended = files::enter();
     let Ok(name) = std::fs::read_to_string(first_wrapper()) else { return };
+    drop(suspended);
     if !IS_FIRST.load(Relaxed) {
         files::report(|| {
             format!(

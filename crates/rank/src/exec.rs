@@ -1,4 +1,5 @@
-//! Keeps a rank's place through an `exec`, for a shell that asks the launcher which program to become.
+//! Keeps a rank's place through an `exec`, for a shell that asks the launcher which program to become; and for a
+//! process that reads files before it joins.
 
 use holdfast_shm::{Bequest, descriptors};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -6,7 +7,8 @@ use rustix::io::FdFlags;
 use std::io::Write;
 use std::os::fd::IntoRawFd;
 
-use crate::link::inherited;
+use crate::FILES;
+use crate::link::{Link, inherited};
 use crate::runtime::{Runtime, enter};
 
 /// What the program before this one left, if there was one.
@@ -24,26 +26,69 @@ pub fn luggage() -> Option<Vec<u8>> {
 
 /// Leaves the streams, and `luggage`, to the next program of this process. No outcome may have been recorded.
 pub fn prepare_exec(luggage: Vec<u8>) {
-    let runtime = enter();
-    let bequest = Bequest {
-        ticket: runtime.link.ticket.clone(),
-        logs: runtime.ports.logs.places(),
-        sources: runtime.ports.sources.places(),
-        snapshot_wanted: runtime.snapshot_wanted,
-        luggage,
-    };
-    let leave = || -> std::io::Result<()> {
-        let mut file = std::fs::File::from(memfd_create("holdfast-bequest", MemfdFlags::CLOEXEC)?);
-        file.write_all(&bequest.encode())?;
-        let placed = rustix::io::fcntl_dupfd_cloexec(&file, descriptors::BEQUEST)?.into_raw_fd();
-        assert_eq!(placed, descriptors::BEQUEST, "nothing has run that could take the number");
-        let mut all = descriptors::ALL.into_iter().chain([placed]);
-        Ok(all.try_for_each(|descriptor| rustix::io::fcntl_setfd(inherited(descriptor), FdFlags::empty()))?)
-    };
-    leave().expect("a new process has room for one more small file");
+    enter().bequeath(true, luggage);
+    let passed_on =
+        descriptors::ALL.into_iter().try_for_each(|it| rustix::io::fcntl_setfd(inherited(it), FdFlags::empty()));
+    passed_on.expect("the agent has given them");
+}
+
+/// The streams to and from the launcher, in a process that has not joined and may never. Whichever process of the rank joins
+/// later goes on where this leaves them. No other may use them meanwhile.
+pub struct Borrowed(Runtime);
+
+impl Borrowed {
+    /// None if a process has joined, or the rank's descriptors have been closed.
+    pub fn new() -> Option<Borrowed> {
+        let bequest = bequest();
+        if bequest.is_none() && rustix::io::fcntl_getfd(inherited(descriptors::BEQUEST)).is_ok() {
+            return None;
+        }
+        let mut runtime = Runtime::new(Link::borrow(bequest.as_ref())?);
+        bequest.iter().for_each(|bequest| runtime.inherit(bequest));
+        runtime.snapshots_barred = true;
+        Some(Borrowed(runtime))
+    }
+
+    /// As [`crate::to_launcher`].
+    pub fn to_launcher(&mut self, bytes: &[u8]) {
+        self.0.request(FILES, bytes);
+    }
+
+    /// As [`crate::from_launcher`].
+    pub fn await_launcher(&mut self, into: &mut [u8]) {
+        self.0.read(FILES, into);
+    }
+}
+
+impl Drop for Borrowed {
+    fn drop(&mut self) {
+        self.0.bequeath(false, Vec::new());
+    }
 }
 
 impl Runtime {
+    fn bequeath(&self, has_joined: bool, luggage: Vec<u8>) {
+        let bequest = Bequest {
+            ticket: self.link.ticket.clone(),
+            logs: self.ports.logs.places(),
+            sources: self.ports.sources.places(),
+            snapshot_wanted: self.snapshot_wanted,
+            has_joined,
+            luggage,
+        };
+        let leave = || -> std::io::Result<()> {
+            let mut file = std::fs::File::from(memfd_create("holdfast-bequest", MemfdFlags::CLOEXEC)?);
+            file.write_all(&bequest.encode())?;
+            if rustix::io::fcntl_getfd(inherited(descriptors::BEQUEST)).is_ok() {
+                close_bequest();
+            }
+            let placed = rustix::io::fcntl_dupfd_cloexec(&file, descriptors::BEQUEST)?.into_raw_fd();
+            assert_eq!(placed, descriptors::BEQUEST, "nothing has run that could take the number");
+            Ok(rustix::io::fcntl_setfd(inherited(placed), FdFlags::empty())?)
+        };
+        leave().expect("a new process has room for one more small file");
+    }
+
     pub fn inherit(&mut self, bequest: &Bequest) {
         self.ports.logs.resume(&bequest.logs);
         self.ports.sources.resume(&bequest.sources);

@@ -23,7 +23,7 @@ mod turns;
 mod unnumbered;
 mod waiting;
 
-pub use exec::{luggage, prepare_exec};
+pub use exec::{Borrowed, luggage, prepare_exec};
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
 pub use holdfast_image::{entry_point, has_started_threads, stack};

@@ -1,6 +1,6 @@
 //! The process's connection to its agent. It is all that a restore replaces.
 
-use holdfast_shm::{Arena, Attention, Berth, Note, Spinning, Ticket, descriptors};
+use holdfast_shm::{Arena, Attention, Bequest, Berth, Note, Spinning, Ticket, descriptors};
 use rustix::time::{ClockId, clock_gettime};
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
@@ -27,10 +27,10 @@ pub(crate) fn read_ticket() -> Option<Ticket> {
 }
 
 impl Link {
-    /// Takes the berth that the inherited ticket names, unless the process has it and `held` its ticket through an `exec`.
-    pub fn open(held: Option<Ticket>) -> Result<Link, String> {
-        let is_new = held.is_none();
-        let ticket = held.or_else(read_ticket);
+    /// Takes the berth that the inherited ticket names, unless the process has it through an `exec`.
+    pub fn open(bequest: Option<&Bequest>) -> Result<Link, String> {
+        let is_new = bequest.is_none_or(|bequest| !bequest.has_joined);
+        let ticket = bequest.map(|bequest| bequest.ticket.clone()).or_else(read_ticket);
         let ticket = ticket.ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init")?;
         for descriptor in descriptors::ALL {
             let _ = rustix::io::fcntl_setfd(inherited(descriptor), rustix::io::FdFlags::CLOEXEC);
@@ -50,6 +50,14 @@ impl Link {
             link.note(&Note::Running { pid });
         }
         Ok(link)
+    }
+
+    /// For a process that has not joined, if none has. It leaves the berth and the descriptors to the one that will.
+    pub fn borrow(bequest: Option<&Bequest>) -> Option<Link> {
+        let ticket = bequest.map(|bequest| bequest.ticket.clone()).or_else(read_ticket)?;
+        let [memory, spill, doorbell] = descriptors::ARENA.map(|raw| inherited(raw).try_clone_to_owned().ok());
+        let link = Link { arena: Arena::join(memory?, spill?, doorbell?).ok()?, ticket };
+        (link.berth().pid.load(SeqCst) == 0).then_some(link)
     }
 
     #[inline]

@@ -138,29 +138,12 @@ pub fn attach_until_exec() -> World {
 
 fn join() -> World {
     let bequest = exec::bequest();
-    let link = Link::open(bequest.as_ref().map(|bequest| bequest.ticket.clone())).unwrap_or_else(|problem| {
+    let link = Link::open(bequest.as_ref()).unwrap_or_else(|problem| {
         eprintln!("holdfast: {problem}");
         exit(1)
     });
     let world = World { rank: link.ticket.rank, size: link.ticket.size };
-    let mut runtime = Runtime {
-        link,
-        ports: Ports::default(),
-        direct: Direct::default(),
-        journal: Journal::default(),
-        elapsed: Elapsed::start(),
-        readings: Readings::default(),
-        unnumbered: Unnumbered::default(),
-        file_order: FileOrder::default(),
-        rerun: Rerun::from_environment(world.rank),
-        busy_wait: BusyWait::default(),
-        snapshot_wanted: false,
-        lull: None,
-        snapshots_barred: false,
-        halted: false,
-        finalized: false,
-        unsent: 0,
-    };
+    let mut runtime = Runtime::new(link);
     if let Some(bequest) = bequest {
         runtime.inherit(&bequest);
         exec::close_bequest();
@@ -311,6 +294,27 @@ pub(crate) fn exit(code: i32) -> ! {
 }
 
 impl Runtime {
+    pub fn new(link: Link) -> Runtime {
+        Runtime {
+            ports: Ports::default(),
+            direct: Direct::default(),
+            journal: Journal::default(),
+            elapsed: Elapsed::start(),
+            readings: Readings::default(),
+            unnumbered: Unnumbered::default(),
+            file_order: FileOrder::default(),
+            rerun: Rerun::from_environment(link.ticket.rank),
+            busy_wait: BusyWait::default(),
+            snapshot_wanted: false,
+            lull: None,
+            snapshots_barred: false,
+            halted: false,
+            finalized: false,
+            unsent: 0,
+            link,
+        }
+    }
+
     /// As [`Runtime::wait`] for any source, but ends as soon as another thread wants the runtime.
     pub fn wait_unless_visited(&mut self, timeout: Duration, ready: impl Fn(&Self) -> bool) {
         SHARED.futex.store(self.link.berth().futex_address(), Relaxed);

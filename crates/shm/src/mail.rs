@@ -90,6 +90,8 @@ pub struct Bequest {
     pub sources: Vec<(Port, Cursor)>,
     /// The agent has asked for one, and will not ask again.
     pub snapshot_wanted: bool,
+    /// False if the streams have only been borrowed, and the berth is still free.
+    pub has_joined: bool,
     /// Whatever else the new program must be told.
     pub luggage: Vec<u8>,
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M13. Expected to fail.
+# Bug M13.
 """A Python whose script does not name mpi4py reads its restart file before MPI_Init, and rewrites it later. A replay must see the old one."""
 import sys
 sys.dont_write_bytecode = True

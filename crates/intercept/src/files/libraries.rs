@@ -35,6 +35,26 @@ pub(crate) fn substitute(name: &[u8]) -> Option<CString> {
     }
 }
 
+/// Likewise for a bare name, which the loader will seek in `folders`.
+pub(crate) fn substitute_sought(name: &[u8], folders: Vec<Vec<u8>>) -> Option<CString> {
+    for sought in folders.into_iter().map(|folder| [&folder, &b"/"[..], name].concat()) {
+        let files = super::order::enter_out_of_turn()?;
+        let path = files.job_path(Name { folder: libc::AT_FDCWD, text: &sought, argument: 0 }).ok();
+        let path = path.filter(|path| files.places.is_in_directory(path));
+        let is_copied = files.libraries.contains_key(&sought);
+        drop(files);
+        match path {
+            // The loader does not look for what it has.
+            Some(path) if enter()?.client.status_at(&path, true).is_ok() => {
+                return substitute(&sought).filter(|_| is_copied || crate::loaded::path_of(name).is_none());
+            }
+            None if rustix::fs::stat(&sought[..]).is_ok() => return None,
+            _ => {}
+        }
+    }
+    None
+}
+
 impl Files {
     fn read_whole(&mut self, path: &[u8]) -> Result<Vec<u8>> {
         self.note_read(path);

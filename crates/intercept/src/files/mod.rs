@@ -6,6 +6,7 @@
 mod decode;
 mod descriptors;
 pub(crate) mod direct;
+pub(crate) mod early;
 pub(crate) mod filters;
 pub(crate) mod libraries;
 mod locks;
@@ -202,6 +203,10 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
 pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Result<usize> {
     // SAFETY: the caller says so.
     let call = unsafe { decode::decode(number, arguments) };
+    if early::is_on() {
+        // SAFETY: the caller says so.
+        return call.and_then(early::serve).unwrap_or_else(|| unsafe { kernel::call(number, arguments) });
+    }
     let verdict = match call.and_then(|call| order::enter_for(&call).map(|files| (call, files))) {
         Some((Call::OnDescriptor(descriptor, operation), mut files)) => return files.operate(descriptor, operation),
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,

@@ -54,7 +54,7 @@ pub(super) enum Verdict {
 }
 
 impl NameOperation<'_> {
-    fn changes_something(&self) -> bool {
+    pub fn changes_something(&self) -> bool {
         use NameOperation::*;
         match self {
             Open { flags, .. } => flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != 0,
@@ -251,7 +251,7 @@ impl Files {
     }
 }
 
-fn put_link(text: &[u8], into: &mut [u8]) -> usize {
+pub(super) fn put_link(text: &[u8], into: &mut [u8]) -> usize {
     let length = text.len().min(into.len());
     into[..length].copy_from_slice(&text[..length]);
     length

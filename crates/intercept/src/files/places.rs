@@ -95,11 +95,15 @@ impl Places {
         })
     }
 
+    /// Whether the path is a job's file in the job's directory.
+    pub fn is_in_directory(&self, path: &[u8]) -> bool {
+        !self.launched_in.is_empty() && is_within(&tidy(path), &self.launched_in) && self.of(path) == Place::Job
+    }
+
     /// Whether the path is in the job's directory or a temporary folder, where a job makes and changes files.
     pub fn is_workspace(&self, path: &[u8]) -> bool {
         let path = tidy(path);
-        let is_own = !self.launched_in.is_empty() && is_within(&path, &self.launched_in);
-        self.of(&path) == Place::Job && (is_own || self.is_temporary(&path))
+        self.is_in_directory(&path) || self.of(&path) == Place::Job && self.is_temporary(&path)
     }
 
     /// Whether a file of the job's would be in its machine's memory under another MPI.
@@ -149,7 +153,7 @@ fn parts(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     path.split(|&byte| byte == b'/')
 }
 
-fn is_within(path: &[u8], root: &[u8]) -> bool {
+pub(super) fn is_within(path: &[u8], root: &[u8]) -> bool {
     matches!(path.strip_prefix(root), Some([] | [b'/', ..]))
 }
 
