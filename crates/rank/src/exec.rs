@@ -49,6 +49,11 @@ impl Borrowed {
         Some(Borrowed(runtime))
     }
 
+    /// As [`crate::may_be_repeating`].
+    pub fn may_be_repeating(&self) -> bool {
+        self.0.may_be_repeating()
+    }
+
     /// As [`crate::to_launcher`].
     pub fn to_launcher(&mut self, bytes: &[u8]) {
         self.0.request(FILES, bytes);

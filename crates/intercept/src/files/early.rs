@@ -4,7 +4,7 @@
 //! It may be a wrapper, whose child or successor joins. So all that it gets is the kernel's: a file is a copy in memory.
 
 use holdfast_files::client::{Client, Direct, Link};
-use holdfast_files::wire::{Answer, Entry, Grant, Request, Status};
+use holdfast_files::wire::{Answer, Entry, FileId, Grant, Request, Status};
 use holdfast_rank::Borrowed;
 use libc::c_int;
 use rustix::fs::{FileType, MemfdFlags, Mode, OFlags, SeekFrom, Timespec, Timestamps, memfd_create};
@@ -72,6 +72,8 @@ struct Early {
     agents: [Vec<u8>; 2],
     /// What the process has changed on its machine, and so must find there.
     changed: BTreeSet<Vec<u8>>,
+    /// What it has been told is not there.
+    absent: BTreeSet<Vec<u8>>,
     /// The folder that was listed last.
     listing: (Vec<u8>, Vec<Entry>),
 }
@@ -90,6 +92,7 @@ pub(crate) fn start() {
         substitute: is_within(&here, &agents[0]).then_some(here),
         agents,
         changed: BTreeSet::new(),
+        absent: BTreeSet::new(),
         listing: Default::default(),
     })));
     SERVED.store(rustix::thread::gettid().as_raw_nonzero().get(), Relaxed);
@@ -115,6 +118,11 @@ pub(super) fn serve(call: Call) -> Option<Result<usize>> {
         _ => None,
     };
     EARLY.try_with(|early| serve(early.try_borrow_mut().ok()?.as_mut()?)).ok()?
+}
+
+fn on_machine(name: Name) -> Result<rustix::fs::Stat> {
+    let folder = if name.folder < 0 { rustix::fs::CWD } else { borrowed(name.folder)? };
+    rustix::fs::statat(folder, name.text, rustix::fs::AtFlags::SYMLINK_NOFOLLOW)
 }
 
 /// Such a child may have made files on this machine.
@@ -160,31 +168,78 @@ impl Early {
         (is_jobs && !is_code).then_some(path)
     }
 
-    fn on_name(&mut self, name: Name, operation: NameOperation) -> Option<Result<usize>> {
+    fn on_name(&mut self, given: Name, operation: NameOperation) -> Option<Result<usize>> {
         if let NameOperation::Rename { from, .. } = operation {
             self.changed.extend(self.job_path(from).map(|path| tidy(&path)));
         }
-        let path = self.job_path(name)?;
+        let path = self.job_path(given)?;
         let name = tidy(&path);
+        let is_changed = self.changed.iter().any(|changed| is_within(&name, changed));
         if operation.changes_something() {
-            // `mkdir -p` tries folders that are there.
-            let is_there = matches!(operation, NameOperation::MakeFolder(_)) && rustix::fs::lstat(&path[..]).is_ok();
-            self.changed.extend((!is_there).then_some(name));
+            // Programs make sure of folders that are there, and may hold their inputs.
+            let is_there = matches!(operation, NameOperation::MakeFolder(_)) && !is_changed && self.is_listed(&name);
+            self.changed.extend((!is_there).then(|| name.clone()));
+            return self.repeat_change(given, &name, &operation);
+        }
+        if is_changed {
             return None;
         }
-        if self.changed.iter().any(|changed| is_within(&name, changed)) {
-            return None;
-        }
-        with_streams(|| match self.ask(&path, operation) {
+        with_streams(|| match self.ask(given, &path, operation) {
             Ok(result) => result.map(Ok),
-            Err(error @ (Errno::NOENT | Errno::NOTDIR)) if !has_had_child() => Some(Err(error)),
+            Err(error @ (Errno::NOENT | Errno::NOTDIR)) if !has_had_child() => {
+                self.absent.insert(name);
+                Some(Err(error))
+            }
             Err(_) => None,
         })
     }
 
-    fn ask(&mut self, path: &[u8], operation: NameOperation) -> Result<Option<usize>> {
+    /// Asks without the name, which may hold a time or a process id.
+    fn is_listed(&mut self, name: &[u8]) -> bool {
+        let (folder, last) = name.split_at(name.iter().rposition(|&byte| byte == b'/').unwrap_or(0));
+        name == self.launched_in
+            || self.entries(folder).is_some_and(|all| all.iter().any(|it| it.name[..] == last[1..]))
+    }
+
+    /// A replay is told what its first process found, and so goes on to make the changes that this has made already.
+    fn repeat_change(&self, given: Name, name: &[u8], operation: &NameOperation) -> Option<Result<usize>> {
+        let was_absent = self.absent.iter().any(|absent| is_within(name, absent));
+        let is_done = match *operation {
+            NameOperation::Remove { .. } => on_machine(given).is_err(),
+            NameOperation::Rename { from, .. } => on_machine(from).is_err(),
+            _ => was_absent && on_machine(given).is_ok(),
+        };
+        with_streams(|| {
+            STREAMS.with_borrow(|streams| streams.as_ref()?.may_be_repeating().then_some(())).filter(|()| is_done)
+        })?;
+        Some(match operation {
+            NameOperation::Open { .. } => {
+                memfd_create(c"repeated", MemfdFlags::CLOEXEC).map(|it| it.into_raw_fd() as usize)
+            }
+            _ => Ok(0),
+        })
+    }
+
+    fn entries(&mut self, folder: &[u8]) -> Option<Vec<Entry>> {
+        with_streams(|| {
+            let handle = self.client.open(folder, libc::O_DIRECTORY as u32, 0).ok()?;
+            let answer = self.client.request(&Request::List { handle });
+            self.client.close(handle);
+            if let Ok(Answer::Entries(entries)) = answer { Some(entries) } else { None }
+        })
+    }
+
+    fn ask(&mut self, given: Name, path: &[u8], operation: NameOperation) -> Result<Option<usize>> {
         Ok(match operation {
-            NameOperation::Status { follow, into } => Some(into.put(self.client.status_at(path, follow)?)),
+            NameOperation::Status { follow, into } => {
+                let status = self.client.status_at(path, follow)?;
+                // A folder is opened on the machine, and programs check that it is the one that they have looked at.
+                let own = on_machine(given).ok().filter(|own| status.is_folder() && own.st_mode == status.mode);
+                Some(into.put(Status {
+                    id: own.map_or(status.id, |it| FileId { device: it.st_dev, inode: it.st_ino }),
+                    ..status
+                }))
+            }
             NameOperation::Access(0) => self.client.status_at(path, true).map(|_| Some(0))?,
             NameOperation::Access(mode) => self.client.request(&Request::Access { path, mode }).map(|_| Some(0))?,
             NameOperation::ReadLink(into) => match self.client.request(&Request::ReadLink { path })? {
@@ -235,12 +290,7 @@ impl Early {
             if self.changed.iter().any(is_concerned) || has_had_child() {
                 return None;
             }
-            let entries = with_streams(|| {
-                let handle = self.client.open(&path, libc::O_DIRECTORY as u32, 0).ok()?;
-                let answer = self.client.request(&Request::List { handle });
-                self.client.close(handle);
-                if let Ok(Answer::Entries(entries)) = answer { Some(entries) } else { None }
-            })?;
+            let entries = self.entries(&path)?;
             self.listing = (path, entries);
         }
         let filled = structures::put_entries(&self.listing.1, &mut position, into);
