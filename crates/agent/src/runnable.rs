@@ -6,6 +6,7 @@
 use holdfast_platform::Processor;
 use holdfast_protocol::MachineId;
 use holdfast_sandbox::Access;
+use holdfast_shm::descriptors::STAGED_PATH;
 use holdfast_wire::Program;
 use std::ffi::OsStr;
 use std::os::unix::fs::MetadataExt;
@@ -173,10 +174,11 @@ impl Runnable {
             // A script names its program as it is at the launcher.
             program.environment.insert("HOLDFAST_STAGED".into(), self.folder.clone().into());
         }
-        prepend(&mut program.environment, SEARCH_PATH, &self.folder);
+        let folders = PathBuf::from([self.folder.as_os_str(), OsStr::new(STAGED_PATH)].join(OsStr::new(":")));
+        prepend(&mut program.environment, SEARCH_PATH, &folders);
         for app in &mut program.apps {
             if app.variables.contains_key(OsStr::new(SEARCH_PATH)) {
-                prepend(&mut app.variables, SEARCH_PATH, &self.folder);
+                prepend(&mut app.variables, SEARCH_PATH, &folders);
             }
             if let Some(copy) = program.staged.iter().find(|file| app.path.ends_with(&file.name)) {
                 app.path = self.folder.join(&copy.name);

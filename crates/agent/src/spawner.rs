@@ -4,11 +4,13 @@ use holdfast_protocol::{JobId, MachineId};
 use holdfast_sandbox::{Access, Grants, Sandbox, Support};
 use holdfast_shm::descriptors;
 use holdfast_wire::Program;
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, setrlimit};
-use std::ffi::OsString;
+use std::ffi::{CStr, CString, OsString};
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
@@ -141,12 +143,28 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Ch
     let agent = std::process::id() as i32;
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };
+    let staged = CString::new(spawn.runnable.folder.as_os_str().as_bytes()).ok().filter(|_| !program.staged.is_empty());
     let prepare = || {
         sandbox.enter()?;
         setrlimit(Resource::Stack, stack)?;
-        prepare_child(&mut placed, agent, niceness)
+        prepare_child(&mut placed, agent, niceness)?;
+        staged.as_deref().map_or(Ok(()), open_staged)
     };
     Child::spawn(command, prepare).map_err(failed)
+}
+
+/// Only within the sandbox, since a folder that was opened outside would lead round it.
+fn open_staged(folder: &CStr) -> io::Result<()> {
+    // A machine whose disk was full has none.
+    let open = |path| rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let opened =
+        rustix::io::fcntl_dupfd_cloexec(open(folder).or_else(|_| open(c"/dev/null"))?, descriptors::FIRST_FREE)?;
+    // SAFETY: the call takes no pointers, and touches only this new process.
+    if unsafe { libc::dup2(opened.as_raw_fd(), descriptors::STAGED) } < 0 {
+        Err(io::Error::last_os_error())
+    } else {
+        Ok(())
+    }
 }
 
 fn prepare_child(placed: &mut [(i32, i32)], agent: i32, niceness: i32) -> io::Result<()> {

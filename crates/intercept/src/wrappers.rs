@@ -109,7 +109,10 @@ fn use_staged_files(invocation: &mut Invocation) {
     }
     const SEARCH: &[u8] = b"LD_LIBRARY_PATH=";
     for variable in invocation.environment.iter_mut().filter(|it| it.starts_with(SEARCH)) {
-        *variable = [SEARCH, folder.as_bytes(), b":", &variable[SEARCH.len()..]].concat().into();
+        *variable =
+            [SEARCH, folder.as_bytes(), b":", holdfast_rank::STAGED_PATH.as_bytes(), b":", &variable[SEARCH.len()..]]
+                .concat()
+                .into();
     }
 }
 

@@ -30,6 +30,7 @@ pub use holdfast_image::{entry_point, has_started_threads, stack};
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
+pub use holdfast_shm::descriptors::STAGED_PATH;
 pub use hooks::{Hooks, ToldAlone, arm_before_send, heard, note_told_alone, set_hooks, told_alone};
 pub use runtime::{Caller, World, attach, attach_until_exec, caller, recording, under_agent};
 pub use turns::{Call, allow_threads, among_threads, wait_among_threads};

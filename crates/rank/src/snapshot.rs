@@ -65,7 +65,8 @@ impl Runtime {
 
     fn snapshot(&mut self) {
         hooks::run(|hooks| (hooks.before_snapshot)());
-        let descriptors: Vec<_> = descriptors::ALL.into_iter().chain(self.direct.descriptors()).collect();
+        let descriptors: Vec<_> =
+            descriptors::ALL.into_iter().chain([descriptors::STAGED]).chain(self.direct.descriptors()).collect();
         let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors };
         self.elapsed.total();
         let began = seconds(ClockId::ThreadCPUTime);

@@ -25,8 +25,12 @@ pub mod descriptors {
     pub const ALL: [RawFd; 6] = [TICKET, ARENA[0], ARENA[1], ARENA[2], SNAPSHOT, SOCKETS];
     /// A file that holds a [`super::Bequest`], from an `exec` until the new program attaches.
     pub const BEQUEST: RawFd = 1006;
+    /// This machine's folder of staged files, if the job has any.
+    pub const STAGED: RawFd = 1007;
+    /// That as a path. The loader reads its search path once, and this one holds after a restore too.
+    pub const STAGED_PATH: &str = "/proc/self/fd/1007";
     /// Direct connections go from here up.
-    pub const FIRST_FREE: RawFd = 1007;
+    pub const FIRST_FREE: RawFd = 1008;
 }
 
 /// A stream as one of its ends sees it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M21. Expected to fail.
+# Bug M21.
 """A rank that is restored on another machine must find a staged library that only its plug-in needs."""
 import sys
 sys.dont_write_bytecode = True
