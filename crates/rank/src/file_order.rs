@@ -1,7 +1,8 @@
 //! The order of file calls among threads. All their requests go on one stream, which a replay must repeat.
 //!
 //! Calls are counted, and known by what they do rather than by their thread, since a pool gives work to whichever is free.
-//! A call leaves a record if it is on another file than the last, unless the threads that use MPI make both. So the journal
+//! A call leaves a record if it is on another file than the last, unless the threads that use MPI make both. So do the other
+//! threads' writes, and calls with which they take turns on a file. So the journal
 //! does not say how many calls the launcher has had since, and a replay goes on to another file only once it has repeated those.
 
 use std::collections::BTreeMap;
@@ -35,6 +36,8 @@ pub struct FileCall {
     pub file: u64,
     /// A hash of that and of what is done to the file.
     pub action: u64,
+    /// Whether it is a write, which waits for no reply, so that its record costs little.
+    pub is_write: bool,
 }
 
 /// Zero for the threads whose outcomes are recorded. For any other, the file that it uses.
@@ -45,6 +48,10 @@ pub(crate) struct FileOrder {
     made: u64,
     source: Source,
     recorded_until: u64,
+    /// The thread that made the last call, and up to which call threads count as taking turns on a file. A replay may share
+    /// the work out otherwise, so it follows such records and expects none.
+    thread: u64,
+    contended_until: u64,
     /// The calls to come, by number, whose records the replay has passed; and those further on, once they have been sought.
     passed: BTreeMap<u64, (u64, Source)>,
     ahead: Option<BTreeMap<u64, (u64, Source)>>,
@@ -101,13 +108,18 @@ impl Runtime {
     fn admit(&mut self, call: FileCall, source: Source, insist: bool) -> bool {
         let (is_replay, known) = (self.has_more_to_replay(), self.next_file_call());
         let (number, is_change) = (self.file_order.made, source != self.file_order.source);
-        let needs_record = is_change || number < self.file_order.recorded_until;
+        let needs_record = is_change || number < self.file_order.recorded_until || source != 0 && call.is_write;
         let is_early = is_replay || !self.file_order.passed.is_empty() || (is_change && self.may_be_repeating());
         if !insist && known.map_or(needs_record && is_early, |(action, _)| action != call.action) {
             return false;
         }
         self.file_order.note(known.map_or(source, |(_, source)| source));
-        if needs_record && known.is_none() && !is_replay {
+        let thread = holdfast_image::thread_name();
+        if std::mem::replace(&mut self.file_order.thread, thread) != thread && source != 0 {
+            self.file_order.contended_until = number + RECORDED_IN_A_ROW;
+        }
+        let is_contended = source != 0 && number < self.file_order.contended_until && !is_early;
+        if (needs_record || is_contended) && known.is_none() && !is_replay {
             self.append(FILE_CALL, [number, call.action, source].map(u64::to_le_bytes).as_flattened());
         }
         true

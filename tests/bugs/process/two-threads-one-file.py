@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M9. Expected to fail.
+# Bug M9.
 """A rank must outlive its loss although two of its threads, which do not use MPI, have written one file at once."""
 import sys
 sys.dont_write_bytecode = True

@@ -9,9 +9,12 @@ use super::descriptors::Operation;
 use super::{Entered, Files, is_other_thread, lock};
 use crate::from_program;
 
+/// So much of a write tells it from others.
+const HASHED_MAX: usize = 256;
+
 /// The files, if the caller is the program and is not in the middle of a file call.
 pub(crate) fn enter() -> Option<Entered> {
-    enter_to(|_| FileCall { file: 0, action: 0 })
+    enter_to(|_| FileCall { file: 0, action: 0, is_write: false })
 }
 
 fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
@@ -64,11 +67,16 @@ impl Files {
             Call::OnDescriptor(descriptor, operation) => {
                 let at =
                     if let Operation::Read { at, .. } | Operation::Write { at, .. } = operation { *at } else { None };
-                (self.path_of(*descriptor), hash((discriminant(operation), at)))
+                // Threads that write at the file's position differ only in their bytes. Lines are short.
+                let pieces = if let Operation::Write { from, at: None, .. } = operation { &from[..] } else { &[] };
+                let starts =
+                    Vec::from_iter(pieces.iter().map(|piece| (piece.len(), &piece[..piece.len().min(HASHED_MAX)])));
+                (self.path_of(*descriptor), hash((discriminant(operation), at, starts)))
             }
             Call::Lock(descriptor, _) => (self.path_of(*descriptor), 0),
             _ => (None, 0),
         };
-        FileCall { file: hash(&path), action: hash((&path, action)) }
+        let is_write = matches!(call, Call::OnDescriptor(_, Operation::Write { .. }));
+        FileCall { file: hash(&path), action: hash((&path, action)), is_write }
     }
 }
