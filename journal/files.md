@@ -69,7 +69,8 @@ too; when it was made to claim this falsely, 7 of 10,000 seeds failed.
 
 The library is preloaded into wrapper scripts too, and only one process a rank may attach. A process that names an MPI
 library in `DT_NEEDED`, or a Python whose script imports mpi4py, attaches as it loads. "Any Python" would break wrappers
-written in Python. Any other Python gets seeds derived from the job, so that it can still attach later and replay.
+written in Python. Any other Python gets seeds derived from the job, so that it can still attach later and replay,
+and reads the job's directory at the launcher ([M13](m13-replay-reads-newer-files.md)).
 
 ## Scripts
 

@@ -6,11 +6,20 @@ All gave another total with exit code 0, because the rank's machine was read and
 | --- | --- | --- |
 | A library that the job had rebuilt since | `dlopen` of a path in the job's directory or a temporary folder also reads it at the launcher. If the machine's differs, a copy in memory is loaded. | `dlopen-replays-newer-file.py` |
 | A folder of installed or declared files, in its disk's order | Such listings are sorted. | `local-listing-order.py` |
-| A restart file, by a Python that had not joined yet | A hash of what it has opened in the job's directory is recorded as it joins, and a replay that differs stops the job. | `early-read-goes-unseen.py` |
+| Such a library, found by the loader's search | For a bare name, the folders of the program's search path that lie in the job's directory are tried at the launcher. | `sought-library-replays-newer-file.py` |
+| A restart file, by a process that had not joined yet | The rank's first process reads the job's directory at the launcher from its start (`intercept/src/files/early.rs`). | `early-read-replays-newer-file.py`, `early-look-replays-newer-folder.py` |
 
-**Cost.** Such a library passes through the launcher. A long local listing is read again for each buffer. A Python rank has one more outcome.
+**Before joining.** No outcome can be replayed yet, and nothing says that this process is the one that will join. But the launcher's replies replay without a record. So the process borrows
+the rank's streams for each call, and leaves its place as for an `exec`, to itself, its successor or its child. `open` gives a copy in memory, and `stat`, `access`, `readlink` and listings the launcher's answers.
+A replay that is told "not there" goes on to make what its first process has made, so such a change is passed over. What the process has written itself it reads on its machine.
+For Python, a hash of all that it has opened is still recorded as it joins, and a replay that differs stops the job (`early-read-goes-unseen.py`).
 
-**Open.** That stopped job is lost (`early-read-replays-newer-file.py`): outcomes cannot be replayed before a process has joined, and until `MPI_Init` nothing says
-that it will. Early reads by other programs, and libraries that the loader finds by a search or as dependencies, are not checked. A copy has no `$ORIGIN`.
+**Rejected.** Joining at the first read: wrappers would break. Starting again with recorded contents: the first attempt has printed by then.
 
-**Attacked** by running, without faults, `dlopen` of a library that finds another by `$ORIGIN`, and of one that a child had just compiled. Both load.
+**Cost.** Such libraries and early reads pass through the launcher, and a file takes its size in memory while it is open. A long local listing is read again for each buffer.
+A process that looks, before it joins, for a name that holds the time or its id now stops the job if it replays from its start.
+
+**Open.** A library that is loaded only as a dependency is the machine's (`needed-library-replays-newer-file.py`): the loader opens it by calls of its own. A copy has no `$ORIGIN`.
+Before joining, so are Python's modules, files over 256 MiB, and what is read by other threads, by a wrapper's children, or while a child runs.
+
+**Attacked** by running `dlopen` of a library that finds another by `$ORIGIN`; `time` and `strace` as wrappers; and `numpy.load`, also mapped, with a file left open across a restore. All work.

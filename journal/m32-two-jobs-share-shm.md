@@ -5,6 +5,15 @@
 **Cause.** The fix of [M14](m14-lost-in-a-restore.md) keeps those files at the launcher, as those in `/tmp` always were. So jobs of one launcher's computer share
 them, although they run on machines of their own. The fix stays: without it a single job had a wrong answer after any move.
 
-**Open.** Nothing has been tried yet. A folder for each job at the launcher would do, if its commands saw that as `/dev/shm` too.
+**Fix.** A job holds each name that it makes in `/dev/shm`, until it removes it, by a lock on one byte of that folder (`sandbox/src/name_locks.rs`). A job that makes a name which another
+holds uses `NAME.job-XXXXXXXX`, on all its ranks, and says so. The launcher's records keep both, so `attach` and `restart` go on with them. A command that names such a file stops the job.
+Process ids are claimed in the same way, so `/tmp/scratch.<pid>` differs between jobs too.
 
-**Test.** `tests/bugs/process/two-jobs-share-shm.py` is expected to fail. M14's scripts now each have a `/dev/shm` of their own.
+**Rejected.** A folder for each job: inputs that are in `/dev/shm` already, results that are left there and a job's directory there would all need exceptions, and commands a mount namespace.
+The same rule for `/tmp`: jobs pass files to each other there, and commands use them. Fixed names there collide under any MPI when two jobs share a node.
+
+**Cost.** Each call on a name in `/dev/shm` waits once more for the launcher. A new request.
+
+**Tests.** `two-jobs-share-shm.py` and `two-jobs-share-pids.py` in `tests/bugs/process`, and a unit test for the change of launcher.
+
+**Open.** Commands and scripts take no part, and the locks end with their launcher. `tests/bugs/process/two-jobs-share-tmp.py` shows a fixed name in `/tmp`, and is expected to fail.

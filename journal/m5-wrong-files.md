@@ -16,20 +16,27 @@
 
 **Cause.** All ranks use the launcher's `/tmp`, while each is told that it is alone on its machine, and machines count process ids alike.
 
-**Fix.** Ranks claim names at the launcher, whose records keep the claims (`Request::Claim`).
+**Fix.** Ranks claim names at the launcher, whose records keep the claims (`files/src/service/claims.rs`, `intercept/src/files/scratch.rs`).
 
 - A rank claims its process id when it first asks for it. If that is taken, it gets one above the kernel's range.
-- After `MPI_Comm_split_type`, a rank whose first use of a temporary name is to truncate or remove it claims that (`intercept/src/files/scratch.rs`).
-  If it is taken, the rank gets a file of its own. One that it neither reads nor removes was meant to be shared, so the rank exits with 1.
+- `MPI_LOCALRANKID` and `OMPI_COMM_WORLD_LOCAL_RANK` are the rank in the world, which agrees with one `/tmp`. Scripts need that, since they all run at the launcher.
+- After `MPI_Comm_split_type`, a rank claims a temporary name that it truncates or removes before it has read or written it. If the path holds a 0, which is its rank on the node,
+  so does any other way to make it: appending, `O_EXCL`, a link, a rename, `mkdir`. An opening for both reading and writing, which is Fortran's for any file, is judged by its first use.
+  After `MPI_Get_processor_name` alone, it takes both a truncation and a 0.
+- If another rank has made the name in the same way, the rank gets a file of its own. One that it neither reads nor removes was meant to be shared, so the rank exits with 1.
   A command that names such a file stops the job.
+- A folder stays common. Each rank's `mkdir` succeeds, a listing shows its own files, and the last `rmdir` removes it.
 
-**Tests.** `tmp-names-collide.py` and `tmp-name-private-or-shared.py` in `tests/bugs/process`; a unit test for the change of launcher.
+**Tests.** `tmp-names-collide.py`, `tmp-name-made-in-any-way.py` and `tmp-name-private-or-shared.py` in `tests/bugs/process`; a unit test for the change of launcher.
+The second runs each case under stock MPICH too, and four of its cases share a file on purpose.
 
-**Rejected.** Made-up ids for all ranks: `ps -p` and `gettid() == getpid()` would break. A private `/tmp`: programs share files and leave results there.
+**Rejected.** Made-up ids for all ranks: `ps -p` and `gettid() == getpid()` would break. A private `/tmp`, private folders, or a claim at every creation: each is a legal execution,
+but ranks that append to one log, or write their parts of one file, would get other answers than under MPICH on one computer.
 
-**Cost.** The first `getpid`, and each such truncation or removal, wait for the launcher. Two new requests, and a new field in its records.
+**Cost.** The first `getpid`, and each such creation or removal, wait for the launcher. The claims in its records have a new format. A script that binds to a core by the local rank now names a core for each rank of the job.
 
-**Open.** A file that is created without truncation looks exactly like a shared one, and a rank that reads its local rank from the
-environment cannot be seen to (`tmp-name-not-truncated.py`).
+**Open.** No rule can be right for every program. One in which each node's first rank appends to `/tmp/draft` and reads it back, and one in which every rank does, make the same calls here,
+since every rank is its node's first; the former needs a file for each, and the latter one for all. They get one (`tmp-name-not-truncated.py`). A file that is read first, or continued at its end, is likewise taken for shared.
+Only a true rank on the node would tell them apart, and that would promise shared memory between ranks that move.
 
-**Attacked** by reading only, which found nothing new.
+**Attacked** by running gfortran's `unknown`, `new` and `delete` on four ranks without barriers, which found nothing.

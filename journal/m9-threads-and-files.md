@@ -15,8 +15,11 @@ and stalled behind a writer that asked `MPI_Comm_rank` for its file's name.
 **Cost.** On a thread that does not use MPI, each read, `stat` and write to a shared file is a round trip to the launcher.
 Where threads alternate on files, each call is a determinant, so each that needs a reply waits until that is stable.
 
-**What remains.** Two threads without MPI that use one file at once, and a thread whose number of calls depends on timing. Such a replay stops the job, or
-waits for a call that never comes. `tests/bugs/process/two-threads-one-file.py` shows the first, and is expected to fail.
+**Two threads on one file.** Each write of a thread without MPI is recorded, known by its offset or its first bytes, and so are 64 calls after each change of thread on a file (`two-threads-one-file.py`).
+That makes a determinant of each such write, and threads that take turns to read a file wait for stability at each read.
+
+**What remains.** A thread whose number of calls depends on timing (`watcher-thread-ends-job.py`, expected to fail), and one that begins to read a file after another has read it 64 times.
+Such a replay stops the job, or waits for a call that never comes.
 
 **Attacked** with a thread that makes hundreds of writes, which need no reply and leave no record. On a replay the main thread's next, new call came between them,
 and stopped the job. A change of source that the journal lacks now waits until the roll call has found every replay at its end (`log-overtakes-replayed-writer.py`).

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug M5. Expected to fail.
-"""A scratch file that is named by the rank on the node must be the rank's own also if it is created without truncation."""
+"""A scratch file that each node's first rank makes must be that rank's own, also if it has one name and is not truncated."""
 import sys
 sys.dont_write_bytecode = True
 from harness import *
