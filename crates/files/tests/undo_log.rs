@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -59,54 +58,42 @@ fn carry_out(service: &mut FileService, work: &Path, serial: u64, (kind, one, ot
     while service.poll().is_some() {}
 }
 
-/// The test's own descriptor of a file that the job has open.
-struct Opened {
-    file: fs::File,
-    /// The last name that the job has given it since.
-    link: Option<PathBuf>,
-    had_two_names: bool,
-}
-
+/// The test's own descriptor for each open handle, and whether that file has had two names since.
 #[derive(Default)]
-struct Handles(BTreeMap<u64, Opened>);
+struct Handles(BTreeMap<u64, (fs::File, bool)>);
 
 impl Handles {
     fn carry_out(&mut self, service: &mut FileService, work: &Path, serial: u64, step: (u8, usize, usize)) {
-        let (kind, one, other) = step;
-        let to = work.join(NAMES[other]);
-        let was_free = to.symlink_metadata().is_err();
-        self.0.values_mut().for_each(|it| it.had_two_names |= it.file.metadata().unwrap().nlink() > 1);
+        self.0.values_mut().for_each(|(file, had_two)| *had_two |= file.metadata().unwrap().nlink() > 1);
         carry_out(service, work, serial, step);
-        match kind {
-            0..4 => {
+        match step {
+            (0..4, one, _) => {
                 let file = fs::File::options().write(true).open(work.join(NAMES[one]));
-                self.0.extend(file.map(|file| (serial, Opened { file, link: None, had_two_names: false })));
+                self.0.extend(file.map(|file| (serial, (file, false))));
             }
-            9 => _ = self.0.remove(&serial.saturating_sub(one as u64)),
-            15 if was_free => {
-                for opened in self.0.values_mut().filter(|it| leads_to(&to, &it.file)) {
-                    opened.link = to.canonicalize().ok();
-                }
-            }
+            (9, one, _) => _ = self.0.remove(&serial.saturating_sub(one as u64)),
             _ => {}
         }
     }
 
-    /// Whether an open file has lost its name, and has another that is not the job's link.
+    /// Whether an open file has lost all its names in `work`, and has another beside that, outside the launcher's records.
     /// Until bug L42 is fixed, a log's link to a file that had two names is such a name.
     fn has_unknown_name(&self, work: &Path) -> bool {
         let root = work.parent().unwrap();
         let names = Vec::from_iter(tree(root).into_keys().filter(|it| !it.starts_with(root.join("records"))));
-        self.0.values().any(|Opened { file, link, had_two_names }| {
-            let own = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
-            !link.iter().chain([&own]).any(|name| leads_to(name, file))
-                && names.iter().any(|name| leads_to(name, file) && (*had_two_names || name.starts_with(work)))
+        self.0.values().any(|(file, had_two)| {
+            let inode = file.metadata().unwrap().ino();
+            let own = Vec::from_iter(names.iter().filter(|it| it.symlink_metadata().unwrap().ino() == inode));
+            *had_two && !own.is_empty() && !own.iter().any(|it| it.starts_with(work))
         })
     }
 }
 
-fn leads_to(name: &Path, file: &fs::File) -> bool {
-    name.symlink_metadata().is_ok_and(|it| it.ino() == file.metadata().unwrap().ino())
+/// A service for a job that may write only in `work`.
+fn service_in(work: &Path) -> FileService {
+    let mut policy = Policy::uniform(Access::Read);
+    policy.allow(work, Access::Write);
+    FileService::new(policy, || {})
 }
 
 #[test]
@@ -116,12 +103,13 @@ fn a_checkpoint_is_refused_while_an_open_file_has_only_an_unknown_name() {
     fs::create_dir(&work).unwrap();
     fs::write(work.join("a"), "").unwrap();
     fs::hard_link(work.join("a"), work.join("b")).unwrap();
-    let mut service = FileService::new(Policy::uniform(Access::Write), || {});
-    service.log_changes(UndoLog::create(&root.path().join("log"), &[]).unwrap());
-    // Opens `a`, removes it, links `b` as `c`, removes that, and closes the file.
-    let steps = [((0, 0, 0), false), ((11, 0, 2), true), ((15, 1, 2), false), ((11, 2, 2), true), ((9, 4, 0), false)];
+    fs::hard_link(work.join("a"), root.path().join("beside")).unwrap();
+    let mut service = service_in(&work);
+    // Opens `a`, removes it, removes `b`, and closes the file.
+    let steps = [((0, 0, 0), false), ((11, 0, 2), false), ((11, 1, 2), true), ((9, 3, 0), false)];
     for (serial, (step, is_refused)) in (1..).zip(steps) {
         handles.carry_out(&mut service, &work, serial, step);
+        service.log_changes(UndoLog::create(&root.path().join(serial.to_string()), &[]).unwrap());
         assert_eq!((service.checkpoint().is_err(), handles.has_unknown_name(&work)), (is_refused, is_refused));
     }
 }
@@ -138,7 +126,7 @@ proptest! {
         let root = tempfile::tempdir_in("/dev/shm").unwrap();
         let (work, mut serial, mut moments) = (root.path().join("work"), 0, Vec::new());
         fs::create_dir(&work).unwrap();
-        let mut service = FileService::new(Policy::uniform(Access::Write), || {});
+        let mut service = service_in(&work);
         if has_records {
             fs::create_dir(root.path().join("records")).unwrap();
             service.set_witness(root.path().join("records"), false, |_| Ok(()));
