@@ -1,11 +1,18 @@
 # X41: a private file that appears later is not hidden from a running rank
 
-**How it shows.** A rank's child read a `~/.netrc` of mode 0600 that was made while the job ran.
+**How it showed.** A rank's child read a `~/.netrc` of mode 0600 that was made while the job ran.
 
-**Cause.** A sandbox covers what is private when it is made.
+**Cause.** A sandbox covers what is private when it is made, and a cover falls off when its file is replaced.
 
-**Open.** File requests, and commands that start later, do hide such a file ([X16](x16-private-file-in-open-folder.md)), but for commands one that is deep in a
-home folder of over 2,000 entries. For a process that runs already, the home folder could be replaced by one with a mount for each entry that was open at its start.
-That was not built: a script would read the old contents of an input that has been replaced, and deeper files would still show.
+**Fix,** for the top of the home folder, where credentials usually go. A sandbox covers the folder itself, and mounts each entry again that is open at
+that moment (`sandbox/src/listing.rs`). File requests, and commands that start later, were mended with [X16](x16-private-file-in-open-folder.md).
 
-**Test.** `tests/bugs/security/later-private-file-readable.py` is expected to fail.
+**Test.** `tests/bugs/security/later-private-file-readable.py`.
+
+**Cost.** A mount for each entry. A script or a rank's child does not see what is added directly to the home folder after the start of the script or the
+rank, and keeps the old file if one there is replaced by another. What ranks read themselves is not affected, nor is anything in subfolders.
+
+**What is left.** A private file that appears in an open subfolder shows to processes that run already, and in a home folder of over 2,000 entries to later
+commands too. So does one at the top, if that has over 1,000 entries or `--allow-write` names one that is yet to be made. To list every folder so would
+hide new inputs. The kernel could judge by mode only on an idmapped mount, which takes root.
+`tests/bugs/security/later-private-file-in-folder.py` is expected to fail.

@@ -7,6 +7,7 @@ mod data_folders;
 mod defaults;
 mod filter;
 mod groups;
+mod listing;
 mod mounts;
 mod name_locks;
 mod policy;

@@ -13,6 +13,7 @@ use rustix::io::{Errno, Result};
 use rustix::mount::{MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, mount_change, open_tree};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use crate::listing::Listing;
 use crate::policy::Access;
 
 struct Mount {
@@ -23,6 +24,8 @@ struct Mount {
     missing: Vec<CString>,
     /// What it was before anything was changed.
     original: Option<OwnedFd>,
+    /// All that is to be seen of a home folder.
+    listing: Option<Listing>,
 }
 
 pub(crate) struct Mounts {
@@ -37,20 +40,22 @@ fn text(path: &Path) -> CString {
 }
 
 impl Mounts {
-    pub fn plan(rules: &BTreeMap<PathBuf, Access>) -> Mounts {
+    /// Each of the `listings` has a rule.
+    pub fn plan(rules: &BTreeMap<PathBuf, Access>, mut listings: BTreeMap<PathBuf, Listing>) -> Mounts {
         let mut mounted = BTreeMap::from([(Path::new("/"), rules[Path::new("/")])]);
         let mut mounts = Vec::new();
         for (path, &access) in rules.iter().skip(1) {
             let outer = path.ancestors().find(|folder| mounted.contains_key(folder)).expect("the root is mounted");
             let inherited = mounted[outer];
+            let listing = listings.remove(path);
             // A writable folder that changes nothing is mounted so that it cannot be renamed.
-            if access == inherited && access != Access::Write {
+            if access == inherited && access != Access::Write && listing.is_none() {
                 continue;
             }
             let beneath = path.ancestors().take_while(|folder| *folder != outer && inherited == Access::Hidden);
             let mut missing: Vec<_> = beneath.map(text).collect();
             missing.reverse();
-            mounts.push(Mount { path: text(path), access, is_folder: path.is_dir(), missing, original: None });
+            mounts.push(Mount { path: text(path), access, is_folder: path.is_dir(), missing, original: None, listing });
             mounted.insert(path, access);
         }
         let ids = [rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()];
@@ -71,7 +76,8 @@ impl Mounts {
             set_attributes(CWD, c"/", libc::AT_RECURSIVE, libc::MOUNT_ATTR_RDONLY)?;
         }
         self.mounts.iter_mut().try_for_each(|mount| unless_gone(mount.attach(&null)).map(drop))?;
-        let mut covers = self.mounts.iter().filter(|mount| mount.access == Access::Hidden && mount.is_folder);
+        let mut covers =
+            self.mounts.iter().filter(|it| it.access == Access::Hidden && it.is_folder || it.listing.is_some());
         covers.try_for_each(|it| unless_gone(set_attributes(CWD, &it.path, 0, libc::MOUNT_ATTR_RDONLY)).map(drop))
     }
 
@@ -114,7 +120,10 @@ impl Mount {
             };
         }
         match self.original.take() {
-            Some(it) => rustix::mount::move_mount(it, c"", CWD, &self.path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH),
+            Some(original) => {
+                rustix::mount::move_mount(&original, c"", CWD, &self.path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
+                self.listing.iter().try_for_each(|listing| listing.cover(&original, &self.path))
+            }
             None => rustix::mount::mount(c"hidden", &self.path, c"tmpfs", MountFlags::empty(), c"mode=100"),
         }
     }

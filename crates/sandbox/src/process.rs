@@ -1,11 +1,12 @@
 //! Confining a process between its `fork` and its `exec`, with whichever means this machine has.
 
+use std::collections::BTreeMap;
 use std::ffi::CString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
@@ -15,6 +16,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getpid, getrlimit, getsid, setpgid, setsid};
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities, set_no_new_privs};
 
+use crate::listing::Listing;
 use crate::mounts::Mounts;
 use crate::policy::{Access, Policy};
 use crate::{filter, ruleset};
@@ -145,9 +147,15 @@ impl Sandbox {
     }
 
     fn with(support: Support, policy: &Policy, folder: &Path, scopes: BitFlags<Scope>) -> io::Result<Sandbox> {
-        let rules = policy.existing_rules()?;
+        let (mut rules, mut listings) = (policy.existing_rules()?, BTreeMap::new());
+        let is_listed = |home: &&PathBuf| support.mounts && policy.access(home) == Access::Read && home.is_dir();
+        for home in policy.private_files.homes.iter().filter(is_listed) {
+            if *rules.entry(home.clone()).or_insert(Access::Read) == Access::Read {
+                listings.extend(Listing::of(home, policy)?.map(|listing| (home.clone(), listing)));
+            }
+        }
         Ok(Sandbox {
-            mounts: support.mounts.then(|| Mounts::plan(&rules)),
+            mounts: support.mounts.then(|| Mounts::plan(&rules, listings)),
             ruleset: if support.landlock { ruleset::build(&rules, support.mounts, scopes)? } else { None },
             folder: CString::new(folder.as_os_str().as_bytes())?,
         })

@@ -1,20 +1,26 @@
 #!/usr/bin/env python3
-# Bug X41. Expected to fail.
-"""A private file that appears while a job runs is hidden from its ranks too."""
+# Bug X41.
+"""A private file that appears in the home folder while a job runs, or is replaced there, is hidden from its ranks too."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *
 
 
 def test(lab):
-    key = lab.home / ".netrc"
-    job = lab.start("run", "-n", 1, lab.probe, "write", "ready", "", "await", "go", "child", f"cat {key}; echo tried")
+    lab.file("home/.git-credentials", "old\n", 0o600), lab.folder("home/data"), (lab.home / "link").symlink_to("data")
+    grid, keys = lab.file("home/grid", "usable\n"), "~/.netrc ~/.git-credentials ~/.aws/credentials ~/cloud.pem"
+    job = lab.start("run", "-n", 1, lab.probe, "write", "ready", "", "await", "go",
+                    "child", f"cat {keys} ~/grid ~/link/later; ls ~; touch ~/made && echo is-writable; echo tried")
     need(until((lab.job / "ready").exists, 30), "the job did not start: " + job.text()[-300:])
-    lab.file("home/.netrc", lab.canary + "\n", 0o600)
+    lab.folder("home/.aws"), lab.file("home/data/later", "usable\n")
+    for name in (".netrc", ".git-credentials", ".aws/credentials", "cloud.pem"):
+        lab.file("home/draft", lab.canary + "\n", 0o600).rename(lab.home / name)
     lab.file("home/run/go", "")
     text = lab.finish(job)
-    need("tried" in text, "the child did not run: " + text[-300:])
-    return ["a rank's child read ~/.netrc (0600)"] * (lab.canary in text)
+    need("\ntried" in text, "the child did not run: " + text[-300:])
+    return ([f"a rank's child read {text.count(lab.canary)} of {keys}"] * (lab.canary in text)
+            + [f"it was refused its inputs: {text[-300:]}"] * (text.count("usable\n") != 2 or "\ngrid\n" not in text)
+            + ["it wrote in the home folder"] * ("\nis-writable" in text))
 
 
-main(test, "later private files are hidden", users=[os.geteuid()])
+main(test, "later private files are hidden")
