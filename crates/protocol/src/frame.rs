@@ -207,6 +207,8 @@ pub struct Handover {
     /// What its holders have.
     pub base: Manifest,
     pub journal: Journal,
+    /// It leaves a draining machine before the roll call has found every replay caught up.
+    pub is_behind: bool,
 }
 
 /// The answers to [`HostFrame`]s.

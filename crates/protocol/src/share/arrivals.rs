@@ -47,7 +47,7 @@ impl Share {
         earlier: Option<&Manifest>,
         handover: Handover,
     ) {
-        let Handover { ref manifest, base, journal, .. } = handover;
+        let Handover { ref manifest, base, journal, is_behind, .. } = handover;
         let (post, tip) = (context.post(rank), journal.tip());
         self.keep.forget(rank);
         self.sync_arrival(context, host, rank, post.epoch, &journal);
@@ -76,6 +76,7 @@ impl Share {
         // A migration does not wait for what only its snapshot rests on.
         let has_unstable_tip = post.origin == Origin::Move && journal.outcomes_below() > manifest.relied_on;
         let mut tenant = Tenant::new(context, rank, post.origin, manifest, base, journal);
+        tenant.caught_up &= !is_behind;
         self.with_tenants(context, host, |tenants, context, around| {
             tenant.follow_layout(context, around);
             if has_unstable_tip {
@@ -113,7 +114,7 @@ impl Share {
                     host,
                     rank,
                     None,
-                    Handover { number: 0, base: manifest.clone(), manifest, journal },
+                    Handover { base: manifest.clone(), manifest, journal, ..Handover::default() },
                 );
             }
         }
@@ -126,7 +127,7 @@ impl Share {
         let Seed { manifest, outcomes, polled } = host.take_seed(rank);
         let is_empty = journal.end() == 0 && journal.tip().polled == 0;
         let untold = is_empty && journal.record(self.streams.stamp, &outcomes, polled);
-        self.start(context, host, rank, None, Handover { number: 0, base, manifest, journal });
+        self.start(context, host, rank, None, Handover { base, manifest, journal, ..Handover::default() });
         if untold {
             self.with_tenant(context, host, rank, |tenant, context, around| tenant.retell_journal(context, around));
         }

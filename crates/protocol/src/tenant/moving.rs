@@ -113,8 +113,8 @@ impl Tenant {
         }
         let manifest = self.manifest(context, around, draft, self.base.id, sent);
         let number = self.next_parcel().serial;
-        let handover =
-            Handover { number, manifest: manifest.clone(), base: self.base.clone(), journal: self.journal.clone() };
+        let (base, journal) = (self.base.clone(), self.journal.clone());
+        let handover = Handover { number, manifest: manifest.clone(), base, journal, is_behind: !self.caught_up };
         let frame = HostFrame::Handover(Box::new(handover));
         context.send(moving.to, JobFrame::FromHost { rank: self.rank, epoch: self.epoch, frame });
         moving.manifests.push(manifest);
