@@ -12,3 +12,5 @@ At the end of that turn it goes on as if it had been restarted. Its ranks replay
 
 **Cost.** A CRC for each 16 KiB that is written, and a CRC and a system call for each that is read back. Damage costs all ranks of that machine a replay, those of other jobs included.
 Before Linux 5.14 an unreadable block still raises SIGBUS; a changed one is found on any kernel.
+
+**Attacked** with damage that comes between two reads of one block, and by reading every other user of the spill file and of the launcher's stored replies: [R70](r70-block-checked-once.md).

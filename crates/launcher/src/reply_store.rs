@@ -2,7 +2,8 @@
 //! the launcher has memory for. Ranks often read the same input, so equal replies are stored once.
 
 use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -10,10 +11,12 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_128;
+use twox_hash::{XxHash3_64, XxHash3_128};
 
 /// Replies begin at multiples of this, so that each one's blocks can be freed. Shorter ones are not worth storing.
 pub(crate) const BLOCK: u64 = 4096;
+/// A long reply is read in parts, so each piece of this size has a hash of its own.
+const PIECE: usize = 32 << 10;
 
 /// Where a reply is.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -32,7 +35,8 @@ pub(crate) struct ReplyStore {
     /// No log has these any more, but the diary may still say so.
     unused: Vec<Extent>,
     is_unsynced: bool,
-    checked: RefCell<HashSet<u128>>,
+    /// The hashes of the pieces of each reply that this launcher has found whole.
+    checked: RefCell<HashMap<u128, Vec<u64>>>,
 }
 
 impl ReplyStore {
@@ -68,21 +72,28 @@ impl ReplyStore {
         }
     }
 
-    /// A reply is checked whenever it is read from its start, and the first time that this launcher reads any of it.
+    /// Every byte is checked whenever it is read.
     pub fn read(&self, extent: Extent, range: Range<u64>, into: &mut Vec<u8>) -> io::Result<()> {
         let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
-        let read = |range: Range<u64>| {
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            file.read_exact_at(&mut bytes, extent.at + range.start).map(|()| bytes)
+        let read = |range: Range<usize>| {
+            let mut bytes = vec![0; range.len()];
+            file.read_exact_at(&mut bytes, extent.at + range.start as u64).map(|()| bytes)
         };
-        if !self.checked.borrow_mut().insert(extent.hash) && range.start > 0 {
-            return read(range).map(|bytes| into.extend(bytes));
-        }
-        let whole = read(0..extent.length)?;
-        if XxHash3_128::oneshot(&whole) != extent.hash {
-            return Err(io::Error::other("the launcher's copy of what a rank has read is damaged"));
-        }
-        into.extend(&whole[range.start as usize..range.end as usize]);
+        let hashes = |bytes: &[u8]| Vec::from_iter(bytes.chunks(PIECE).map(XxHash3_64::oneshot));
+        let (start, end, length) = (range.start as usize, range.end as usize, extent.length as usize);
+        let (from, bytes) = match self.checked.borrow_mut().entry(extent.hash) {
+            Entry::Occupied(known) => {
+                let pieces = start / PIECE..end.div_ceil(PIECE);
+                let bytes = read(pieces.start * PIECE..length.min(pieces.end * PIECE))?;
+                (pieces.start * PIECE, (hashes(&bytes) == known.get()[pieces]).then_some(bytes))
+            }
+            Entry::Vacant(unknown) => {
+                let whole = Some(read(0..length)?).filter(|whole| XxHash3_128::oneshot(whole) == extent.hash);
+                (0, whole.inspect(|whole| _ = unknown.insert(hashes(whole))))
+            }
+        };
+        let bytes = bytes.ok_or_else(|| io::Error::other("the launcher's copy of what a rank has read is damaged"))?;
+        into.extend(&bytes[start - from..end - from]);
         Ok(())
     }
 
@@ -101,5 +112,25 @@ impl ReplyStore {
     /// Forgets what a diary had in use before its last commit: that space may have been used again since.
     pub fn forget_unused(&mut self) {
         self.unused.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_that_comes_after_a_reply_was_first_read_is_found_in_any_part_of_it() {
+        let mut store = ReplyStore { file: Some(tempfile::tempfile().unwrap()), ..ReplyStore::default() };
+        let reply = Vec::from_iter((0..100_000).map(|index| (index % 251) as u8));
+        let extent = store.put(&reply).unwrap();
+        let read = |range: Range<u64>| {
+            let mut bytes = Vec::new();
+            store.read(extent, range, &mut bytes).ok().map(|()| bytes)
+        };
+        assert_eq!(read(5..10).unwrap(), reply[5..10]);
+        assert_eq!(read(40_000..100_000).unwrap(), reply[40_000..]);
+        store.file.as_ref().unwrap().write_all_at(&[255], 99_000).unwrap();
+        assert!(read(40_000..100_000).is_none());
     }
 }

@@ -4,6 +4,7 @@ use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*};
 use std::time::Duration;
 
@@ -110,10 +111,17 @@ pub struct Arena {
     memory: OwnedFd,
     spill: OwnedFd,
     doorbell: OwnedFd,
-    /// The block on disk that this process last found sound, with its checksum.
-    pub(crate) last_checked: AtomicU64,
+    pub(crate) copied: Mutex<Copied>,
     /// Only in the agent.
     pub(crate) findings: Option<Box<Findings>>,
+}
+
+/// The block on disk that this process has read last.
+#[derive(Default)]
+pub(crate) struct Copied {
+    /// Its place in the spill file, and its checksum.
+    pub of: Option<(usize, u32)>,
+    pub bytes: Vec<u8>,
 }
 
 // SAFETY: the mapping is made to be shared; it is reached through atomics, or through blocks that have one writer.
@@ -169,7 +177,7 @@ impl Arena {
             let _ = rustix::mm::madvise(base, SPAN, Advice::LinuxDontDump);
             base
         };
-        Ok(Arena { base: base.cast(), memory, spill, doorbell, last_checked: AtomicU64::new(0), findings: None })
+        Ok(Arena { base: base.cast(), memory, spill, doorbell, copied: Mutex::default(), findings: None })
     }
 
     /// The memory, spill file and doorbell.

@@ -1,7 +1,8 @@
 //! Checking what comes back from the spill file.
 //!
-//! Each block's CRC is made from memory and stays there. Whoever reads a block on disk checks it first. The only other
-//! copy of a damaged one is in its sender's past, so the machine then starts over, and its ranks replay.
+//! Each block's CRC is made from memory and stays there. Whoever reads a block on disk checks it first, and reads on in
+//! the copy that it has checked. The only other copy of a damaged one is in its sender's past, so the machine then starts
+//! over, and its ranks replay.
 
 use bytes::Bytes;
 use crc32fast::Hasher;
@@ -9,15 +10,14 @@ use holdfast_protocol::Offset;
 use holdfast_protocol::frame::Digest;
 use rustix::io::Errno;
 use rustix::mm::Advice;
+use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use crate::arena::{Arena, BLOCK, FIRST_ON_DISK};
+use crate::arena::{Arena, BLOCK, Copied, FIRST_ON_DISK};
 
 /// A digest ends at each multiple of this.
 const DIGEST: u64 = 1 << 20;
-
-static ZEROS: [u8; BLOCK] = [0; BLOCK];
 
 impl Arena {
     /// For the agent, as it writes the blocks of the spill file from `first` on, and when it has.
@@ -56,9 +56,8 @@ impl Arena {
     fn check_suspect(&self) {
         let index = self.suspect().swap(0, SeqCst).wrapping_sub(FIRST_ON_DISK) as usize;
         let shared = self.checksums().get(index).map(|checksum| checksum.load(SeqCst));
-        self.last_checked.store(0, Relaxed);
         // If it is sound after all, the rank will find that too.
-        if self.require(shared.is_some() && shared == self.expected_checksum(index)) && !self.check(index) {
+        if self.require(shared.is_some() && shared == self.expected_checksum(index)) && !self.check(index, None) {
             self.report_unsound();
         }
     }
@@ -113,44 +112,61 @@ impl Arena {
     #[inline]
     pub fn is_sound(&self, bytes: &[u8]) -> bool {
         let Some(start) = self.place_on_disk(bytes) else { return true };
-        (start / BLOCK..(start + bytes.len()).div_ceil(BLOCK)).all(|index| self.check(index))
+        (start / BLOCK..(start + bytes.len()).div_ceil(BLOCK)).all(|index| self.check(index, None))
     }
 
+    /// With `copy`, the block is read into that, which is what is checked.
     #[cold]
-    fn check(&self, index: usize) -> bool {
-        let (block, Some(expected)) = (FIRST_ON_DISK + index as u32, self.expected_checksum(index)) else {
+    fn check(&self, index: usize, copy: Option<&mut Vec<u8>>) -> bool {
+        let (start, Some(expected)) = (self.block(FIRST_ON_DISK + index as u32), self.expected_checksum(index)) else {
             return false;
         };
-        // Small messages are read from one block many times in a row.
-        let key = u64::from(block) << 32 | u64::from(expected);
-        if self.last_checked.load(Relaxed) == key {
-            return true;
-        }
         // SAFETY: the advice changes no byte. It fails where a read would raise SIGBUS, and before Linux 5.14 is unknown.
-        let loaded = unsafe { rustix::mm::madvise(self.block(block).cast(), BLOCK, Advice::LinuxPopulateRead) };
-        // SAFETY: it has just been given pages. If it is written meanwhile, the sum means nothing.
-        let checksum = || crc32fast::hash(unsafe { std::slice::from_raw_parts(self.block(block), BLOCK) });
+        let loaded = unsafe { rustix::mm::madvise(start.cast(), BLOCK, Advice::LinuxPopulateRead) };
+        let checksum = || {
+            // SAFETY: it has just been given pages. If it is written meanwhile, the sum means nothing.
+            let bytes = unsafe { std::slice::from_raw_parts(start, BLOCK) };
+            crc32fast::hash(copy.map_or(bytes, |copy| {
+                bytes.clone_into(copy);
+                copy
+            }))
+        };
         let is_sound = !matches!(loaded, Err(Errno::FAULT | Errno::IO)) && checksum() == expected;
-        self.last_checked.store(if is_sound { key } else { 0 }, Relaxed);
         if let Some(findings) = self.findings.as_ref().filter(|_| !is_sound) {
             findings.disk_has_failed.fetch_or(self.expected_checksum(index) == Some(expected), SeqCst);
         }
         is_sound
     }
 
-    /// `piece`, which lies within one block, if that is sound. Otherwise a rank tells its agent and waits. The agent gets
-    /// zeros, and must let nothing out: the arena [`Self::is_damaged`] or [`Self::is_corrupt`].
+    /// Passes `piece`, which lies within one block, to `take`, if that block is sound. Otherwise a rank tells its agent and
+    /// waits. The agent gets zeros, and must let nothing out: the arena [`Self::is_damaged`] or [`Self::is_corrupt`].
     #[inline]
-    pub(crate) fn checked<'a>(&self, piece: &'a [u8]) -> &'a [u8] {
-        while !self.is_sound(piece) {
+    pub(crate) fn with_checked(&self, piece: &[u8], take: impl FnOnce(&[u8])) {
+        match self.place_on_disk(piece) {
+            None => take(piece),
+            Some(place) => take(&self.checked_copy(place / BLOCK).bytes[place % BLOCK..][..piece.len()]),
+        }
+    }
+
+    /// Small messages are read from one block many times in a row, and the disk may change in between.
+    #[cold]
+    fn checked_copy(&self, index: usize) -> MutexGuard<'_, Copied> {
+        let mut copied = self.copied.lock().expect("a panic aborts");
+        let wanted = self.expected_checksum(index).map(|checksum| (index, checksum));
+        if wanted.is_some() && copied.of == wanted {
+            return copied;
+        }
+        while !self.check(index, Some(&mut copied.bytes)) {
             if self.findings.is_some() {
                 self.report_unsound();
-                return &ZEROS[..piece.len()];
+                *copied = Copied { of: None, bytes: vec![0; BLOCK] };
+                return copied;
             }
-            self.suspect().store(FIRST_ON_DISK + (self.place_on_disk(piece).unwrap_or(0) / BLOCK) as u32, SeqCst);
+            self.suspect().store(FIRST_ON_DISK + index as u32, SeqCst);
             self.doorbell().ring();
             std::thread::sleep(Duration::from_secs(1));
         }
-        piece
+        copied.of = wanted;
+        copied
     }
 }

@@ -184,7 +184,7 @@ impl Cursor {
         }
         let mut filled = 0;
         self.visit(arena, into.len() as u64, |piece| {
-            into[filled..filled + piece.len()].copy_from_slice(arena.checked(piece));
+            arena.with_checked(piece, |piece| into[filled..filled + piece.len()].copy_from_slice(piece));
             filled += piece.len();
         });
     }
@@ -193,7 +193,7 @@ impl Cursor {
     pub fn read_to_vec(&mut self, arena: &Arena, length: usize) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(length);
         if length < LONG {
-            self.visit(arena, length as u64, |piece| bytes.extend_from_slice(arena.checked(piece)));
+            self.visit(arena, length as u64, |piece| arena.with_checked(piece, |it| bytes.extend_from_slice(it)));
         } else {
             self.read_long(arena, &mut bytes.spare_capacity_mut()[..length]);
             // SAFETY: that has written every one of them.
@@ -209,7 +209,9 @@ impl Cursor {
             self.visit(arena, piece.len() as u64, |_| {});
             // Lines beyond what is read may be the writer's, and asking for them would slow it down.
             let next = if rest.is_empty() { piece.as_ptr().cast::<u8>() } else { arena.block(self.block) };
-            start.visit(arena, piece.len() as u64, |bytes| copying::read_long(arena.checked(bytes), next, piece));
+            start.visit(arena, piece.len() as u64, |bytes| {
+                arena.with_checked(bytes, |bytes| copying::read_long(bytes, next, piece))
+            });
             into = rest;
         }
     }
