@@ -10,3 +10,6 @@ it stops them (`rank/src/snapshot.rs`, `capture_then` in `image`). File requests
 **Test.** `tests/bugs/replay/thread-prints-twice.py`.
 
 **Cost.** The other threads stand still for as long as the capturing one does: one more turn of the agent's loop.
+
+**Attacked** under kills, drains and lost machines with a thread that is blocked in large `write`s and `writev`s to stdout and to `/dev/stdout` at nearly every snapshot, and with one that writes a job's file. It held.
+By reading: the agent lets a rank go on only after its own snapshot, a child bars snapshots, and a direct write holds the runtime.

@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/pause-cuts-stdout.py`.
 
 **Cost.** A program's own signal no longer cuts such a write short once a part has been written, since the two cannot be told apart. The handler runs, and the write goes on.
+
+**Attacked** with a child, a socket and `pwritev2`: [R71](r71-pause-cuts-other-writes.md). By reading, a pause also makes `epoll_wait`, `semop` and `sigtimedwait` fail with `EINTR`, as any stop does on Linux; that is an error which the program sees.

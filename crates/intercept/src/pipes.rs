@@ -1,4 +1,4 @@
-//! Writes to pipes, such as stdout, are whole.
+//! Writes to pipes, such as stdout, and to sockets are whole.
 //!
 //! A write that waits for room returns a short count if its process is stopped, as in a pause, or if its thread takes
 //! the signal of a snapshot. Undisturbed it never would, so many programs do not look at the count.
@@ -10,17 +10,21 @@ use std::os::fd::{BorrowedFd, RawFd};
 
 use crate::kernel::Arguments;
 
-/// Writes the rest, if this call was a write to a blocking pipe that gave a short count. Returns the count in all.
+/// Writes the rest, if this call was a write to a blocking pipe or socket that gave a short count. Returns the count in all.
 ///
 /// # Safety
 /// The call must have been made with these arguments, and have given `written`.
 #[inline]
-pub(crate) unsafe fn finish_write(number: c_long, [descriptor, data, count, ..]: Arguments, written: usize) -> usize {
+pub(crate) unsafe fn finish_write(number: c_long, arguments: Arguments, written: usize) -> usize {
+    let [descriptor, data, count, .., flags] = arguments;
     let single = [iovec { iov_base: data as _, iov_len: count }];
     let pieces = match number {
         libc::SYS_write if written > 0 => &single[..],
-        // SAFETY: the call has read this list.
-        libc::SYS_writev if written > 0 => unsafe { std::slice::from_raw_parts(data as _, count as u32 as usize) },
+        libc::SYS_pwritev2 if flags as libc::c_int & libc::RWF_NOWAIT != 0 => return written,
+        libc::SYS_writev | libc::SYS_pwritev2 if written > 0 => {
+            // SAFETY: the call has read this list.
+            unsafe { std::slice::from_raw_parts(data as _, count as u32 as usize) }
+        }
         _ => return written,
     };
     if written == pieces.iter().map(|piece| piece.iov_len).sum() {
@@ -34,8 +38,9 @@ pub(crate) unsafe fn finish_write(number: c_long, [descriptor, data, count, ..]:
 /// Each piece must be readable.
 #[cold]
 unsafe fn write_rest(pipe: BorrowedFd, pieces: &[iovec], mut written: usize) -> usize {
-    let is_pipe = rustix::fs::fstat(pipe).is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_fifo());
-    if !is_pipe || !rustix::fs::fcntl_getfl(pipe).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK)) {
+    let kind = rustix::fs::fstat(pipe).map(|status| FileType::from_raw_mode(status.st_mode));
+    let may_wait = matches!(kind, Ok(FileType::Fifo | FileType::Socket));
+    if !may_wait || !rustix::fs::fcntl_getfl(pipe).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK)) {
         return written;
     }
     let mut end = 0;

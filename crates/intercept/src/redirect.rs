@@ -198,6 +198,12 @@ pub(crate) fn install_early() -> Result<(), String> {
     redirect(&[on_names(), vec![(&[c"getdents64"], same!(SYS_getdents64))]].concat())
 }
 
+/// For a process that has not attached, such as a rank's child. A pause stops it too, which must cut no write short.
+pub(crate) fn install_for_writes() {
+    let is_write = |names: &[&CStr]| [c"write", c"writev", c"pwritev2"].contains(&names[0]);
+    redirect(&Vec::from_iter(on_descriptors().into_iter().filter(|(names, _)| is_write(names)))).ok();
+}
+
 fn redirect(table: &Table) -> Result<(), String> {
     // Before glibc 2.34, libpthread had copies of some.
     for file in [c"libc.so.6", c"libpthread.so.0"] {

@@ -63,6 +63,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         return;
     }
     wrappers::meet();
+    redirect::install_for_writes();
     if wrappers::is_first_program() && redirect::install_early().is_ok() {
         files::early::start();
     }

@@ -89,7 +89,8 @@ pub fn collect_outcomes(arena: &Arena, berth: &Berth, head: &mut Cursor, round: 
             break;
         }
         journal.extend_from_slice(&header.encode());
-        record.visit(arena, header.length.into(), |piece| journal.extend_from_slice(arena.checked(piece)));
+        record
+            .visit(arena, header.length.into(), |piece| arena.with_checked(piece, |it| journal.extend_from_slice(it)));
         taken = record;
     }
     head.trim(arena, taken.offset);
