@@ -9,3 +9,6 @@
 **Tests.** `tests/bugs/power/tmpfile-blocks-attach.py`, and `scratch_files_without_a_name_outlive_the_computer_on_whose_disk_they_were_made`.
 
 **Cost.** On a named pool such scratch files take their space in the job's directory, and not in `TMPDIR`.
+
+**Attacked** with `RENAME_EXCHANGE` ([L70](l70-exchanged-file.md)), and by opening such a file again through `/proc/self/fd` ([M70](m70-file-by-its-descriptor.md)).
+By reading, these hold: the reuse of an inode's number after the copy, a second name on another file system, a removal that fails, and a command that moves or replaces the file.

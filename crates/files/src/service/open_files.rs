@@ -236,6 +236,8 @@ impl OpenFiles {
                 self.unrecorded.claims.extend(self.claims.by_name.contains_key(path).then(|| path.into()));
                 return self.keep_through(path, |files| files.apply(rank, request));
             }
+            // Neither file loses its last name.
+            Request::Rename { flags, .. } if flags & fs::RenameFlags::EXCHANGE.bits() != 0 => self.doubt_paths(),
             Request::Rename { from, to, .. } => {
                 if self.found_at(from).is_some_and(|it| it.is_folder() || self.files.contains_key(&it.id)) {
                     self.doubt_paths();

@@ -46,6 +46,10 @@ impl Description {
         let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
         Rc::new(Description { backing, flags, position: Some(0), is_new }.into())
     }
+
+    fn handle(&self) -> Option<Handle> {
+        if let Backing::Job { handle, .. } = self.backing { Some(handle) } else { None }
+    }
 }
 
 pub(super) enum Backing {
@@ -150,11 +154,14 @@ impl Files {
 
     /// Drops those of our descriptors that are in `range`, and leaves their placeholders alone.
     pub(super) fn forget(&mut self, range: RangeInclusive<u32>) {
-        for (descriptor, description) in self.descriptors.extract_if(.., |&number, _| range.contains(&(number as u32)))
-        {
+        let numbers = self.descriptors.keys().copied().filter(|&number| range.contains(&(number as u32)));
+        for descriptor in Vec::from_iter(numbers) {
+            let handle = self.handle_of(descriptor);
+            self.descriptors.remove(&descriptor);
             OURS[descriptor as usize / 64].fetch_and(!(1 << (descriptor % 64)), Relaxed);
-            if let Some(Backing::Job { handle, .. }) = Rc::into_inner(description).map(|last| last.into_inner().backing)
-            {
+            // Duplicates share a handle, and so does a file without a name that has been opened again.
+            let is_shared = |it: &Rc<RefCell<Description>>| it.borrow().handle() == handle;
+            if let Some(handle) = handle.filter(|_| !self.descriptors.values().any(is_shared)) {
                 self.client.close(handle);
             }
         }
@@ -176,10 +183,7 @@ impl Files {
     }
 
     pub(super) fn handle_of(&self, descriptor: c_int) -> Option<Handle> {
-        match self.descriptors.get(&descriptor)?.borrow().backing {
-            Backing::Job { handle, .. } => Some(handle),
-            _ => None,
-        }
+        self.descriptors.get(&descriptor)?.borrow().handle()
     }
 
     pub(super) fn is_at_launcher(&self, descriptor: c_int) -> bool {

@@ -6,7 +6,7 @@ use rustix::io::{Errno, Result};
 use std::ffi::CString;
 
 use super::Files;
-use super::descriptors::{Backing, borrowed, is_ours};
+use super::descriptors::{Backing, Operation, borrowed, is_ours};
 use super::places::{self, Place};
 use super::structures::{self, StatusInto};
 use crate::identity;
@@ -95,6 +95,9 @@ impl Files {
             (Place::Random, NameOperation::Open { flags, .. }) => {
                 return self.install(Backing::Random, flags).map(Verdict::Done);
             }
+            (Place::Descriptor(descriptor), operation) if self.is_open_job_file(descriptor) => {
+                return self.through_descriptor(descriptor, operation);
+            }
             (Place::Descriptor(descriptor), NameOperation::Open { flags, .. }) if is_ours(descriptor) => {
                 return self.duplicate(descriptor, 0, flags & libc::O_CLOEXEC != 0).map(Verdict::Done);
             }
@@ -128,6 +131,42 @@ impl Files {
             return Ok(Verdict::Kernel);
         }
         Ok(Verdict::KernelAt { argument: name.argument, path: CString::new(path).expect("made of C strings") })
+    }
+
+    /// A standard stream does not count: whoever opens `/dev/stdout` means to write on where that stands.
+    fn is_open_job_file(&self, descriptor: c_int) -> bool {
+        descriptor > 2 && self.handle_of(descriptor).is_some()
+    }
+
+    /// Whether a call on this name may ask the launcher.
+    pub(super) fn leads_to_launcher(&self, name: Name) -> bool {
+        self.absolute(name).is_ok_and(|path| match self.places.of(&path) {
+            Place::Descriptor(descriptor) => self.is_open_job_file(descriptor),
+            place => place == Place::Job,
+        })
+    }
+
+    /// A call on `/proc/self/fd/N`, by which programs pass a file without a name to whatever wants a path.
+    fn through_descriptor(&mut self, descriptor: c_int, operation: NameOperation) -> Result<Verdict> {
+        use NameOperation::*;
+        let (handle, path) = self.handle_of(descriptor).zip(self.path_of(descriptor)).ok_or(Errno::BADF)?;
+        let id = self.client.status(handle)?.id;
+        let is_named = self.client.status_at(&self.launchers_name(&path), true).is_ok_and(|named| named.id == id);
+        let done = match operation {
+            Open { flags, .. } if flags & libc::O_NOFOLLOW != 0 => Err(Errno::LOOP),
+            Open { .. } | Resize(_) if is_named => self.on_launchers_name(&path, operation),
+            Open { flags, .. } if flags & libc::O_TRUNC != 0 => (self.client.resize(handle, 0, false))
+                .and_then(|()| self.install(Backing::Job { handle, path, entries: None }, flags)),
+            Open { flags, .. } => self.install(Backing::Job { handle, path, entries: None }, flags),
+            Resize(size) => self.operate(descriptor, Operation::Resize { size, grow_only: false }),
+            Status { follow: true, into } => self.operate(descriptor, Operation::Status(into)),
+            SetMode(mode) => self.operate(descriptor, Operation::SetMode(mode)),
+            SetTimes { follow: true, times } => self.operate(descriptor, Operation::SetTimes(times)),
+            ReadLink(into) if is_named => Ok(put_link(&places::tidy(&path), into)),
+            ReadLink(into) => Ok(put_link(&[&places::tidy(&path)[..], b" (deleted)"].concat(), into)),
+            _ => return Ok(Verdict::Kernel),
+        };
+        done.map(Verdict::Done)
     }
 
     /// The error for a change to installed software, which would be made on some machines and not on others.

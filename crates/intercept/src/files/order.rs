@@ -54,7 +54,7 @@ fn hash(value: impl Hash) -> u64 {
 impl Files {
     fn must_order(&self, call: &Call) -> bool {
         match call {
-            Call::OnName(name, _) => self.job_path(*name).is_ok(),
+            Call::OnName(name, _) => self.leads_to_launcher(*name),
             Call::OnDescriptor(descriptor, _) => !is_other_thread() || self.is_at_launcher(*descriptor),
             Call::Lock(..) | Call::Replacing(_) | Call::Sync => true,
             Call::WorkingFolder(_) | Call::LocalFolder(_) | Call::LocalListing(..) | Call::Fails(_) => false,
