@@ -10,3 +10,6 @@ launcher fetches the other ranks' writes and syncs all that the job has changed.
 **Test.** `tests/bugs/power/o-sync-ignored.py`.
 
 **Cost.** Such writes wait for the launcher and its disk. The file protocol has one more request.
+
+**Attacked** with a file that the ranks had not written: [L71](l71-syncfs-misses-other-files.md). By reading, these hold: `fdatasync`, `aio_fsync`, an `fsync` of a folder or of another rank's writes,
+and direct writes. `sync_file_range` fails, and so promises nothing.

@@ -102,6 +102,8 @@ impl OpenFiles {
                     unsynced.add_name(from);
                 }
             }
+            // It vouches for what children, and programs before the job, have written too.
+            Request::Sync => unsynced.is_anywhere = true,
             _ => {}
         }
     }
