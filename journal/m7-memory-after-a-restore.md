@@ -14,7 +14,8 @@ mapping of a job's file writable, and `mremap` beyond the copy gives `SIGBUS` in
 
 **Cost.** A page of such a mapping that the program writes is in memory, and in each image, twice.
 
-**What remains.** A snapshot finds the file's bytes behind written pages with `MREMAP_DONTUNMAP` (`discarded-page-keeps-its-bytes.py`). Before Linux 5.13 it
-cannot, so there a written page that is given back after a restore keeps the written bytes.
+**Written pages.** A snapshot finds the file's bytes behind them with `MREMAP_DONTUNMAP` (`discarded-page-keeps-its-bytes.py`). Before Linux 5.13 it
+copies them aside, discards them, reads what is behind and puts them back (`discarded-page-on-old-kernel.py`, with a seccomp filter for the kernel's age). That costs
+four more copies of each at every snapshot. Such a kernel cannot discard locked pages, which therefore count as the file's.
 
 **Attacked** by running a mapping that is far longer than its file: [M31](m31-oversized-mapping.md).

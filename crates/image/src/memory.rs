@@ -6,11 +6,11 @@
 
 use std::ffi::CStr;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use holdfast_image_format::addresses::{FILE_WINDOW, PAGE, RESERVED, USER_END, WINDOW};
 use holdfast_image_format::{Backing, Region, Source, SourceKind, Span, identity, syscall};
-use rustix::fs::FileType;
+use rustix::fs::{FileType, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags};
 
@@ -98,6 +98,23 @@ fn unwritten_view(addresses: Span) -> Option<Span> {
     }
 }
 
+/// Discards `written` pages for a moment, and gives the part of `room`, which is twice as long, that then has the file's
+/// bytes. None if they are locked, or could not be put back.
+fn read_behind(memory: &OwnedFd, written: Span, room: &mut [u8]) -> Option<Span> {
+    let (Span { start, length }, memory, kept) = (written, memory.as_raw_fd(), room.as_mut_ptr() as u64);
+    let original = Span { start: kept + length, length };
+    assert!(2 * length <= room.len() as u64, "there is room for both");
+    // SAFETY: the reads stay within `room`. No other thread runs, and this one uses only its stack until the pages are back.
+    unsafe {
+        let copy = |call: i64, buffer: u64| matches!(syscall!(call, memory, buffer, length, start), Ok(count) if count == length);
+        (copy(libc::SYS_pread64, kept) && copy(libc::SYS_pwrite64, kept)).then_some(())?;
+        let is_read = syscall!(libc::SYS_madvise, start, length, libc::MADV_DONTNEED).is_ok()
+            && copy(libc::SYS_pread64, original.start);
+        assert!(copy(libc::SYS_pwrite64, kept), "the pages go back where they were");
+        is_read.then_some(original)
+    }
+}
+
 /// The first stretch of `addresses` that nothing excludes. The kernel may have joined excluded memory to other memory.
 fn first_included(addresses: Span, excluded: &[Range<usize>]) -> Option<Span> {
     let whole_pages =
@@ -182,15 +199,39 @@ impl Saver<'_, '_> {
             })?;
         }
         let view = is_written.then(|| unwritten_view(mapping.addresses)).flatten();
-        let saved = self.save_gently(mapping.offset, view.unwrap_or(mapping.addresses), false, true);
+        let saved = match view {
+            None if is_written => self.save_behind_written(mapping, pages),
+            view => self.save_gently(mapping.offset, view.unwrap_or(mapping.addresses), false, true),
+        };
         if let Some(view) = view {
             // SAFETY: the view is ours, and no longer used.
             unsafe { syscall!(libc::SYS_munmap, view.start, view.length) }.to("read a mapped file")?;
         }
         let size = mapping.offset + saved?;
         let source = Source { kind: SourceKind::Nameless, mode: 0o600, size, ..Source::default() };
-        let contents = if view.is_some() { Contents::Written } else { Contents::Nothing };
+        let contents = if is_written { Contents::Written } else { Contents::Nothing };
         Ok((Backing::Private, self.draft.add_source(NO_INODE, mapping.name, source)?, contents))
+    }
+
+    /// Saves the file behind a private mapping of which there is no [`unwritten_view`]. Gives its length.
+    fn save_behind_written(&mut self, mapping: Mapping, pages: &mut PageMap) -> Result<u64, Failure> {
+        const STEP: u64 = BOUNCE_BYTES as u64 / 2;
+        let memory = rustix::fs::open(c"/proc/self/mem", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok();
+        let (start, mut done) = (mapping.addresses.start, mapping.addresses.start);
+        let in_file = |address: u64| mapping.offset + (address - start);
+        pages.each_written(mapping.addresses, &mut |run| {
+            self.save_gently(in_file(done), Span::between(done, run.start), false, true)?;
+            done = run.end();
+            (run.start..done).step_by(STEP as usize).try_for_each(|address| {
+                let written = Span::between(address, done.min(address + STEP));
+                match memory.as_ref().and_then(|memory| read_behind(memory, written, self.bounce)) {
+                    // SAFETY: the bounce buffer is readable.
+                    Some(original) => unsafe { save_pages(self.draft, in_file(address), original, false) },
+                    None => self.save_gently(in_file(address), written, false, true).map(drop),
+                }
+            })
+        })?;
+        Ok(done - start + self.save_gently(in_file(done), Span::between(done, mapping.addresses.end()), false, true)?)
     }
 
     fn shared_nameless(&mut self, mapping: Mapping) -> Result<(Backing, u64, Contents), Failure> {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M31. Expected to fail.
+# Bug M31.
 """A checkpoint must give no memory to a private, writable mapping beyond the end of its file."""
 import sys
 sys.dont_write_bytecode = True
