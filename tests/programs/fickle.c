@@ -45,6 +45,18 @@ int main(int argc, char **argv) {
         }
         MPI_Barrier(MPI_COMM_WORLD);
     }
+    /* The winner hears so, and nothing comes of that. */
+    for (int round = 0; round < 64 && !strcmp(argv[1], "race"); round++) {
+        MPI_Status first = {0};
+        if (rank == 0) {
+            MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, round, MPI_COMM_WORLD, &first);
+            MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, round, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        } else {
+            usleep(__rdtsc() / 64 % 4000);
+            MPI_Send(NULL, 0, MPI_INT, 0, round, MPI_COMM_WORLD);
+        }
+        MPI_Bcast(&first.MPI_SOURCE, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    }
     if (rank == 1) {
         FILE *result = fopen("result", "w");
         fprintf(result, "done\n");

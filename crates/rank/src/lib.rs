@@ -248,7 +248,9 @@ pub fn launched() -> Option<f64> {
 pub fn finalize() {
     if under_agent() {
         let mut runtime = enter();
-        runtime.finalized = true;
+        if !std::mem::replace(&mut runtime.finalized, true) {
+            runtime.rerun.iter().for_each(|rerun| rerun.end(runtime.link.ticket.size));
+        }
         runtime.link.note(&Note::Finalized);
     }
 }

@@ -4,13 +4,24 @@
 //! The first run appends what it is told to files in the folder that `HOLDFAST_READINGS` names. Once that folder has a file
 //! `complete`, a run is told those values in the same order. They take the place of its own only after those have been
 //! recorded or replayed as in any job, so recovery is exercised in full. No file stays open, which would bar snapshots.
+//!
+//! At its end a rank leaves a file there whose name sums up all that it has sent and how many readings it has made. If the
+//! folder has a file `replay`, it then kills itself, once, so that all of its run is replayed.
 
+use holdfast_protocol::Lane;
+use holdfast_shm::Port;
 use rustix::fs::{Mode, OFlags, open};
+use rustix::process::{Signal, getpid, kill_process};
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// A program that spins on a clock would fill the disk. Beyond this, each run has its own readings.
 const FILE_MAX: u64 = 16 << 20;
+/// How often a rank that is to replay looks whether the others have ended too, and how long it sleeps in between.
+const LOOKS: u32 = 1000;
+const PAUSE: Duration = Duration::from_millis(10);
 
 pub(crate) struct Rerun {
     folder: PathBuf,
@@ -19,19 +30,55 @@ pub(crate) struct Rerun {
     has_chosen: bool,
     /// How far each file has been written or read, by the kind of determinant and the clock.
     offsets: BTreeMap<(u8, i32), u64>,
+    /// By receiver, a checksum of all messages.
+    sent: BTreeMap<u32, u32>,
 }
 
 impl Rerun {
     pub fn from_environment(rank: u32) -> Option<Rerun> {
         let folder = PathBuf::from(std::env::var_os("HOLDFAST_READINGS")?);
         let is_first = rustix::fs::stat(folder.join("complete")).is_err();
-        Some(Rerun { folder, rank, is_first, has_chosen: false, offsets: BTreeMap::new() })
+        Some(Rerun { folder, rank, is_first, has_chosen: false, offsets: BTreeMap::new(), sent: BTreeMap::new() })
     }
 
     /// Wildcards and polls are not repeated. A file `choices` says that runs may differ because of them.
     pub fn note_choice(&mut self) {
         if !std::mem::replace(&mut self.has_chosen, true) {
-            open(self.folder.join("choices"), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC, Mode::RWXU).ok();
+            self.create("choices");
+        }
+    }
+
+    /// False if it was there.
+    fn create(&self, name: &str) -> bool {
+        open(self.folder.join(name), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC, Mode::RWXU)
+            .is_ok()
+    }
+
+    #[cold]
+    pub fn note_sent(&mut self, port: Port, parts: [&[u8]; 2]) {
+        if port.lane == Lane::Data {
+            let checksum = self.sent.entry(port.peer).or_default();
+            let mut hasher = crc32fast::Hasher::new_with_initial(*checksum);
+            parts.into_iter().for_each(|part| hasher.update(part));
+            *checksum = hasher.finalize();
+        }
+    }
+
+    /// The rank, one of `size`, has finished with MPI.
+    pub fn end(&self, size: u32) {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        self.create(&format!(
+            "end.{}.{:x}.{:x}",
+            self.rank,
+            hasher.hash_one(&self.sent),
+            hasher.hash_one(&self.offsets)
+        ));
+        let exists = |name: &str| rustix::fs::stat(self.folder.join(name)).is_ok();
+        if exists("replay") && self.create(&format!("killed.{}", self.rank)) {
+            // All replay side by side.
+            let is_early = |_: &u32| !(0..size).all(|rank| exists(&format!("killed.{rank}")));
+            (0..LOOKS).take_while(is_early).for_each(|_| std::thread::sleep(PAUSE));
+            kill_process(getpid(), Signal::KILL).ok();
         }
     }
 

@@ -142,6 +142,7 @@ impl Runtime {
 
     #[inline]
     pub fn write(&mut self, port: Port, mut header: &[u8], mut payload: &[u8]) {
+        self.rerun.iter_mut().for_each(|rerun| rerun.note_sent(port, [header, payload]));
         let index = self.ports.logs.index(port);
         if self.ports.logs.all[index].cursor.is_none() {
             self.open_log(index);

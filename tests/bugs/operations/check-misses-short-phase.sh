@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug H10. Expected to fail.
+# Bug H10.
 SOURCE=briefly_unsteady.c exec "$(dirname "$0")/check-excuses-results.sh"

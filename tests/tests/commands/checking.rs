@@ -71,6 +71,12 @@ fn check_does_not_blame_faults_for_the_order_of_wildcard_receives() {
 }
 
 #[test]
+fn check_passes_a_program_whose_messages_vary_once_a_whole_run_has_replayed() {
+    let Outcome { code, stdout, stderr, .. } = check("-n 3 ./fickle race");
+    assert!(code == Some(0) && stderr.contains("replaying a whole run"), "{code:?}\n{stdout}{stderr}");
+}
+
+#[test]
 fn plan_prices_a_job_from_its_report_and_says_when_holdfast_is_the_worse_choice() {
     let lane = Lane::take();
     let site = Site::open(lane.cores());

@@ -14,9 +14,9 @@ const QUOTED: usize = 100;
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Finding {
     Same,
-    /// Only the order of lines differs, or what is ignored.
+    /// Only what is ignored differs.
     Equivalent,
-    /// It differs only where undisturbed runs do. With the place.
+    /// It differs only where undisturbed runs do, or in the order of lines. With the place.
     Varies(String),
     /// It differs where all undisturbed runs agree. With the place.
     Changed(String),
@@ -30,18 +30,16 @@ pub fn compare(undisturbed: &[&Path], disturbed: &Path, ignored: &[String]) -> i
     } else if first.exists() != disturbed.exists() {
         return Ok(Finding::Changed(if first.exists() { "it is missing" } else { "it is new" }.into()));
     }
-    let Some(offset) = first_difference(first, disturbed)? else { return Ok(Finding::Same) };
+    let mut others = undisturbed[1..].iter().chain([&disturbed]).filter(|_| first.exists());
+    let difference = others.find_map(|other| first_difference(first, other).transpose().map(|it| (*other, it)));
+    let Some((other, offset)) = difference else { return Ok(Finding::Same) };
     let texts = undisturbed.iter().chain([&disturbed]).map(|path| read_text(path)).collect::<Option<Vec<_>>>();
     if let Some([undisturbed @ .., disturbed]) = texts.as_deref() {
         let undisturbed: Vec<_> = undisturbed.iter().map(|text| Lines::of(text, ignored)).collect();
         return Ok(compare_lines(&undisturbed, &Lines::of(disturbed, ignored)));
     }
-    for other in &undisturbed[1..] {
-        if let Some(offset) = first_difference(first, other)? {
-            return Ok(Finding::Varies(format!("byte {offset}")));
-        }
-    }
-    Ok(Finding::Changed(format!("byte {offset}")))
+    let place = format!("byte {}", offset?);
+    Ok(if other == disturbed { Finding::Changed(place) } else { Finding::Varies(place) })
 }
 
 fn first_difference(one: &Path, other: &Path) -> io::Result<Option<u64>> {
@@ -73,7 +71,7 @@ impl<'a> Lines<'a> {
         Lines((1..).zip(text.lines()).filter(|(_, line)| !ignored.iter().any(|word| line.contains(word))).collect())
     }
 
-    /// The lines that `other` has too, and the rest. Order does not count, since ranks that share a file interleave.
+    /// The lines that `other` has too, and the rest. Order does not count here.
     fn split_by(&self, other: &Lines) -> (Lines<'a>, Lines<'a>) {
         let mut counts = HashMap::<&str, isize>::new();
         other.0.iter().for_each(|(_, line)| *counts.entry(line).or_default() += 1);
@@ -104,7 +102,13 @@ fn compare_lines(undisturbed: &[Lines], disturbed: &Lines) -> Finding {
     }
     match varying.first().or(new.0.first()) {
         Some(line) => Finding::Varies(place(*line, &[&varying[..], &new.0].concat())),
-        None => Finding::Equivalent,
+        // Ranks that share a file interleave, which may or may not be harmless.
+        None => {
+            let mut pairs = undisturbed[1..].iter().chain([disturbed]).flat_map(|run| first.0.iter().zip(&run.0));
+            pairs.find(|(ours, theirs)| ours.1 != theirs.1).map_or(Finding::Equivalent, |(ours, theirs)| {
+                Finding::Varies(format!("the order of lines, from {}", place(*ours, &[*theirs])))
+            })
+        }
     }
 }
 
@@ -131,6 +135,13 @@ mod tests {
     fn a_changed_result_is_found_among_dates_that_vary() {
         assert!(matches!(find(["10:00:01\nsum 5", "10:00:09\nsum 5", "sum 5\n10:00:20"]), Finding::Varies(_)));
         assert!(matches!(find(["10:00:01\nsum 5", "10:00:09\nsum 5", "10:00:20\nsum 6"]), Finding::Changed(_)));
+    }
+
+    #[test]
+    fn lines_in_another_order_are_not_the_same() {
+        assert_eq!(find(["a\nb", "a\nb", "a\nb"]), Finding::Equivalent);
+        assert!(matches!(find(["a\nb", "a\nb", "b\na"]), Finding::Varies(place) if place.contains("order")));
+        assert!(matches!(find(["a\nb", "b\na", "a\nb"]), Finding::Varies(_)));
     }
 
     #[test]

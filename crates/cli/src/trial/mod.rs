@@ -3,7 +3,7 @@
 mod comparison;
 mod outputs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -30,6 +30,7 @@ use crate::units::{count, seconds};
 
 const MACHINES: u32 = 4;
 const COPY_MAX: u64 = 8 << 30;
+const NEVER: Duration = Duration::from_secs(365 * 24 * 3600);
 const DIFFERENCES_SHOWN: usize = 5;
 const CAUSES: &str = "Look for uninitialised memory, a race between threads, the processor's own counter or random \
                       numbers, or state outside the process.";
@@ -54,6 +55,9 @@ pub struct Trial {
     pub times: Option<[f64; 2]>,
     pub footprint: Option<Footprint>,
 }
+
+/// What is done to a run, which is given up after so long.
+type Harm = (fn(&JobOptions, &mut Mischief) -> Result<()>, Duration);
 
 /// One run.
 struct Attempt {
@@ -104,10 +108,7 @@ impl Trial {
                 }
             });
         }
-        // The job may write there, and may have left a link.
-        let complete = self.readings.path().join("complete");
-        fs::remove_file(&complete).ok();
-        fs::File::create_new(complete)?;
+        self.tell_ranks("complete")?;
         say(&format!("that took {}; running it without protection", seconds(protected.story.duration)));
         let unprotected = self.attempt("unprotected", &self.job.unprotected(), None)?;
         if let Some(why) = unprotected.failure() {
@@ -120,13 +121,11 @@ impl Trial {
         say("running it while ranks and machines are lost");
         let (mut job, took) = (self.job.clone(), Duration::from_secs_f64(protected.story.duration));
         job.checkpoint_every.get_or_insert((took / 10).max(Duration::from_millis(50)));
-        let disturbed = self.attempt("disturbed", &job, Some(20 * took + Duration::from_secs(120)))?;
+        let patience = 20 * took + Duration::from_secs(120);
+        let disturbed = self.attempt("disturbed", &job, Some((lose_every_rank, patience)))?;
         self.footprint = Footprint::of(&disturbed.story).map(|slowed| slowed.done_in(protected.story.duration));
-        if let Some(why) = disturbed.failure() {
-            return Ok(match disturbed.code {
-                Some(_) => Verdict::Unsafe(format!("under faults it {why}")),
-                None => Verdict::Unknown(format!("under faults it {why}\n  Try fewer ranks, or an idle computer.")),
-            });
+        if let Some(verdict) = disturbed.failure_under_faults() {
+            return Ok(verdict);
         }
         let mut findings = disturbed.outputs.findings(&[&protected.outputs, &unprotected.outputs], ignored)?;
         if findings.values().any(|finding| matches!(finding, Finding::Changed(_))) {
@@ -135,11 +134,58 @@ impl Trial {
             let undisturbed = [&protected.outputs, &unprotected.outputs, &again.outputs];
             findings = disturbed.outputs.findings(&undisturbed, ignored)?;
         }
-        Ok(verdict(&disturbed.story, &findings, self.readings.path().join("choices").exists()))
+        let verdict = verdict(&disturbed.story, &findings, self.readings.path().join("choices").exists());
+        // Those replays were samples. But what every run has sent alike, a replay sends too.
+        if matches!(verdict, Verdict::Safe(_)) && self.take_ends()?.len() != self.program.ranks() as usize {
+            say("its messages, or how often it reads clocks, differ from run to run; replaying a whole run");
+            return Ok(self.replay_whole_run(patience)?.unwrap_or(verdict));
+        }
+        Ok(verdict)
     }
 
-    /// One run. It has faults if it has `patience`, and is given up after that long.
-    fn attempt(&self, name: &str, job: &JobOptions, patience: Option<Duration>) -> Result<Attempt> {
+    /// Makes a file beside the readings. The job may write there, and may have left a link.
+    fn tell_ranks(&self, name: &str) -> Result<()> {
+        let path = self.readings.path().join(name);
+        fs::remove_file(&path).ok();
+        Ok(fs::File::create_new(path).map(drop)?)
+    }
+
+    /// Each way in which a rank has ended since the last call: its number, and sums of its messages and of its readings.
+    fn take_ends(&self) -> Result<BTreeSet<[String; 3]>> {
+        let mut ends = BTreeSet::new();
+        for file in fs::read_dir(self.readings.path())?.flatten() {
+            if let ["end", rank, sent, readings] = Vec::from_iter(file.file_name().to_string_lossy().split('.'))[..] {
+                ends.insert([rank, sent, readings].map(String::from));
+                fs::remove_file(file.path())?;
+            }
+        }
+        Ok(ends)
+    }
+
+    /// Has every rank replay from its start to its end. None if all have sent the same again.
+    fn replay_whole_run(&self, patience: Duration) -> Result<Option<Verdict>> {
+        self.tell_ranks("replay")?;
+        let mut job = self.job.clone();
+        job.checkpoint_every = Some(NEVER);
+        let replayed = self.attempt("replayed", &job, Some((|_, _| Ok(()), patience)))?;
+        let ends = Vec::from_iter(self.take_ends()?);
+        let differing = ends.windows(2).find(|pair| pair[0][0] == pair[1][0] && pair[0][1] != pair[1][1]);
+        let from_start = replayed.story.tally.restored.values().filter(|checkpoint| **checkpoint == 0).count();
+        Ok(replayed.failure_under_faults().or_else(|| match differing.map(|pair| &pair[0][0]) {
+            Some(rank) => Some(Verdict::Unsafe(format!(
+                "rank {rank} is not deterministic: on replay, a message differs from the original.\n  {CAUSES}"
+            ))),
+            None if from_start < self.program.ranks() as usize => Some(Verdict::Unknown(
+                "its messages differ from run to run, and its logs are too long to replay a whole run.\n  Give it a \
+                 shorter input, or a larger --log-budget."
+                    .into(),
+            )),
+            None => None,
+        }))
+    }
+
+    /// One run.
+    fn attempt(&self, name: &str, job: &JobOptions, harm: Option<Harm>) -> Result<Attempt> {
         let (outputs, workplace) = (Outputs(self.folder.path().join(name)), self.workplace.path());
         let sink = |lane| fs::create_dir_all(outputs.0.join(lane)).map(|()| ByRank(outputs.0.join(lane)));
         copy(&self.program.directory, workplace)?;
@@ -156,9 +202,9 @@ impl Trial {
         let mut is_stuck = false;
         let code = launch.run_beside(|heard, records| {
             let mut mischief = Mischief::new(&mut pool, heard, records, 0);
-            if let Some(patience) = patience {
+            if let Some((strike, patience)) = harm {
                 mischief.deadline = Some(Instant::now() + patience);
-                lose_every_rank(job, &mut mischief)?;
+                strike(job, &mut mischief)?;
             }
             mischief.wait(Duration::MAX, |_| false);
             is_stuck = mischief.deadline.is_some_and(|deadline| Instant::now() >= deadline);
@@ -177,6 +223,13 @@ impl Trial {
 }
 
 impl Attempt {
+    fn failure_under_faults(&self) -> Option<Verdict> {
+        self.failure().map(|why| match self.code {
+            Some(_) => Verdict::Unsafe(format!("under faults it {why}")),
+            None => Verdict::Unknown(format!("under faults it {why}\n  Try fewer ranks, or an idle computer.")),
+        })
+    }
+
     /// The end of a sentence about the program.
     fn failure(&self) -> Option<String> {
         let Some(code) = self.code else { return Some("did not end in twenty times its usual time".into()) };
@@ -251,7 +304,7 @@ fn verdict(
         let choices =
             if has_wildcards { " The program has wildcard receives or polls, whose order may explain it." } else { "" };
         Verdict::Unknown(format!(
-            "the faults changed nothing that undisturbed runs agree on, but these differ in every run{varying}\n  \
+            "the faults changed nothing that undisturbed runs agree on, but these differ from run to run{varying}\n  \
              If they may, leave them out with --ignore TEXT.{choices} If not: {CAUSES}"
         ))
     } else {
@@ -260,7 +313,7 @@ fn verdict(
         Verdict::Safe(format!(
             "stdout and {} are the same{}, with {} lost and {from_checkpoints} of {} restored from checkpoints.",
             count(files, "file"),
-            if is_exact { " byte for byte" } else { " but for what is ignored, and the order of lines" },
+            if is_exact { " byte for byte" } else { " but for what is ignored" },
             count(tally.losses, "machine"),
             count(tally.ranks as usize, "rank")
         ))
