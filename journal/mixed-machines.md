@@ -14,7 +14,8 @@ differing bits. Under the environment of `crates/platform` they agree; the tests
 | Use one kind of processor only | Always right | Gives up much of a spot pool |
 | Hold each library to the pool's common level by its own variable | Uses the whole pool | Reaches only libraries that have one |
 
-The third is the rule, and the second is the fallback for a program that the third cannot reach.
+The third was the rule, and the second the fallback for programs that were known to need it. But nothing shows whether a program asks `cpuid` itself, or a module that it
+loads later does. So since [R12](r12-replay-unchecked-on-disk.md#processors) a job gets both, and with `--any-processor` the third alone.
 
 - glibc: `glibc.cpu.hwcaps` masks all above the level, and always RTM, whose `xtest` is in the string functions.
 - `LD_BIND_NOW`: lazy binding saves registers in as much stack as the first processor needed, with its instruction.
@@ -24,9 +25,9 @@ The third is the rule, and the second is the fallback for a program that the thi
 - glibc's cache-size tunables are left alone. They choose between copying loops, and change no result.
 
 **A wrong guess** was that variables would be enough for Fortran. gfortran's `MATMUL` asks the processor for its vendor and
-features itself, and gave four different results on the four processors. So a program that imports it, or loads MKL, FFTW,
-BLIS or libmvec (which uses the approximate reciprocals, where vendors differ), keeps to the pool's commonest kind of
-processor. The other machines are passed over with that reason. Only `MATMUL` was measured.
+features itself, and gave four different results on the four processors. If a program imports it, or loads MKL, FFTW,
+BLIS or libmvec (which uses the approximate reciprocals, where vendors differ), other machines are passed over with that
+reason, in place of the hint at `--any-processor`. Only `MATMUL` was measured.
 
 ## The same program
 
@@ -55,6 +56,6 @@ Xeon. The other direction, and a pool that has both at once, were not tried.
 ## Limits
 
 - What a program loads later (Python modules), or a script starts, is not in the fingerprint. The restorer checks every
-  mapped file, but a rank that starts from the beginning is not checked for them, and one that is moved to such a machine
+  mapped file, and a replay [those that it reads again](r12-replay-unchecked-on-disk.md#installed-files). A rank that is moved to such a machine
   goes back to its checkpoint.
-- A program's own use of `cpuid`, of `-march=native`, or of approximate reciprocals under `-ffast-math`, is not detected.
+- Under `--any-processor`, a program's own use of `cpuid`, of `-march=native`, or of approximate reciprocals under `-ffast-math`, is not detected.

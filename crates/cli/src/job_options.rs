@@ -63,7 +63,7 @@ pub struct JobOptions {
     /// The most that libraries may use of a processor: sse2, sse4, avx, avx2 or avx512. Newcomers need as much
     #[arg(long, value_name = "LEVEL", default_value = "avx2")]
     cpu_features: Level,
-    /// Vouch that the program gives the same bits on Intel and AMD, although it has MKL, FFTW or the like
+    /// Vouch that the program gives the same bits on any processor with those features [default: keep to the pool's commonest kind]
     #[arg(long)]
     any_processor: bool,
     #[command(flatten)]
@@ -87,21 +87,22 @@ impl JobOptions {
         Ok(Program { log_budget: self.log_budget, log_disk: self.log_disk, grants, ..program })
     }
 
-    /// The job, for a pool of these machines.
+    /// The job, for a pool of so many `machines`, of which those that run ranks have these `processors`.
     pub fn spec(
         &self,
         submitter: MachineId,
         mut program: Program,
         policy: &Policy,
-        machines: &[Processor],
+        processors: &[Processor],
+        machines: usize,
     ) -> Result<JobSpec> {
         program.private_paths = confinement::search_homes(policy)?;
-        program::fix_needs(&mut program, policy, machines, self.cpu_features, self.any_processor)?;
+        program::fix_needs(&mut program, policy, processors, self.cpu_features, self.any_processor)?;
         if self.protect == Protection::None && (self.checkpoint_every.is_some() || self.go_back) {
             say("under --protect none there are no checkpoints, so --checkpoint-every and --go-back have no effect");
         }
-        if machines.len() < MACHINES_TO_SAVE && self.protect != Protection::None {
-            let machines = count(machines.len(), "machine");
+        if machines < MACHINES_TO_SAVE && self.protect != Protection::None {
+            let machines = count(machines, "machine");
             say(format!("with only {machines} nothing can be saved; a checkpoint needs two machines besides its own"));
         }
         Ok(JobSpec {
@@ -160,12 +161,8 @@ impl JobOptions {
         ensure!(self.min_machines as usize <= shapes.len(), "--min-machines is above the local pool's {machines}");
         let mut pool = LocalPool::start(&shapes, wiring)?;
         let policy = confinement::policy(&program.all_grants(), None)?;
-        let task = Task::Submit(self.spec(
-            MachineId(random_id()),
-            program,
-            &policy,
-            &vec![Processor::here(); shapes.len()],
-        )?);
+        let task =
+            Task::Submit(self.spec(MachineId(random_id()), program, &policy, &[Processor::here()], shapes.len())?);
         let (contact, annals) = pool.assemble()?;
         Ok((pool, Launch { contact, annals, task, policy, output, progress }))
     }

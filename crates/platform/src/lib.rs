@@ -1,7 +1,7 @@
 //! Keeps a job's bits the same on a pool of unlike machines.
 //!
 //! Libraries pick code by processor when they start, and the results of a job and the validity of its images both
-//! depend on the pick. So at launch a job's [`Needs`] are fixed: a feature [`Level`] that the whole pool has, and a
+//! depend on the pick. So at launch a job's [`Needs`] are fixed: a kind of processor, a feature [`Level`], and a
 //! [`Fingerprint`] of the program. Ranks start in an environment that holds libraries to that level, and a machine that
 //! does not meet the needs takes none.
 

@@ -11,7 +11,8 @@ use crate::{Environment, Fingerprint, Inspector, Level, Processor, Unfit, Vendor
 pub struct Needs {
     /// The features that libraries are held to.
     pub level: Level,
-    /// The one kind of processor that will do, for a program with code that cannot be held to a level.
+    /// The one kind of processor that will do. Nothing shows whether a program asks `cpuid` itself, or uses instructions
+    /// whose last bits differ between makes.
     pub only: Option<(Vendor, Level)>,
     /// OpenBLAS never starts more threads than it finds cores, and how it divides a sum depends on their number.
     pub blas_threads: u32,
@@ -22,7 +23,7 @@ pub struct Needs {
 impl Needs {
     /// The most that all of `pool` can give `program`, but no more than `ceiling`.
     ///
-    /// A program that must keep to one kind of processor gets the commonest, unless the user vouches for `any_processor`.
+    /// It keeps to the commonest kind of processor, unless the user vouches for `any_processor`.
     pub fn choose(
         program: &Path,
         environment: &Environment,
@@ -39,11 +40,9 @@ impl Needs {
             let blas_threads = machines.map(|machine| machine.cores).fold(threads_wanted, u32::min);
             Needs { level, only, blas_threads, fingerprint }
         };
-        let self_choosing =
-            Fingerprint::take(program, environment, inspector)?.self_choosing.is_some() && !any_processor;
         let count = |wanted| pool.iter().filter(|machine| kind(machine) == wanted).count();
         let commonest = pool.iter().map(kind).max_by_key(|&kind| (count(kind), kind));
-        let needs = common_to(commonest.filter(|_| self_choosing), Fingerprint::default());
+        let needs = common_to(commonest.filter(|_| !any_processor), Fingerprint::default());
         // The level decides which of a library's builds the loader picks, so the files are read under it.
         Ok(Needs { fingerprint: needs.fingerprint_here(program, environment, inspector)?, ..needs })
     }
@@ -57,7 +56,8 @@ impl Needs {
     pub fn check_processor(&self, processor: Processor) -> Result<(), Unfit> {
         let has = (processor.vendor, processor.level);
         if let Some(needs) = self.only.filter(|&only| only != has) {
-            let cause = self.fingerprint.self_choosing.clone().unwrap_or_default();
+            let unknown = "what its code may make of another; --any-processor vouches that it gives the same bits";
+            let cause = self.fingerprint.self_choosing.clone().unwrap_or(unknown.into());
             Err(Unfit::OtherProcessor { has, needs, cause })
         } else if processor.level < self.level {
             Err(Unfit::Features { has: processor.level, needs: self.level })

@@ -11,7 +11,7 @@ use crate::{Level, Vendor};
 pub enum Unfit {
     #[error("its processor has {has}, and the job was started with {needs}")]
     Features { has: Level, needs: Level },
-    #[error("its processor is {} with {}, and the job's results hold only on {} with {}, because of {cause}", has.0, has.1, needs.0, needs.1)]
+    #[error("its processor is {} with {}, and the job keeps to {} with {}, because of {cause}", has.0, has.1, needs.0, needs.1)]
     OtherProcessor { has: (Vendor, Level), needs: (Vendor, Level), cause: String },
     #[error("it has {has} cores, and the job's BLAS was started with {needs} threads")]
     Cores { has: u32, needs: u32 },

@@ -38,8 +38,9 @@ fn compile(compiler: &str, name: &str, output: PathBuf, flags: &[&str]) -> PathB
     output
 }
 
+/// With `--any-processor`.
 fn needs(program: &Path, environment: &Environment, pool: &[Processor]) -> Needs {
-    Needs::choose(program, environment, &Unconfined, pool, Level::Avx512, false).unwrap()
+    Needs::choose(program, environment, &Unconfined, pool, Level::Avx512, true).unwrap()
 }
 
 /// What a command prints on this machine and on each model. It must not warn of anything.
@@ -91,7 +92,7 @@ fn a_program_that_asks_the_processor_itself_keeps_to_the_commonest_kind() {
     let folder = TempDir::new().unwrap();
     let program = compile("gfortran", "product.f90", folder.path().join("program"), &[]);
     let (environment, pool) = (Environment::new(), [EPYC, XEON, EPYC]);
-    let needs = needs(&program, &environment, &pool);
+    let needs = Needs::choose(&program, &environment, &Unconfined, &pool, Level::Avx512, false).unwrap();
     assert!(needs.check_processor(EPYC).is_ok());
     assert!(
         needs.check_processor(XEON).unwrap_err().to_string().contains("AMD with avx2, because of gfortran's MATMUL")
@@ -102,6 +103,21 @@ fn a_program_that_asks_the_processor_itself_keeps_to_the_commonest_kind() {
             .check_processor(XEON)
             .is_ok()
     );
+}
+
+#[test]
+fn a_program_that_no_variable_holds_to_a_level_gets_one_kind_of_processor_unasked() {
+    let folder = TempDir::new().unwrap();
+    let program = compile("gcc", "dispatch.c", folder.path().join("program"), &["-O1"]);
+    let (mut environment, haswell) = (Environment::new(), Processor { level: Level::Avx2, ..XEON });
+    let pool = [EPYC, haswell, EPYC];
+    let needs = Needs::choose(&program, &environment, &Unconfined, &pool, Level::Avx2, false).unwrap();
+    needs.confine(&mut environment);
+    let sums = outputs(&[&program], &["EPYC", "Haswell"], &environment);
+    assert_ne!(sums[0], sums[1], "the program does not tell these processors apart");
+    assert!(needs.check_processor(EPYC).is_ok());
+    assert!(needs.check_processor(haswell).is_err_and(|unfit| unfit.to_string().contains("--any-processor")));
+    assert!(needs.check_processor(Processor { level: Level::Avx512, ..EPYC }).is_err());
 }
 
 #[test]

@@ -49,6 +49,9 @@ pub struct Restart {
     /// Go on although the old job's launcher still holds its lock; be sure that it will never run again
     #[arg(long)]
     force: bool,
+    /// Vouch that the program gives the same bits on another kind of processor than it has run on
+    #[arg(long)]
+    any_processor: bool,
     #[command(flatten)]
     confinement: Confinement,
     /// What --archive named
@@ -99,6 +102,9 @@ impl Restart {
         let submitter = MachineId(holdfast_wire::random_id());
         self.point_at(set, &mut program);
         program.private_paths = confinement::search_homes(&policy)?;
+        if self.any_processor {
+            program.apps.iter_mut().flat_map(|app| &mut app.needs).for_each(|needs| needs.only = None);
+        }
         // A local pool's agents are this user's. Another's take grants from anybody who has its secret.
         let claimed = if local.is_some() { Vec::new() } else { program.grants.0 };
         program.grants = Grants([claimed, grants.0.clone()].concat());

@@ -94,13 +94,15 @@ impl Run {
         let mut sight = contact.look()?;
         Run::wait_for_newcomers(&mut sight, program.ranks())?;
         let members = sight.pool.members.live.values();
-        let processors: Vec<_> = members.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
+        // A machine without slots, such as a fleet's head, has no say in the kind of processor.
+        let workers = members.clone().filter(|member| member.spec.slots > 0);
+        let processors: Vec<_> = workers.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
         let submitter = MachineId(holdfast_wire::random_id());
         program.stage_also = self.stage.then(|| self.stage_also.clone());
         confinement::data_folders(&sight.pool).iter().for_each(|folder| program.grants.hide(folder));
         let grants = program.all_grants();
         let policy = confinement::policy(&grants, self.token.token_file.clone())?;
-        let spec = self.job.spec(submitter, program, &policy, &processors)?;
+        let spec = self.job.spec(submitter, program, &policy, &processors, members.count())?;
         let folder = JobFolder::create(&spec, &grants, self.sync_files)?;
         let policy = folder.policy(&grants, &self.token)?;
         let output = Output::spooled(folder, !self.detach)?;
