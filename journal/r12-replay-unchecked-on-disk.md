@@ -10,8 +10,35 @@
 
 **Cost.** None beyond that of [H9](h9-long-logs-stop-the-agent.md).
 
-**Still open.** What a program makes of `cpuid`, of `-march=native` or of approximate reciprocals is not seen, nor is a module that it loads later compared for a rank that starts from the beginning
-([mixed machines](mixed-machines.md#limits)). A replay on another make of processor is stopped if it sends or prints other bytes than were seen, but from there on it may compute other last bits unnoticed.
-No fix was tried. `tests/bugs/process/module-differs-between-machines.py` shows the case of the module, and is expected to fail. The rest has no test, since that needs processors of two makes.
-
 **Attacked** by running `difference-on-disk.py` again once the check had been [bounded for each turn](h9-long-logs-stop-the-agent.md). It held.
+
+## Installed files
+
+**How it showed.** A rank replayed from its start on a machine with another version of a Python module, and ended with that one's result and code 0.
+
+**Cause.** Installed files are read on the rank's machine, and only those that an image has mapped or open were compared.
+
+**Fix.** The first use of each since the last snapshot leaves a determinant with its path, size and checksum (`rank/src/installed.rs`). A new process holds all that it is to replay against its machine
+before it says that it runs, and if one differs, the machine is passed over. That covers what is opened, what Python has opened before it joined, and what the loader has mapped after a `dlopen` or for a script.
+Bytecode counts as its source. `/etc`, `/var` and `/boot` are left out.
+
+**Tests.** `module-differs-between-machines.py` and `library-differs-between-machines.py` in `tests/bugs/process`.
+
+**Cost.** Up to 1 MiB is read once more of each such file, and a Python rank begins with some hundred determinants. A job pauses, and names the file, if one that it must replay has changed on every machine.
+
+**Rejected.** An ordinary determinant for each `open`. Python opens a module's source on one machine and its bytecode on another, which would stop sound jobs.
+
+## Processors
+
+**How it showed.** A program that picks its kernel by `cpuid` gives other bits on QEMU's EPYC than on its Haswell, whatever the environment says, and a job used both.
+
+**Fix.** A job [keeps to one kind of processor](mixed-machines.md) unless the user vouches for more. `restart` takes `--any-processor` too, so that an archive outlasts its kind.
+
+**Test.** `a_program_that_no_variable_holds_to_a_level_gets_one_kind_of_processor_unasked` in `crates/platform`. No pool of two makes has been run.
+
+**Cost.** In a mixed pool the other kinds run no ranks by default, and a job pauses if the last machine of its kind goes.
+
+## Still open
+
+A file that a rank first reads after a restore or a move is compared with nothing (`library-first-loaded-elsewhere.sh`, expected to fail). That would take a reference for the whole job, such as the launcher's copy, and a round trip for each import.
+A thread that does not use MPI records nothing while another is inside the runtime. A kind is a make and a level, so `cpuid` still tells models and caches apart; keeping to one model would leave little of a spot pool.

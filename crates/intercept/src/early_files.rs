@@ -72,6 +72,7 @@ interpose! {
         let descriptor = real(path, flags, mode);
         if is_early && descriptor >= 0 && flags & libc::O_ACCMODE != libc::O_WRONLY {
             HAS_OPENED.store(true, Relaxed);
+            files::installed::note_early(CStr::from_ptr(path).to_bytes());
             note_read(CStr::from_ptr(path).to_bytes(), descriptor).ok();
         }
         descriptor

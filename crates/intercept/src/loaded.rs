@@ -45,6 +45,17 @@ pub(crate) fn path_of(name: &[u8]) -> Option<CString> {
     found
 }
 
+/// The paths by which the libraries were loaded.
+pub(crate) fn paths() -> Vec<Vec<u8>> {
+    let mut paths = Vec::new();
+    any_object(&mut |object, _| {
+        // SAFETY: the loader gives each object's name as a C string.
+        paths.push(unsafe { CStr::from_ptr(object.dlpi_name) }.to_bytes().to_vec());
+        false
+    });
+    paths
+}
+
 /// Whether any object asks for one of these libraries by name.
 pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
     const DT_NEEDED: u64 = 1;

@@ -29,8 +29,11 @@ unsafe extern "C" fn dlopen() {
 
 /// May replace the name, and returns libc's `dlopen`.
 static BEFORE_DLOPEN: EntryPoint = holdfast_rank::entry_point!(|name: *mut *const c_char| {
-    // SAFETY: `name` points to null or a C string. Of libc's function only the address is used.
+    // SAFETY: `name` points to null or a C string, and the flags follow it. Of libc's function only the address is used.
     unsafe {
+        if !(*name).is_null() && name.add(1).cast::<libc::c_int>().read() & libc::RTLD_NOLOAD == 0 {
+            holdfast_rank::note_loading();
+        }
         if let Some(path) = (from_program() && !(*name).is_null()).then(|| substitute(CStr::from_ptr(*name))).flatten()
         {
             *name = path.into_raw();
@@ -49,6 +52,11 @@ pub(crate) fn note_folder() {
     let searched = std::env::var_os("LD_LIBRARY_PATH").unwrap_or_default();
     let folder = holdfast_rank::staged_dir().filter(|folder| std::env::split_paths(&searched).any(|it| it == *folder));
     folder.map(|folder| SEARCHED.set(folder));
+}
+
+pub(crate) fn is_staged(path: &[u8]) -> bool {
+    let path = Path::new(OsStr::from_bytes(path));
+    FIRST.get().iter().chain(&holdfast_rank::staged_dir().as_ref()).any(|folder| path.starts_with(folder))
 }
 
 fn substitute(name: &CStr) -> Option<CString> {

@@ -43,6 +43,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
             clocks::after_snapshot(restored);
         },
         before_send: files::settle,
+        after_loading: files::installed::note_libraries,
         before_blocking: python::release_lock,
         after_blocking: python::take_lock,
         shares_work: openmp::is_in_team,
@@ -121,6 +122,11 @@ fn after_attach(world: World) {
     }
     clocks::find_cpp_library();
     staged::note_folder();
+    // What a script starts is in no fingerprint.
+    if SETTING.get().is_some() {
+        holdfast_rank::note_loading();
+    }
+    files::installed::after_attach();
     early_files::check_reads(world.rank);
     early_files::report();
     // SAFETY: the handler does no more than a write to a file does.

@@ -63,6 +63,10 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
                     },
                 );
             }
+            libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64 => {
+                holdfast_rank::before_output();
+                return files::dispatch(number, arguments);
+            }
             _ => return files::dispatch(number, arguments),
         }
         kernel::call(number, arguments)

@@ -20,6 +20,8 @@ pub struct Hooks {
     pub after_snapshot: fn(restored: bool),
     /// Runs before the first message that is sent after [`arm_before_send`].
     pub before_send: fn(),
+    /// Runs before the first message or write after [`note_loading`].
+    pub after_loading: fn(),
     /// Runs before a thread waits for another's MPI call, to release a lock that the other may need. Unless it gives 0,
     /// the next runs with what it gave, when the thread's own call is over.
     pub before_blocking: fn() -> usize,
@@ -31,6 +33,7 @@ pub struct Hooks {
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
 static ARMED: AtomicBool = AtomicBool::new(false);
+static HAS_LOADED: AtomicBool = AtomicBool::new(false);
 static TOLD_ALONE: AtomicU8 = AtomicU8::new(0);
 static HEARD: AtomicU64 = AtomicU64::new(0);
 
@@ -42,6 +45,11 @@ pub fn set_hooks(hooks: Hooks) {
 /// Asks for one call of [`Hooks::before_send`].
 pub fn arm_before_send() {
     ARMED.store(true, Relaxed);
+}
+
+/// The process is about to load code. Asks for one call of [`Hooks::after_loading`].
+pub fn note_loading() {
+    HAS_LOADED.store(true, Relaxed);
 }
 
 /// How many messages this rank has received.
@@ -77,6 +85,16 @@ pub(crate) fn before_send() {
     if ARMED.load(Relaxed) {
         ARMED.store(false, Relaxed);
         run(|hooks| (hooks.before_send)());
+    }
+    before_output();
+}
+
+/// The program is about to send or write something, which may depend on code that it has loaded.
+#[inline]
+pub fn before_output() {
+    if HAS_LOADED.load(Relaxed) {
+        HAS_LOADED.store(false, Relaxed);
+        run(|hooks| (hooks.after_loading)());
     }
 }
 

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::*;
 use std::time::Duration;
 
 use crate::file_order::{self, FILE_CALL};
+use crate::installed::INSTALLED;
 use crate::link::seconds;
 use crate::runtime::Runtime;
 use crate::unnumbered::{self, UNNUMBERED};
@@ -88,7 +89,7 @@ impl Runtime {
         loop {
             let (arena, mut replay) = (&self.link.arena, self.link.ticket.replay);
             let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
-            if !matches!(header.kind, UNNUMBERED | FILE_CALL) || header.index > self.journal.index {
+            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED) || header.index > self.journal.index {
                 return Some(header);
             }
             self.set_aside(header);
@@ -98,7 +99,9 @@ impl Runtime {
     /// Takes a record that has no index of its own off the journal, and keeps it for whoever may ask.
     #[cold]
     fn set_aside(&mut self, header: OutcomeHeader) {
-        if header.kind == FILE_CALL {
+        if header.kind == INSTALLED {
+            self.take_record(&mut vec![0; header.length as usize]);
+        } else if header.kind == FILE_CALL {
             let mut record = file_order::Record::default();
             self.take_record(&mut record);
             self.file_order.set_aside(record);

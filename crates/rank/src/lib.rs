@@ -9,6 +9,7 @@ mod exec;
 mod file_order;
 mod heap;
 mod hooks;
+mod installed;
 mod journal;
 mod link;
 mod lull;
@@ -31,7 +32,10 @@ pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
 pub use holdfast_shm::descriptors::STAGED_PATH;
-pub use hooks::{Hooks, ToldAlone, arm_before_send, heard, note_told_alone, set_hooks, told_alone};
+pub use hooks::{
+    Hooks, ToldAlone, arm_before_send, before_output, heard, note_loading, note_told_alone, set_hooks, told_alone,
+};
+pub use installed::note_installed;
 pub use runtime::{Caller, World, attach, attach_until_exec, caller, recording, under_agent};
 pub use turns::{Call, allow_threads, among_threads, wait_among_threads};
 
@@ -145,7 +149,7 @@ pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
     chosen
 }
 
-/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 251, is checked on replay.
+/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 250, is checked on replay.
 pub fn outcome<const N: usize>(kind: u8, live: impl FnOnce() -> [u8; N]) -> [u8; N] {
     let Some(mut runtime) = try_enter() else { return live() };
     let mut bytes = [0; N];

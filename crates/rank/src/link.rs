@@ -47,6 +47,10 @@ impl Link {
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
         if is_new {
+            if let Some(reason) = crate::installed::find_difference(&link.arena, &link.ticket) {
+                link.note(&Note::CannotRun(reason));
+                crate::runtime::exit(holdfast_image::RESTORE_FAILED);
+            }
             link.note(&Note::Running { pid });
         }
         Ok(link)

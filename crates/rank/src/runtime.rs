@@ -2,6 +2,7 @@
 
 use holdfast_shm::Note;
 use std::cell::UnsafeCell;
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
@@ -39,6 +40,8 @@ pub(crate) struct Runtime {
     pub readings: Readings,
     pub unnumbered: Unnumbered,
     pub file_order: FileOrder,
+    /// The paths that [`crate::installed`] has recorded since the last snapshot.
+    pub installed: BTreeSet<Vec<u8>>,
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
     pub snapshot_wanted: bool,
@@ -303,6 +306,7 @@ impl Runtime {
             readings: Readings::default(),
             unnumbered: Unnumbered::default(),
             file_order: FileOrder::default(),
+            installed: BTreeSet::new(),
             rerun: Rerun::from_environment(link.ticket.rank),
             busy_wait: BusyWait::default(),
             snapshot_wanted: false,

@@ -69,6 +69,7 @@ impl Runtime {
             descriptors::ALL.into_iter().chain([descriptors::STAGED]).chain(self.direct.descriptors()).collect();
         let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors };
         self.elapsed.total();
+        self.installed.clear();
         let began = seconds(ClockId::ThreadCPUTime);
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {

@@ -144,6 +144,8 @@ pub enum Mail {
 pub enum Note {
     /// The process runs, for the first time or restored.
     Running { pid: u32 },
+    /// It exits instead, since this machine is unfit for it. The text says why.
+    CannotRun(String),
     /// The head of the log for a port that had none.
     Opened(Port, Cursor),
     /// A log that the agent watches has grown.

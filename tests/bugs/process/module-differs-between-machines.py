@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R12. Expected to fail.
+# Bug R12.
 """Each machine has another version of a Python module. A rank that starts again elsewhere must not silently use that machine's."""
 import sys
 sys.dont_write_bytecode = True
@@ -21,6 +21,9 @@ def test(folder):
     job.until("it holds", lambda: "holding" in job.stdout)
     first = job.where(0)["machine"]
     pool.crash(first)
+    job.until("it is restored, or paused", lambda: job.events("restored") or "physics" in str(job.events("paused")))
+    if not job.events("restored"):
+        return True, "every other machine is passed over, and the pause names the module"
     if job.until_event("restored", rank=0)["checkpoint"]:
         raise CannotRun("the rank had a checkpoint already")
     hold.unlink()

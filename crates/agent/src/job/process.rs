@@ -111,6 +111,8 @@ pub(super) struct Process {
     pub runs_to_snapshot: bool,
     pub finalized: bool,
     pub abort: Option<(i32, String)>,
+    /// What it has found wrong with this machine.
+    pub unfit: Option<String>,
     /// The last that the program has sent itself.
     pub own_signal: Option<i32>,
 }

@@ -30,6 +30,7 @@ use crate::spawner::Spawn;
 const AGENTS_LANES: [Lane; 3] = [Lane::Stdout, Lane::Stderr, Lane::Exit];
 /// One read empties a pipe of the usual size.
 const PIPE: usize = 64 << 10;
+const OTHER_VERSION: &str = "the job is from another version of Holdfast";
 const SEALABLE: MemfdFlags = MemfdFlags::CLOEXEC.union(MemfdFlags::ALLOW_SEALING);
 
 fn sent(from: Rank, port: Port) -> Stream {
@@ -71,8 +72,7 @@ impl Job {
     }
 
     fn try_start(&mut self, start: &Start) -> io::Result<()> {
-        let runnable =
-            self.runnable.clone().ok_or_else(|| io::Error::other("the job is from another version of Holdfast"))?;
+        let runnable = self.runnable.clone().ok_or_else(|| io::Error::other(OTHER_VERSION))?;
         let (arena, rank, serial) = (self.make_arena()?, start.rank, self.services.serial());
         let (image, logs) = self.fetches.remove(&rank).map(|fetch| fetch.into_parts()).unwrap_or_default();
         let (sockets_channel, sockets) = std::os::unix::net::UnixDatagram::pair()?;
@@ -102,6 +102,7 @@ impl Job {
             runs_to_snapshot: false,
             finalized: false,
             abort: None,
+            unfit: None,
             own_signal: None,
         };
         for (stream, log) in logs.iter().filter(|(stream, _)| !AGENTS_LANES.contains(&stream.lane)) {
@@ -199,7 +200,7 @@ impl Job {
         let is_shutting_down = self.protected && self.services.terminated.load(SeqCst);
         let process = self.processes.get_mut(&rank).expect("seen above");
         process.pipes.clear();
-        if let Some(complaint) = process.restorers_complaint(ended.0) {
+        if let Some(complaint) = process.unfit.take().or_else(|| process.restorers_complaint(ended.0)) {
             process.state = State::Crashed;
             self.runnable.iter().for_each(Runnable::handle_failed_restore);
             return self.reports.push_back(Report::CannotRun(rank, complaint));
@@ -327,6 +328,7 @@ impl Job {
                     process.end_run_to_snapshot(self.frozen);
                     self.reports.push_back(Report::CannotSnapshot(rank, reason));
                 }
+                Note::CannotRun(reason) => process.unfit = Some(reason),
                 Note::Signals(signal) => process.own_signal = Some(signal),
                 Note::Finalized => process.finalized = true,
                 Note::Abort { code, message } => process.abort = Some((code, message)),

@@ -8,6 +8,7 @@ mod descriptors;
 pub(crate) mod direct;
 pub(crate) mod early;
 pub(crate) mod filters;
+pub(crate) mod installed;
 pub(crate) mod libraries;
 mod locks;
 mod mapping;

@@ -88,6 +88,7 @@ impl Files {
                 return Err(Errno::XDEV);
             }
             (Place::Installed | Place::Changing, operation) if changes => return Err(self.refuse(&path, &operation)),
+            (Place::Installed, NameOperation::Open { .. }) => super::installed::note_opening(&path),
             (Place::Changing, NameOperation::Open { flags, .. }) => {
                 let backing = Backing::Changing { path: path.clone(), contents: Vec::new() };
                 return self.install(backing, flags).map(Verdict::Done);

@@ -1,0 +1,69 @@
+//! Installed files, such as Python's modules, are read on the rank's own machine, and a replay must find the same there.
+//!
+//! The first use of each since the last snapshot leaves a record of its path and contents. A new process holds all the
+//! records that it is to replay against its machine before it goes on, and leaves if one differs. Nothing depends on their
+//! order, since what Python opens varies with the bytecode that a machine has cached.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use holdfast_shm::{Arena, OutcomeHeader, Ticket};
+use rustix::fs::{FileType, Mode, OFlags};
+
+use crate::runtime::{recording, visit, visit_if_free};
+
+/// The kind of such a record. It takes no index.
+pub(crate) const INSTALLED: u8 = 251;
+/// Of a longer file so many pieces count, evenly spread from its start, where a library has its build id, to its end.
+const PIECES: u64 = 16;
+const PIECE: u64 = 64 << 10;
+
+/// A file's size and checksum.
+type Identity = [u8; 12];
+
+/// None unless it is a regular file that can be read.
+fn identify(path: &Path) -> Option<Identity> {
+    let status = rustix::fs::stat(path).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
+    let file = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let size = status.st_size as u64;
+    let (mut hasher, mut piece) = (crc32fast::Hasher::new(), vec![0; size.min(PIECE) as usize]);
+    let (count, last) = (size.div_ceil(PIECE).min(PIECES), size.saturating_sub(PIECE));
+    for index in 0..count {
+        let length = rustix::io::pread(&file, &mut piece[..], last * index / (count - 1).max(1)).ok()?;
+        hasher.update(&piece[..length]);
+    }
+    [&size.to_le_bytes()[..], &hasher.finalize().to_le_bytes()].concat().try_into().ok()
+}
+
+/// The program uses the installed file at this absolute path. A thread that does not use MPI waits for no other.
+pub fn note_installed(path: &[u8]) {
+    let Some(mut runtime) = (if recording() { Some(visit()) } else { visit_if_free() }) else { return };
+    if runtime.link.ticket.journal.is_none() || runtime.installed.contains(path) || runtime.has_more_to_replay() {
+        return;
+    }
+    if let Some(identity) = identify(Path::new(OsStr::from_bytes(path))) {
+        runtime.installed.insert(path.into());
+        runtime.append(INSTALLED, &[&identity[..], path].concat());
+    }
+}
+
+/// Why this machine cannot replay the journal of `ticket`, if it has another file than the rank has used.
+pub(crate) fn find_difference(arena: &Arena, ticket: &Ticket) -> Option<String> {
+    let mut replay = ticket.replay;
+    while replay.available(arena) > 0 {
+        let header = OutcomeHeader::read(&mut replay, arena);
+        if header.kind != INSTALLED {
+            replay = replay.at(arena, replay.offset + u64::from(header.length));
+            continue;
+        }
+        let record = replay.read_to_vec(arena, header.length as usize);
+        let (identity, path) = record.split_first_chunk().expect("it was recorded so");
+        let path = Path::new(OsStr::from_bytes(path));
+        let copy = ticket.staged.join(path.file_name().unwrap_or_default());
+        if ![path, &copy].into_iter().any(|path| identify(path) == Some(*identity)) {
+            return Some(format!("its {} is not the one that rank {} has read", path.display(), ticket.rank));
+        }
+    }
+    None
+}
