@@ -83,7 +83,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R8: a flipped bit in a job's description changed a rank's arguments](r8-unchecked-description.md)
 - [R9: a forked cluster log was taken for the same one](r9-forked-log-taken-for-the-same.md)
 - [R10: a machine with an old disk answered before it had caught up](r10-answers-from-an-old-disk.md)
-- [R11: a restored owner of a file might be asked too early](r11-restored-owner.md)
+- [R11: a restored owner of a file was asked too early](r11-restored-owner.md)
 - [R12: a replay could differ unnoticed, beyond the first 2 MiB of a log on disk](r12-replay-unchecked-on-disk.md)
 - [R13: a replay counted as ended before the message of its last determinant had come](r13-last-determinant.md)
 - [R14: replays counted as ended while only a silent launcher knew better](r14-silent-launcher.md)
@@ -91,6 +91,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R41: file calls that bypass the launcher are not replayed](r41-calls-that-bypass-the-launcher.md)
 - [R42: threads that hold a lock across an MPI call cannot replay](r42-threads-and-a-lock.md)
 - [R43: `tmpfile` ends the job at a replay if `/tmp` has no `O_TMPFILE`](r43-tmpfile-fallback.md)
+- [R70: bytes on disk were checked once, and read again later](r70-block-checked-once.md)
+- [R71: a pause cut short the writes of children, to sockets and by `pwritev2`](r71-pause-cuts-other-writes.md)
 
 **Saved checkpoints were deleted or abandoned**
 
@@ -142,6 +144,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L41: after `attach`, standard input is cut short or read twice](l41-attach-and-stdin.md)
 - [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)
 - [L55: no set was archived while an open file had lost its name and had another](l55-lost-name-stops-archive.md)
+- [L70: writes were lost after an open file had exchanged its name](l70-exchanged-file.md)
+- [L71: `sync` and `syncfs` left out what the ranks had not written themselves](l71-syncfs-misses-other-files.md)
 
 **Security**
 
@@ -206,6 +210,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M42: commands and children lack their rank's environment and open files](m42-children-inherit-too-little.md)
 - [M43: a mutex with priority inheritance hangs a restored rank](m43-mutexes-after-a-restore.md)
 - [M44: a thread's file call waits while the first thread waits in MPI](m44-thread-file-waits-for-mpi.md)
+- [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)
 
 **Hangs and needless halts**
 
