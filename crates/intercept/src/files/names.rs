@@ -152,10 +152,11 @@ impl Files {
         use NameOperation::*;
         let (handle, path) = self.handle_of(descriptor).zip(self.path_of(descriptor)).ok_or(Errno::BADF)?;
         let id = self.client.status(handle)?.id;
-        let is_named = self.client.status_at(&self.launchers_name(&path), true).is_ok_and(|named| named.id == id);
+        let at_launcher = self.locate(&path, None);
+        let is_named = self.client.status_at(&at_launcher, true).is_ok_and(|named| named.id == id);
         let done = match operation {
             Open { flags, .. } if flags & libc::O_NOFOLLOW != 0 => Err(Errno::LOOP),
-            Open { .. } | Resize(_) if is_named => self.on_launchers_name(&path, operation),
+            Open { .. } | Resize(_) if is_named => self.on_launchers_name(&path, &at_launcher, operation),
             Open { flags, .. } if flags & libc::O_TRUNC != 0 => (self.client.resize(handle, 0, false))
                 .and_then(|()| self.install(Backing::Job { handle, path, entries: None }, flags)),
             Open { flags, .. } => self.install(Backing::Job { handle, path, entries: None }, flags),
