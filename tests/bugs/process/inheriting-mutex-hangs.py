@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M43. Expected to fail.
+# Bug M43.
 """Two threads of a restored rank can take turns at a mutex with priority inheritance."""
 import sys
 sys.dont_write_bytecode = True

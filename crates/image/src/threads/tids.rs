@@ -9,7 +9,7 @@ use std::ffi::{CStr, c_int, c_void};
 use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use holdfast_image_format::syscall;
-use libc::{cpu_set_t, pthread_attr_t, pthread_t, sched_param};
+use libc::{cpu_set_t, pthread_attr_t, pthread_mutexattr_t, pthread_t, sched_param};
 
 use super::attendance::THREADS_MAX;
 use super::mask::SignalMask;
@@ -221,6 +221,17 @@ unsafe fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthread_attr_t)
     }
 }
 
+/// A mutex with priority inheritance names its owner to the kernel by the cached id. Ranks have no priorities to inherit.
+///
+/// # Safety
+/// As for libc's.
+unsafe fn pthread_mutexattr_setprotocol(attributes: *mut pthread_mutexattr_t, protocol: c_int) -> c_int {
+    type Function = extern "C" fn(*mut pthread_mutexattr_t, c_int) -> c_int;
+    let protocol = if protocol == libc::PTHREAD_PRIO_INHERIT { libc::PTHREAD_PRIO_NONE } else { protocol };
+    // SAFETY: the caller keeps to the C function's contract.
+    unsafe { next!(c"pthread_mutexattr_setprotocol" as Function)(attributes, protocol) }
+}
+
 /// These take other paths in a restored process, so they keep off the program's stack.
 macro_rules! export {
     ($($name:ident($($argument:ident: $type:ty),*);)*) => {$(
@@ -241,6 +252,7 @@ export! {
     pthread_getcpuclockid(thread: pthread_t, clock: *mut libc::clockid_t);
     pthread_getschedparam(thread: pthread_t, policy: *mut c_int, priority: *mut sched_param);
     pthread_setschedparam(thread: pthread_t, policy: c_int, priority: *const sched_param);
+    pthread_mutexattr_setprotocol(attributes: *mut pthread_mutexattr_t, protocol: c_int);
     pthread_create(thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void);
 }
 
