@@ -4,6 +4,10 @@
 
 **Cause.** Only the script is fingerprinted and staged. Its program is in no checkpoint yet.
 
-**Open.** No fix has been tried. Staging the program when its stand-in starts would cure it. A hash in the script's setting would at least stop the job.
+**Fix.** Before the rank becomes that program, it reads it through the launcher, whose replies replay. If its machine's file differs from that or is gone, it runs a copy (`intercept/src/wrappers.rs`).
+The program's libraries are [recorded like installed files](r12-replay-unchecked-on-disk.md#installed-files), so a replay waits, and names the file, until the first one is back. So is the program itself if it is installed,
+has over 64 MiB (or 2 GiB for all ranks together), or finds libraries by `$ORIGIN`.
 
-**Test.** `tests/bugs/process/scripts-program-rebuilt.py` is expected to fail.
+**Tests.** `scripts-program-rebuilt.py` and `scripts-library-rebuilt.py` in `tests/bugs/process`.
+
+**Cost.** Each rank of a script gets its program once from the launcher, unless that is staged, and begins with a determinant for each library. A copy has another `/proc/self/exe`.

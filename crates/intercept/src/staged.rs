@@ -56,7 +56,8 @@ pub(crate) fn note_folder() {
 
 pub(crate) fn is_staged(path: &[u8]) -> bool {
     let path = Path::new(OsStr::from_bytes(path));
-    FIRST.get().iter().chain(&holdfast_rank::staged_dir().as_ref()).any(|folder| path.starts_with(folder))
+    let folders = FIRST.get().cloned().into_iter().chain(holdfast_rank::staged_dir());
+    folders.chain([holdfast_rank::STAGED_PATH.into()]).any(|folder| path.starts_with(folder))
 }
 
 fn substitute(name: &CStr) -> Option<CString> {

@@ -117,15 +117,13 @@ static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usiz
 fn after_attach(world: World) {
     files::start(world.rank, SETTING.get().cloned());
     wrappers::report();
+    // Until the calls are redirected, the working directory is the one that the loader has had.
+    SETTING.get().inspect(|setting| files::installed::note_scripts_program(setting.is_kept));
     if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
     clocks::find_cpp_library();
     staged::note_folder();
-    // What a script starts is in no fingerprint.
-    if SETTING.get().is_some() {
-        holdfast_rank::note_loading();
-    }
     files::installed::after_attach();
     early_files::check_reads(world.rank);
     early_files::report();

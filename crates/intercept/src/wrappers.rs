@@ -3,6 +3,7 @@
 use holdfast_files::client::Client;
 use holdfast_files::wire::script::{Cue, Invocation, Reached, SOCKET_VARIABLE, Setting};
 use holdfast_files::wire::{frame, script};
+use holdfast_rank::World;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::ffi::{CString, OsStr};
@@ -12,11 +13,15 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::files::{self, Launcher};
-use crate::{loaded, python};
+use crate::{loaded, python, staged};
 
 const SHELLS: [&str; 11] = ["sh", "dash", "bash", "ksh", "ksh93", "mksh", "zsh", "csh", "bsd-csh", "tcsh", "perl"];
 /// These only start their command, and touch no file.
 const HARMLESS: [&str; 9] = ["env", "nice", "ionice", "chrt", "taskset", "numactl", "stdbuf", "setarch", "timeout"];
+
+/// The largest program that passes through the launcher, and the most for all ranks together.
+const KEPT_MAX: u64 = 64 << 20;
+const ALL_KEPT_MAX: u64 = 2 << 30;
 
 /// This process is the one that [`first_wrapper`] names.
 static IS_FIRST: AtomicBool = AtomicBool::new(false);
@@ -73,15 +78,22 @@ pub(crate) fn setting() -> Option<Setting> {
 }
 
 fn hand_to_launcher() -> ! {
-    let rank = holdfast_rank::attach_until_exec().rank;
-    let progress = Client::new(Launcher).cue(Cue::Start).unwrap_or_else(|error| {
+    let (World { rank, size }, mut client) = (holdfast_rank::attach_until_exec(), Client::new(Launcher));
+    let is_replay = holdfast_rank::may_be_repeating();
+    let progress = client.cue(Cue::Start).unwrap_or_else(|error| {
         holdfast_rank::abort(1, &format!("the launcher cannot run the script of rank {rank}: {error}"))
     });
     std::io::stdout().write_all(&progress.stdout).and_then(|()| std::io::stdout().flush()).ok();
     std::io::stderr().write_all(&progress.stderr).ok();
     match progress.reached {
-        Reached::Program(mut invocation, setting) => {
+        Reached::Program(mut invocation, mut setting) => {
             use_staged_files(&mut invocation);
+            if let Some(program) = read_program(&mut client, &invocation.executable, size) {
+                setting.is_kept = true;
+                use_copy_if_changed(&mut invocation, &program, is_replay).unwrap_or_else(|error| {
+                    holdfast_rank::abort(1, &format!("rank {rank} cannot make a copy of its program: {error}"))
+                });
+            }
             rustix::process::chdir(&setting.folder[..]).ok();
             holdfast_rank::prepare_exec(frame(&setting));
             let (error, path) = (exec(&invocation), OsStr::from_bytes(&invocation.executable).display());
@@ -97,6 +109,34 @@ fn hand_to_launcher() -> ! {
         }
         Reached::Transferred(_) => unreachable!("nothing was read or written"),
     }
+}
+
+/// The program as the launcher has it, which on a replay is as it first was. None if it is installed, staged or too
+/// large, or if a copy might not find its libraries.
+fn read_program(client: &mut Client<Launcher>, path: &[u8], ranks: u32) -> Option<Vec<u8>> {
+    let is_wanted = files::installed::is_jobs(path) && !staged::is_staged(path);
+    let handle = is_wanted.then(|| client.open(path, libc::O_RDONLY as u32, 0).ok()).flatten()?;
+    let size = client.status(handle).ok().map(|status| status.size);
+    let bytes = size.filter(|size| *size <= KEPT_MAX.min(ALL_KEPT_MAX / u64::from(ranks))).and_then(|size| {
+        let mut bytes = vec![0; size as usize];
+        (client.read(handle, 0, &mut bytes) == Ok(bytes.len())).then_some(bytes)
+    });
+    client.close(handle);
+    bytes.filter(|bytes| !bytes.windows(7).any(|window| matches!(window, b"$ORIGIN" | b"{ORIGIN")))
+}
+
+/// The user may have rebuilt or deleted the program since the rank's first process started.
+fn use_copy_if_changed(invocation: &mut Invocation, program: &[u8], is_replay: bool) -> std::io::Result<()> {
+    let path = Path::new(OsStr::from_bytes(&invocation.executable));
+    if std::fs::read(path).map_or(is_replay, |local| local != program) {
+        let folder = holdfast_rank::scratch_dir().join("program");
+        let copy = folder.join(path.file_name().unwrap_or_default());
+        std::fs::create_dir(folder)?;
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC;
+        files::write_all(rustix::fs::open(&copy, flags, Mode::RWXU)?, program)?;
+        invocation.executable = copy.into_os_string().into_vec().into();
+    }
+    Ok(())
 }
 
 /// Under `--stage`, the program and its libraries are in a folder of the agent's.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R40. Expected to fail.
+# Bug R40.
 """The program that a script starts is rebuilt before the first checkpoint. A replay must run the old one."""
 import sys
 sys.dont_write_bytecode = True

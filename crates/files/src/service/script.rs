@@ -99,7 +99,10 @@ impl Script {
                 .text()
                 .zip(invocation.arguments.first())
                 .is_some_and(|(text, name)| ends_with_program(&text, &String::from_utf8_lossy(name)));
-        Ok(Reached::Program(Box::new(invocation), Setting { folder, descriptors, awaited, is_last, late }))
+        Ok(Reached::Program(
+            Box::new(invocation),
+            Setting { folder, descriptors, awaited, is_last, late, is_kept: false },
+        ))
     }
 
     /// Of the file that is its interpreter's first argument but for options.

@@ -80,6 +80,8 @@ pub struct Setting {
     pub is_last: bool,
     /// It was not seen to be the MPI program until it called `MPI_Init`.
     pub late: bool,
+    /// The rank has read the program through the launcher, so a replay gets the same. Set on the rank's machine.
+    pub is_kept: bool,
 }
 
 /// What one of the program's descriptors is.

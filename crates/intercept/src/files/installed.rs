@@ -1,11 +1,14 @@
 //! Tells the runtime which installed files the program uses, so that no machine with others replays it.
 
 use std::collections::BTreeSet;
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::OsStr;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::{LazyLock, Mutex};
 
+use super::names::own_program;
 use super::places::{self, Place, Places};
 use crate::loaded;
+use crate::staged::is_staged;
 
 /// Installed, but each machine has its own settings and caches there.
 const SETTINGS: [&[u8]; 3] = [b"/etc/", b"/var/", b"/boot/"];
@@ -15,11 +18,17 @@ const EARLY_MAX: usize = 1 << 14;
 /// What Python has opened before it attached.
 static EARLY: Mutex<BTreeSet<Vec<u8>>> = Mutex::new(BTreeSet::new());
 
+static PLACES: LazyLock<Places> = LazyLock::new(|| {
+    let variable = |name| std::env::var_os(name).unwrap_or_default();
+    Places::new(variable("HOLDFAST_DIR").as_bytes(), variable("HOLDFAST_LOCAL_PATHS").as_bytes())
+});
+
+/// Whether the launcher serves this absolute path.
+pub(crate) fn is_jobs(path: &[u8]) -> bool {
+    PLACES.of(path) == Place::Job
+}
+
 fn is_software(path: &[u8]) -> bool {
-    static PLACES: LazyLock<Places> = LazyLock::new(|| {
-        let variable = |name| std::env::var_os(name).unwrap_or_default();
-        Places::new(variable("HOLDFAST_DIR").as_bytes(), variable("HOLDFAST_LOCAL_PATHS").as_bytes())
-    });
     path.starts_with(b"/") && PLACES.of(path) == Place::Installed && !SETTINGS.iter().any(|it| path.starts_with(it))
 }
 
@@ -50,10 +59,21 @@ pub(crate) fn after_attach() {
     early.iter().for_each(|path| note_opening(path));
 }
 
-/// The loader opens its files unseen. Holdfast's own libraries and the staged ones may lie elsewhere on each machine.
+/// Holdfast's own libraries and the agent's copies may lie elsewhere on each machine.
+fn is_agents(path: &[u8]) -> bool {
+    let is_in = |folder: &[u8]| !folder.is_empty() && places::is_within(path, folder);
+    is_in(&loaded::own_folder()) || is_in(holdfast_rank::scratch_dir().as_os_str().as_bytes()) || is_staged(path)
+}
+
+/// The loader opens its files unseen.
 pub(crate) fn note_libraries() {
-    let own = loaded::own_folder();
-    let is_own = |path: &[u8]| path.strip_prefix(&own[..]).is_some_and(|rest| rest.starts_with(b"/"));
-    let others = loaded::paths().into_iter().filter(|path| !is_own(path) && !crate::staged::is_staged(path));
-    others.for_each(|path| note_opening(&path));
+    loaded::paths().iter().filter(|path| !is_agents(path)).for_each(|path| note_opening(path));
+}
+
+/// What a script starts is in no fingerprint, wherever it lies.
+pub(crate) fn note_scripts_program(is_kept: bool) {
+    let paths = loaded::paths().into_iter().chain((!is_kept).then(own_program));
+    let absolute = paths.filter_map(|path| std::path::absolute(OsStr::from_bytes(&path)).ok());
+    let absolute = absolute.map(|path| path.into_os_string().into_vec());
+    absolute.filter(|path| !is_agents(path)).for_each(|path| holdfast_rank::note_installed(&path));
 }
