@@ -33,7 +33,7 @@ unsafe fn spawning<T>(name: *const c_char, spawn: impl FnOnce() -> T) -> T {
 
 interpose! {
     fn system(command: *const c_char) -> c_int = |real| {
-        let ran = (!command.is_null()).then(|| files::run_in(None, CStr::from_ptr(command).to_bytes()));
+        let ran = (!command.is_null()).then(|| files::run(CStr::from_ptr(command).to_bytes()));
         ran.flatten().map_or_else(|| real(command), |status| returned(status) as c_int)
     };
 

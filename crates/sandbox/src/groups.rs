@@ -68,6 +68,11 @@ impl Groups {
         Ok(status)
     }
 
+    /// Leaves their members to themselves.
+    pub fn forget_all(&self) {
+        self.change(Vec::clear);
+    }
+
     /// Kills all their members.
     pub fn kill_all(&self) {
         self.change(|all| all.drain(..).for_each(|group| _ = group.signal(Some(Signal::KILL))));

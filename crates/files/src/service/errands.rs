@@ -1,26 +1,20 @@
 //! Requests that may take any time, and so get a thread: reading standard input, `fsync`, and running a command or a script.
 
 use std::collections::HashMap;
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
-use std::os::fd::AsRawFd;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 
-use holdfast_sandbox::{Groups, Policy, Sandbox};
+use holdfast_sandbox::{Policy, Sandbox};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FlockOperation, MemfdFlags, flock, memfd_create};
 use rustix::io::Errno;
-use serde_bytes::ByteBuf;
 
-use super::disk;
+use super::commands::{Commands, shell};
 use super::script::Script;
 use crate::wire::script::{Cue, Progress};
-use crate::wire::{Answer, Reply};
+use crate::wire::{Answer, Reply, Request};
 
 const INPUT_CHUNK: usize = 1 << 20;
 
@@ -29,10 +23,7 @@ pub(super) struct Errands {
     sender: Sender<(u32, Reply)>,
     finished: Receiver<(u32, Reply)>,
     scripts: Waiting,
-    groups: Groups,
-    policy: Arc<Policy>,
-    /// The output of commands that had left something running when they ended. None if there has been no such command.
-    background: Arc<Mutex<Option<Vec<File>>>>,
+    commands: Arc<Commands>,
 }
 
 /// By rank, the scripts that wait for a cue.
@@ -44,9 +35,11 @@ impl Waiting {
         self.0.lock().expect("a panic aborts").remove(&rank)
     }
 
-    fn put_back(&self, rank: u32, script: Script, progress: Progress) -> Answer {
+    fn put_back(&self, rank: u32, script: Script, progress: Progress, commands: &Commands) -> Answer {
         if script.is_waiting() {
             self.0.lock().expect("a panic aborts").insert(rank, script);
+        } else {
+            script.into_open_pipes().for_each(|pipe| _ = commands.await_end_of(pipe));
         }
         Answer::Script(progress)
     }
@@ -54,7 +47,7 @@ impl Waiting {
 
 impl Drop for Errands {
     fn drop(&mut self) {
-        self.groups.kill_all();
+        self.commands.groups.kill_all();
     }
 }
 
@@ -70,16 +63,8 @@ pub(super) fn poll_input() -> Reply {
 impl Errands {
     pub fn new(policy: Policy, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (sender, finished) = channel();
-        let (wake, policy) = (Arc::new(wake), Arc::new(policy));
-        Self {
-            wake,
-            sender,
-            finished,
-            scripts: Waiting::default(),
-            groups: Groups::default(),
-            policy,
-            background: Arc::default(),
-        }
+        let commands = Arc::new(Commands::new(policy));
+        Self { wake: Arc::new(wake), sender, finished, scripts: Waiting::default(), commands }
     }
 
     pub fn poll_finished(&mut self) -> Option<(u32, Reply)> {
@@ -107,52 +92,51 @@ impl Errands {
     }
 
     pub fn run(&self, rank: u32, command: &[u8], folder: &[u8]) {
-        let mut shell = Command::new("/bin/sh");
-        shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
-        let (policy, groups, background) = (self.policy.clone(), self.groups.clone(), self.background.clone());
-        self.start(rank, move || {
-            Sandbox::surround(&mut shell, &policy)?;
-            // Files rather than pipes, or a command that leaves something running would never be seen to end.
-            let (stdout, stderr) = (unnamed_file()?, unnamed_file()?);
-            shell.stdin(Stdio::null()).stdout(held(&stdout)?).stderr(held(&stderr)?);
-            let status = groups.wait(&mut groups.spawn(&mut shell)?)?;
-            drop(shell);
-            // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
-            if status.signal().is_some() {
-                std::thread::sleep(std::time::Duration::from_secs(1));
-            }
-            let wait_status = status.into_raw();
-            let answer = Answer::Ran { wait_status, stdout: contents(&stdout)?, stderr: contents(&stderr)? };
-            for output in [stdout, stderr].into_iter().filter(is_held) {
-                let mut background = background.lock().expect("a panic aborts");
-                background.get_or_insert_default().retain(is_held);
-                background.get_or_insert_default().push(output);
-            }
-            Ok(answer)
-        });
+        let (commands, shell) = (self.commands.clone(), shell(command, folder));
+        self.start(rank, move || commands.finish(commands.spawn(shell, Stdio::null())?));
     }
 
-    /// Whether anything still has a command's stdout or stderr open, which is what `mpiexec` waits for. None if nothing ever had.
+    /// Starts, feeds or ends a command that a rank writes to.
+    pub fn serve_filter(&self, rank: u32, request: &Request) {
+        let commands = self.commands.clone();
+        match *request {
+            Request::OpenFilter { filter, command, folder } => {
+                let shell = shell(command, folder);
+                self.start(rank, move || commands.open_filter((rank, filter), shell).map(|()| Answer::Done));
+            }
+            Request::Feed { filter, bytes } => {
+                let bytes = bytes.to_vec();
+                self.start(rank, move || commands.feed((rank, filter), &bytes).map(|()| Answer::Done));
+            }
+            Request::CloseFilter { filter } => self.start(rank, move || commands.close_filter((rank, filter))),
+            _ => unreachable!("{request:?} is no filter's"),
+        }
+    }
+
     pub fn has_background(&self) -> Option<bool> {
-        self.background.lock().expect("a panic aborts").as_ref().map(|outputs| outputs.iter().any(is_held))
+        self.commands.has_background()
+    }
+
+    pub fn release_background(&self) {
+        self.commands.groups.forget_all();
     }
 
     pub fn start_script(&self, rank: u32, command: std::io::Result<Command>) {
-        let (scripts, groups, policy) = (self.scripts.clone(), self.groups.clone(), self.policy.clone());
+        let (scripts, commands) = (self.scripts.clone(), self.commands.clone());
         self.start(rank, move || {
             let mut command = command?;
-            Sandbox::surround(&mut command, &policy)?;
-            let (script, progress) = Script::start(command, rank == 0, groups)?;
-            Ok(scripts.put_back(rank, script, progress))
+            Sandbox::surround(&mut command, &commands.policy)?;
+            let (script, progress) = Script::start(command, rank == 0, commands.groups.clone())?;
+            Ok(scripts.put_back(rank, script, progress, &commands))
         });
     }
 
     pub fn cue_script(&self, rank: u32, cue: Cue) {
-        let scripts = self.scripts.clone();
+        let (scripts, commands) = (self.scripts.clone(), self.commands.clone());
         self.start(rank, move || {
             let mut script = scripts.take(rank).ok_or(Errno::SRCH)?;
             let progress = script.follow(&cue)?;
-            Ok(scripts.put_back(rank, script, progress))
+            Ok(scripts.put_back(rank, script, progress, &commands))
         });
     }
 
@@ -171,23 +155,4 @@ impl Errands {
             finish(Err(error));
         }
     }
-}
-
-fn unnamed_file() -> std::io::Result<File> {
-    Ok(memfd_create("command output", MemfdFlags::CLOEXEC)?.into())
-}
-
-/// Opens `file` again, with a lock that lasts until the last process has closed it.
-fn held(file: &File) -> std::io::Result<File> {
-    let held = File::options().write(true).open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
-    flock(&held, FlockOperation::LockShared)?;
-    Ok(held)
-}
-
-fn is_held(file: &File) -> bool {
-    flock(file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK)
-}
-
-fn contents(file: &File) -> std::io::Result<ByteBuf> {
-    Ok(disk::read(file, 0, file.metadata()?.len())?.into())
 }

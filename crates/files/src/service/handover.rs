@@ -64,9 +64,9 @@ pub struct Commit {
 
 /// Whether `request` is carried out alone.
 pub(super) fn is_unrepeatable(request: &Request) -> bool {
-    use Request::{Link, MakeFolder, Open, Remove, Rename, Run, Script, Symlink};
+    use Request::{Link, MakeFolder, Open, OpenFilter, Remove, Rename, Run, Script, Symlink};
     matches!(request, MakeFolder { .. } | Symlink { .. } | Link { .. } | Remove { .. } | Rename { .. })
-        || matches!(request, Run { .. } | Script(Cue::Start | Cue::Exit { .. }))
+        || matches!(request, Run { .. } | OpenFilter { .. } | Script(Cue::Start | Cue::Exit { .. }))
         || matches!(*request, Open { flags, .. } if is_exclusive(flags))
 }
 
@@ -191,7 +191,7 @@ impl FileService {
         self.witness.as_mut().expect("just seen")(doubt.clone())?;
         if let Doubt::Append { handle, .. } = doubt {
             self.files.appended.insert((rank, handle));
-        } else if matches!(request, Request::Run { .. } | Request::Script(_)) {
+        } else if matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(_)) {
             self.lasting_doubts.insert(rank, doubt);
         }
         Ok(())
@@ -203,7 +203,7 @@ impl FileService {
             Request::Write { handle, offset: None, .. } if !self.files.appended.contains(&(rank, handle)) => {
                 return self.files.size((rank, handle)).map(|size| Doubt::Append { rank, handle, size });
             }
-            Request::Run { command, .. } => {
+            Request::Run { command, .. } | Request::OpenFilter { command, .. } => {
                 return unrepeatable(&format!("running {}", String::from_utf8_lossy(command)));
             }
             Request::Script(_) => return unrepeatable("running its script"),

@@ -2,6 +2,7 @@
 
 mod aliases;
 mod claims;
+mod commands;
 mod disk;
 mod errands;
 mod grants;
@@ -189,7 +190,8 @@ impl FileService {
     fn finish_errand(&mut self, rank: u32, reply: &Reply) {
         let errand = std::mem::take(&mut self.stream(rank).errand);
         let request = wire::first_frame(&errand).and_then(|body| postcard::from_bytes(body).ok());
-        self.files.unsynced.is_anywhere |= request.is_some_and(|request| handover::is_unrepeatable(&request));
+        self.files.unsynced.is_anywhere |=
+            request.is_some_and(|it| handover::is_unrepeatable(&it) || matches!(it, Request::CloseFilter { .. }));
         self.lasting_doubts.remove(&rank);
         if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = reply {
             self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
@@ -216,6 +218,11 @@ impl FileService {
             self.actions.push_back(Action::Notice(text.into()));
         }
         is_running
+    }
+
+    /// Lets what commands have left running outlive the service, as it would outlive `mpiexec`.
+    pub fn release_background(&mut self) {
+        self.errands.release_background();
     }
 
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
@@ -328,11 +335,8 @@ impl FileService {
         {
             self.notice(rank, &text);
         }
-        if matches!(request, Request::Run { .. } | Request::Script(Cue::Start)) && !self.has_run_commands {
-            self.has_run_commands = true;
-            let policy = &self.files.paths.policy;
-            let shortfall = Support::here().ok().and_then(|it| it.shortfall(policy, "the job's scripts and commands"));
-            self.actions.extend(shortfall.into_iter().chain(policy.exposed_home()).map(Action::Notice));
+        if matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(Cue::Start)) {
+            self.name_shortfalls();
         }
         match *request {
             Request::Report { text } => self.notice(rank, text),
@@ -354,6 +358,10 @@ impl FileService {
             Request::Run { command, folder } => {
                 self.hold_for_errand(rank, request);
                 self.errands.run(rank, command, folder);
+            }
+            Request::OpenFilter { .. } | Request::Feed { .. } | Request::CloseFilter { .. } => {
+                self.hold_for_errand(rank, request);
+                self.errands.serve_filter(rank, request);
             }
             Request::Script(ref cue) => {
                 self.hold_for_errand(rank, request);
@@ -399,6 +407,15 @@ impl FileService {
             self.actions.extend(self.files.sync().err().map(Action::Failed));
         }
         true
+    }
+
+    /// Says what the kernel cannot keep from the job's commands, before the first.
+    fn name_shortfalls(&mut self) {
+        if !std::mem::replace(&mut self.has_run_commands, true) {
+            let policy = &self.files.paths.policy;
+            let shortfall = Support::here().ok().and_then(|it| it.shortfall(policy, "the job's scripts and commands"));
+            self.actions.extend(shortfall.into_iter().chain(policy.exposed_home()).map(Action::Notice));
+        }
     }
 
     fn hold_for_errand(&mut self, rank: u32, request: &Request) {

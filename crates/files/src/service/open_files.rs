@@ -183,7 +183,13 @@ impl OpenFiles {
     /// The other ranks whose unsettled writes `request` could see or overwrite.
     pub fn owners_concerned(&self, rank: u32, request: &Request) -> BTreeSet<u32> {
         let id = match *request {
-            Request::Run { .. } | Request::Script(Cue::Exit { .. }) | Request::Sync | Request::Settle => {
+            Request::Run { .. }
+            | Request::OpenFilter { .. }
+            | Request::Feed { .. }
+            | Request::CloseFilter { .. }
+            | Request::Script(Cue::Exit { .. })
+            | Request::Sync
+            | Request::Settle => {
                 return self.files.values().filter_map(|usage| usage.owner).filter(|&owner| owner != rank).collect();
             }
             Request::Open { path, .. }

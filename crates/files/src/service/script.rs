@@ -59,6 +59,12 @@ impl Script {
         self.stand_in.is_some()
     }
 
+    /// Its stdout and stderr, if something that it has left running still has them.
+    pub fn into_open_pipes(mut self) -> impl Iterator<Item = OwnedFd> {
+        self.take_output();
+        self.output.into_iter().filter_map(|(pipe, _)| pipe)
+    }
+
     pub fn follow(&mut self, cue: &Cue) -> io::Result<Progress> {
         let stand_in = self.stand_in.take().ok_or(Errno::SRCH)?;
         (&stand_in).write_all(&frame(cue))?;

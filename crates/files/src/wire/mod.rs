@@ -172,6 +172,22 @@ pub enum Request<'a> {
         command: &'a [u8],
         folder: &'a [u8],
     },
+    /// `popen(3)` for writing. The number is the rank's own, and is never reused.
+    OpenFilter {
+        filter: u64,
+        command: &'a [u8],
+        folder: &'a [u8],
+    },
+    /// Answered once the command's pipe has taken the bytes. Fails with `ESRCH` if an earlier launcher has started it.
+    Feed {
+        filter: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    /// `pclose(3)`, answered by [`Answer::Ran`]. Fails likewise.
+    CloseFilter {
+        filter: u64,
+    },
     /// Answered by [`Answer::Script`].
     Script(script::Cue),
     /// One-way: something that the user must be told. Repeats from other ranks are dropped.

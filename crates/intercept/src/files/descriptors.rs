@@ -32,7 +32,7 @@ pub(super) type Descriptors = BTreeMap<c_int, Rc<RefCell<Description>>>;
 
 /// What duplicates of a descriptor share.
 pub(super) struct Description {
-    backing: Backing,
+    pub backing: Backing,
     flags: c_int,
     /// None after an append, until it is needed.
     position: Option<u64>,
@@ -68,6 +68,8 @@ pub(super) enum Backing {
     Input(VecDeque<u8>),
     /// A pipe of the script's, by the number that it has there, and what has been read ahead.
     Pipe(c_int, VecDeque<u8>),
+    /// The input of a command at the launcher.
+    Filter(u64),
 }
 
 pub(super) enum Operation<'a> {
@@ -374,6 +376,7 @@ impl Files {
                 let length = bytes.len();
                 return self.transfer(Cue::Write { descriptor, bytes: bytes.into() }).map(|_| length);
             }
+            Backing::Filter(filter) => return self.feed(filter, &from.concat()),
             _ => return Err(Errno::BADF),
         };
         let append = flags & libc::RWF_APPEND != 0 || description.flags & libc::O_APPEND != 0;
@@ -411,6 +414,7 @@ impl Files {
                 }
                 contents.get(offset as usize..).unwrap_or_default().read(into).or(Err(Errno::IO))
             }
+            Backing::Filter(_) => Err(Errno::BADF),
             Backing::Random => {
                 random::fill(into);
                 Ok(into.len())
@@ -443,7 +447,9 @@ impl Files {
             _ => Ok(0),
         };
         let position = match from {
-            _ if matches!(description.backing, Backing::Input(_) | Backing::Pipe(..)) => return Err(Errno::SPIPE),
+            _ if matches!(description.backing, Backing::Input(_) | Backing::Pipe(..) | Backing::Filter(_)) => {
+                return Err(Errno::SPIPE);
+            }
             libc::SEEK_SET => u64::try_from(offset).ok(),
             libc::SEEK_CUR => self.position(description)?.checked_add_signed(offset),
             libc::SEEK_END => size()?.checked_add_signed(offset),

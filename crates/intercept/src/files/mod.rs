@@ -37,7 +37,7 @@ use std::time::Duration;
 use crate::kernel::{self, Arguments};
 use crate::{Kind, random};
 use decode::Call;
-use descriptors::Descriptors;
+use descriptors::{Descriptors, Operation};
 use names::Verdict;
 use places::Places;
 
@@ -97,7 +97,7 @@ pub(crate) struct Files {
     reported: BTreeSet<String>,
     /// What the next temporary name is made from.
     name_seed: u64,
-    filters: Vec<filters::Filter>,
+    filters: filters::Filters,
     libraries: libraries::Copies,
     scratch: scratch::Scratch,
     /// The names in `/dev/shm` for which the job has others, as far as this rank has used them.
@@ -186,7 +186,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
-        filters: Vec::new(),
+        filters: Default::default(),
         libraries: Default::default(),
         scratch: Default::default(),
         taken: BTreeSet::new(),
@@ -209,6 +209,12 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
         return call.and_then(early::serve).unwrap_or_else(|| unsafe { kernel::call(number, arguments) });
     }
     let verdict = match call.and_then(|call| order::enter_for(&call).map(|files| (call, files))) {
+        Some((Call::OnDescriptor(descriptor, Operation::Close), mut files)) => {
+            let (filter, closed) = (files.filter_of(descriptor), files.operate(descriptor, Operation::Close));
+            drop(files);
+            filter.into_iter().for_each(filters::after_close);
+            return closed;
+        }
         Some((Call::OnDescriptor(descriptor, operation), mut files)) => return files.operate(descriptor, operation),
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
         Some((Call::Lock(descriptor, call), files)) => return locks::carry_out(files, descriptor, call),
@@ -253,7 +259,7 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     if code != 0 && !holdfast_rank::recording() {
         return code;
     }
-    filters::close_all();
+    let code = if !filters::close_all() && code == 0 { 1 } else { code };
     enter().map_or(code, |mut files| {
         let code = if code == 0 && !files.finish_scratch() { 1 } else { code };
         files.client.unlock_all();
@@ -290,25 +296,32 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
     }
 }
 
-/// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program. Without a
-/// `folder`, it runs in the working directory.
-pub(crate) fn run_in(folder: Option<&[u8]>, command: &[u8]) -> Option<Result<usize>> {
-    let mut files = enter()?;
+/// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
+pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
+    let mut files = enter_for_command(command)?;
+    let Files { client, folder, .. } = &mut *files;
+    let answer = client.request(&Request::Run { command, folder });
+    drop(files);
+    Some(answer.map(print_output))
+}
+
+fn enter_for_command(command: &[u8]) -> Option<Entered> {
+    let files = enter()?;
     if let Some(problem) = files.scratch_in_command(command) {
         drop(files);
         holdfast_rank::abort(1, &problem);
     }
-    let Files { client, folder: here, .. } = &mut *files;
-    let answer = client.request(&Request::Run { command, folder: folder.unwrap_or(here) });
-    drop(files);
-    Some(answer.map(|answer| {
-        let Answer::Ran { wait_status, stdout, stderr } = answer else { unreachable!("it answers a command") };
-        // Through this rank's own streams, so that it is printed once and in its place.
-        std::io::Write::write_all(&mut std::io::stdout(), &stdout).ok();
-        std::io::Write::flush(&mut std::io::stdout()).ok();
-        std::io::Write::write_all(&mut std::io::stderr(), &stderr).ok();
-        wait_status as usize
-    }))
+    Some(files)
+}
+
+/// Gives the command's wait status.
+fn print_output(answer: Answer) -> usize {
+    let Answer::Ran { wait_status, stdout, stderr } = answer else { unreachable!("it answers a command") };
+    // Through this rank's own streams, so that it is printed once and in its place.
+    std::io::Write::write_all(&mut std::io::stdout(), &stdout).ok();
+    std::io::Write::flush(&mut std::io::stdout()).ok();
+    std::io::Write::write_all(&mut std::io::stderr(), &stderr).ok();
+    wait_status as usize
 }
 
 /// Six letters for a temporary file, which are the same on a replay.

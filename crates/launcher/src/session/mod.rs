@@ -260,6 +260,9 @@ impl Session {
         if let Parting::Ended(ending) = &parting {
             self.leave_files(ending);
         }
+        if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
+            self.files.release_background();
+        }
         self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);
         for printer in [&mut self.stdout, &mut self.stderr] {

@@ -207,7 +207,9 @@ impl UndoLog {
                 Some((from, to)) => self.before_rename(from, to, RenameFlags::from_bits_retain(flags), is_open),
                 None => Ok(()),
             },
-            (Request::Run { command, .. }, _) => self.before_command(String::from_utf8_lossy(command).into()),
+            (Request::Run { command, .. } | Request::OpenFilter { command, .. }, _) => {
+                self.before_command(String::from_utf8_lossy(command).into())
+            }
             (Request::Script(Cue::Exit { .. }), _) => self.before_command("the rest of a rank's script".into()),
             _ => Ok(()),
         }
