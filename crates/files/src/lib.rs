@@ -8,7 +8,7 @@
 //! Two rules prevent that. A rank that had a file to itself when it last heard from the launcher is its *owner*, and
 //! the service flushes the owner's stream before anybody else's request on that file. Every other writer knows that
 //! it shares the file, and *settles* its writes with a round trip before it next sends a message.
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 pub mod client;
 mod direct;

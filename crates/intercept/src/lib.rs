@@ -12,6 +12,7 @@ mod early_files;
 mod files;
 mod hardware;
 mod identity;
+mod interruptions;
 mod kernel;
 mod loaded;
 mod openmp;
@@ -42,6 +43,7 @@ enum Kind {
     MachineFile,
     Hardware,
     DirectWrite,
+    Signal,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

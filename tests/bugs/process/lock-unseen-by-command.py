@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M11. Expected to fail.
+# Bug M11.
 """A lock that a rank holds must exclude the job's commands too. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

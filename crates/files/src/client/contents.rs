@@ -92,7 +92,7 @@ impl<L: Link> Client<L> {
     }
 
     /// Takes, changes or releases a lock, without waiting for another. The reply follows all that the rank has written.
-    pub fn lock(&mut self, handle: Handle, lock: Lock) -> Result<()> {
+    pub fn lock(&mut self, handle: Handle, lock: Lock, waits: bool) -> Result<()> {
         let Opened { readable, writable, .. } = self.handles[&handle];
         let is_allowed = match lock.mode {
             LockMode::Unlocked => true,
@@ -103,7 +103,7 @@ impl<L: Link> Client<L> {
             return Err(Errno::BADF);
         }
         self.cached(handle).ever_locked = true;
-        self.request(&Request::Lock { handle, lock }).map(drop)
+        self.request(&Request::Lock { handle, lock, waits }).map(drop)
     }
 
     /// For a rank that exits.

@@ -149,6 +149,9 @@ impl FileService {
             let text = format!("{name} is another file than the last launcher had open; the job goes on with this one");
             self.actions.push_back(Action::Notice(text));
         }
+        for id in Vec::from_iter(self.files.files.keys().copied()) {
+            self.actions.extend(self.files.take_locks_again(id).map(|text| Action::Notice(format!("a rank {text}"))));
+        }
         self.files.doubt_paths();
         self.files.keep_all_nameless();
         for doubt in doubts {

@@ -15,9 +15,13 @@ fn is_owned((holder, held): &(Key, Lock), key: Key) -> bool {
 }
 
 impl Locks {
-    pub fn in_the_way(&self, key: Key, lock: Lock) -> Option<Lock> {
-        let others = self.0.iter().filter(|it| !(it.1.family == lock.family && is_owned(it, key)));
-        others.map(|(_, held)| *held).find(|held| {
+    pub fn all(&self) -> impl Iterator<Item = Lock> {
+        self.0.iter().map(|(_, held)| *held)
+    }
+
+    pub fn in_the_way(&self, key: Key, lock: Lock) -> impl Iterator<Item = (Key, Lock)> {
+        let others = self.0.iter().filter(move |it| !(it.1.family == lock.family && is_owned(it, key)));
+        others.copied().filter(move |(_, held)| {
             (held.family == LockFamily::Flock) == (lock.family == LockFamily::Flock)
                 && held.start < lock.end
                 && lock.start < held.end
@@ -27,7 +31,7 @@ impl Locks {
     }
 
     pub fn set(&mut self, key: Key, lock: Lock) -> Result<()> {
-        let is_free = self.in_the_way(key, lock).is_none();
+        let is_free = self.in_the_way(key, lock).next().is_none();
         // `flock` gives up the old lock in any case, or two that convert theirs would wait for each other.
         if is_free || lock.family == LockFamily::Flock {
             let own: Vec<_> = self.0.extract_if(.., |it| it.1.family == lock.family && is_owned(it, key)).collect();

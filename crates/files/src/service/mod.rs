@@ -7,6 +7,8 @@ mod disk;
 mod errands;
 mod grants;
 mod handover;
+mod kernel_locks;
+mod locking;
 mod locks;
 mod nameless;
 mod open_files;

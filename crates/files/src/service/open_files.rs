@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::aliases::Aliases;
 use super::claims::Claims;
 use super::disk;
+use super::locking::Locking;
 use super::locks::Locks;
 use super::nameless::Name;
 use super::paths::{Paths, errno};
@@ -35,6 +36,7 @@ pub(super) struct OpenFiles {
     pub files: HashMap<FileId, Usage>,
     pub claims: Claims,
     pub aliases: Aliases,
+    pub locking: Locking,
     pub undo_log: Option<UndoLog>,
     /// The folder of the launcher's records, if it keeps any; whether it syncs them; and what they lack.
     pub records: Option<PathBuf>,
@@ -73,7 +75,7 @@ pub(super) struct Usage {
     last_seen: Option<(u64, Timestamp)>,
     /// By rank, the inode that a process of it may be writing directly.
     pub granted: HashMap<u32, Inode>,
-    locks: Locks,
+    pub locks: Locks,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -101,6 +103,7 @@ impl OpenFiles {
             files: HashMap::new(),
             claims: Claims::default(),
             aliases: Aliases::default(),
+            locking: Locking::default(),
             undo_log: None,
             records: None,
             syncs: false,
@@ -166,6 +169,7 @@ impl OpenFiles {
         self.aliases.insert(real_id, id);
         self.kept_path(id).filter(|_| self.kept.remove(&id)).map(std::fs::remove_file);
         self.doubt_path(id);
+        self.notice = self.take_locks_again(id).or(self.notice.take());
         Ok(())
     }
 
@@ -256,7 +260,11 @@ impl OpenFiles {
     }
 
     fn apply(&mut self, rank: u32, request: &Request) -> Result<Answer> {
+        self.locking.end_wait(rank);
         match *request {
+            Request::Lock { handle, lock, waits } => self.lock((rank, handle), lock, waits).map(|()| Answer::Done),
+            Request::TestLock { handle, lock } => self.test_lock((rank, handle), lock).map(Answer::Lock),
+            Request::Unlock { handle } => self.unlock((rank, handle)).map(|()| Answer::Done),
             Request::Open { handle, path, flags, mode, prefetch } => {
                 self.open(rank, handle, path, OFlags::from_bits_retain(flags), mode)?;
                 self.view(rank, handle, 0, prefetch, false).inspect_err(|_| self.close(rank, handle))
@@ -326,9 +334,6 @@ impl OpenFiles {
                     }
                 }
             }
-            Request::Lock { lock, .. } => usage.locks.set((rank, handle), lock)?,
-            Request::TestLock { lock, .. } => return Ok(Answer::Lock(usage.locks.in_the_way((rank, handle), lock))),
-            Request::Unlock { .. } => usage.locks.release((rank, handle)),
             Request::List { .. } => return disk::list(file),
             Request::SetMode { .. } | Request::SetTimes { .. } if !changeable => {
                 self.notice = Some(self.paths.policy.refusal(name.as_ref(), Access::Write));
@@ -412,6 +417,7 @@ impl OpenFiles {
         }
         if usage.users.is_empty() {
             self.files.remove(&opened.id);
+            self.locking.forget(opened.id);
             if let Some(kept) = self.kept_path(opened.id).filter(|_| self.kept.remove(&opened.id)) {
                 std::fs::remove_file(kept).ok();
                 if opened.file.metadata().is_ok_and(|it| it.nlink() == 0) {

@@ -76,10 +76,12 @@ pub enum Request<'a> {
         size: u64,
         grow_only: bool,
     },
-    /// Takes, changes or releases a lock. Fails with `EAGAIN` if another is in the way.
+    /// Takes, changes or releases a lock. Fails with `EAGAIN` if another is in the way, or with `EDEADLK` if the rank
+    /// `waits`, by asking again, and would do so for ever.
     Lock {
         handle: Handle,
         lock: Lock,
+        waits: bool,
     },
     /// Answered by [`Answer::Lock`], with one that is in the way.
     TestLock {

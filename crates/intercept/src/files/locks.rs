@@ -1,4 +1,4 @@
-//! `flock`, and the record locks of `fcntl`. The launcher keeps them, so they hold among the job's ranks.
+//! `flock`, and the record locks of `fcntl`. The launcher keeps them, and takes its kernel's for them.
 
 use holdfast_files::wire::{Answer, Lock, LockFamily, LockMode, Request};
 use libc::c_int;
@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use super::decode::Call;
 use super::descriptors::Operation;
-use super::{Entered, Files, order};
+use super::{Entered, Files, enter, order};
+use crate::interruptions::Interruptions;
 
 pub(super) const LOCK_COMMANDS: [c_int; 6] =
     [libc::F_GETLK, libc::F_SETLK, libc::F_SETLKW, libc::F_OFD_GETLK, libc::F_OFD_SETLK, libc::F_OFD_SETLKW];
@@ -40,16 +41,24 @@ pub(super) fn carry_out(mut files: Entered, descriptor: c_int, call: LockCall) -
             (files.record_lock(descriptor, command, range)?, matches!(command, libc::F_SETLKW | libc::F_OFD_SETLKW))
         }
     };
-    let mut pause = PAUSE_MIN;
+    match files.client.lock(handle, lock, waits) {
+        Err(Errno::AGAIN) if waits => drop(files),
+        result => return result.map(|()| 0),
+    }
+    let (mut pause, interruptions) = (PAUSE_MIN, Interruptions::hold_back());
     loop {
-        match files.client.lock(handle, lock) {
-            Err(Errno::AGAIN) if waits => drop(files),
-            result => return result.map(|()| 0),
+        if interruptions.sleep(pause) {
+            // The launcher takes any other request for the end of the wait.
+            enter().map(|mut files| files.client.request(&Request::Settle));
+            return Err(Errno::INTR);
         }
-        std::thread::sleep(pause);
         pause = PAUSE_MAX.min(2 * pause);
         let entered = order::enter_for(&Call::Lock(descriptor, LockCall::Whole(0)));
-        files = entered.filter(|files| files.handle_of(descriptor) == Some(handle)).ok_or(Errno::BADF)?;
+        let mut files = entered.filter(|files| files.handle_of(descriptor) == Some(handle)).ok_or(Errno::BADF)?;
+        match files.client.lock(handle, lock, true) {
+            Err(Errno::AGAIN) => {}
+            result => return result.map(|()| 0),
+        }
     }
 }
 

@@ -1,0 +1,131 @@
+//! Grants a rank a lock if neither another rank nor any other process is in its way, and finds ranks that wait in a circle.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
+
+use rustix::io::{Errno, Result};
+
+use super::kernel_locks::KernelLocks;
+use super::locks::Locks;
+use super::open_files::{Key, OpenFiles};
+use crate::wire::{FileId, Lock, LockFamily, LockMode};
+
+/// None of this is on record. The next launcher takes the kernel's locks again, and ranks that wait ask it too.
+#[derive(Default)]
+pub(super) struct Locking {
+    kernel: HashMap<FileId, KernelLocks>,
+    /// The files whose locks could not be taken again. A launcher that stands still may keep them for ever.
+    contested: HashSet<FileId>,
+    /// By rank, the record lock that it waits for.
+    waits: HashMap<u32, (FileId, Key, Lock)>,
+}
+
+impl Locking {
+    pub fn end_wait(&mut self, rank: u32) {
+        self.waits.remove(&rank);
+    }
+
+    pub fn forget(&mut self, id: FileId) {
+        self.kernel.remove(&id);
+    }
+}
+
+impl OpenFiles {
+    pub(super) fn lock(&mut self, key: Key, lock: Lock, waits: bool) -> Result<()> {
+        let id = self.id_of(key)?;
+        let is_free = self.locks(id).in_the_way(key, lock).next().is_none()
+            && (lock.mode == LockMode::Unlocked || self.take_at_kernel(id, lock)?);
+        if is_free {
+            self.locks(id).set(key, lock)?;
+            // Its last holder may have been no rank.
+            self.files.entry(id).and_modify(|usage| usage.changes += u64::from(lock.mode != LockMode::Unlocked));
+        } else if lock.family == LockFamily::Flock {
+            self.locks(id).set(key, Lock { mode: LockMode::Unlocked, ..lock })?;
+        }
+        self.release_at_kernel(id);
+        if !is_free && waits && lock.family == LockFamily::Process {
+            if self.would_wait_for_itself((id, key, lock)) {
+                return Err(Errno::DEADLK);
+            }
+            self.locking.waits.insert(key.0, (id, key, lock));
+        }
+        if is_free { Ok(()) } else { Err(Errno::AGAIN) }
+    }
+
+    pub(super) fn test_lock(&mut self, key: Key, lock: Lock) -> Result<Option<Lock>> {
+        let id = self.id_of(key)?;
+        let of_rank = self.locks(id).in_the_way(key, lock).next().map(|(_, held)| held);
+        let found = of_rank.or_else(|| self.kernel_locks(id).ok()?.in_the_way(lock));
+        self.release_at_kernel(id);
+        Ok(found.filter(|_| of_rank.is_some() || !self.locking.contested.contains(&id)))
+    }
+
+    pub(super) fn unlock(&mut self, key: Key) -> Result<()> {
+        let id = self.id_of(key)?;
+        self.locks(id).release(key);
+        self.release_at_kernel(id);
+        Ok(())
+    }
+
+    /// For a new launcher, or a copy of the file. What it gives is for the user, and goes on from "a rank ".
+    pub(super) fn take_locks_again(&mut self, id: FileId) -> Option<String> {
+        self.locking.forget(id);
+        let held: Vec<_> = self.locks(id).all().collect();
+        let refused = held.into_iter().filter(|lock| self.take_at_kernel(id, *lock) != Ok(true)).count();
+        let name = self.handles_of(id).next().filter(|_| refused > 0)?.name.clone();
+        self.locking.contested.insert(id);
+        Some(format!(
+            "holds a lock on {name}, but so does the last launcher or another process. From now on that file's locks may \
+             hold among ranks only"
+        ))
+    }
+
+    fn id_of(&self, key: Key) -> Result<FileId> {
+        self.handles.get(&key).map(|opened| opened.id).ok_or(Errno::BADF)
+    }
+
+    fn locks(&mut self, id: FileId) -> &mut Locks {
+        &mut self.files.get_mut(&id).expect("an open file has a usage").locks
+    }
+
+    fn kernel_locks(&mut self, id: FileId) -> Result<&KernelLocks> {
+        Ok(match self.locking.kernel.entry(id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let opened = self.handles.values().find(|opened| opened.id == id).ok_or(Errno::BADF)?;
+                entry.insert(KernelLocks::on(&opened.file, opened.changeable)?)
+            }
+        })
+    }
+
+    fn take_at_kernel(&mut self, id: FileId, lock: Lock) -> Result<bool> {
+        match self.kernel_locks(id) {
+            Ok(kernel) => Ok(kernel.set(lock) || self.locking.contested.contains(&id)),
+            Err(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(Errno::NOLCK),
+            // No other process can open it either.
+            Err(_) => Ok(true),
+        }
+    }
+
+    fn release_at_kernel(&mut self, id: FileId) {
+        let locks = &self.files[&id].locks;
+        if locks.all().next().is_none() {
+            self.locking.forget(id);
+        }
+        self.locking.kernel.get(&id).inspect(|kernel| kernel.retain(locks.all()));
+    }
+
+    /// As in Linux, only processes' record locks count.
+    fn would_wait_for_itself(&self, wait: (FileId, Key, Lock)) -> bool {
+        let (rank, mut waits, mut seen) = (wait.1.0, vec![wait], HashSet::new());
+        while let Some((id, key, lock)) = waits.pop() {
+            let in_the_way = self.files.get(&id).into_iter().flat_map(|usage| usage.locks.in_the_way(key, lock));
+            for ((holder, _), held) in in_the_way {
+                if held.family == LockFamily::Process && seen.insert(holder) {
+                    waits.extend(self.locking.waits.get(&holder));
+                }
+            }
+        }
+        seen.contains(&rank)
+    }
+}
