@@ -1,37 +1,63 @@
-//! Child processes and sockets, whose effects no replay can repeat or undo. `system`, and `popen` for writing,
-//! are made safe; the rest is named.
+//! The calls that start commands and child processes, and those whose effects no replay can repeat or undo, which are named.
 
 use libc::{FILE, c_char, c_int, pid_t, posix_spawn_file_actions_t as Actions, posix_spawnattr_t as Attributes};
+use rustix::io::{Errno, Result};
 use std::ffi::CStr;
 
 use crate::files;
-use crate::kernel::{interpose, returned};
+use crate::files::children::{self, Way};
+use crate::kernel::{hidden, interpose, last_error, returned};
 
 type Strings = *const *mut c_char;
 
 fn child_notice(what: &str) -> String {
     format!(
-        "started a child process ({what}). It runs on the rank's machine, and again on a replay; Holdfast does not \
-         protect what it reads or writes. A command given to system() runs exactly once, in the launcher's directory"
+        "started a child process ({what}). It runs on the rank's machine and sees the files there. If a replay must run it \
+         again, and it would change files twice, the job stops. A command given to system() runs exactly once, in the \
+         launcher's directory"
     )
 }
 
+/// Does something only for a fork within libc, as in `forkpty`.
 pub(crate) extern "C" fn before_fork() {
-    files::before_child(|| child_notice("by fork"));
+    children::note_other_channel();
+    files::before_child(|| {
+        "started a child process by forkpty or daemon. It runs on the rank's machine, and again on a replay; Holdfast does \
+         not protect what it reads or writes"
+            .into()
+    });
 }
 
-/// Runs `spawn` with files left to the kernel: its child calls libc while it still shares this process's memory.
+/// # Safety
+/// As for `fork`.
+pub(crate) unsafe fn fork_for(way: Way) -> Result<usize> {
+    // SAFETY: that is the type of libc's function.
+    let real =
+        || usize::try_from(unsafe { hidden!("fork", unsafe extern "C" fn() -> pid_t)() }).map_err(|_| last_error());
+    children::start(way, || child_notice("by fork"), real)
+}
+
+/// `spawn` is `posix_spawn`, given the place for the child's id.
 ///
 /// # Safety
-/// `name` must be a C string.
-unsafe fn spawning<T>(name: *const c_char, spawn: impl FnOnce() -> T) -> T {
+/// `name` must be a C string, and `pid` null or valid.
+unsafe fn spawning(name: *const c_char, pid: *mut pid_t, spawn: impl FnOnce(*mut pid_t) -> c_int) -> c_int {
+    let mut own = 0;
+    let real = || match spawn(&raw mut own) {
+        0 => Ok(own as usize),
+        error => Err(Errno::from_raw_os_error(error)),
+    };
     // SAFETY: the caller says so.
-    files::before_child(|| child_notice(&unsafe { CStr::from_ptr(name) }.to_string_lossy()));
-    let _suspended = files::enter();
-    spawn()
+    unsafe {
+        let started = children::start(Way::Spawn, || child_notice(&CStr::from_ptr(name).to_string_lossy()), real);
+        pid.as_mut().zip(started.ok()).into_iter().for_each(|(pid, started)| *pid = started as pid_t);
+        started.map_or_else(|error| error.raw_os_error(), |_| 0)
+    }
 }
 
 interpose! {
+    fn fork() -> pid_t = |_| returned(fork_for(Way::Fork)) as pid_t;
+
     fn system(command: *const c_char) -> c_int = |real| {
         let ran = (!command.is_null()).then(|| files::run(CStr::from_ptr(command).to_bytes()));
         ran.flatten().map_or_else(|| real(command), |status| returned(status) as c_int)
@@ -40,7 +66,14 @@ interpose! {
     fn popen(command: *const c_char, mode: *const c_char) -> *mut FILE = |real| {
         let writes = CStr::from_ptr(mode).to_bytes().starts_with(b"w");
         let filter = writes.then(|| files::filters::open(CStr::from_ptr(command).to_bytes())).flatten();
-        filter.unwrap_or_else(|| spawning(command, || real(command, mode)))
+        filter.unwrap_or_else(|| {
+            let (mut stream, notice) = (std::ptr::null_mut(), || child_notice(&CStr::from_ptr(command).to_string_lossy()));
+            let started = children::start(Way::Spawn, notice, || {
+                stream = real(command, mode);
+                if stream.is_null() { Err(last_error()) } else { Ok(children::spawned()) }
+            });
+            if returned(started) < 0 { std::ptr::null_mut() } else { stream }
+        })
     };
 
     fn pclose(stream: *mut FILE) -> c_int =
@@ -49,18 +82,19 @@ interpose! {
     fn posix_spawn(
         pid: *mut pid_t, path: *const c_char, actions: *const Actions, attributes: *const Attributes,
         arguments: Strings, environment: Strings
-    ) -> c_int = |real| spawning(path, || real(pid, path, actions, attributes, arguments, environment));
+    ) -> c_int = |real| spawning(path, pid, |pid| real(pid, path, actions, attributes, arguments, environment));
 
     fn posix_spawnp(
         pid: *mut pid_t, name: *const c_char, actions: *const Actions, attributes: *const Attributes,
         arguments: Strings, environment: Strings
-    ) -> c_int = |real| spawning(name, || real(pid, name, actions, attributes, arguments, environment));
+    ) -> c_int = |real| spawning(name, pid, |pid| real(pid, name, actions, attributes, arguments, environment));
 
     // Other files in /dev/shm start as the job's.
     fn shm_open(name: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int = |real| {
         if flags & (libc::O_ACCMODE | libc::O_CREAT) != libc::O_RDONLY {
             files::report(|| files::SHARED_MEMORY_NOTICE.into());
         }
+        children::note_other_channel();
         let _suspended = files::enter();
         real(name, flags, mode)
     };
@@ -75,6 +109,7 @@ interpose! {
         if matches!(domain, libc::AF_INET | libc::AF_INET6) {
             files::report(|| "opened a network socket; what passes through it is neither recorded nor replayed".into());
         }
+        children::note_other_channel();
         real(domain, kind, protocol)
     };
 }

@@ -176,7 +176,12 @@ fn on_processes() -> Table {
         (&[c"getsid"], same!(SYS_getsid)),
         (&[c"sched_setaffinity"], same!(SYS_sched_setaffinity)),
         // The child of a real vfork would change this process's table of files.
-        (&[c"vfork"], replacement!(|_| usize::try_from(fork()).map_err(|_| crate::kernel::last_error()))),
+        (&[c"vfork"], replacement!(|_| crate::children::fork_for(files::children::Way::Vfork))),
+        (&[c"execve"], same!(SYS_execve)),
+        (&[c"wait4"], same!(SYS_wait4)),
+        (&[c"waitpid"], replacement!(|pid, status, options| call(SYS_wait4, [pid, status, options]))),
+        (&[c"wait"], replacement!(|status| call(SYS_wait4, [usize::MAX, status]))),
+        (&[c"waitid"], replacement!(|kind, id, into, options| call(SYS_waitid, [kind, id, into, options]))),
         (&[c"syscall"], replacement!(|number, a, b, c, d, e, f| dispatch(number as c_long, [a, b, c, d, e, f]))),
     ]
 }

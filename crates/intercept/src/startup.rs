@@ -40,6 +40,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         },
         after_snapshot: |restored| {
             files::direct::after_snapshot(restored);
+            files::children::after_snapshot(restored);
             clocks::after_snapshot(restored);
         },
         before_send: files::settle,

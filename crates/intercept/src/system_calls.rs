@@ -12,6 +12,7 @@ use crate::{clocks, files, from_program, hardware, identity, pipes, random, wait
 /// The arguments must be valid for the call.
 #[inline]
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
+    files::children::prepare_if_child();
     // SAFETY: the caller says so.
     unsafe { carry_out(number, arguments).map(|result| pipes::finish_write(number, arguments, result)) }
 }
@@ -31,9 +32,11 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
             libc::SYS_kill => {
                 arguments[0] = identity::to_kernel(first as c_int) as usize;
                 identity::note_signal(arguments[0] as c_int, second as c_int);
+                return files::dispatch(number, arguments);
             }
             libc::SYS_tgkill | libc::SYS_getpgid | libc::SYS_getsid => {
                 arguments[0] = identity::to_kernel(first as c_int) as usize;
+                return files::dispatch(number, arguments);
             }
             libc::SYS_sched_setaffinity => {
                 hardware::forget_cores();

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crate::file_order::{self, FILE_CALL};
 use crate::installed::INSTALLED;
+use crate::keyed::KEYED;
 use crate::link::seconds;
 use crate::runtime::Runtime;
 use crate::unnumbered::{self, UNNUMBERED};
@@ -89,7 +90,7 @@ impl Runtime {
         loop {
             let (arena, mut replay) = (&self.link.arena, self.link.ticket.replay);
             let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
-            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED) || header.index > self.journal.index {
+            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED) || header.index > self.journal.index {
                 return Some(header);
             }
             self.set_aside(header);
@@ -105,6 +106,10 @@ impl Runtime {
             let mut record = file_order::Record::default();
             self.take_record(&mut record);
             self.file_order.set_aside(record);
+        } else if header.kind == KEYED {
+            let mut record = vec![0; header.length as usize];
+            self.take_record(&mut record);
+            self.keyed.set_aside(&record);
         } else {
             let mut record = unnumbered::Record::default();
             self.take_record(&mut record);

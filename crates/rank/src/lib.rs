@@ -11,6 +11,7 @@ mod heap;
 mod hooks;
 mod installed;
 mod journal;
+mod keyed;
 mod link;
 mod lull;
 mod polling;
@@ -36,7 +37,9 @@ pub use hooks::{
     Hooks, ToldAlone, arm_before_send, before_output, heard, note_loading, note_told_alone, set_hooks, told_alone,
 };
 pub use installed::note_installed;
-pub use runtime::{Caller, World, attach, attach_until_exec, caller, recording, under_agent};
+pub use keyed::{earlier_record, leave_record};
+pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};
+pub use snapshot::defer_snapshots;
 pub use turns::{Call, allow_threads, among_threads, wait_among_threads};
 
 use holdfast_protocol::Rank;
@@ -44,6 +47,10 @@ use holdfast_shm::Note;
 use runtime::{enter, try_enter, visit};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
+
+/// The addresses at which the runtime maps what it shares: snapshots' buffers, and the arena.
+pub const OWN_MAPPINGS: std::ops::Range<usize> =
+    holdfast_image::RESERVED.start as usize..holdfast_shm::Arena::IN_RANKS.end;
 
 const FILES: Port = Port { peer: Rank::LAUNCHER.0, lane: Lane::Files };
 /// The outcome kind of [`wall_time`].
@@ -149,7 +156,7 @@ pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
     chosen
 }
 
-/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 250, is checked on replay.
+/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 249, is checked on replay.
 pub fn outcome<const N: usize>(kind: u8, live: impl FnOnce() -> [u8; N]) -> [u8; N] {
     let Some(mut runtime) = try_enter() else { return live() };
     let mut bytes = [0; N];

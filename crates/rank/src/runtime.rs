@@ -12,6 +12,7 @@ use crate::deadlock::Elapsed;
 use crate::direct::Direct;
 use crate::file_order::FileOrder;
 use crate::journal::Journal;
+use crate::keyed::Keyed;
 use crate::link::Link;
 use crate::lull::Lull;
 use crate::polling::BusyWait;
@@ -42,6 +43,7 @@ pub(crate) struct Runtime {
     pub file_order: FileOrder,
     /// The paths that [`crate::installed`] has recorded since the last snapshot.
     pub installed: BTreeSet<Vec<u8>>,
+    pub keyed: Keyed,
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
     pub snapshot_wanted: bool,
@@ -291,6 +293,17 @@ impl Drop for Entered {
     }
 }
 
+/// Has the job end with code 1 and this line once the caller has killed the rank, with which it shares its memory but no
+/// thread. Calls nothing of libc's, and keeps the runtime for good.
+pub fn abort_from_outside(message: String) {
+    SHARED.visitors.fetch_add(1, SeqCst);
+    while SHARED.busy.compare_exchange(0, usize::MAX, Acquire, Relaxed).is_err() {
+        rustix::thread::sched_yield();
+    }
+    // SAFETY: `busy` has just been taken.
+    unsafe { &mut *SHARED.runtime.get() }.as_mut().expect("attached").link.note(&Note::Abort { code: 1, message });
+}
+
 pub(crate) fn exit(code: i32) -> ! {
     // SAFETY: it has no preconditions.
     unsafe { libc::_exit(code) }
@@ -307,6 +320,7 @@ impl Runtime {
             unnumbered: Unnumbered::default(),
             file_order: FileOrder::default(),
             installed: BTreeSet::new(),
+            keyed: Keyed::default(),
             rerun: Rerun::from_environment(link.ticket.rank),
             busy_wait: BusyWait::default(),
             snapshot_wanted: false,

@@ -2,6 +2,7 @@
 
 use holdfast_image::{Capture, Exclusions, RESTORE_FAILED, capture_then, detach_from_files};
 use holdfast_shm::{Arena, Mail, Note, descriptors};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use crate::link::{Link, inherited, seconds};
@@ -9,6 +10,13 @@ use crate::lull::Lull;
 use crate::runtime::{Runtime, exit};
 use crate::{heap, hooks};
 use rustix::time::ClockId;
+
+static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
+
+/// Says whether snapshots must wait for now, on every thread.
+pub fn defer_snapshots(is_deferred: bool) {
+    IS_DEFERRED.store(is_deferred, SeqCst);
+}
 
 impl Runtime {
     #[inline]
@@ -22,7 +30,7 @@ impl Runtime {
     fn attend(&mut self) {
         self.read_mail();
         // A checkpoint ends between messages, so that a log can be read as messages from there.
-        let can_stop = self.snapshot_wanted && !self.snapshots_barred && self.unsent == 0;
+        let can_stop = self.snapshot_wanted && !self.snapshots_barred && !IS_DEFERRED.load(SeqCst) && self.unsent == 0;
         if can_stop && self.lull.as_mut().is_none_or(Lull::has_come) {
             (self.snapshot_wanted, self.lull) = (false, None);
             self.snapshot();
@@ -120,6 +128,7 @@ impl Runtime {
         self.direct.after_restore();
         self.elapsed.after_restore();
         self.file_order.after_restore();
+        self.keyed.after_restore();
         self.read_mail();
         if self.finalized {
             self.link.note(&Note::Finalized);

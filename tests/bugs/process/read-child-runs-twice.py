@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M12. Expected to fail.
+# Bug M12.
 """What a rank appends to a file through a child that it reads from must be there once after a replay, or the job must not end with code 0."""
 import sys
 sys.dont_write_bytecode = True

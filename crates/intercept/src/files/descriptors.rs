@@ -33,9 +33,9 @@ pub(super) type Descriptors = BTreeMap<c_int, Rc<RefCell<Description>>>;
 /// What duplicates of a descriptor share.
 pub(super) struct Description {
     pub backing: Backing,
-    flags: c_int,
+    pub flags: c_int,
     /// None after an append, until it is needed.
-    position: Option<u64>,
+    pub position: Option<u64>,
     /// Whether opening it made or emptied the file.
     is_new: bool,
 }
@@ -297,7 +297,7 @@ impl Files {
         Ok(())
     }
 
-    fn operate_on(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {
+    pub(super) fn operate_on(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {
         match operation {
             Operation::Read { into, at } => {
                 let start = at.map_or_else(|| self.position(description), unsigned)?;

@@ -3,6 +3,7 @@
 //! An open job file is an object in this process's memory, so a checkpoint holds it and a restore has nothing to
 //! reopen. The kernel knows only a placeholder that keeps its number taken.
 
+pub(crate) mod children;
 mod decode;
 mod descriptors;
 pub(crate) mod direct;
@@ -49,6 +50,7 @@ pub(crate) struct Launcher;
 
 impl Link for Launcher {
     fn send(&mut self, bytes: &[u8]) {
+        children::note_request();
         holdfast_rank::to_launcher(bytes);
     }
 
@@ -130,6 +132,11 @@ fn this_thread() -> usize {
     unsafe { libc::pthread_self() as usize }
 }
 
+/// Whether this thread is in the middle of a file call.
+fn is_entered() -> bool {
+    SHARED.user.load(Relaxed) == this_thread()
+}
+
 fn lock() -> Option<Entered> {
     let thread = this_thread();
     while let Err(user) = SHARED.user.compare_exchange(0, thread, Acquire, Relaxed) {
@@ -203,6 +210,10 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
 /// The arguments must be valid for the call.
 pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Result<usize> {
     // SAFETY: the caller says so.
+    if let Some(result) = unsafe { children::dispatch(number, arguments) } {
+        return result;
+    }
+    // SAFETY: the caller says so.
     let call = unsafe { decode::decode(number, arguments) };
     if early::is_on() {
         // SAFETY: the caller says so.
@@ -259,6 +270,7 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     if code != 0 && !holdfast_rank::recording() {
         return code;
     }
+    children::finish(code == 0);
     let code = if !filters::close_all() && code == 0 { 1 } else { code };
     enter().map_or(code, |mut files| {
         let code = if code == 0 && !files.finish_scratch() { 1 } else { code };

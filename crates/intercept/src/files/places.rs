@@ -57,6 +57,7 @@ pub(super) enum Place {
     Descriptor(i32),
 }
 
+#[derive(Clone)]
 pub(super) struct Places {
     launched_in: Vec<u8>,
     /// Folders that the user says are alike on every machine.

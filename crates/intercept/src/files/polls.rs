@@ -1,10 +1,11 @@
-//! `poll` and `select` of standard input. The kernel has only its placeholder, which is always readable.
+//! `poll` and `select` of standard input, of which the kernel has only a placeholder that is always readable; and of children's pipes.
 
 use libc::{POLLIN, POLLRDNORM, c_int, fd_set, nfds_t, pollfd, timeval};
 
+use super::children::{is_transcribed, observe_call};
 use super::descriptors::is_ours;
 use super::enter;
-use crate::kernel::interpose;
+use crate::kernel::{interpose, last_error, returned};
 
 /// A longer wait asks the launcher again after so many microseconds.
 const SLICE: i64 = 50_000;
@@ -25,9 +26,17 @@ fn in_slices(left: &mut i64, mut wait: impl FnMut(i64) -> c_int) -> c_int {
     }
 }
 
+fn as_result(returned: c_int) -> rustix::io::Result<usize> {
+    usize::try_from(returned).map_err(|_| last_error())
+}
+
 interpose! {
     fn poll(list: *mut pollfd, count: nfds_t, timeout: c_int) -> c_int = |real| {
         let entries = || (0..count as usize).map(|index| &mut *list.add(index));
+        if entries().any(|entry| is_transcribed(entry.fd)) {
+            let places = |_| vec![(list as usize, count as usize * size_of::<pollfd>())];
+            return returned(observe_call((libc::SYS_poll, 0), places, || as_result(real(list, count, timeout)))) as c_int;
+        }
         if !entries().any(|entry| is_ours(entry.fd)) {
             return real(list, count, timeout);
         }
@@ -44,6 +53,13 @@ interpose! {
     };
 
     fn select(count: c_int, reads: *mut fd_set, writes: *mut fd_set, errors: *mut fd_set, timeout: *mut timeval) -> c_int = |real| {
+        let is_asked = |it| [reads, writes].into_iter().any(|set| !set.is_null() && libc::FD_ISSET(it, set));
+        if (0..count.min(libc::FD_SETSIZE as c_int)).any(|it| is_asked(it) && is_transcribed(it)) {
+            let sets = [reads, writes, errors].map(|set| (set as usize, (count as usize).div_ceil(8)));
+            let places = |_| [&sets[..], &[(timeout as usize, size_of::<timeval>())]].concat();
+            let live = || as_result(real(count, reads, writes, errors, timeout));
+            return returned(observe_call((libc::SYS_select, 0), places, live)) as c_int;
+        }
         let is_whole = !reads.is_null() && count as usize <= libc::FD_SETSIZE;
         let ours = || (0..count).filter(|&descriptor| is_ours(descriptor) && libc::FD_ISSET(descriptor, reads));
         if !is_whole || ours().next().is_none() {

@@ -1,0 +1,250 @@
+//! Watches a child that an earlier process of the rank has run already, and stops the job before it does lasting harm.
+//!
+//! The kernel holds each of its calls that opens or changes a name until the monitor has judged it (`seccomp_unotify(2)`).
+//! Nothing here may call libc.
+
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, c_int, c_long, pid_t, sock_filter};
+use rustix::fs::{FileType, Stat};
+use rustix::io::Result;
+use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
+use std::collections::BTreeSet;
+use std::io::{IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
+
+use super::monitor::{close, exclusively, pause};
+use crate::files::descriptors::on_placeholder;
+use crate::files::names::shown;
+use crate::files::places::{Place, Places, is_bytecode, tidy};
+use crate::files::{Files, borrowed};
+use crate::kernel;
+
+#[rustfmt::skip]
+const WATCHED: [c_long; 17] = {
+    use libc::*;
+    [
+        SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_truncate, SYS_mkdir, SYS_mkdirat, SYS_rmdir, SYS_unlink,
+        SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_symlink, SYS_symlinkat,
+    ]
+};
+/// `SECCOMP_IOCTL_NOTIF_RECV`, `SECCOMP_IOCTL_NOTIF_SEND` and `AUDIT_ARCH_X86_64`.
+const RECEIVE: usize = 0xc050_2100;
+const SEND: usize = 0xc018_2101;
+const X86_64: u32 = 0xc000_003e;
+const UNWATCHED: &str = "and this machine's kernel cannot show whether it changes files (that needs Linux 5.5)";
+
+pub(super) struct Guard {
+    rank: u32,
+    process: pid_t,
+    places: Places,
+    /// When the child was first started, in nanoseconds of the Unix epoch.
+    first_start: u64,
+    /// The rank has used no file since. So a file that the child makes anew is the one that the job will go on with.
+    is_last_act: bool,
+    made: BTreeSet<Vec<u8>>,
+    read: BTreeSet<Vec<u8>>,
+}
+
+/// What a call does with a name.
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    Read,
+    /// Opens it for writing, and leaves its contents.
+    Update,
+    Replace,
+    /// Fails if it exists.
+    Create,
+    MakeFolder,
+    Remove,
+    /// Appends, truncates or renames.
+    Change,
+}
+
+fn opening(flags: u64) -> Use {
+    let has = |wanted: c_int| flags as c_int & wanted == wanted;
+    match () {
+        _ if has(libc::O_TMPFILE) || flags as c_int & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == 0 => {
+            Use::Read
+        }
+        _ if has(libc::O_CREAT | libc::O_EXCL) => Use::Create,
+        _ if has(libc::O_TRUNC) => Use::Replace,
+        _ if has(libc::O_APPEND) => Use::Change,
+        _ => Use::Update,
+    }
+}
+
+pub(super) fn socket_pair() -> Result<(OwnedFd, OwnedFd)> {
+    net::socketpair(net::AddressFamily::UNIX, net::SocketType::STREAM, net::SocketFlags::CLOEXEC, None)
+}
+
+/// Puts this process and all that it will start under the guard at the other end of `socket`. Only makes system calls.
+pub(super) fn submit(socket: RawFd, monitor: pid_t) {
+    let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
+    let mut steps = [step(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, 0, 0); WATCHED.len() + 5];
+    // The architecture, and the call's number.
+    steps[0] = step(BPF_LD | BPF_W | BPF_ABS, 4, 0, 0);
+    steps[1] = step(BPF_JMP | BPF_JEQ | BPF_K, X86_64, 0, WATCHED.len() as u8 + 1);
+    steps[2] = step(BPF_LD | BPF_W | BPF_ABS, 0, 0, 0);
+    for (index, number) in WATCHED.into_iter().enumerate() {
+        steps[3 + index] = step(BPF_JMP | BPF_JEQ | BPF_K, number as u32, (WATCHED.len() - index) as u8, 0);
+    }
+    steps[WATCHED.len() + 4] = step(BPF_RET | BPF_K, libc::SECCOMP_RET_USER_NOTIF, 0, 0);
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    on_placeholder(libc::SYS_prctl, [libc::PR_SET_PTRACER, monitor, 0]).ok();
+    let arguments = [libc::SECCOMP_SET_MODE_FILTER as usize, flags as usize, &raw const program as usize, 0, 0, 0];
+    // SAFETY: the kernel only reads the program, whose length it is told.
+    let listener = unsafe { kernel::call(libc::SYS_seccomp, arguments) }.and_then(|it| borrowed(it as RawFd));
+    let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let (mut rights, listeners) = (SendAncillaryBuffer::new(&mut room), listener.as_ref().map(std::slice::from_ref));
+    listeners.into_iter().for_each(|listeners| _ = rights.push(SendAncillaryMessage::ScmRights(listeners)));
+    borrowed(socket).and_then(|it| net::sendmsg(it, &[IoSlice::new(&[0])], &mut rights, net::SendFlags::NOSIGNAL)).ok();
+    close(socket);
+    // Without one, the monitor ends the job.
+    while listener.map(|listener| close(std::os::fd::AsRawFd::as_raw_fd(&listener))).is_err() {
+        pause();
+    }
+}
+
+/// Judges one call.
+pub(super) fn serve(guard: &mut Guard, listener: RawFd) {
+    // SAFETY: zeros are a value of that structure, and each request is given the one that it takes.
+    unsafe {
+        let control = |request, data| kernel::call(libc::SYS_ioctl, [listener as usize, request, data, 0, 0, 0]);
+        let mut call: libc::seccomp_notif = std::mem::zeroed();
+        if control(RECEIVE, &raw mut call as usize).is_err() {
+            return;
+        }
+        if let Some(harm) = exclusively(|| guard.judge(call.pid, call.data.nr.into(), call.data.args)) {
+            guard.stop(&harm);
+        }
+        let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
+        let verdict = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
+        if control(SEND, &raw const verdict as usize) == Err(rustix::io::Errno::INVAL) {
+            guard.stop(UNWATCHED);
+        }
+    }
+}
+
+/// The bytes at this address of another process, up to the end of what it has mapped there.
+fn peek(process: u32, address: u64) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; libc::PATH_MAX as usize];
+    let (local, remote) = ([bytes.as_mut_ptr() as usize, bytes.len()], [address as usize, bytes.len()]);
+    let arguments = [process as usize, local.as_ptr() as usize, 1, remote.as_ptr() as usize, 1, 0];
+    // SAFETY: each pair is an `iovec`, and only the first is of this process.
+    bytes.truncate(unsafe { kernel::call(libc::SYS_process_vm_readv, arguments) }.ok()?);
+    Some(bytes)
+}
+
+fn path_of(process: u32, folder: c_int, address: u64) -> Option<Vec<u8>> {
+    let bytes = peek(process, address)?;
+    let name = bytes.split(|&byte| byte == 0).next()?;
+    let base = match folder {
+        _ if name.starts_with(b"/") => return Some(tidy(name)),
+        libc::AT_FDCWD => format!("/proc/{process}/cwd"),
+        _ => format!("/proc/{process}/fd/{folder}"),
+    };
+    Some(tidy(&[rustix::fs::readlink(base, []).ok()?.as_bytes(), b"/", name].concat()))
+}
+
+impl Guard {
+    pub fn new(files: &Files, first_start: u64, is_last_act: bool) -> Guard {
+        let (process, places) = (rustix::process::getpid().as_raw_pid(), files.places.clone());
+        Guard { rank: files.rank, process, places, first_start, is_last_act, made: [].into(), read: [].into() }
+    }
+
+    /// Whether this file has changed since the child was first started.
+    pub fn finds_changed(&self, status: &Stat) -> bool {
+        let changed = (status.st_ctime as u64).saturating_mul(1_000_000_000).saturating_add(status.st_ctime_nsec);
+        FileType::from_raw_mode(status.st_mode).is_file() && changed > self.first_start
+    }
+
+    /// The listener that the child sends, or -1 if there is no child.
+    pub fn accept(&self, socket: RawFd) -> RawFd {
+        let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut rights, flags) = (RecvAncillaryBuffer::new(&mut room), net::RecvFlags::empty());
+        let received =
+            borrowed(socket).and_then(|it| net::recvmsg(it, &mut [IoSliceMut::new(&mut [0])], &mut rights, flags));
+        let listener = rights.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut all) => all.next().map(IntoRawFd::into_raw_fd),
+            _ => None,
+        });
+        if listener.is_none() && received.is_ok_and(|message| message.bytes > 0) {
+            self.stop(UNWATCHED);
+        }
+        listener.unwrap_or(-1)
+    }
+
+    fn stop(&self, harm: &str) {
+        holdfast_rank::abort_from_outside(format!(
+            "rank {} must run a child process again for a replay, {harm}. The job is stopped, since its answer could be \
+             wrong; a command given to system() runs exactly once",
+            self.rank
+        ));
+        on_placeholder(libc::SYS_kill, [self.process, libc::SIGKILL, 0]).ok();
+        on_placeholder(libc::SYS_exit, [0; 3]).ok();
+    }
+
+    /// The harm that the call would do, for the user.
+    fn judge(&mut self, process: u32, number: c_long, [a, b, c, d, ..]: [u64; 6]) -> Option<String> {
+        let (here, at) = (|name| (libc::AT_FDCWD, name), |folder, name| (folder as c_int, name));
+        let flags_at = |address| peek(process, address).and_then(|it| it.first_chunk().copied());
+        let uses = match number {
+            libc::SYS_open => vec![(here(a), opening(b))],
+            libc::SYS_openat => vec![(at(a, b), opening(c))],
+            libc::SYS_openat2 => {
+                vec![(at(a, b), flags_at(c).map_or(Use::Change, |it| opening(u64::from_le_bytes(it))))]
+            }
+            libc::SYS_creat => vec![(here(a), Use::Replace)],
+            libc::SYS_truncate => vec![(here(a), Use::Change)],
+            libc::SYS_mkdir => vec![(here(a), Use::MakeFolder)],
+            libc::SYS_mkdirat => vec![(at(a, b), Use::MakeFolder)],
+            libc::SYS_rmdir | libc::SYS_unlink => vec![(here(a), Use::Remove)],
+            libc::SYS_unlinkat => vec![(at(a, b), Use::Remove)],
+            libc::SYS_rename => vec![(here(a), Use::Change), (here(b), Use::Replace)],
+            libc::SYS_renameat | libc::SYS_renameat2 => vec![(at(a, b), Use::Change), (at(c, d), Use::Replace)],
+            libc::SYS_link | libc::SYS_symlink => vec![(here(b), Use::Create)],
+            libc::SYS_linkat => vec![(at(c, d), Use::Create)],
+            _ => vec![(at(b, c), Use::Create)],
+        };
+        uses.into_iter().find_map(|((folder, name), how)| match path_of(process, folder, name) {
+            Some(path) if self.allows(&path, how) => None,
+            Some(path) if how == Use::Read => Some(format!("but {}, which it reads, has changed since", shown(&path))),
+            Some(path) => Some(format!("but it would change {} a second time", shown(&path))),
+            // Yama may hide the memory of the child's own children.
+            None => (how != Use::Read).then(|| "but it may change a file a second time".into()),
+        })
+    }
+
+    fn allows(&mut self, path: &[u8], how: Use) -> bool {
+        let folders = (1..path.len()).filter(|end| path[*end] == b'/').map(|end| &path[..end]);
+        let parent = folders.clone().next_back().unwrap_or(b"/");
+        if self.places.of(path) != Place::Job
+            || is_bytecode(path)
+            || folders.chain([path]).any(|it| self.made.contains(it))
+        {
+            return true;
+        }
+        let status = rustix::fs::stat(path).ok();
+        let (exists, is_changed) = (status.is_some(), status.is_some_and(|status| self.finds_changed(&status)));
+        let is_refused = |path| rustix::fs::access(path, rustix::fs::Access::WRITE_OK) == Err(rustix::io::Errno::ROFS);
+        let makes = match how {
+            Use::Read => {
+                self.read.extend(exists.then(|| path.to_vec()));
+                return !is_changed;
+            }
+            _ if is_refused(if exists { path } else { parent }) => return true,
+            Use::MakeFolder if exists => return true,
+            Use::Remove => return !exists,
+            Use::Change => false,
+            _ if !exists => self.is_last_act || self.places.is_temporary(path),
+            // Fortran opens its inputs so. If the first run has left the file alone, so does this one.
+            Use::Update if !self.is_last_act => return !is_changed,
+            Use::Update => !is_changed,
+            Use::Replace => self.is_last_act && !self.read.contains(path),
+            Use::Create | Use::MakeFolder => false,
+        };
+        self.made.extend(makes.then(|| path.to_vec()));
+        makes
+    }
+}

@@ -1,0 +1,277 @@
+//! The descriptors that a child starts with. It gets pipes in place of the rank's streams and of the job files that it may write.
+
+use libc::{c_int, pid_t};
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
+use rustix::io::{Errno, Result};
+use rustix::pipe::{PipeFlags, pipe_with};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::rc::{Rc, Weak};
+use std::sync::atomic::{AtomicI32, AtomicPtr, Ordering::*};
+
+use super::Way;
+use super::guard::{self, Guard};
+use super::monitor::{self, Monitor, Output};
+use crate::files::descriptors::{Backing, Description, Operation, is_ours, on_placeholder};
+use crate::files::names::NameOperation;
+use crate::files::{Files, borrowed, enter, write_all};
+use crate::kernel;
+
+/// The program's descriptors are below the runtime's. Ours are above those, so that they change none of its numbers.
+pub(super) const RUNTIME: std::ops::RangeInclusive<RawFd> = 1000..=1005;
+const OWN_FROM: RawFd = 1010;
+
+/// Where a child's writes to some descriptors belong.
+#[derive(Clone)]
+pub(super) struct Destination {
+    numbers: Vec<RawFd>,
+    /// With the path, in case the rank closes it meanwhile. None for the stream that is the first of the numbers.
+    file: Option<(Weak<RefCell<Description>>, Option<Vec<u8>>)>,
+}
+
+impl Destination {
+    pub fn is_stderr(&self) -> bool {
+        self.file.is_none() && self.numbers[0] == 2
+    }
+
+    pub fn write(&self, bytes: &[u8]) {
+        let Some((description, path)) = &self.file else {
+            borrowed(self.numbers[0]).and_then(|stream| write_all(stream, bytes)).ok();
+            return;
+        };
+        let Some(mut files) = enter() else { return };
+        let (write, flags) =
+            (Operation::Write { from: vec![bytes], at: None, flags: 0 }, libc::O_WRONLY | libc::O_APPEND);
+        if let Some(description) = description.upgrade() {
+            files.operate_on(&mut description.borrow_mut(), write).ok();
+        } else if let Some(Ok(opened)) =
+            path.as_ref().map(|it| files.at_launcher(it, NameOperation::Open { flags, mode: 0 }))
+        {
+            [write, Operation::Close].into_iter().for_each(|operation| _ = files.operate(opened as c_int, operation));
+        }
+    }
+}
+
+/// What the program has open.
+#[derive(Default)]
+pub(super) struct Inventory {
+    pipes: Vec<Pipe>,
+    outputs: Vec<Destination>,
+    /// Job files that are open for reading, as this machine has them.
+    inputs: Vec<(OwnedFd, Vec<RawFd>)>,
+    /// Such as a socket, or a file of the machine's that a child could write.
+    pub has_other_channels: bool,
+}
+
+struct Pipe {
+    number: RawFd,
+    inode: u64,
+    is_readable: bool,
+}
+
+/// The program's descriptors that are the kernel's, by rising number.
+fn open_descriptors() -> Vec<(RawFd, rustix::fs::Stat, OFlags)> {
+    let folder = rustix::fs::open(c"/proc/self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+    let entries = folder.and_then(rustix::fs::Dir::new).into_iter().flatten().flatten();
+    let numbers: BTreeSet<RawFd> = entries.filter_map(|it| it.file_name().to_str().ok()?.parse().ok()).collect();
+    let describe = |number| {
+        let descriptor = borrowed(number).ok().filter(|_| !is_ours(number))?;
+        Some((number, rustix::fs::fstat(descriptor).ok()?, rustix::fs::fcntl_getfl(descriptor).ok()? & OFlags::ACCMODE))
+    };
+    numbers.range(..RUNTIME.start()).copied().filter_map(describe).collect()
+}
+
+/// The inode of the pipe that this descriptor is.
+pub(super) fn pipe_at(descriptor: RawFd) -> Option<u64> {
+    let status = borrowed(descriptor).and_then(rustix::fs::fstat).ok().filter(|_| !is_ours(descriptor))?;
+    FileType::from_raw_mode(status.st_mode).is_fifo().then_some(status.st_ino)
+}
+
+fn set_aside(descriptor: OwnedFd) -> Result<OwnedFd> {
+    rustix::io::fcntl_dupfd_cloexec(descriptor, OWN_FROM)
+}
+
+impl Inventory {
+    pub fn take(files: &mut Files, guard: Option<&Guard>) -> Inventory {
+        let mut all = Inventory::default();
+        for (number, status, access) in open_descriptors() {
+            match FileType::from_raw_mode(status.st_mode) {
+                FileType::Fifo => {
+                    all.pipes.push(Pipe { number, inode: status.st_ino, is_readable: access != OFlags::WRONLY })
+                }
+                FileType::CharacterDevice => {}
+                _ => all.has_other_channels |= access != OFlags::RDONLY,
+            }
+        }
+        for (&first, shared) in &files.descriptors {
+            let duplicates = files.descriptors.iter().filter(|(_, other)| Rc::ptr_eq(other, shared));
+            let (numbers, description) = (Vec::from_iter(duplicates.map(|(number, _)| *number)), shared.borrow());
+            match &description.backing {
+                _ if numbers[0] != first => {}
+                _ if description.flags & libc::O_ACCMODE != libc::O_RDONLY => {
+                    let file = Some((Rc::downgrade(shared), files.path_of(first)));
+                    all.outputs.push(Destination { numbers, file });
+                }
+                Backing::Job { path, .. } => {
+                    let input = open_input(&files.launchers_name(path), description.position.unwrap_or(0), guard);
+                    all.inputs.extend(input.map(|input| (input, numbers)));
+                }
+                _ => {}
+            }
+        }
+        all
+    }
+
+    /// A pipe whose other end the rank has never had is one of its streams.
+    pub fn pipes_to_children(&self, earlier: &BTreeSet<u64>) -> BTreeSet<u64> {
+        self.pipes.iter().filter(|it| it.is_readable || earlier.contains(&it.inode)).map(|it| it.inode).collect()
+    }
+
+    pub fn streams(&self, to_children: &BTreeSet<u64>) -> Vec<Destination> {
+        let others = || self.pipes.iter().filter(|pipe| !to_children.contains(&pipe.inode));
+        let duplicates = |of: &Pipe| Vec::from_iter(others().filter(|it| it.inode == of.inode).map(|it| it.number));
+        let firsts = others().filter(|pipe| duplicates(pipe)[0] == pipe.number);
+        firsts.map(|pipe| Destination { numbers: duplicates(pipe), file: None }).collect()
+    }
+
+    pub fn destinations(&self, streams: Vec<Destination>) -> Vec<Destination> {
+        [streams, self.outputs.clone()].concat()
+    }
+
+    pub fn set_up(&self, destinations: &[Destination], guard: Option<Guard>) -> Result<(Setup, Option<Monitor>)> {
+        let (mut replacements, mut outputs, mut monitors_ends) = (Vec::new(), Vec::new(), Vec::new());
+        for (input, numbers) in &self.inputs {
+            replacements.push((rustix::io::fcntl_dupfd_cloexec(input, OWN_FROM)?, numbers.clone()));
+        }
+        for destination in destinations {
+            let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
+            rustix::io::ioctl_fionbio(&reader, true)?;
+            replacements.push((set_aside(writer)?, destination.numbers.clone()));
+            outputs.push(Output::new(reader.as_raw_fd(), destination.file.is_none(), destination.is_stderr()));
+            monitors_ends.push(reader);
+        }
+        let sockets = guard.as_ref().map(|_| guard::socket_pair()).transpose()?;
+        let guard = guard.zip(sockets.as_ref().map(|(ours, _)| ours.as_raw_fd()));
+        let monitor = (guard.is_some() || !outputs.is_empty()).then(|| Monitor::start(outputs, guard)).transpose()?;
+        let socket = sockets.map(|(_, childs)| set_aside(childs)).transpose()?;
+        Ok((Setup::Run { replacements, guard: socket.zip(monitor.as_ref().map(|it| it.pid)) }, monitor))
+    }
+}
+
+/// If this machine lacks the file, or has a later version, the child's reads fail.
+fn open_input(path: &[u8], position: u64, guard: Option<&Guard>) -> Result<OwnedFd> {
+    let file = rustix::fs::open(path, OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).and_then(|file| {
+        rustix::fs::seek(&file, SeekFrom::Start(position))?;
+        let status = rustix::fs::fstat(&file)?;
+        if guard.is_some_and(|guard| guard.finds_changed(&status)) { Err(Errno::STALE) } else { Ok(file) }
+    });
+    set_aside(file.or_else(|_| rustix::fs::open(c"/dev/null", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()))?)
+}
+
+/// What a child does before anything else.
+pub(super) enum Setup {
+    Exit,
+    Run {
+        replacements: Vec<(OwnedFd, Vec<RawFd>)>,
+        /// A socket to the monitor, and its id.
+        guard: Option<(OwnedFd, pid_t)>,
+    },
+}
+
+/// While libc starts a child: its setup, this process's id, and then the child's.
+static PENDING: AtomicPtr<Setup> = AtomicPtr::new(std::ptr::null_mut());
+static PARENT: AtomicI32 = AtomicI32::new(0);
+static SPAWNED: AtomicI32 = AtomicI32::new(0);
+
+/// Runs in each redirected call, the last of which is `execve` for a child of libc's.
+#[inline]
+pub(crate) fn prepare_if_child() {
+    if !PENDING.load(Acquire).is_null() && rustix::process::getpid().as_raw_pid() != PARENT.load(Relaxed) {
+        SPAWNED.store(rustix::process::getpid().as_raw_pid(), Relaxed);
+        // SAFETY: the parent waits for this child's `execve`, or else the child has a copy of its memory.
+        unsafe { PENDING.swap(std::ptr::null_mut(), AcqRel).as_ref() }.inspect(|setup| setup.apply());
+    }
+}
+
+/// The id of the child that libc has just started. Before glibc 2.29, that of `popen` is not known.
+pub(crate) fn spawned() -> usize {
+    SPAWNED.load(Relaxed) as usize
+}
+
+impl Setup {
+    pub fn apply_to(mut self, way: Way, start: impl FnOnce() -> Result<usize>) -> Result<usize> {
+        PARENT.store(rustix::process::getpid().as_raw_pid(), Relaxed);
+        SPAWNED.store(pid_t::MAX, Relaxed);
+        PENDING.store(&raw mut self, Release);
+        let started = if way == Way::Spawn { start() } else { monitor::exclusively(start) };
+        prepare_if_child();
+        PENDING.store(std::ptr::null_mut(), Release);
+        if started == Ok(0) {
+            std::mem::forget(self);
+        }
+        started
+    }
+
+    /// Only makes system calls.
+    fn apply(&self) {
+        let Setup::Run { replacements, guard } = self else {
+            // SAFETY: the call takes no pointer.
+            unsafe { kernel::call(libc::SYS_exit_group, [0; 6]) }.ok();
+            return;
+        };
+        for (new, numbers) in replacements {
+            for &number in numbers {
+                let closes = on_placeholder(libc::SYS_fcntl, [number, libc::F_GETFD, 0]) != Ok(0);
+                on_placeholder(libc::SYS_dup3, [new.as_raw_fd(), number, if closes { libc::O_CLOEXEC } else { 0 }])
+                    .ok();
+            }
+            monitor::close(new.as_raw_fd());
+        }
+        guard.iter().for_each(|(socket, monitor)| guard::submit(socket.as_raw_fd(), *monitor));
+    }
+}
+
+/// Whether a forked child would share memory with the program, as it does a semaphore.
+pub(super) fn has_shared_memory() -> bool {
+    let is_shared = |line: &str| {
+        let access = line.split(' ').nth(1).unwrap_or_default();
+        let start = line.split('-').next().and_then(|it| usize::from_str_radix(it, 16).ok()).unwrap_or(0);
+        access.contains('w') && access.ends_with('s') && !holdfast_rank::OWN_MAPPINGS.contains(&start)
+    };
+    std::fs::read("/proc/self/maps").ok().is_none_or(|maps| String::from_utf8_lossy(&maps).lines().any(is_shared))
+}
+
+/// Replaces what waits in each of these pipes by what `exchange` gives for it. Fails if more may come from another process.
+pub(super) fn refill(pipes: &BTreeSet<u64>, exchange: impl Fn(RawFd, Vec<u8>) -> Vec<u8>) -> Result<()> {
+    let mut open = open_descriptors();
+    open.retain(|(number, ..)| pipe_at(*number).is_some_and(|pipe| pipes.contains(&pipe)));
+    for (number, status, _) in open.iter().filter(|(.., access)| *access != OFlags::WRONLY) {
+        let mut reader = [rustix::event::PollFd::from_borrowed_fd(borrowed(*number)?, rustix::event::PollFlags::IN)];
+        rustix::event::poll(&mut reader, Some(&Default::default()))?;
+        let is_own = open.iter().any(|(_, other, access)| other.st_ino == status.st_ino && *access != OFlags::RDONLY);
+        if !is_own && !reader[0].revents().contains(rustix::event::PollFlags::HUP) {
+            super::note_other_channel();
+        }
+        let flags = OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let pipe = rustix::fs::open(format!("/proc/self/fd/{number}"), flags, Mode::empty())?;
+        if !super::IS_TRANSCRIBING.load(Relaxed) {
+            break;
+        }
+        let mut rest = vec![0; rustix::io::ioctl_fionread(&pipe)? as usize];
+        let length = rustix::io::read(&pipe, &mut rest[..]).unwrap_or(0);
+        rest.truncate(length);
+        write_all(&pipe, &exchange(*number, rest))?;
+    }
+    Ok(())
+}
+
+/// Closes what the exit is about to, since a child may wait for that.
+pub(super) fn close_channels(pipes: &BTreeSet<u64>) {
+    for (number, status, _) in open_descriptors() {
+        if FileType::from_raw_mode(status.st_mode).is_socket() || pipe_at(number).is_some_and(|it| pipes.contains(&it))
+        {
+            monitor::close(number);
+        }
+    }
+}

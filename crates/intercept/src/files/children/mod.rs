@@ -1,0 +1,369 @@
+//! The program's child processes. They run on the rank's machine, and a replay must not repeat their effects.
+//!
+//! All that the rank learns from its children, from the start of one until it has none left, is a [`Transcript`]. A replay that
+//! finds that in the determinant log reads it, and runs no child. Any other child that has run before runs under a [`Guard`].
+
+mod guard;
+mod inheritance;
+mod monitor;
+mod transcript;
+
+use holdfast_files::wire::Request;
+use holdfast_rank::{earlier_record, leave_record};
+use libc::{c_int, c_long, pid_t};
+use rustix::io::{Errno, Result};
+use rustix::time::{ClockId, clock_gettime};
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
+
+use super::{Files, enter, is_entered, this_thread};
+use crate::interruptions::{action, mask};
+use crate::kernel::{self, Arguments};
+use guard::Guard;
+use inheritance::{Destination, Inventory, Setup};
+use monitor::Monitor;
+use transcript::{Observation, Transcript};
+
+pub(crate) use inheritance::{prepare_if_child, spawned};
+pub(crate) use monitor::after_snapshot;
+
+/// Each start has keys for three records: its time, that the rank has gone on to use files, and a transcript.
+const WENT_ON: u64 = 1;
+const TRANSCRIPT: u64 = 2;
+const KEYS: u64 = 3;
+
+#[derive(Default)]
+struct Children {
+    starts: u64,
+    all: Vec<Child>,
+    /// The inodes of the pipes that may lead to them.
+    pipes: BTreeSet<u64>,
+    transcript: Option<Transcript>,
+}
+
+// SAFETY: the descriptions of files that it refers to are used only by the thread that has entered the files.
+unsafe impl Send for Children {}
+
+struct Child {
+    /// As the program knows it. None unless its output is due when a call of the program's collects it.
+    pid: Option<pid_t>,
+    destinations: Vec<Destination>,
+    monitor: Option<Monitor>,
+}
+
+static IS_TRANSCRIBING: AtomicBool = AtomicBool::new(false);
+static IS_AWAITING: AtomicBool = AtomicBool::new(false);
+/// The key of the last start, until the next request to the launcher.
+static LAST_START: AtomicU64 = AtomicU64::new(0);
+
+/// No handler runs meanwhile, since it might want them too.
+fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
+    static CHILDREN: Mutex<Option<Children>> = Mutex::new(None);
+    let signals = mask(libc::SIG_BLOCK, !0);
+    let mut guard = CHILDREN.lock().expect("a panic aborts");
+    let children = guard.get_or_insert_default();
+    let result = act(children);
+    IS_TRANSCRIBING.store(children.transcript.as_ref().is_some_and(Transcript::is_whole), Relaxed);
+    IS_AWAITING.store(IS_TRANSCRIBING.load(Relaxed) || children.all.iter().any(|it| it.pid.is_some()), Relaxed);
+    drop(guard);
+    mask(libc::SIG_SETMASK, signals);
+    result
+}
+
+fn has_real_children() -> bool {
+    use rustix::process::{WaitId, WaitIdOptions as Options, waitid};
+    waitid(WaitId::All, Options::EXITED | Options::NOHANG | Options::NOWAIT).is_ok()
+}
+
+/// How a child begins.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Way {
+    /// With a copy of this process, in which it may go on.
+    Fork,
+    /// Likewise, but only to start another program.
+    Vfork,
+    /// Within libc, which starts another program.
+    Spawn,
+}
+
+/// Starts a child by `real`, which gives its id, or 0 in a child that returns.
+pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce() -> Result<usize>) -> Result<usize> {
+    // While the files are entered, a child that still shares this process's memory leaves its calls to the kernel.
+    let Some(mut files) = enter() else { return real() };
+    files.report(notice());
+    files.client.settle_all();
+    // A process that was restored between the record and the start could not tell whether the child had run.
+    holdfast_rank::defer_snapshots(true);
+    let key = with_children(|children| {
+        children.starts += 1;
+        children.starts * KEYS
+    });
+    let (guard, past) = announce(&mut files, key);
+    let inventory = Inventory::take(&mut files, guard.as_ref());
+    // A handler would collect it at no point that a replay repeats.
+    let is_awaited = action(libc::SIGCHLD).0 == libc::SIG_DFL;
+    let is_plain = is_awaited && (way != Way::Fork || !inheritance::has_shared_memory());
+    let (is_skipped, streams) = with_children(|children| children.admit(key, past, &inventory, is_plain));
+    let destinations = inventory.destinations(streams);
+    let begin = || {
+        let (setup, monitor) = if is_skipped { (Setup::Exit, None) } else { inventory.set_up(&destinations, guard)? };
+        Ok((setup.apply_to(way, real), monitor))
+    };
+    let (started, monitor) = begin().unwrap_or_else(|error| (Err(error), None));
+    if started == Ok(0) {
+        // Another thread may have had the heap's lock.
+        std::mem::forget((files, inventory, destinations, monitor));
+        return started;
+    }
+    holdfast_rank::defer_snapshots(false);
+    if let (true, Ok(pid)) = (is_skipped, started) {
+        with_children(|children| children.transcript.iter_mut().for_each(|it| it.stand_ins.push(pid as pid_t)));
+    }
+    let started = observe(libc::SYS_fork, 0, || (started, Vec::new())).0;
+    let pid = started.ok().filter(|_| is_awaited).map(|pid| pid as pid_t);
+    with_children(|children| children.all.push(Child { pid, destinations, monitor }));
+    drop(files);
+    if started.is_err() {
+        end_transcript_if_last();
+    }
+    started
+}
+
+/// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
+fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
+    let nanoseconds = |clock| std::time::Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64;
+    let [started, went_on, transcript] = [0, WENT_ON, TRANSCRIPT].map(|part| earlier_record(key + part));
+    let (first, now) =
+        (started.and_then(|it| it.try_into().ok()).map(u64::from_le_bytes), nanoseconds(ClockId::Realtime));
+    if first.is_none() {
+        leave_record(key, &now.to_le_bytes());
+    }
+    // The record is stable before the request leaves.
+    files.client.request(&Request::Settle).ok();
+    LAST_START.store(key, Relaxed);
+    // Files get their times from the coarse clock, and the guard tells by those what the child has changed.
+    while (1..20_000_000).contains(&(now + 1).wrapping_sub(nanoseconds(ClockId::RealtimeCoarse))) {
+        monitor::pause();
+    }
+    // Other threads may start theirs in another order.
+    let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
+    let is_last_act = first.is_some() && went_on.is_none() && !is_unsure;
+    let guard = first.or(is_unsure.then_some(now)).map(|first| Guard::new(files, first, is_last_act));
+    (guard, transcript)
+}
+
+/// Runs before each request to the launcher.
+pub(super) fn note_request() {
+    if let key @ 1.. = LAST_START.swap(0, Relaxed) {
+        leave_record(key + WENT_ON, &[]);
+    }
+}
+
+/// The rank may now hear from its children by a way that no transcript covers.
+pub(crate) fn note_other_channel() {
+    if IS_TRANSCRIBING.load(Relaxed) && crate::from_program() && !is_entered() {
+        with_children(|children| children.transcript.iter_mut().for_each(Transcript::give_up));
+    }
+}
+
+impl Children {
+    /// Whether the child is to be skipped, and those of the rank's streams whose bytes are to be gathered.
+    fn admit(
+        &mut self,
+        key: u64,
+        past: Option<Vec<u8>>,
+        inventory: &Inventory,
+        is_plain: bool,
+    ) -> (bool, Vec<Destination>) {
+        self.all.retain_mut(|child| child.pid.is_some() || child.monitor.as_mut().is_some_and(|it| !it.is_spent()));
+        self.pipes = inventory.pipes_to_children(&self.pipes);
+        let has_others = has_real_children();
+        self.transcript.take_if(|_| !has_others);
+        let transcript = match past {
+            Some(past) => self.transcript.insert(Transcript::read(&past)),
+            None => self.transcript.get_or_insert_with(|| Transcript::begin(key + TRANSCRIPT, !has_others)),
+        };
+        if !is_plain
+            || inventory.has_other_channels
+            || !holdfast_rank::recording()
+            || transcript.thread != this_thread()
+        {
+            transcript.give_up();
+        }
+        (transcript.is_replay(), if is_plain { inventory.streams(&self.pipes) } else { Vec::new() })
+    }
+}
+
+/// What `live` gives, or gave to the process that wrote the transcript.
+fn observe(call: c_long, argument: c_int, live: impl FnOnce() -> Observation) -> Observation {
+    if !IS_TRANSCRIBING.load(Relaxed) {
+        return live();
+    }
+    match with_children(|children| children.transcript.as_mut()?.replay(call, argument)) {
+        Some(Some(observation)) => observation,
+        Some(None) => {
+            holdfast_rank::abort(1, "a rank is not deterministic: on replay, it treats a child process otherwise")
+        }
+        None => {
+            let observation = live();
+            with_children(|children| {
+                children.transcript.iter_mut().for_each(|it| it.add(call, argument, &observation))
+            });
+            observation
+        }
+    }
+}
+
+/// As [`observe`], for a call that fills these places: each an address that may be null, and a length.
+///
+/// # Safety
+/// They must be valid for reading and writing.
+pub(super) unsafe fn observe_call(
+    (call, argument): (c_long, c_int),
+    places: impl Fn(usize) -> Vec<(usize, usize)>,
+    live: impl FnOnce() -> Result<usize>,
+) -> Result<usize> {
+    let filled = |result: Result<usize>| {
+        let places = result.map(&places).unwrap_or_default().into_iter().filter(|(address, _)| *address != 0);
+        // SAFETY: the caller says so.
+        places.map(|(address, length)| unsafe { std::slice::from_raw_parts_mut(address as *mut u8, length) })
+    };
+    let (result, bytes) = observe(call, argument, || {
+        let result = live();
+        (result, Vec::from_iter(filled(result)).concat())
+    });
+    let mut rest = &bytes[..];
+    filled(result).for_each(|place| _ = std::io::Read::read(&mut rest, place));
+    result
+}
+
+/// Whether a transcript takes the program's calls on this descriptor.
+pub(super) fn is_transcribed(descriptor: c_int) -> bool {
+    let may_be = IS_TRANSCRIBING.load(Relaxed) && crate::from_program() && !is_entered();
+    let pipe = may_be.then(|| inheritance::pipe_at(descriptor)).flatten();
+    pipe.is_some_and(|pipe| with_children(|children| children.pipes.contains(&pipe)))
+}
+
+/// Carries out a system call if it concerns a child.
+///
+/// # Safety
+/// The arguments must be valid for the call.
+#[inline]
+pub(super) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Option<Result<usize>> {
+    if !IS_AWAITING.load(Relaxed) || is_entered() {
+        return None;
+    }
+    let [a, b, c, d, e, _] = arguments;
+    let (first, usage) = (a as c_int, size_of::<libc::rusage>());
+    let is_child = || with_children(|children| children.all.iter().any(|it| it.pid == Some(first.wrapping_abs())));
+    // SAFETY: each arm uses the arguments as the kernel would.
+    unsafe {
+        let live =
+            || kernel::call(number, arguments).map(|result| crate::pipes::finish_write(number, arguments, result));
+        Some(match number {
+            libc::SYS_read if is_transcribed(first) => observe_call((number, first), |count| vec![(b, count)], live),
+            libc::SYS_write | libc::SYS_writev if is_transcribed(first) => {
+                observe(number, first, || (live(), Vec::new())).0
+            }
+            libc::SYS_kill | libc::SYS_getpgid | libc::SYS_getsid if is_child() => {
+                observe(number, 0, || (live(), Vec::new())).0
+            }
+            libc::SYS_wait4 => {
+                let mut own = 0;
+                let status = if b == 0 { &raw mut own as usize } else { b };
+                let places = |pid| if pid == 0 { Vec::new() } else { vec![(status, size_of::<c_int>()), (d, usage)] };
+                let found = observe_call((number, 0), places, || kernel::call(number, [a, status, c, d, 0, 0]));
+                let has_ended = |status| libc::WIFEXITED(status) || libc::WIFSIGNALED(status);
+                found.inspect(|&pid| {
+                    _ = (pid != 0 && has_ended(*(status as *const c_int))).then(|| collect(pid as pid_t))
+                })
+            }
+            libc::SYS_waitid if c != 0 => {
+                let found = observe_call((number, 0), |_| vec![(c, size_of::<libc::siginfo_t>()), (e, usage)], live);
+                let details = &*(c as *const libc::siginfo_t);
+                let has_ended = matches!(details.si_code, libc::CLD_EXITED | libc::CLD_KILLED | libc::CLD_DUMPED);
+                found.inspect(|_| _ = (has_ended && d as c_int & libc::WNOWAIT == 0).then(|| collect(details.si_pid())))
+            }
+            libc::SYS_readv | libc::SYS_splice if is_transcribed(first) => return unobserved(),
+            libc::SYS_pidfd_open => return unobserved(),
+            _ => return None,
+        })
+    }
+}
+
+fn unobserved() -> Option<Result<usize>> {
+    note_other_channel();
+    None
+}
+
+/// Passes on what a child has written, now that the program has heard of its end.
+fn collect(pid: pid_t) {
+    let found = with_children(|children| children.all.extract_if(.., |child| child.pid == Some(pid)).next());
+    if let Some(mut child) = found {
+        child.pass_on_output();
+        // What it has left running may write more.
+        if child.monitor.as_ref().is_some_and(Monitor::has_writers) {
+            note_other_channel();
+        }
+        with_children(|children| children.all.push(Child { pid: None, ..child }));
+    }
+    end_transcript_if_last();
+}
+
+impl Child {
+    fn pass_on_output(&mut self) {
+        let mut gathered = self.monitor.as_mut().map(Monitor::take_output).unwrap_or_default().into_iter();
+        // Only a child that has run has a monitor, and that has passed stderr on already.
+        let has_run = self.monitor.is_some();
+        for destination in &self.destinations {
+            let (_, bytes) = observe(libc::SYS_tee, 0, || (Ok(0), gathered.next().unwrap_or_default()));
+            if !(bytes.is_empty() || has_run && destination.is_stderr()) {
+                destination.write(&bytes);
+            }
+        }
+    }
+}
+
+fn end_transcript_if_last() {
+    if observe(libc::SYS_exit, 0, || (Ok(has_real_children().into()), Vec::new())).0 != Ok(0) {
+        return;
+    }
+    let (stand_ins, pipes) = with_children(|children| {
+        let stand_ins = children.transcript.as_mut().map(|it| std::mem::take(&mut it.stand_ins));
+        (stand_ins.unwrap_or_default(), children.pipes.clone())
+    });
+    for pid in stand_ins {
+        // SAFETY: the call is given no pointer.
+        rustix::io::retry_on_intr(|| unsafe { kernel::call(libc::SYS_wait4, [pid as usize, 0, 0, 0, 0, 0]) }).ok();
+    }
+    // The program may read the rest later, when there is no transcript.
+    if IS_TRANSCRIBING.load(Relaxed) {
+        let exchange = |descriptor, rest| observe(libc::SYS_splice, descriptor, || (Ok(0), rest)).1;
+        inheritance::refill(&pipes, exchange).unwrap_or_else(|_: Errno| note_other_channel());
+    }
+    with_children(|children| children.transcript.take()).into_iter().for_each(Transcript::end);
+}
+
+/// Passes on what is left of the children's output. A rank that ends well waits, as `mpiexec` does, while any has its stdout or stderr.
+pub(super) fn finish(waits: bool) {
+    if is_entered() {
+        return;
+    }
+    let mut all = with_children(|children| {
+        children.transcript = None;
+        std::mem::take(&mut children.all)
+    });
+    all.retain(|child| child.monitor.is_some());
+    if waits && !all.is_empty() {
+        inheritance::close_channels(&with_children(|children| children.pipes.clone()));
+    }
+    for child in &mut all {
+        while waits && child.monitor.as_mut().is_some_and(Monitor::has_printers) {
+            monitor::pause();
+        }
+        child.pass_on_output();
+    }
+    // The monitors may still be on their stacks.
+    std::mem::forget(all);
+}

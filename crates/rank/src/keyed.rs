@@ -1,0 +1,66 @@
+//! Records that a replay can look up before it comes to the point at which they were made.
+//!
+//! They take no index, so a replay need not make them again. Like any determinant, one is stable before anything later is output.
+
+use std::collections::BTreeMap;
+
+use holdfast_shm::OutcomeHeader;
+
+use crate::runtime::{Runtime, visit};
+
+/// The kind of such a record, which begins with its key.
+pub(crate) const KEYED: u8 = 250;
+
+#[derive(Default)]
+pub(crate) struct Keyed {
+    asked_for: u64,
+    /// Those that the replay has passed; and those further on, once they have been sought.
+    passed: BTreeMap<u64, Vec<u8>>,
+    ahead: Option<BTreeMap<u64, Vec<u8>>>,
+}
+
+fn decode(record: &[u8]) -> (u64, Vec<u8>) {
+    let (key, bytes) = record.split_first_chunk().expect("we made it");
+    (u64::from_le_bytes(*key), bytes.to_vec())
+}
+
+impl Keyed {
+    pub fn set_aside(&mut self, record: &[u8]) {
+        self.passed.extend(Some(decode(record)).filter(|(key, _)| *key > self.asked_for));
+    }
+
+    pub fn after_restore(&mut self) {
+        self.ahead = None;
+    }
+}
+
+impl Runtime {
+    fn keyed_ahead(&self) -> BTreeMap<u64, Vec<u8>> {
+        let (arena, mut replay, mut found) = (&self.link.arena, self.link.ticket.replay, BTreeMap::new());
+        while replay.available(arena) > 0 {
+            let header = OutcomeHeader::read(&mut replay, arena);
+            let record = replay.read_to_vec(arena, header.length as usize);
+            found.extend((header.kind == KEYED).then(|| decode(&record)));
+        }
+        found
+    }
+}
+
+/// Leaves `bytes` for [`earlier_record`], unless a replay is under way. Any thread may call this.
+pub fn leave_record(key: u64, bytes: &[u8]) {
+    let mut runtime = visit();
+    if !runtime.has_more_to_replay() {
+        runtime.append(KEYED, &[&key.to_le_bytes(), bytes].concat());
+    }
+}
+
+/// What an earlier process of this rank has left since the checkpoint. Each key that is asked for must be above the last.
+pub fn earlier_record(key: u64) -> Option<Vec<u8>> {
+    let mut runtime = visit();
+    if runtime.keyed.ahead.is_none() {
+        runtime.keyed.ahead = Some(runtime.keyed_ahead());
+    }
+    let Keyed { asked_for, passed, ahead } = &mut runtime.keyed;
+    *asked_for = key;
+    ahead.as_mut()?.remove(&key).or(passed.remove(&key))
+}

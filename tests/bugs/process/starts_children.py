@@ -1,0 +1,87 @@
+"""Starts children in the usual ways, each of which appends to a file, and keeps what they say until after it has held."""
+import ctypes
+import multiprocessing
+import os
+import subprocess
+import sys
+import time
+from subprocess import PIPE, Popen
+
+# The package is not needed here. Holdfast knows an MPI program by the words "import mpi4py", so this one joins as it starts.
+mpi = ctypes.CDLL("libmpich.so.12", ctypes.RTLD_GLOBAL)
+mpi.MPI_Init(None, None)
+
+
+def write(name, text, mode="w"):
+    with open(name, mode) as file:
+        file.write(text)
+
+
+def shell(name, then=":"):
+    return ["sh", "-c", f"echo {name} >> ran; {then}"]
+
+
+def usual():
+    write("input", "first\n")
+    yield subprocess.check_output(shell("check_output", "cat input"), timeout=30)
+    with open("input") as source, open("log", "w") as log:
+        yield subprocess.run(shell("files", "cat; echo again >&2"), stdin=source, stdout=log, stderr=log).returncode
+        log.write("last\n")
+    write("input", "second\n")
+    yield subprocess.run(shell("prints", "echo printed; echo again > /dev/stdout; exit 3"), env={}).returncode
+    yield subprocess.run(shell("input", "wc -c; echo error >&2"), input=bytes(300000), capture_output=True)
+    first = Popen(shell("pipeline", "seq 3"), stdout=PIPE)
+    second = Popen(["tac"], stdin=first.stdout, stdout=PIPE)
+    first.stdout.close()
+    yield second.communicate()[0], first.wait()
+    unread = Popen(shell("unread", "echo late"), stdout=PIPE)
+    yield unread.wait(), unread.stdout.read()
+    killed = Popen(shell("killed", "echo up; exec sleep 60"), stdout=PIPE)
+    yield killed.stdout.readline(), killed.poll(), killed.kill(), killed.wait()
+    try:
+        subprocess.run(["./missing"])
+    except OSError as error:
+        yield error.errno
+    yield os.waitpid(os.posix_spawnp("sh", shell("posix_spawn", "exit 4"), os.environ), 0)[1]
+    forked = multiprocessing.get_context("fork").Process(target=write, args=("ran", "fork\n", "a"))
+    yield forked.start(), forked.join(), forked.exitcode
+    # These run again, and may.
+    yield len(subprocess.check_output("head -c 3000000 /dev/zero 2> /dev/null; rm $(mktemp)", shell=True))
+    with multiprocessing.get_context("fork").Pool(2) as pool:
+        yield pool.map(abs, [-1, -2])
+
+
+def shared():
+    """With a semaphore between them, the rank cannot do without its child."""
+    lock = multiprocessing.get_context("fork").Lock()
+    forked = multiprocessing.get_context("fork").Process(target=write, args=("ran", "fork\n", "a"))
+    yield forked.start(), forked.join(), lock.acquire()
+
+
+def stale():
+    write("input", "first\n")
+    yield subprocess.check_output("head -c 3000000 /dev/zero; cat input", shell=True)[-6:]
+    write("input", "second\n")
+
+
+HOLD = "touch holding; while test -e hold; do sleep 0.02; done"
+
+
+def rewrites():
+    yield subprocess.run(["sh", "-c", "echo begun > ran; " + HOLD.replace("touch", ": >") + "; echo ended >> ran"]).returncode
+
+
+def appends():
+    yield subprocess.run(shell("begun", HOLD)).returncode
+
+
+def unawaited():
+    yield Popen(["sh", "-c", "sleep 1; echo late > ran; echo printed"]).returncode
+
+
+results = list(globals()[sys.argv[1]]())
+write("holding", "")
+while os.path.exists("hold"):
+    time.sleep(0.02)
+print(*results, sep="\n", flush=True)
+mpi.MPI_Finalize()
