@@ -8,11 +8,17 @@
 They are part of its records. A refused rank asks again, and leaves the files to its other threads meanwhile; the replies replay, and so does the wait.
 Locking, unlocking, and a close or exit that may release a lock all wait for the launcher, so no message overtakes them and the next holder sees all writes.
 
-**Tests.** `flock-loses-updates.py`, and `locks-follow-linux.py`, which is compared with MPICH and kills the holder.
+The launcher also holds the kernel's locks on the union of the ranks' (`locking.rs`, `kernel_locks.rs`), so commands, children and other programs exclude ranks and are excluded.
+A new launcher takes them again. Taking a lock outdates every cache of the file, since its last holder may have been no rank.
+The launcher knows who waits for which record lock, and answers `EDEADLK` to the rank that would close a circle. A signal whose handler lacks `SA_RESTART` ends a wait with `EINTR`.
+Whether one came during each pause is a determinant, and a replay raises it at the same point (`intercept/src/interruptions.rs`).
 
-**Cost.** A round trip for each such call, and for closing a file that the rank has locked. New requests and records.
+**Tests.** `flock-loses-updates.py`; `locks-follow-linux.py`, which is compared with MPICH and kills the holder; `lock-unseen-by-command.py`; and `lock-waits-never-end.py`, which kills a rank and the launcher.
 
-**Open.** Commands, children and programs outside the job do not see these locks (`lock-unseen-by-command.py`). Taking the kernel's lock at the launcher
-would not outlast a change of launcher. No signal ends a wait, and `EDEADLK` is never given.
+**Cost.** A round trip for each such call, and for closing a file that the rank has locked. New requests and records. A descriptor at the launcher for each locked file, and a fresh read after each lock.
+A rank with such a handler, as any in Python, waits for its replicas at each further attempt.
+
+**Open.** The kernel's locks end with the launcher's process (`lock-lapses-without-launcher.py`), and nothing of the job need be left on that computer to keep them. If the next launcher finds one taken, it says so and
+keeps that file's locks among ranks only. It does not refuse, since the holder is most likely a launcher that stands still.
 
 **Attacked** by running two ranks that insert into one SQLite database, and that take turns on one HDF5 file. Both were right.

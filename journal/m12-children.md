@@ -5,16 +5,28 @@ All with exit code 0. The scripts are in `tests/bugs/process`.
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A child found a file short. | Writes were on their way. | Before a child starts, its rank waits for its own writes and their owners' (`Request::Settle`). | `child-misses-closed-file.py`, `child-misses-flushed-file.py` |
-| `popen("cat >> f", "w")` appended twice. | A replay ran it again. | Its input is gathered in a file, and it runs at the launcher, like `system`, at `pclose` or exit. | `child-output-doubled.py` |
-| `system("gzip f &")` was killed. | The job's end kills its commands. | As `mpiexec` does, the launcher waits while anything has a command's stdout or stderr open. | `background-command-cut-off.py` |
+| `popen("cat >> f", "w")` appended twice. | A replay ran it again. | It runs at the launcher, like `system` ([M24](m24-filters-run-late.md)). | `child-output-doubled.py` |
+| So did children of `fork`, `posix_spawn`, `popen(…, "r")` and `subprocess`, and they gave other answers. | Likewise. | A transcript, and a guard; see below. | `read-child-runs-twice.py`, `children-run-twice.py`, `repeated-child-goes-unnoticed.py` |
+| `subprocess.run(…, stdout=file)` wrote nothing. | The child had only the file's placeholder. | It gets a pipe, whose bytes the rank writes; and for reading, the machine's file. | `children-run-twice.py` |
+| `system("gzip f &")` was killed. | The job's end killed its commands. | As `mpiexec` does, the job waits while anything has the stdout or stderr of a command, script or rank. What commands have left besides is not killed. | `background-command-cut-off.py`, `redirected-background-cut-off.py` |
 
-**Cost.** A round trip before a child that follows a write or a message. A filter starts only when its input is complete, needs room for that in the launcher's `/tmp`,
-has the launcher's environment, and does not run if the job aborts first.
+**The transcript** (`intercept/src/files/children`). From the start of a child until it has none left, a rank notes the results of its reads, writes, polls, signals and waits on them, and what they print.
+That becomes one record of the determinant log, which a replay looks up at the start (`rank/src/keyed.rs`). Its children then exit at once, and the calls get the old results. No snapshot falls in between, since a child bars those.
+Recording each call as it is made would be simpler. But a log could then end half way through a child, which a new run would have to match byte for byte.
 
-**Open.** Children of `fork`, `posix_spawn` and `popen(…, "r")` still run again on a replay (`read-child-runs-twice.py`). A command in the background with both
-streams redirected, or one that a script starts, is still killed at the end.
+**The guard.** A record of each start is stable before the child runs. A replay that finds it, and no transcript, runs the child under a seccomp filter, and a monitor judges each call that opens or changes a name.
+[The rules](../docs/files.md#child-processes) let harmless children go on, and most that write their output anew. Anything else stops the job before the change is made.
 
-**Rejected.** Running those children at the launcher: they ask about their own machine and parent, and may never end. Stopping a job that repeats one: most are
-harmless, as those that Python's imports start. Waiting for a command's whole process group: a daemon would hold the job for ever.
+**Cost.** Each start waits for the replicas' disks: about 35 ms on a local pool. Up to 1 MiB of log for each transcript, and a new kind of record. A child's stdout appears when it is collected, so after what the rank has printed meanwhile.
+Jobs now stop that used to repeat a child's writes, even where that did no harm, such as workers of a `multiprocessing.Pool` that write files. Before Linux 5.5 any child that must run again stops the job.
 
-**Attacked** by running a program that drives its filter step by step, which this fix breaks: [M24](m24-filters-run-late.md).
+**Open.**
+
+- A child that has appended when its rank is lost stops the job (`interrupted-child-ends-job.py`). Nothing tells its bytes from those of others. On another computer the same holds if it has yet to append, since its first run may still be alive.
+- A rank's child with both streams redirected is killed at the end (`redirected-child-cut-off.py`). Waiting for it would let a daemon hold the job for ever, and a pool must be left clean.
+- Children use their machine's files, and the undo log knows nothing of them. Those that start before the rank joins, or within `forkpty` and `daemon`, are neither replayed nor guarded.
+- The guard does not see that a file is missing because the first run has removed it. Where Yama hides a grandchild's memory, it lets all its reads pass, and none of its writes.
+
+**Rejected.** Running all children at the launcher: they ask about their own machine and parent, share semaphores with it, and may be the job's real work.
+
+**Attacked** by running a program that drives its filter step by step, which the first fix broke: [M24](m24-filters-run-late.md).

@@ -2,11 +2,15 @@
 
 **How it showed.** A program that rewrites one data file for each frame, and tells a command through `popen(…, "w")` to plot it, got the last frame every time, with code 0.
 
-**Cause.** Since [M12](m12-children.md) such a command runs only at `pclose`, so that neither a replay nor a new launcher runs it twice.
+**Cause.** The first fix of [M12](m12-children.md) ran such a command only at `pclose`, so that neither a replay nor a new launcher ran it twice.
 
-**Fix, in part.** gnuplot, the usual such command, is an ordinary child again (`tests/bugs/process/gnuplot-runs-too-late.py`). For any other, stderr says when it runs.
+**Fix.** The command starts at the launcher at once (`files/src/service/commands.rs`). Each write is a request, which the launcher sees once, and which is answered when the command's pipe
+has taken it. The exception for gnuplot is gone. A launcher that does not know the command answers `ESRCH`: the rank says so, drops the rest of the input, goes on, and exits with 1.
 
-**Cost.** What is open of M12 holds for gnuplot too: it runs on the rank's machine, and again on a replay.
+**Tests.** `filter-runs-too-late.py`, and `running-filter-is-lost.py`, which kills the rank and then the launcher.
 
-**Open.** Other commands that read files as they are told to, such as a shell (`filter-runs-too-late.py`, expected to fail). A fix must feed a running command at the launcher,
-which would be lost with that launcher; none has been built. M12's fix is kept for them, since without it any lost rank doubles what they append.
+**Cost.** A round trip for each flush, or 256 KiB. Three new requests. The command has the launcher's environment, and its output is printed when it ends.
+A write to one that has ended fails with `EPIPE`, but raises no signal.
+
+**Open.** A filter that is open when its launcher is lost used to survive that, and no longer does (`filter-lost-with-launcher.py`). Starting it again would double
+what it has appended, or give a shell the second half of its script.

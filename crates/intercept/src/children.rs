@@ -72,7 +72,11 @@ interpose! {
                 stream = real(command, mode);
                 if stream.is_null() { Err(last_error()) } else { Ok(children::spawned()) }
             });
-            if returned(started) < 0 { std::ptr::null_mut() } else { stream }
+            if returned(started) < 0 || stream.is_null() {
+                return std::ptr::null_mut();
+            }
+            children::note_pipe(libc::fileno(stream));
+            stream
         })
     };
 

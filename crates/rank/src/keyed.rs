@@ -46,12 +46,14 @@ impl Runtime {
     }
 }
 
-/// Leaves `bytes` for [`earlier_record`], unless a replay is under way. Any thread may call this.
-pub fn leave_record(key: u64, bytes: &[u8]) {
+/// Leaves `bytes` for [`earlier_record`], or gives false since a replay is under way. Any thread may call this.
+pub fn leave_record(key: u64, bytes: &[u8]) -> bool {
     let mut runtime = visit();
-    if !runtime.has_more_to_replay() {
+    let is_live = !runtime.has_more_to_replay();
+    if is_live {
         runtime.append(KEYED, &[&key.to_le_bytes(), bytes].concat());
     }
+    is_live
 }
 
 /// What an earlier process of this rank has left since the checkpoint. Each key that is asked for must be above the last.

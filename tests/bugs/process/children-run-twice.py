@@ -7,7 +7,7 @@ from lost_parent import *
 
 
 def test(folder):
-    for case in ("usual", "rewrites", "unawaited"):
+    for case in ("usual", "rewrites", "appends_late", "unawaited"):
         control = stock(fresh(folder, f"{case}-stock"), "-n", 1, sys.executable, HERE / "starts_children.py", case)
         right = outcome(control) if control else undisturbed(folder, case)
         if right[0] != 0:

@@ -24,6 +24,10 @@ def shell(name, then=":"):
 def usual():
     write("input", "first\n")
     yield subprocess.check_output(shell("check_output", "cat input"), timeout=30)
+    libc, line = ctypes.CDLL(None), ctypes.create_string_buffer(20)
+    libc.popen.restype = ctypes.c_void_p
+    stream = ctypes.c_void_p(libc.popen(b"echo popen >> ran; cat input; exit 2", b"r"))
+    yield bool(libc.fgets(line, 20, stream)), line.value, libc.pclose(stream)
     with open("input") as source, open("log", "w") as log:
         yield subprocess.run(shell("files", "cat; echo again >&2"), stdin=source, stdout=log, stderr=log).returncode
         log.write("last\n")
@@ -73,6 +77,10 @@ def rewrites():
 
 def appends():
     yield subprocess.run(shell("begun", HOLD)).returncode
+
+
+def appends_late():
+    yield subprocess.run(["sh", "-c", HOLD.replace("touch", ": >") + "; echo ended >> ran"]).returncode
 
 
 def unawaited():

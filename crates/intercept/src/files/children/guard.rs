@@ -39,10 +39,19 @@ pub(super) struct Guard {
     places: Places,
     /// When the child was first started, in nanoseconds of the Unix epoch.
     first_start: u64,
-    /// The rank has used no file since. So a file that the child makes anew is the one that the job will go on with.
-    is_last_act: bool,
+    standing: Standing,
     made: BTreeSet<Vec<u8>>,
     read: BTreeSet<Vec<u8>>,
+}
+
+/// What is known of the time since the child's first run.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Standing {
+    Overtaken,
+    /// The rank has used no file since. So a file that the child makes anew is the one that the job will go on with.
+    LastAct,
+    /// Moreover, all processes of that run have ended. So a file that is as it was has yet to be changed.
+    Alone,
 }
 
 /// What a call does with a name.
@@ -56,7 +65,8 @@ enum Use {
     Create,
     MakeFolder,
     Remove,
-    /// Appends, truncates or renames.
+    Append,
+    /// Truncates or renames.
     Change,
 }
 
@@ -68,7 +78,7 @@ fn opening(flags: u64) -> Use {
         }
         _ if has(libc::O_CREAT | libc::O_EXCL) => Use::Create,
         _ if has(libc::O_TRUNC) => Use::Replace,
-        _ if has(libc::O_APPEND) => Use::Change,
+        _ if has(libc::O_APPEND) => Use::Append,
         _ => Use::Update,
     }
 }
@@ -148,9 +158,9 @@ fn path_of(process: u32, folder: c_int, address: u64) -> Option<Vec<u8>> {
 }
 
 impl Guard {
-    pub fn new(files: &Files, first_start: u64, is_last_act: bool) -> Guard {
+    pub fn new(files: &Files, first_start: u64, standing: Standing) -> Guard {
         let (process, places) = (rustix::process::getpid().as_raw_pid(), files.places.clone());
-        Guard { rank: files.rank, process, places, first_start, is_last_act, made: [].into(), read: [].into() }
+        Guard { rank: files.rank, process, places, first_start, standing, made: [].into(), read: [].into() }
     }
 
     /// Whether this file has changed since the child was first started.
@@ -208,7 +218,7 @@ impl Guard {
             _ => vec![(at(b, c), Use::Create)],
         };
         uses.into_iter().find_map(|((folder, name), how)| match path_of(process, folder, name) {
-            Some(path) if self.allows(&path, how) => None,
+            Some(path) if self.allows(process, &path, how) => None,
             Some(path) if how == Use::Read => Some(format!("but {}, which it reads, has changed since", shown(&path))),
             Some(path) => Some(format!("but it would change {} a second time", shown(&path))),
             // Yama may hide the memory of the child's own children.
@@ -216,7 +226,7 @@ impl Guard {
         })
     }
 
-    fn allows(&mut self, path: &[u8], how: Use) -> bool {
+    fn allows(&mut self, process: u32, path: &[u8], how: Use) -> bool {
         let folders = (1..path.len()).filter(|end| path[*end] == b'/').map(|end| &path[..end]);
         let parent = folders.clone().next_back().unwrap_or(b"/");
         if self.places.of(path) != Place::Job
@@ -228,6 +238,11 @@ impl Guard {
         let status = rustix::fs::stat(path).ok();
         let (exists, is_changed) = (status.is_some(), status.is_some_and(|status| self.finds_changed(&status)));
         let is_refused = |path| rustix::fs::access(path, rustix::fs::Access::WRITE_OK) == Err(rustix::io::Errno::ROFS);
+        // Outside the rank's group, its twin may have outlived the earlier rank.
+        let group = |process| on_placeholder(libc::SYS_getpgid, [process, 0, 0]);
+        let is_alone = self.standing == Standing::Alone && group(process as c_int) == group(self.process);
+        let is_last_act = self.standing >= Standing::LastAct;
+        let is_untouched = status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file()) && !is_changed;
         let makes = match how {
             Use::Read => {
                 self.read.extend(exists.then(|| path.to_vec()));
@@ -235,14 +250,16 @@ impl Guard {
             }
             _ if is_refused(if exists { path } else { parent }) => return true,
             Use::MakeFolder if exists => return true,
+            Use::Create if exists => false,
+            _ if is_alone && is_untouched => true,
             Use::Remove => return !exists,
+            Use::Append => is_alone && !exists,
             Use::Change => false,
-            _ if !exists => self.is_last_act || self.places.is_temporary(path),
+            _ if !exists => is_last_act || self.places.is_temporary(path),
             // Fortran opens its inputs so. If the first run has left the file alone, so does this one.
-            Use::Update if !self.is_last_act => return !is_changed,
+            Use::Update if !is_last_act => return !is_changed,
             Use::Update => !is_changed,
-            Use::Replace => self.is_last_act && !self.read.contains(path),
-            Use::Create | Use::MakeFolder => false,
+            _ => is_last_act && !self.read.contains(path),
         };
         self.made.extend(makes.then(|| path.to_vec()));
         makes

@@ -1,37 +1,31 @@
 //! The program's child processes. They run on the rank's machine, and a replay must not repeat their effects.
 //!
 //! All that the rank learns from its children, from the start of one until it has none left, is a [`Transcript`]. A replay that
-//! finds that in the determinant log reads it, and runs no child. Any other child that has run before runs under a [`Guard`].
+//! finds that in the determinant log reads it, and runs no child. Any other child that has run before runs under a [`guard::Guard`].
 
 mod guard;
 mod inheritance;
 mod monitor;
+mod starts;
 mod transcript;
 
-use holdfast_files::wire::Request;
-use holdfast_rank::{earlier_record, leave_record};
 use libc::{c_int, c_long, pid_t};
 use rustix::io::{Errno, Result};
-use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
+use std::sync::atomic::{AtomicBool, Ordering::*};
 
-use super::{Files, enter, is_entered, this_thread};
+use super::{enter, is_entered, this_thread};
 use crate::interruptions::{action, mask};
 use crate::kernel::{self, Arguments};
-use guard::Guard;
 use inheritance::{Destination, Inventory, Setup};
 use monitor::Monitor;
+use starts::{KEYS, TRANSCRIPT, announce};
 use transcript::{Observation, Transcript};
 
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
-
-/// Each start has keys for three records: its time, that the rank has gone on to use files, and a transcript.
-const WENT_ON: u64 = 1;
-const TRANSCRIPT: u64 = 2;
-const KEYS: u64 = 3;
+pub(super) use starts::note_request;
 
 #[derive(Default)]
 struct Children {
@@ -54,8 +48,6 @@ struct Child {
 
 static IS_TRANSCRIBING: AtomicBool = AtomicBool::new(false);
 static IS_AWAITING: AtomicBool = AtomicBool::new(false);
-/// The key of the last start, until the next request to the launcher.
-static LAST_START: AtomicU64 = AtomicU64::new(0);
 
 /// No handler runs meanwhile, since it might want them too.
 fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
@@ -130,33 +122,10 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     started
 }
 
-/// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
-fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
-    let nanoseconds = |clock| std::time::Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64;
-    let [started, went_on, transcript] = [0, WENT_ON, TRANSCRIPT].map(|part| earlier_record(key + part));
-    let (first, now) =
-        (started.and_then(|it| it.try_into().ok()).map(u64::from_le_bytes), nanoseconds(ClockId::Realtime));
-    if first.is_none() {
-        leave_record(key, &now.to_le_bytes());
-    }
-    // The record is stable before the request leaves.
-    files.client.request(&Request::Settle).ok();
-    LAST_START.store(key, Relaxed);
-    // Files get their times from the coarse clock, and the guard tells by those what the child has changed.
-    while (1..20_000_000).contains(&(now + 1).wrapping_sub(nanoseconds(ClockId::RealtimeCoarse))) {
-        monitor::pause();
-    }
-    // Other threads may start theirs in another order.
-    let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
-    let is_last_act = first.is_some() && went_on.is_none() && !is_unsure;
-    let guard = first.or(is_unsure.then_some(now)).map(|first| Guard::new(files, first, is_last_act));
-    (guard, transcript)
-}
-
-/// Runs before each request to the launcher.
-pub(super) fn note_request() {
-    if let key @ 1.. = LAST_START.swap(0, Relaxed) {
-        leave_record(key + WENT_ON, &[]);
+/// For the pipe that `popen` makes as it starts its child.
+pub(crate) fn note_pipe(descriptor: c_int) {
+    if crate::from_program() {
+        with_children(|children| children.pipes.extend(inheritance::pipe_at(descriptor)));
     }
 }
 

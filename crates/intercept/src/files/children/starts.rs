@@ -1,0 +1,82 @@
+//! What the determinant log has of each start of a child, and what a replay may conclude from that.
+
+use holdfast_files::wire::{Request, frame, script};
+use holdfast_rank::{earlier_record, leave_record};
+use rustix::io::Errno;
+use rustix::process::{Pid, getpgrp, test_kill_process_group};
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use super::guard::{Guard, Standing};
+use super::monitor::pause;
+use crate::files::Files;
+
+/// Each start has so many keys. The first is for a [`Start`], and the others say that the rank has gone on to use files, that
+/// the child has been run as [`Standing::Alone`], and what the transcript is.
+pub(super) const KEYS: u64 = 4;
+const WENT_ON: u64 = 1;
+const RUN_ALONE: u64 = 2;
+pub(super) const TRANSCRIPT: u64 = 3;
+
+/// The time, and the rank's process group with the kernel and namespace that give its id a meaning.
+type Start = (u64, i32, (Vec<u8>, u64));
+
+/// The key of the last start, until the next request to the launcher.
+static LAST_START: AtomicU64 = AtomicU64::new(0);
+
+fn nanoseconds(clock: ClockId) -> u64 {
+    std::time::Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64
+}
+
+/// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
+pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
+    let [first, went_on, run_alone, transcript] =
+        [0, WENT_ON, RUN_ALONE, TRANSCRIPT].map(|it| earlier_record(key + it));
+    let first = first.map(|record| script::receive::<Start>(&record[..]).expect("we made it"));
+    let namespace = rustix::fs::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino);
+    let (now, here) = (nanoseconds(ClockId::Realtime), (holdfast_files::boot_id().to_vec(), namespace));
+    if first.is_none() {
+        leave_record(key, &frame(&(now, getpgrp().as_raw_pid(), &here)));
+    }
+    // A record is stable before the next request leaves.
+    files.client.request(&Request::Settle).ok();
+    // Other threads may start theirs in another order.
+    let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
+    let is_last_act = first.is_some() && went_on.is_none() && transcript.is_none() && !is_unsure;
+    let is_gone = |(_, group, there): &Start| {
+        let group = Pid::from_raw(*group).filter(|_| *there == here && !here.0.is_empty());
+        group.is_some_and(has_ended)
+    };
+    let is_alone =
+        is_last_act && run_alone.is_none() && first.as_ref().is_some_and(is_gone) && leave_record(key + RUN_ALONE, &[]);
+    if is_alone || run_alone.is_some() {
+        files.client.request(&Request::Settle).ok();
+    }
+    LAST_START.store(key, Relaxed);
+    // Files get their times from the coarse clock, and the guard tells by those what the child has changed.
+    while (1..20_000_000).contains(&(now + 1).wrapping_sub(nanoseconds(ClockId::RealtimeCoarse))) {
+        pause();
+    }
+    let standing = match (is_alone, is_last_act) {
+        (true, _) => Standing::Alone,
+        (_, true) => Standing::LastAct,
+        _ => Standing::Overtaken,
+    };
+    let first_start = first.map(|(time, ..)| time).or(is_unsure.then_some(now));
+    (first_start.map(|time| Guard::new(files, time, standing)), transcript)
+}
+
+/// Processes that have been killed stay in their group until they are collected, which this waits a few seconds for.
+fn has_ended(group: Pid) -> bool {
+    (0..20_000).any(|_| {
+        pause();
+        test_kill_process_group(group) == Err(Errno::SRCH)
+    })
+}
+
+/// Runs before each request to the launcher.
+pub(in crate::files) fn note_request() {
+    if let key @ 1.. = LAST_START.swap(0, Relaxed) {
+        leave_record(key + WENT_ON, &[]);
+    }
+}
