@@ -4,6 +4,11 @@
 
 **Cause.** The undo log sees requests, and not what a command does.
 
-**Open.** No fix has been tried. It would take a copy of all that a command may change, or a trace of its system calls.
+**Fix, in part.** Before a command runs, the undo log notes the size, or the absence, of each file that follows `>>` in its text (`files/src/service/commands.rs`). A restart cuts those back.
 
-**Test.** `tests/bugs/process/restart-repeats-command.py` is expected to fail.
+**Test.** `tests/bugs/process/restart-repeats-command.py`.
+
+**Cost.** One more synced record for each such file and set. If a command has since rewritten that file, it is cut to its old size all the same.
+
+**Open.** Whatever else a command or a script changes, and names after a `cd` (`restart-repeats-hidden-append.py`). That would take a copy of all that it may change, or a trace of its system calls.
+Cutting back every file that a command names would ruin one that it edits in place.

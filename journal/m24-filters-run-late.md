@@ -9,7 +9,7 @@ has taken it. The exception for gnuplot is gone. A launcher that does not know t
 
 **Tests.** `filter-runs-too-late.py`, and `running-filter-is-lost.py`, which kills the rank and then the launcher.
 
-**Cost.** A round trip for each flush, or 256 KiB. Three new requests. The command has the launcher's environment, and its output is printed when it ends.
+**Cost.** A round trip for each flush, or 256 KiB. Three new requests. The command's output is printed when it ends.
 A write to one that has ended fails with `EPIPE`, but raises no signal.
 
 **Open.** A filter that is open when its launcher is lost used to survive that, and no longer does (`filter-lost-with-launcher.py`). Starting it again would double

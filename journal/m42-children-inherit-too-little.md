@@ -5,6 +5,11 @@ with "the descriptors that Holdfast gave this rank were closed".
 
 **Cause.** A command has the launcher's environment. A child inherits the placeholder of a job's file. A program that is linked against MPI has joined before `main`.
 
-**Open.** No fix has been tried. The request could carry what has changed in the environment, and a child could get a copy of a file that is open for reading.
+**Fix.** A command's request carries what has changed in the environment since the rank joined, with `PMI_RANK` and all that a script has set. The whole environment would differ
+between machines, and so on a replay. A child gets its machine's file at the same path and position, or else a descriptor whose reads fail ([M12](m12-children.md)).
 
-**Test.** `tests/bugs/process/children-inherit-too-little.py` is expected to fail.
+**Test.** `tests/bugs/process/children-inherit-too-little.py`.
+
+**Cost.** The requests for commands have a new field. A child's reads do not move the rank's position.
+
+**Open.** The `execv` (`program-executes-itself.py`). A rank can pass its streams through an `exec` only while it has recorded no determinant, and its open files would be lost.

@@ -181,7 +181,14 @@ fn dry_run_after(command: Option<&str>, harm: impl FnOnce(&Path)) -> Result<(), 
         carry_out(&mut service, work, serial, step);
     }
     if let Some(command) = command {
-        service.feed(0, &frame(&Request::Run { command: command.as_bytes(), folder: work.as_os_str().as_bytes() }));
+        service.feed(
+            0,
+            &frame(&Request::Run {
+                command: command.as_bytes(),
+                folder: work.as_os_str().as_bytes(),
+                variables: Vec::new(),
+            }),
+        );
         while !service.is_idle() {
             service.poll().is_none().then(|| service.is_idle() || woken.recv().is_ok());
         }

@@ -117,9 +117,13 @@ static long inheriting(void) {
 #endif
 static long version(void) { return hold(), VERSION; }
 
+#ifndef APPENDS
+#define APPENDS "printf 1 >> steps"
+#endif
+
 static long command(void) {
     hold();
-    if (rank == 0) system("printf 1 >> steps"), puts("appended"), fflush(stdout);
+    if (rank == 0) system(APPENDS), puts("appended"), fflush(stdout);
     while (access("wait", F_OK) == 0) usleep(20000);
     return size_of("steps");
 }

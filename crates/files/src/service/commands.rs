@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use serde_bytes::ByteBuf;
 
 use super::disk;
-use crate::wire::Answer;
+use crate::wire::{Answer, Variables};
 
 /// A rank, and its number for a filter.
 type FilterKey = (u32, u64);
@@ -35,10 +35,44 @@ pub(super) struct Running {
     output: [File; 2],
 }
 
-pub(super) fn shell(command: &[u8], folder: &[u8]) -> Command {
+pub(super) fn shell(command: &[u8], folder: &[u8], variables: &Variables) -> Command {
     let mut shell = Command::new("/bin/sh");
     shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
+    for (name, value) in variables {
+        match value {
+            Some(value) => shell.env(OsStr::from_bytes(name), OsStr::from_bytes(value)),
+            None => shell.env_remove(OsStr::from_bytes(name)),
+        };
+    }
     shell
+}
+
+/// The files that follow `>>` in a command, as far as that can be told without running it.
+pub(super) fn appended_to(command: &[u8], folder: &[u8], variables: &Variables) -> Vec<Vec<u8>> {
+    let value = |name: &str| match variables.iter().find(|(other, _)| other == name.as_bytes()) {
+        Some((_, value)) => String::from_utf8(value.clone()?).ok(),
+        None => std::env::var(name).ok(),
+    };
+    let expand = |word: &str| {
+        let mut parts = word.split('$');
+        let start = parts.next()?.to_owned();
+        parts.try_fold(start, |done, part| {
+            let end = part.find(|it: char| !it.is_alphanumeric() && it != '_').unwrap_or(part.len());
+            let braced = part.strip_prefix('{').and_then(|it| it.split_once('}'));
+            let (name, rest) = braced.unwrap_or(part.split_at(end));
+            Some(done + &value(name)? + rest)
+        })
+    };
+    let name = |rest: &str| match rest.trim_start().split_at_checked(1)? {
+        ("'", rest) => Some(rest.split_once('\'')?.0.to_owned()),
+        ("\"", rest) => expand(rest.split_once('"')?.0),
+        _ => expand(rest.trim_start().split(|it: char| it.is_whitespace() || ";&|<>)".contains(it)).next()?),
+    };
+    let text = String::from_utf8_lossy(command);
+    let names = text.split(">>").skip(1).filter_map(name).filter(|name| !name.is_empty());
+    names
+        .map(|name| if name.starts_with('/') { name.into() } else { [folder, b"/", name.as_bytes()].concat() })
+        .collect()
 }
 
 impl Commands {
@@ -129,4 +163,11 @@ fn is_held(file: &File) -> bool {
 
 fn contents(file: &File) -> io::Result<ByteBuf> {
     Ok(disk::read(file, 0, file.metadata()?.len())?.into())
+}
+
+#[test]
+fn the_files_that_a_command_appends_to_are_found() {
+    let command = b"a >>log.$R; b >> \"/tmp/${R} x\" 2>>'$R' | c > d >> $(e) >>";
+    let found = appended_to(command, b"/job", &vec![(b"R".into(), Some(b"7".into()))]);
+    assert_eq!(found, [&b"/job/log.7"[..], b"/tmp/7 x", b"/job/$R"]);
 }

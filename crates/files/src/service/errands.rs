@@ -91,17 +91,16 @@ impl Errands {
         self.start(rank, || file?.sync_all().map(|()| Answer::Done));
     }
 
-    pub fn run(&self, rank: u32, command: &[u8], folder: &[u8]) {
-        let (commands, shell) = (self.commands.clone(), shell(command, folder));
-        self.start(rank, move || commands.finish(commands.spawn(shell, Stdio::null())?));
-    }
-
-    /// Starts, feeds or ends a command that a rank writes to.
-    pub fn serve_filter(&self, rank: u32, request: &Request) {
+    /// Runs a command; or starts, feeds or ends one that a rank writes to.
+    pub fn serve_command(&self, rank: u32, request: &Request) {
         let commands = self.commands.clone();
         match *request {
-            Request::OpenFilter { filter, command, folder } => {
-                let shell = shell(command, folder);
+            Request::Run { command, folder, ref variables } => {
+                let shell = shell(command, folder, variables);
+                self.start(rank, move || commands.finish(commands.spawn(shell, Stdio::null())?));
+            }
+            Request::OpenFilter { filter, command, folder, ref variables } => {
+                let shell = shell(command, folder, variables);
                 self.start(rank, move || commands.open_filter((rank, filter), shell).map(|()| Answer::Done));
             }
             Request::Feed { filter, bytes } => {
@@ -109,7 +108,7 @@ impl Errands {
                 self.start(rank, move || commands.feed((rank, filter), &bytes).map(|()| Answer::Done));
             }
             Request::CloseFilter { filter } => self.start(rank, move || commands.close_filter((rank, filter))),
-            _ => unreachable!("{request:?} is no filter's"),
+            _ => unreachable!("{request:?} is no command's"),
         }
     }
 

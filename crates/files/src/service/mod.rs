@@ -357,13 +357,9 @@ impl FileService {
                 self.hold_for_errand(rank, request);
                 self.errands.persist(rank, self.files.duplicate((rank, handle)));
             }
-            Request::Run { command, folder } => {
+            Request::Run { .. } | Request::OpenFilter { .. } | Request::Feed { .. } | Request::CloseFilter { .. } => {
                 self.hold_for_errand(rank, request);
-                self.errands.run(rank, command, folder);
-            }
-            Request::OpenFilter { .. } | Request::Feed { .. } | Request::CloseFilter { .. } => {
-                self.hold_for_errand(rank, request);
-                self.errands.serve_filter(rank, request);
+                self.errands.serve_command(rank, request);
             }
             Request::Script(ref cue) => {
                 self.hold_for_errand(rank, request);

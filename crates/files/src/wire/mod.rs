@@ -173,12 +173,14 @@ pub enum Request<'a> {
     Run {
         command: &'a [u8],
         folder: &'a [u8],
+        variables: Variables,
     },
     /// `popen(3)` for writing. The number is the rank's own, and is never reused.
     OpenFilter {
         filter: u64,
         command: &'a [u8],
         folder: &'a [u8],
+        variables: Variables,
     },
     /// Answered once the command's pipe has taken the bytes. Fails with `ESRCH` if an earlier launcher has started it.
     Feed {
@@ -231,6 +233,9 @@ pub enum Creation {
     /// `mkdir`.
     Folder,
 }
+
+/// How a command's environment differs from the launcher's: names, each with its value or with none.
+pub type Variables = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
 /// An advisory lock on the bytes from `start` to before `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -32,10 +32,10 @@ struct Filter {
 pub(crate) fn open(command: &[u8]) -> Option<*mut FILE> {
     let mut files = enter_for_command(command)?;
     files.filters.opened += 1;
-    let (filter, folder) = (files.filters.opened, files.folder.clone());
+    let (filter, folder, variables) = (files.filters.opened, files.folder.clone(), files.environment.changes());
     let mut buffer = Vec::with_capacity(BUFFER);
     let room = buffer.as_mut_ptr();
-    let started = files.client.request(&Request::OpenFilter { filter, command, folder: &folder });
+    let started = files.client.request(&Request::OpenFilter { filter, command, folder: &folder, variables });
     let descriptor = started.and_then(|_| {
         files.filters.running.insert(filter, Filter { command: String::from_utf8_lossy(command).into(), buffer });
         files.install(Backing::Filter(filter), libc::O_WRONLY | libc::O_CLOEXEC)

@@ -8,6 +8,7 @@ mod decode;
 mod descriptors;
 pub(crate) mod direct;
 pub(crate) mod early;
+mod environment;
 pub(crate) mod filters;
 pub(crate) mod installed;
 pub(crate) mod libraries;
@@ -99,6 +100,7 @@ pub(crate) struct Files {
     reported: BTreeSet<String>,
     /// What the next temporary name is made from.
     name_seed: u64,
+    environment: environment::Environment,
     filters: filters::Filters,
     libraries: libraries::Copies,
     scratch: scratch::Scratch,
@@ -193,6 +195,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
+        environment: environment::Environment::at_start(setting.is_some()),
         filters: Default::default(),
         libraries: Default::default(),
         scratch: Default::default(),
@@ -311,8 +314,8 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
 /// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
 pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
-    let Files { client, folder, .. } = &mut *files;
-    let answer = client.request(&Request::Run { command, folder });
+    let Files { client, folder, environment, .. } = &mut *files;
+    let answer = client.request(&Request::Run { command, folder, variables: environment.changes() });
     drop(files);
     Some(answer.map(print_output))
 }

@@ -137,7 +137,11 @@ fn a_stored_reply_with_a_flipped_bit_is_not_sent() {
 #[test]
 fn a_command_that_may_have_run_is_left_to_the_user() {
     let records = tempfile::tempdir().unwrap();
-    Launcher::start(records.path(), 9).unwrap().serve(&[frame(&Request::Run { command: b"sleep 60", folder: b"/" })]);
+    Launcher::start(records.path(), 9).unwrap().serve(&[frame(&Request::Run {
+        command: b"sleep 60",
+        folder: b"/",
+        variables: Vec::new(),
+    })]);
     let refusal = Launcher::start(records.path(), 9).err().unwrap();
     assert!(refusal.to_string().contains("rank 0 was running sleep 60"), "{refusal}");
     assert!(Legacy::read(&records.path().join("diary"), true).is_ok());

@@ -20,10 +20,10 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, RenameFlags};
 
-use super::disk;
 use super::nameless::{Name, UNKNOWN_NAME};
 use super::paths::{Paths, Place};
 use super::unsynced::sync_path;
+use super::{commands, disk};
 use crate::wire::script::Cue;
 use crate::wire::{FileId, Request, Status, Target};
 pub use dry_run::DryRun;
@@ -207,7 +207,19 @@ impl UndoLog {
                 Some((from, to)) => self.before_rename(from, to, RenameFlags::from_bits_retain(flags), is_open),
                 None => Ok(()),
             },
-            (Request::Run { command, .. } | Request::OpenFilter { command, .. }, _) => {
+            (
+                Request::Run { command, folder, variables } | Request::OpenFilter { command, folder, variables, .. },
+                _,
+            ) => {
+                for name in commands::appended_to(command, folder, variables) {
+                    match paths.writable(&name, true) {
+                        Some(path) if path.is_file() => self.before_change(&path, 0..0)?,
+                        Some(path) if path.parent().is_some_and(Path::is_dir) => {
+                            self.before_open(path, OFlags::CREATE)?
+                        }
+                        _ => {}
+                    }
+                }
                 self.before_command(String::from_utf8_lossy(command).into())
             }
             (Request::Script(Cue::Exit { .. }), _) => self.before_command("the rest of a rank's script".into()),

@@ -22,12 +22,15 @@ use crate::kernel;
 pub(super) const RUNTIME: std::ops::RangeInclusive<RawFd> = 1000..=1005;
 const OWN_FROM: RawFd = 1010;
 
+/// With its path, in case the rank closes it meanwhile.
+type JobFile = (Weak<RefCell<Description>>, Option<Vec<u8>>);
+
 /// Where a child's writes to some descriptors belong.
 #[derive(Clone)]
 pub(super) struct Destination {
     numbers: Vec<RawFd>,
-    /// With the path, in case the rank closes it meanwhile. None for the stream that is the first of the numbers.
-    file: Option<(Weak<RefCell<Description>>, Option<Vec<u8>>)>,
+    /// None for the stream that is the first of the numbers.
+    file: Option<JobFile>,
 }
 
 impl Destination {
@@ -92,8 +95,20 @@ fn set_aside(descriptor: OwnedFd) -> Result<OwnedFd> {
     rustix::io::fcntl_dupfd_cloexec(descriptor, OWN_FROM)
 }
 
+/// The descriptors that have bytes left to read. A child can either read or write a job file, and is taken to read these.
+pub(super) fn with_input(files: &mut Files) -> BTreeSet<RawFd> {
+    let has_input = |files: &mut Files, number| {
+        let (flags, position) =
+            files.descriptors.get(&number).map(|it| it.borrow()).map(|it| (it.flags, it.position))?;
+        let handle = files.handle_of(number).filter(|_| flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR)?;
+        Some(position? < files.client.status(handle).ok()?.size)
+    };
+    let numbers = Vec::from_iter(files.descriptors.keys().copied());
+    numbers.into_iter().filter(|number| has_input(files, *number) == Some(true)).collect()
+}
+
 impl Inventory {
-    pub fn take(files: &mut Files, guard: Option<&Guard>) -> Inventory {
+    pub fn take(files: &Files, with_input: &BTreeSet<RawFd>, guard: Option<&Guard>) -> Inventory {
         let mut all = Inventory::default();
         for (number, status, access) in open_descriptors() {
             match FileType::from_raw_mode(status.st_mode) {
@@ -109,7 +124,7 @@ impl Inventory {
             let (numbers, description) = (Vec::from_iter(duplicates.map(|(number, _)| *number)), shared.borrow());
             match &description.backing {
                 _ if numbers[0] != first => {}
-                _ if description.flags & libc::O_ACCMODE != libc::O_RDONLY => {
+                _ if description.flags & libc::O_ACCMODE != libc::O_RDONLY && !with_input.contains(&first) => {
                     let file = Some((Rc::downgrade(shared), files.path_of(first)));
                     all.outputs.push(Destination { numbers, file });
                 }

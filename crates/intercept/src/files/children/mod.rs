@@ -85,6 +85,7 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     let Some(mut files) = enter() else { return real() };
     files.report(notice());
     files.client.settle_all();
+    let with_input = inheritance::with_input(&mut files);
     // A process that was restored between the record and the start could not tell whether the child had run.
     holdfast_rank::defer_snapshots(true);
     let key = with_children(|children| {
@@ -92,7 +93,7 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
         children.starts * KEYS
     });
     let (guard, past) = announce(&mut files, key);
-    let inventory = Inventory::take(&mut files, guard.as_ref());
+    let inventory = Inventory::take(&files, &with_input, guard.as_ref());
     // A handler would collect it at no point that a replay repeats.
     let is_awaited = action(libc::SIGCHLD).0 == libc::SIG_DFL;
     let is_plain = is_awaited && (way != Way::Fork || !inheritance::has_shared_memory());
@@ -105,7 +106,7 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     let (started, monitor) = begin().unwrap_or_else(|error| (Err(error), None));
     if started == Ok(0) {
         // Another thread may have had the heap's lock.
-        std::mem::forget((files, inventory, destinations, monitor));
+        std::mem::forget((files, with_input, inventory, destinations, monitor));
         return started;
     }
     holdfast_rank::defer_snapshots(false);

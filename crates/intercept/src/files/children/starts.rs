@@ -6,6 +6,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, getpgrp, test_kill_process_group};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use super::guard::{Guard, Standing};
 use super::monitor::pause;
@@ -25,7 +26,7 @@ type Start = (u64, i32, (Vec<u8>, u64));
 static LAST_START: AtomicU64 = AtomicU64::new(0);
 
 fn nanoseconds(clock: ClockId) -> u64 {
-    std::time::Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64
+    Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64
 }
 
 /// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
@@ -34,7 +35,7 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
         [0, WENT_ON, RUN_ALONE, TRANSCRIPT].map(|it| earlier_record(key + it));
     let first = first.map(|record| script::receive::<Start>(&record[..]).expect("we made it"));
     let namespace = rustix::fs::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino);
-    let (now, here) = (nanoseconds(ClockId::Realtime), (holdfast_files::boot_id().to_vec(), namespace));
+    let (now, here) = (nanoseconds(ClockId::Realtime), (holdfast_files::boot_id(), namespace));
     if first.is_none() {
         leave_record(key, &frame(&(now, getpgrp().as_raw_pid(), &here)));
     }
@@ -66,11 +67,18 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
     (first_start.map(|time| Guard::new(files, time, standing)), transcript)
 }
 
-/// Processes that have been killed stay in their group until they are collected, which this waits a few seconds for.
+/// Whether a process group has no members but zombies, which may take a moment after a kill.
 fn has_ended(group: Pid) -> bool {
-    (0..20_000).any(|_| {
-        pause();
-        test_kill_process_group(group) == Err(Errno::SRCH)
+    let is_zombie = |entry: std::fs::DirEntry| {
+        let status = std::fs::read(entry.path().join("stat")).ok()?;
+        let fields = String::from_utf8_lossy(status.rsplit(|&byte| byte == b')').next()?).into_owned();
+        let [state, _, its_group, ..] = Vec::from_iter(fields.split_whitespace())[..] else { return None };
+        (its_group == group.as_raw_pid().to_string()).then_some(state == "Z")
+    };
+    (0..20).any(|_| {
+        std::thread::sleep(Duration::from_millis(50));
+        let members = Vec::from_iter(std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(is_zombie));
+        test_kill_process_group(group) == Err(Errno::SRCH) || !members.is_empty() && !members.contains(&false)
     })
 }
 

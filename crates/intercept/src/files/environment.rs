@@ -1,0 +1,32 @@
+//! The part of a rank's environment that its commands get. The rest is the launcher's, or differs between machines.
+
+use holdfast_files::wire::Variables;
+use std::collections::BTreeMap;
+use std::os::unix::ffi::OsStringExt;
+
+/// The variables that a command has anyway, or must not have, as long as they keep these values.
+pub(super) struct Environment(BTreeMap<Vec<u8>, Vec<u8>>);
+
+/// LLVM's OpenMP keeps an address and a time in a variable.
+fn variables() -> BTreeMap<Vec<u8>, Vec<u8>> {
+    let all = std::env::vars_os().map(|(name, value)| (name.into_vec(), value.into_vec()));
+    all.filter(|(name, _)| !name.starts_with(b"__KMP_")).collect()
+}
+
+impl Environment {
+    /// A script may have set any variable.
+    pub fn at_start(has_script: bool) -> Environment {
+        let is_ours = |name: &[u8]| name.starts_with(b"LD_") || name.starts_with(b"HOLDFAST_");
+        let mut all = variables();
+        all.retain(|name, _| is_ours(name) || !(has_script || name.starts_with(b"PMI_")));
+        Environment(all)
+    }
+
+    pub fn changes(&self) -> Variables {
+        let now = variables();
+        let removed =
+            Vec::from_iter(self.0.keys().filter(|name| !now.contains_key(*name)).map(|it| (it.clone(), None)));
+        let set = now.into_iter().filter(|(name, value)| self.0.get(name) != Some(value));
+        set.map(|(name, value)| (name, Some(value))).chain(removed).collect()
+    }
+}
