@@ -46,14 +46,12 @@ impl Runtime {
     }
 }
 
-/// Leaves `bytes` for [`earlier_record`], or gives false since a replay is under way. Any thread may call this.
-pub fn leave_record(key: u64, bytes: &[u8]) -> bool {
+/// Leaves `bytes` for [`earlier_record`], unless a replay is under way. Any thread may call this.
+pub fn leave_record(key: u64, bytes: &[u8]) {
     let mut runtime = visit();
-    let is_live = !runtime.has_more_to_replay();
-    if is_live {
+    if !runtime.has_more_to_replay() {
         runtime.append(KEYED, &[&key.to_le_bytes(), bytes].concat());
     }
-    is_live
 }
 
 /// What an earlier process of this rank has left since the checkpoint. Each key that is asked for must be above the last.

@@ -83,6 +83,11 @@ fn opening(flags: u64) -> Use {
     }
 }
 
+/// The name of a monitor's process, by which a later replay finds it.
+pub(super) fn monitor_name(first_start: u64) -> String {
+    format!("hf-{:012x}", first_start & 0xffff_ffff_ffff)
+}
+
 pub(super) fn socket_pair() -> Result<(OwnedFd, OwnedFd)> {
     net::socketpair(net::AddressFamily::UNIX, net::SocketType::STREAM, net::SocketFlags::CLOEXEC, None)
 }
@@ -171,6 +176,9 @@ impl Guard {
 
     /// The listener that the child sends, or -1 if there is no child.
     pub fn accept(&self, socket: RawFd) -> RawFd {
+        exclusively(|| {
+            std::ffi::CString::new(monitor_name(self.first_start)).map(|name| rustix::thread::set_name(&name)).is_ok()
+        });
         let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let (mut rights, flags) = (RecvAncillaryBuffer::new(&mut room), net::RecvFlags::empty());
         let received =

@@ -8,16 +8,14 @@ use rustix::time::{ClockId, clock_gettime};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use super::guard::{Guard, Standing};
+use super::guard::{Guard, Standing, monitor_name};
 use super::monitor::pause;
 use crate::files::Files;
 
-/// Each start has so many keys. The first is for a [`Start`], and the others say that the rank has gone on to use files, that
-/// the child has been run as [`Standing::Alone`], and what the transcript is.
-pub(super) const KEYS: u64 = 4;
+/// Each start has so many keys: for a [`Start`], for the fact that the rank has gone on to use files, and for a transcript.
+pub(super) const KEYS: u64 = 3;
 const WENT_ON: u64 = 1;
-const RUN_ALONE: u64 = 2;
-pub(super) const TRANSCRIPT: u64 = 3;
+pub(super) const TRANSCRIPT: u64 = 2;
 
 /// The time, and the rank's process group with the kernel and namespace that give its id a meaning.
 type Start = (u64, i32, (Vec<u8>, u64));
@@ -31,8 +29,7 @@ fn nanoseconds(clock: ClockId) -> u64 {
 
 /// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
 pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
-    let [first, went_on, run_alone, transcript] =
-        [0, WENT_ON, RUN_ALONE, TRANSCRIPT].map(|it| earlier_record(key + it));
+    let [first, went_on, transcript] = [0, WENT_ON, TRANSCRIPT].map(|part| earlier_record(key + part));
     let first = first.map(|record| script::receive::<Start>(&record[..]).expect("we made it"));
     let namespace = rustix::fs::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino);
     let (now, here) = (nanoseconds(ClockId::Realtime), (holdfast_files::boot_id(), namespace));
@@ -44,15 +41,8 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
     // Other threads may start theirs in another order.
     let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
     let is_last_act = first.is_some() && went_on.is_none() && transcript.is_none() && !is_unsure;
-    let is_gone = |(_, group, there): &Start| {
-        let group = Pid::from_raw(*group).filter(|_| *there == here && !here.0.is_empty());
-        group.is_some_and(has_ended)
-    };
-    let is_alone =
-        is_last_act && run_alone.is_none() && first.as_ref().is_some_and(is_gone) && leave_record(key + RUN_ALONE, &[]);
-    if is_alone || run_alone.is_some() {
-        files.client.request(&Request::Settle).ok();
-    }
+    let is_gone = |(time, group, there): &Start| *there == here && !here.0.is_empty() && have_ended(*group, *time);
+    let is_alone = is_last_act && first.as_ref().is_some_and(is_gone);
     LAST_START.store(key, Relaxed);
     // Files get their times from the coarse clock, and the guard tells by those what the child has changed.
     while (1..20_000_000).contains(&(now + 1).wrapping_sub(nanoseconds(ClockId::RealtimeCoarse))) {
@@ -67,18 +57,21 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
     (first_start.map(|time| Guard::new(files, time, standing)), transcript)
 }
 
-/// Whether a process group has no members but zombies, which may take a moment after a kill.
-fn has_ended(group: Pid) -> bool {
+/// Whether only zombies are left of the first run's process group, and of the monitors of any later runs. That may take a moment.
+fn have_ended(group: i32, first_start: u64) -> bool {
+    let monitor = format!("({}) ", monitor_name(first_start));
     let is_zombie = |entry: std::fs::DirEntry| {
-        let status = std::fs::read(entry.path().join("stat")).ok()?;
-        let fields = String::from_utf8_lossy(status.rsplit(|&byte| byte == b')').next()?).into_owned();
-        let [state, _, its_group, ..] = Vec::from_iter(fields.split_whitespace())[..] else { return None };
-        (its_group == group.as_raw_pid().to_string()).then_some(state == "Z")
+        let status = String::from_utf8_lossy(&std::fs::read(entry.path().join("stat")).ok()?).into_owned();
+        let [state, _, its_group, ..] = Vec::from_iter(status.rsplit(')').next()?.split_whitespace())[..] else {
+            return None;
+        };
+        (its_group == group.to_string() || status.contains(&monitor)).then_some(state == "Z")
     };
-    (0..20).any(|_| {
+    (0..40).any(|_| {
         std::thread::sleep(Duration::from_millis(50));
-        let members = Vec::from_iter(std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(is_zombie));
-        test_kill_process_group(group) == Err(Errno::SRCH) || !members.is_empty() && !members.contains(&false)
+        let found = Vec::from_iter(std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(is_zombie));
+        let is_empty = Pid::from_raw(group).is_some_and(|group| test_kill_process_group(group) == Err(Errno::SRCH));
+        !found.contains(&false) && (is_empty || !found.is_empty())
     })
 }
 
