@@ -1,5 +1,6 @@
 """Starts children in the usual ways, each of which appends to a file, and keeps what they say until after it has held."""
 import ctypes
+import mmap
 import multiprocessing
 import os
 import subprocess
@@ -50,9 +51,12 @@ def usual():
     forked = multiprocessing.get_context("fork").Process(target=write, args=("ran", "fork\n", "a"))
     yield forked.start(), forked.join(), forked.exitcode
     # These run again, and may.
-    yield len(subprocess.check_output("head -c 3000000 /dev/zero 2> /dev/null; rm $(mktemp)", shell=True))
-    with multiprocessing.get_context("fork").Pool(2) as pool:
-        yield pool.map(abs, [-1, -2])
+    yield len(subprocess.check_output("head -c 3000000 /dev/zero 2> /dev/null; rm $(mktemp -p /tmp)", shell=True))
+    memory = mmap.mmap(-1, 1)
+    if (child := os.fork()) == 0:
+        memory[0] = 7
+        os._exit(0)
+    yield os.waitpid(child, 0)[1], memory[0]
 
 
 def shared():

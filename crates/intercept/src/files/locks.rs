@@ -41,11 +41,11 @@ pub(super) fn carry_out(mut files: Entered, descriptor: c_int, call: LockCall) -
             (files.record_lock(descriptor, command, range)?, matches!(command, libc::F_SETLKW | libc::F_OFD_SETLKW))
         }
     };
-    match files.client.lock(handle, lock, waits) {
-        Err(Errno::AGAIN) if waits => drop(files),
-        result => return result.map(|()| 0),
-    }
-    let (mut pause, interruptions) = (PAUSE_MIN, Interruptions::hold_back());
+    let interruptions = waits.then(Interruptions::hold_back);
+    let result = files.client.lock(handle, lock, waits);
+    drop(files);
+    let (Err(Errno::AGAIN), Some(interruptions)) = (result, interruptions) else { return result.map(|()| 0) };
+    let mut pause = PAUSE_MIN;
     loop {
         if interruptions.sleep(pause) {
             // The launcher takes any other request for the end of the wait.
