@@ -5,7 +5,7 @@ use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, Result};
 use rustix::pipe::{PipeFlags, pipe_with};
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::rc::{Rc, Weak};
 use std::sync::atomic::{AtomicI32, AtomicPtr, Ordering::*};
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicI32, AtomicPtr, Ordering::*};
 use super::Way;
 use super::guard::{self, Guard};
 use super::monitor::{self, Monitor, Output};
-use crate::files::descriptors::{Backing, Description, Operation, is_ours, on_placeholder};
+use crate::files::descriptors::{Description, Operation, is_ours, on_placeholder};
 use crate::files::names::NameOperation;
 use crate::files::{Files, borrowed, enter, write_all};
 use crate::kernel;
@@ -95,20 +95,24 @@ fn set_aside(descriptor: OwnedFd) -> Result<OwnedFd> {
     rustix::io::fcntl_dupfd_cloexec(descriptor, OWN_FROM)
 }
 
-/// The descriptors that have bytes left to read. A child can either read or write a job file, and is taken to read these.
-pub(super) fn with_input(files: &mut Files) -> BTreeSet<RawFd> {
-    let has_input = |files: &mut Files, number| {
+/// The launcher's names of the job files that a child may read, by descriptor. It cannot also write them, so one that is
+/// open for both counts only if it has bytes left to read.
+pub(super) fn with_input(files: &mut Files) -> BTreeMap<RawFd, Vec<u8>> {
+    let name = |files: &mut Files, number| {
         let (flags, position) =
             files.descriptors.get(&number).map(|it| it.borrow()).map(|it| (it.flags, it.position))?;
-        let handle = files.handle_of(number).filter(|_| flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR)?;
-        Some(position? < files.client.status(handle).ok()?.size)
+        let (handle, path) = files.handle_of(number).zip(files.path_of(number))?;
+        let is_input = flags & libc::O_ACCMODE == libc::O_RDONLY
+            || flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR
+                && position? < files.client.status(handle).ok()?.size;
+        is_input.then(|| (number, files.launchers_name(&path)))
     };
     let numbers = Vec::from_iter(files.descriptors.keys().copied());
-    numbers.into_iter().filter(|number| has_input(files, *number) == Some(true)).collect()
+    numbers.into_iter().filter_map(|number| name(files, number)).collect()
 }
 
 impl Inventory {
-    pub fn take(files: &Files, with_input: &BTreeSet<RawFd>, guard: Option<&Guard>) -> Inventory {
+    pub fn take(files: &Files, with_input: &BTreeMap<RawFd, Vec<u8>>, guard: Option<&Guard>) -> Inventory {
         let mut all = Inventory::default();
         for (number, status, access) in open_descriptors() {
             match FileType::from_raw_mode(status.st_mode) {
@@ -122,17 +126,15 @@ impl Inventory {
         for (&first, shared) in &files.descriptors {
             let duplicates = files.descriptors.iter().filter(|(_, other)| Rc::ptr_eq(other, shared));
             let (numbers, description) = (Vec::from_iter(duplicates.map(|(number, _)| *number)), shared.borrow());
-            match &description.backing {
+            match with_input.get(&first) {
                 _ if numbers[0] != first => {}
-                _ if description.flags & libc::O_ACCMODE != libc::O_RDONLY && !with_input.contains(&first) => {
-                    let file = Some((Rc::downgrade(shared), files.path_of(first)));
-                    all.outputs.push(Destination { numbers, file });
+                Some(path) => all
+                    .inputs
+                    .extend(open_input(path, description.position.unwrap_or(0), guard).map(|it| (it, numbers))),
+                None if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {}
+                None => {
+                    all.outputs.push(Destination { numbers, file: Some((Rc::downgrade(shared), files.path_of(first))) })
                 }
-                Backing::Job { path, .. } => {
-                    let input = open_input(&files.launchers_name(path), description.position.unwrap_or(0), guard);
-                    all.inputs.extend(input.map(|input| (input, numbers)));
-                }
-                _ => {}
             }
         }
         all
