@@ -6,6 +6,8 @@ open file and its removal, no set was archived.
 **Cause.** The failed call leaves a link among the launcher's records. `UndoLog::before_removal` then counts two names, and so links the file where it should copy
 it. That link passes for an unknown name.
 
-**Open.** No fix has been tried. Count only the job's names there. Then take `had_two_names` out of that test.
+**Fix.** When a file that is open for writing has no names left but the launcher's, the logs keep it, and the ranks go on with a copy (`OpenFiles::part_from_logs`). That also covers a file that had two names and loses both.
 
-**Test.** `tests/bugs/process/failed-rename-stops-archive.py` is expected to fail.
+**Tests.** `tests/bugs/process/failed-rename-stops-archive.py`, and `files_return_to_the_start_of_each_log`, which no longer excuses the case.
+
+**Cost.** One more copy of such a file.

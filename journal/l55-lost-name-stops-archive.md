@@ -10,4 +10,4 @@
 
 **Cost.** One search for such a file, of at most 262,144 names, during which the launcher stands still.
 
-**The limit.** If the other name is not found, because the job may not write there or has removed it too, no rollback could restore the file through it, and the set is refused as before.
+**The limit.** If the other name is not found, as where the job may not write, no rollback could restore the file through it, and the set is refused as before.

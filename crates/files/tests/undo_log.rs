@@ -58,37 +58,6 @@ fn carry_out(service: &mut FileService, work: &Path, serial: u64, (kind, one, ot
     while service.poll().is_some() {}
 }
 
-/// The test's own descriptor for each open handle, and whether that file has had two names since.
-#[derive(Default)]
-struct Handles(BTreeMap<u64, (fs::File, bool)>);
-
-impl Handles {
-    fn carry_out(&mut self, service: &mut FileService, work: &Path, serial: u64, step: (u8, usize, usize)) {
-        self.0.values_mut().for_each(|(file, had_two)| *had_two |= file.metadata().unwrap().nlink() > 1);
-        carry_out(service, work, serial, step);
-        match step {
-            (0..4, one, _) => {
-                let file = fs::File::options().write(true).open(work.join(NAMES[one]));
-                self.0.extend(file.map(|file| (serial, (file, false))));
-            }
-            (9, one, _) => _ = self.0.remove(&serial.saturating_sub(one as u64)),
-            _ => {}
-        }
-    }
-
-    /// Whether an open file has lost all its names in `work`, and has another beside that, outside the launcher's records.
-    /// Until bug L42 is fixed, a log's link to a file that had two names is such a name.
-    fn has_unknown_name(&self, work: &Path) -> bool {
-        let root = work.parent().unwrap();
-        let names = Vec::from_iter(tree(root).into_keys().filter(|it| !it.starts_with(root.join("records"))));
-        self.0.values().any(|(file, had_two)| {
-            let inode = file.metadata().unwrap().ino();
-            let own = Vec::from_iter(names.iter().filter(|it| it.symlink_metadata().unwrap().ino() == inode));
-            *had_two && !own.is_empty() && !own.iter().any(|it| it.starts_with(work))
-        })
-    }
-}
-
 /// A service for a job that may write only in `work`.
 fn service_in(work: &Path) -> FileService {
     let mut policy = Policy::uniform(Access::Read);
@@ -99,7 +68,7 @@ fn service_in(work: &Path) -> FileService {
 #[test]
 fn a_checkpoint_is_refused_while_an_open_file_has_only_an_unknown_name() {
     let root = tempfile::tempdir_in("/dev/shm").unwrap();
-    let (work, mut handles) = (root.path().join("work"), Handles::default());
+    let work = root.path().join("work");
     fs::create_dir(&work).unwrap();
     fs::write(work.join("a"), "").unwrap();
     fs::hard_link(work.join("a"), work.join("b")).unwrap();
@@ -108,9 +77,9 @@ fn a_checkpoint_is_refused_while_an_open_file_has_only_an_unknown_name() {
     // Opens `a`, removes it, removes `b`, and closes the file.
     let steps = [((0, 0, 0), false), ((11, 0, 2), false), ((11, 1, 2), true), ((9, 3, 0), false)];
     for (serial, (step, is_refused)) in (1..).zip(steps) {
-        handles.carry_out(&mut service, &work, serial, step);
+        carry_out(&mut service, &work, serial, step);
         service.log_changes(UndoLog::create(&root.path().join(serial.to_string()), &[]).unwrap());
-        assert_eq!((service.checkpoint().is_err(), handles.has_unknown_name(&work)), (is_refused, is_refused));
+        assert_eq!(service.checkpoint().is_err(), is_refused);
     }
 }
 
@@ -131,17 +100,15 @@ proptest! {
             fs::create_dir(root.path().join("records")).unwrap();
             service.set_witness(root.path().join("records"), false, |_| Ok(()));
         }
-        let mut handles = Handles::default();
         for (number, stretch) in stretches.into_iter().enumerate() {
             let log = root.path().join(number.to_string());
             service.log_changes(UndoLog::create(&log, &[]).unwrap());
             let checkpoint = service.checkpoint().map_err(|error| error.to_string());
-            prop_assert!(checkpoint.as_ref().err().is_none_or(|it| it.contains("has lost the name")), "{checkpoint:?}");
-            prop_assert_eq!(checkpoint.is_err(), handles.has_unknown_name(&work));
-            moments.push((log, tree(&work), checkpoint.ok()));
+            prop_assert_eq!(checkpoint.as_ref().err(), None);
+            moments.push((log, tree(&work), checkpoint.unwrap()));
             for step in stretch {
                 serial += 1;
-                handles.carry_out(&mut service, &work, serial, step);
+                carry_out(&mut service, &work, serial, step);
             }
         }
         drop(service);
@@ -149,14 +116,14 @@ proptest! {
         let whole = moments.iter().rev().take_while(|(log, ..)| UndoLog::is_whole(log)).count();
         let logs = Vec::from_iter(moments.iter().rev().map(|(log, ..)| log.clone()));
         for (count, (.., checkpoint)) in (1..=whole).zip(moments.iter().rev()) {
-            prop_assert_eq!(checkpoint.as_ref().map_or(Ok(()), |it| dry_run(&logs[..count], it)), Ok(()));
+            prop_assert_eq!(dry_run(&logs[..count], checkpoint), Ok(()));
         }
         for (log, expected, checkpoint) in moments.into_iter().rev() {
             prop_assume!(UndoLog::is_whole(&log));
             roll_back(&log, &Policy::uniform(Access::Write), |_| ()).unwrap();
             prop_assert_eq!(tree(&work), expected);
             let mut service = FileService::new(Policy::uniform(Access::Write), || {});
-            prop_assert_eq!(checkpoint.map_or(Ok(()), |checkpoint| service.restore(&[checkpoint], &[])), Ok(()));
+            prop_assert_eq!(service.restore(&[checkpoint], &[]), Ok(()));
         }
     }
 }

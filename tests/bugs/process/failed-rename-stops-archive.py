@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L42. Expected to fail.
+# Bug L42.
 """A rename onto an open file fails, and the file is removed. The job must go on being archived. With --control the rename succeeds."""
 import sys
 sys.dont_write_bytecode = True

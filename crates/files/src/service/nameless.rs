@@ -67,9 +67,27 @@ impl OpenFiles {
         let lost = self.handles.values().filter(|it| it.writable && matches!(self.name_of(it), Ok(Name::Unknown)));
         let lost: std::collections::HashMap<_, _> = lost.map(|opened| (opened.real_id, opened.path())).collect();
         for (id, old) in lost {
+            if self.part_from_logs(self.aliases.id(id)).is_some() {
+                continue;
+            }
             let path = self.search(id, &old);
             self.handles.values_mut().filter(|it| it.real_id == id).for_each(|it| it.linked_to.clone_from(&path));
         }
+    }
+
+    /// If a file that is open for writing has no names but the launcher's, leaves it to the undo logs, and gives the ranks a copy.
+    fn part_from_logs(&mut self, id: FileId) -> Option<()> {
+        let (log, opened) = (self.undo_log.as_ref()?, self.handles_of(id).find(|it| it.writable)?);
+        let (own, kept) = (opened.file.metadata().ok()?, self.kept_path(id));
+        let is_ours = || own.nlink() == log.links_to(opened.real_id) + u64::from(self.kept.contains(&id));
+        (matches!(self.name_of(opened), Ok(Name::Unknown)) && is_ours()).then_some(())?;
+        let place = Place::of(&kept.clone().unwrap_or_else(|| log.folder().join(PREFIX))).ok()?;
+        let copy = self.copy_to(&opened.file, Mode::from_raw_mode(own.mode()), &place, kept.is_some()).ok()?;
+        // The copy has taken its name among the records, which must stay.
+        self.kept.remove(&id);
+        let replaced = self.replace_file(id, &copy);
+        self.kept.extend(kept.map(|_| id));
+        replaced.and_then(|()| self.sync_records()).ok()
     }
 
     /// Goes through the folders around its `old` name first.
@@ -105,6 +123,7 @@ impl OpenFiles {
             }
             copy => self.use_copy(id, copy)?,
         }
+        self.part_from_logs(id);
         outcome
     }
 

@@ -232,7 +232,12 @@ impl OpenFiles {
     /// Carries it out, and notes what the launcher's records then lack.
     pub fn carry_out(&mut self, rank: u32, request: &Request) -> Result<Answer> {
         if self.records.is_none() {
-            return self.apply(rank, request);
+            return match *request {
+                Request::Remove { path, .. } | Request::Rename { to: path, .. } if self.undo_log.is_some() => {
+                    self.keep_through(path, |files| files.apply(rank, request))
+                }
+                _ => self.apply(rank, request),
+            };
         }
         self.unrecorded.files.extend(self.opened_by(rank, request).map(|opened| opened.id));
         match *request {

@@ -154,6 +154,14 @@ impl UndoLog {
         self.needed.note_gone(&self.folder).ok();
     }
 
+    /// How many names this log and those beside it have for a file.
+    pub(super) fn links_to(&self, id: FileId) -> u64 {
+        let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+        let all = self.folder.parent().into_iter().flat_map(entries).flat_map(|log| entries(&log.path()));
+        let kept = all.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"kept-"));
+        kept.filter(|entry| status(&entry.path()).is_some_and(|it| it.id == id)).count() as u64
+    }
+
     pub(super) fn folder(&self) -> &Path {
         &self.folder
     }
