@@ -4,6 +4,6 @@
 
 **Cause.** The next launcher signals whoever has the lock, which is taken long before `Launch::run_with` installs the handler.
 
-**Open.** No fix has been tried. Block the signal before taking the lock.
+**Fix.** From before it takes the lock, a process exits with 75 at that signal, until its session heeds it. A second such signal, or a slow leaving, gives 75 too, where it gave 138.
 
-**Test.** `tests/bugs/process/two-attaches-at-once.py` is expected to fail.
+**Test.** `tests/bugs/process/two-attaches-at-once.py`.

@@ -7,12 +7,14 @@ use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_agent::host_name;
 use holdfast_files::sync_path;
-use holdfast_launcher::fence::{FENCING_TIME, Marker};
+use holdfast_launcher::fence::{FENCING_TIME, Marker, TAKEN_OVER};
 use holdfast_launcher::{DiaryPlace, Legacy, records};
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Lane, MachineId};
@@ -35,6 +37,8 @@ const COURTESY: Duration = Duration::from_secs(1);
 const FINISHING_TIME: Duration = Duration::from_secs(6);
 /// Asks a launcher to make way for another.
 pub const MAKE_WAY: Signal = Signal::USR1;
+/// Until a session heeds that signal, this process just exits at it.
+pub static MAKES_WAY_AT_ONCE: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
 /// What is worth keeping of an ended job. The diary is not, and holds what the ranks have read and a script's environment.
 const KEPT: [&str; 5] = ["stdout", "stdout.shown", "stderr", "stderr.shown", "events"];
 
@@ -234,6 +238,7 @@ impl JobFolder {
     }
 
     fn take_lock(&mut self, fence: bool) -> Result<Marker> {
+        signal_hook::flag::register_conditional_shutdown(MAKE_WAY.as_raw(), TAKEN_OVER, MAKES_WAY_AT_ONCE.clone())?;
         let last = self.last_holder();
         let is_here = last.as_ref().is_none_or(|it| it.host == host_name() && it.boot_id == holdfast_files::boot_id());
         let mut patience = if fence { COURTESY } else { HANDOVER_TIME };

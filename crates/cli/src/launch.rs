@@ -24,7 +24,7 @@ use crate::archiving;
 use crate::confinement::Confinement;
 use crate::console::{Outlet, say};
 use crate::contact::Contact;
-use crate::job_folder::{JobFolder, MAKE_WAY};
+use crate::job_folder::{JobFolder, MAKE_WAY, MAKES_WAY_AT_ONCE};
 use crate::program::rank_command;
 use crate::progress::Progress;
 use crate::spool::Spool;
@@ -173,6 +173,7 @@ impl Launch {
         };
         let session = Session::new(settings)?;
         let signals = Signals::new(signals_to_heed(owns_pool))?;
+        MAKES_WAY_AT_ONCE.store(false, Relaxed);
         let (remote, stop_heeding) = (session.remote(), signals.handle());
         let heeding = std::thread::spawn(move || heed(signals, remote, cancelling, owns_pool));
         let progress = std::thread::spawn(move || progress.follow(heard));
@@ -307,8 +308,9 @@ fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bo
             continue;
         }
         let cancelled = cancelling.contains(&signal);
+        let code = if signal == MAKE_WAY.as_raw() { TAKEN_OVER } else { 128 + signal };
         if stopping.replace(signal).is_some() {
-            std::process::exit(128 + signal);
+            std::process::exit(code);
         }
         let session = session.clone();
         std::thread::spawn(move || {
@@ -320,7 +322,7 @@ fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bo
                 session.leave();
             }
             std::thread::sleep(CANCEL_TIME);
-            std::process::exit(128 + signal);
+            std::process::exit(code);
         });
     }
     stopping

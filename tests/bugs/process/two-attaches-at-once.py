@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug H41. Expected to fail.
+# Bug H41.
 """Of two launchers that attach at once, the one that makes way exits with 75, or says why it cannot attach."""
 import sys
 sys.dont_write_bytecode = True
