@@ -28,7 +28,10 @@ pub fn split() -> Result<Side> {
     }
     let Some(child) = Pid::from_raw(child) else {
         setsid()?;
-        rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+        // A file is the job's input, and holds up nobody.
+        if !std::fs::metadata("/proc/self/fd/0").is_ok_and(|input| input.is_file()) {
+            rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+        }
         return Ok(Side::Background(Foreground(writer)));
     };
     drop(writer);

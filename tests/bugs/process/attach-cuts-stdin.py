@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L41. Expected to fail.
+# Bug L41.
 """Rank 0 reads a file on its standard input. After `attach` it must get the rest, each byte once, or the job must not end with code 0."""
 import sys
 sys.dont_write_bytecode = True

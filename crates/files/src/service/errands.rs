@@ -2,21 +2,17 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::Read;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 
 use holdfast_sandbox::{Policy, Sandbox};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use super::commands::{Commands, shell};
 use super::script::Script;
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{Answer, Reply, Request};
-
-const INPUT_CHUNK: usize = 1 << 20;
 
 pub(super) struct Errands {
     wake: Arc<dyn Fn() + Send + Sync>,
@@ -51,15 +47,6 @@ impl Drop for Errands {
     }
 }
 
-/// Looks at standard input, and leaves what is there.
-pub(super) fn poll_input() -> Reply {
-    let input = std::io::stdin();
-    match poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&Timespec::default())) {
-        Ok(1) => Ok(Answer::Done),
-        _ => Err(Errno::AGAIN.raw_os_error()),
-    }
-}
-
 impl Errands {
     pub fn new(policy: Policy, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (sender, finished) = channel();
@@ -69,21 +56,6 @@ impl Errands {
 
     pub fn poll_finished(&mut self) -> Option<(u32, Reply)> {
         self.finished.try_recv().ok()
-    }
-
-    /// Input is read only on demand, so a job that never reads it leaves it to the script around the launcher.
-    pub fn read_input(&self, rank: u32) {
-        self.start(rank, || {
-            let mut bytes = vec![0; INPUT_CHUNK];
-            let length = loop {
-                match std::io::stdin().read(&mut bytes) {
-                    Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
-                    result => break result?,
-                }
-            };
-            bytes.truncate(length);
-            Ok(Answer::Bytes(bytes.into()))
-        });
     }
 
     /// A large file may take minutes.
@@ -139,7 +111,8 @@ impl Errands {
         });
     }
 
-    fn start(&self, rank: u32, errand: impl FnOnce() -> std::io::Result<Answer> + Send + 'static) {
+    /// Runs `errand` on a thread of its own.
+    pub fn start(&self, rank: u32, errand: impl FnOnce() -> std::io::Result<Answer> + Send + 'static) {
         let finish = {
             let (sender, wake) = (self.sender.clone(), self.wake.clone());
             move |result: std::io::Result<Answer>| {

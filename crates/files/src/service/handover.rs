@@ -13,6 +13,7 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::input::Position;
 use super::reopening::Closed;
 use super::{Action, DryRun, FileService, UndoLog};
 use crate::wire::script::Cue;
@@ -40,6 +41,7 @@ struct Snapshot {
     files: Closed,
     /// Requests that were fed but are not answered yet, if they will not be fed again.
     unanswered: Vec<(u32, ByteBuf)>,
+    input: Position,
 }
 
 impl Snapshot {
@@ -48,7 +50,7 @@ impl Snapshot {
         for bytes in parts {
             let part: Snapshot = postcard::from_bytes(bytes.as_ref()).or(Err("its record of open files is damaged"))?;
             sum.files.extend(part.files);
-            sum.unanswered = part.unanswered;
+            (sum.unanswered, sum.input) = (part.unanswered, part.input);
         }
         Ok(sum)
     }
@@ -97,7 +99,11 @@ impl FileService {
     pub fn commit(&mut self, whole: bool) -> Commit {
         let changes = self.files.take_changes();
         self.files.appended.clear();
-        let snapshot = Snapshot { files: if whole { self.files.closed() } else { changes }, unanswered: Vec::new() };
+        let snapshot = Snapshot {
+            files: if whole { self.files.closed() } else { changes },
+            unanswered: Vec::new(),
+            input: self.input.position.clone(),
+        };
         let doubts = self.lasting_doubts.values().cloned().collect();
         Commit { files: postcard::to_allocvec(&snapshot).expect("plain data"), doubts }
     }
@@ -122,7 +128,11 @@ impl FileService {
     pub fn checkpoint(&self) -> io::Result<Vec<u8>> {
         let waiting = self.streams.iter().filter(|(_, stream)| !stream.errand.is_empty() || !stream.inbox.is_empty());
         let unanswered = waiting.map(|(rank, stream)| (*rank, [&stream.errand[..], &stream.inbox].concat().into()));
-        let snapshot = Snapshot { files: self.files.closed_for_rollback()?, unanswered: unanswered.collect() };
+        let snapshot = Snapshot {
+            files: self.files.closed_for_rollback()?,
+            unanswered: unanswered.collect(),
+            input: self.input.position.clone(),
+        };
         Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
     }
 
@@ -134,7 +144,8 @@ impl FileService {
     /// Goes on from a checkpoint, or from commits in their order and the `doubts` since, on a service that has not been
     /// fed. The error is for the user.
     pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
-        let Snapshot { mut files, unanswered } = Snapshot::sum(snapshots)?;
+        let Snapshot { mut files, unanswered, input } = Snapshot::sum(snapshots)?;
+        self.input.restore(input, &mut self.files.paths);
         for doubt in doubts {
             match doubt {
                 Doubt::Name { rank, path, existed, renamed_to } if exists(path.as_ref()) != *existed => {

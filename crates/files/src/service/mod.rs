@@ -7,6 +7,7 @@ mod disk;
 mod errands;
 mod grants;
 mod handover;
+mod input;
 mod kernel_locks;
 mod locking;
 mod locks;
@@ -29,6 +30,7 @@ use crate::wire::script::{Cue, Progress};
 use crate::wire::{self, Answer, Reply, Request};
 use errands::Errands;
 pub use handover::{Commit, Doubt};
+use input::Input;
 use open_files::OpenFiles;
 pub use undo::{DryRun, UNDO_PREFIX, UndoLog, roll_back};
 use unsynced::is_outage;
@@ -62,6 +64,7 @@ pub struct FileService {
     streams: HashMap<u32, Stream>,
     files: OpenFiles,
     errands: Errands,
+    input: Input,
     actions: VecDeque<Action>,
     notices: HashSet<String>,
     /// Counts calls of `feed`, to tell whether a flush was asked for after a request arrived.
@@ -115,6 +118,7 @@ impl FileService {
             streams: HashMap::new(),
             files: OpenFiles::new(policy.clone()),
             errands: Errands::new(policy, wake),
+            input: Input::new(),
             actions: VecDeque::new(),
             notices: HashSet::new(),
             now: 0,
@@ -192,6 +196,12 @@ impl FileService {
     fn finish_errand(&mut self, rank: u32, reply: &Reply) {
         let errand = std::mem::take(&mut self.stream(rank).errand);
         let request = wire::first_frame(&errand).and_then(|body| postcard::from_bytes(body).ok());
+        if matches!(request, Some(Request::Input))
+            && let Err(reason) = self.input.end_read(reply)
+        {
+            return self.actions.push_back(Action::Failed(reason));
+        }
+        self.input.observe();
         self.files.unsynced.is_anywhere |=
             request.is_some_and(|it| handover::is_unrepeatable(&it) || matches!(it, Request::CloseFilter { .. }));
         self.lasting_doubts.remove(&rank);
@@ -342,10 +352,10 @@ impl FileService {
         }
         match *request {
             Request::Report { text } => self.notice(rank, text),
-            Request::PollInput => self.reply(rank, &errands::poll_input()),
+            Request::PollInput => self.reply(rank, &self.input.poll()),
             Request::Input => {
                 self.hold_for_errand(rank, request);
-                self.errands.read_input(rank);
+                self.errands.start(rank, self.input.begin_read());
             }
             // The commit syncs it before the reply leaves. Another thread's `fsync` could take an error away from that.
             Request::Persist { .. } if self.files.syncs => self.reply(rank, &Ok(Answer::Done)),

@@ -1,0 +1,208 @@
+//! The job's standard input, of which rank 0 gets each byte once, whichever launcher reads it.
+//!
+//! A later launcher opens the first one's file again, or else must be given the same input from its start. Either way it
+//! skips what has been read, and checks that. It does so only when the rank asks, since most programs never do.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, IsTerminal, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::sync::{Arc, Mutex};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{self, FileType, Mode, OFlags};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use super::nameless::is_regular;
+use super::paths::Paths;
+use crate::wire::{Answer, Reply};
+
+const CHUNK: usize = 1 << 20;
+/// What a read fails with if this launcher does not have the input.
+const LACKING: Errno = Errno::NOTRECOVERABLE;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+enum Origin {
+    /// Such as `/dev/null`.
+    #[default]
+    Nothing,
+    Terminal,
+    Pipe,
+    File(OsString),
+}
+
+/// What the input is, and how much of it the rank has been given.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Position {
+    origin: Origin,
+    /// Where the rank began in a file, of which the shell or a script may have read some.
+    start: u64,
+    length: u64,
+    checksum: u32,
+    /// There was no more.
+    is_at_end: bool,
+}
+
+enum Source {
+    Own,
+    File(File),
+    Exhausted,
+    /// An earlier launcher's, with the file that is at its path now.
+    Earlier(Position, Option<File>),
+}
+
+pub(super) struct Input {
+    pub position: Position,
+    source: Arc<Mutex<Source>>,
+    /// The position is in this launcher's own input, and no read is under way.
+    can_observe: bool,
+}
+
+fn own_origin() -> Origin {
+    match fs::fstat(io::stdin()).map(|it| FileType::from_raw_mode(it.st_mode)) {
+        Ok(FileType::RegularFile) => Origin::File(std::fs::read_link("/proc/self/fd/0").unwrap_or_default().into()),
+        Ok(FileType::Fifo | FileType::Socket) => Origin::Pipe,
+        _ if io::stdin().is_terminal() => Origin::Terminal,
+        _ => Origin::Nothing,
+    }
+}
+
+fn poll_own() -> PollFlags {
+    let input = io::stdin();
+    let mut polled = [PollFd::new(&input, PollFlags::IN)];
+    poll(&mut polled, Some(&Timespec::default())).map_or(PollFlags::empty(), |_| polled[0].revents())
+}
+
+impl Input {
+    pub fn new() -> Input {
+        let position = Position { origin: own_origin(), ..Position::default() };
+        let mut input = Input { position, source: Arc::new(Mutex::new(Source::Own)), can_observe: true };
+        input.observe();
+        input
+    }
+
+    /// Goes on from an earlier launcher's `position`. That may be forged, so it opens only what the job could.
+    pub fn restore(&mut self, position: Position, paths: &mut Paths) {
+        let file = match &position.origin {
+            Origin::Nothing => return,
+            Origin::Terminal if self.position.origin != Origin::Nothing => return,
+            Origin::File(path) => paths.open(path.as_bytes(), OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty()).ok(),
+            _ => None,
+        };
+        paths.refusal = None;
+        let source = Source::Earlier(position.clone(), file.map(|it| it.0.into()).filter(is_regular));
+        *self = Input { position, source: Arc::new(Mutex::new(source)), can_observe: false };
+    }
+
+    /// Notes how far a script has read, and whether there is more.
+    pub fn observe(&mut self) {
+        let position = &mut self.position;
+        match position.origin {
+            _ if !self.can_observe => {}
+            Origin::File(_) => {
+                let Ok((at, status)) = fs::tell(io::stdin()).and_then(|at| Ok((at, fs::fstat(io::stdin())?))) else {
+                    return;
+                };
+                (position.start, position.is_at_end) =
+                    (at.saturating_sub(position.length), at >= status.st_size as u64);
+            }
+            Origin::Pipe => position.is_at_end |= poll_own() == PollFlags::HUP,
+            _ => {}
+        }
+    }
+
+    /// Looks whether a read would wait, and leaves what is there.
+    pub fn poll(&self) -> Reply {
+        let is_ready = match self.source.try_lock().as_deref() {
+            Ok(Source::Own) => !poll_own().is_empty(),
+            Ok(Source::Earlier(position, _)) => position.origin != Origin::Terminal,
+            source => source.is_ok(),
+        };
+        if is_ready { Ok(Answer::Done) } else { Err(Errno::AGAIN.raw_os_error()) }
+    }
+
+    /// The errand that reads the next chunk. Input is read only on demand, so a job that never reads it leaves it to the
+    /// script around the launcher.
+    pub fn begin_read(&mut self) -> impl FnOnce() -> io::Result<Answer> + use<> {
+        self.can_observe = false;
+        let source = self.source.clone();
+        move || source.lock().expect("a panic aborts").read().map(|bytes| Answer::Bytes(bytes.into()))
+    }
+
+    /// Counts what that errand has read. The error is for the user, and the rank must then get no `reply`.
+    pub fn end_read(&mut self, reply: &Reply) -> Result<(), String> {
+        let position = &mut self.position;
+        match reply {
+            Ok(Answer::Bytes(bytes)) => {
+                let mut hasher = crc32fast::Hasher::new_with_initial(position.checksum);
+                hasher.update(bytes);
+                (position.length, position.checksum) = (position.length + bytes.len() as u64, hasher.finalize());
+                position.is_at_end = bytes.is_empty();
+            }
+            Err(error) if *error == LACKING.raw_os_error() => {
+                let what = match &position.origin {
+                    Origin::Terminal => "a terminal, and this launcher has none; give it the rest".into(),
+                    Origin::File(path) => format!("{}; give this launcher that input, from its start", path.display()),
+                    _ => "a pipe; give this launcher the same input, from its start".into(),
+                };
+                return Err(format!(
+                    "rank 0 reads on after {} bytes of its standard input, which was {what}",
+                    position.length
+                ));
+            }
+            _ => {}
+        }
+        self.can_observe =
+            matches!(self.source.try_lock().as_deref(), Ok(Source::Own)) && position.origin == own_origin();
+        Ok(())
+    }
+}
+
+impl Source {
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        if let Source::Earlier(position, file) = self {
+            let can_repeat = || !matches!(own_origin(), Origin::Nothing | Origin::Terminal) && position.skip(Own);
+            *self = match file.take().filter(|file| position.skip(file)) {
+                Some(file) => Source::File(file),
+                None if position.is_at_end => Source::Exhausted,
+                None if can_repeat() => Source::Own,
+                None => return Err(LACKING.into()),
+            };
+        }
+        let mut bytes = vec![0; CHUNK];
+        let length = match self {
+            Source::Own => Own.read(&mut bytes)?,
+            Source::File(file) => file.read(&mut bytes)?,
+            _ => 0,
+        };
+        bytes.truncate(length);
+        Ok(bytes)
+    }
+}
+
+/// This launcher's standard input, without a buffer.
+struct Own;
+
+impl Read for Own {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        match rustix::io::retry_on_intr(|| rustix::io::read(io::stdin(), &mut *into)) {
+            // `nohup` leaves one that is not open for reading.
+            Err(Errno::BADF) => Ok(0),
+            read => Ok(read?),
+        }
+    }
+}
+
+impl Position {
+    /// Reads `input` up to here. False unless it has the bytes that the rank has been given.
+    fn skip(&self, mut input: impl Read) -> bool {
+        let (mut hasher, mut bytes) = (crc32fast::Hasher::new(), vec![0; CHUNK]);
+        let is_whole = io::copy(&mut input.by_ref().take(self.start), &mut io::sink()).is_ok_and(|it| it == self.start)
+            && (0..self.length).step_by(CHUNK).all(|at| {
+                let piece = &mut bytes[..(self.length - at).min(CHUNK as u64) as usize];
+                input.read_exact(piece).map(|()| hasher.update(piece)).is_ok()
+            });
+        is_whole && hasher.finalize() == self.checksum
+    }
+}
