@@ -34,7 +34,7 @@ use crate::draft::Draft;
 pub use crate::error::Error;
 use crate::error::{Context, Failure};
 use crate::scratch::Scratch;
-pub use crate::threads::names::{has_started_threads, thread_name};
+pub use crate::threads::names::{has_started_threads, living_threads, parent_name, thread_name};
 use crate::threads::{Standstill, Woke};
 
 /// What belongs to the runtime and not to the process: neither saved nor complained about.

@@ -7,7 +7,7 @@
 use std::arch::{asm, global_asm, naked_asm};
 use std::ffi::c_void;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use holdfast_image_format::syscall;
 
@@ -23,24 +23,33 @@ const THREAD_STACK: usize = 8 << 20;
 
 /// Any further threads keep to their own stacks.
 static TAKEN: [AtomicBool; 4096] = [const { AtomicBool::new(false) }; 4096];
+static RELEASED: AtomicU64 = AtomicU64::new(0);
 /// Frees a thread's slot when it ends.
 static KEY: OnceLock<libc::pthread_key_t> = OnceLock::new();
 
 // The top of the calling thread's second stack; 0 while it is on that stack, or has none. `thread_local!` could not be
-// reached without a call, which would write to the program's stack.
+// reached without a call, which would write to the program's stack. The word after it is the `return_address`.
 global_asm!(
     ".pushsection .tbss,\"awT\",@nobits",
     ".globl holdfast_second_stack",
     ".hidden holdfast_second_stack",
     ".type holdfast_second_stack, @tls_object",
     ".balign 8",
-    "holdfast_second_stack: .zero 8",
+    "holdfast_second_stack: .zero 16",
     ".popsection",
 );
 
 fn set_top(top: usize) {
     // SAFETY: the variable is this thread's own.
     unsafe { asm!("mov {0}, [rip + holdfast_second_stack@GOTTPOFF]", "mov fs:[{0}], {1}", out(reg) _, in(reg) top) }
+}
+
+/// Where in the program the entry point that this thread is in was called from, or 0 if it has no second stack.
+pub fn return_address() -> usize {
+    let address;
+    // SAFETY: the variable is this thread's own.
+    unsafe { asm!("mov {0}, [rip + holdfast_second_stack@GOTTPOFF]", "mov {0}, fs:[{0} + 8]", out(reg) address) }
+    address
 }
 
 /// Gives the main thread its second stack, and every thread that is started from now on.
@@ -81,7 +90,13 @@ fn install(size: usize) {
     }
 }
 
+/// Of those that had a second stack.
+pub(crate) fn ended_threads() -> u64 {
+    RELEASED.load(SeqCst)
+}
+
 extern "C" fn release(signals: *mut c_void) {
+    RELEASED.fetch_add(1, SeqCst);
     set_top(0);
     let none = libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
     // SAFETY: the thread is ending on its first stack, and neither calls nor signals will use the others again.
@@ -179,6 +194,7 @@ pub unsafe extern "C" fn switch() {
         "jz 2f",
         "mov qword ptr fs:[rbx], 0",
         "mov rsp, r12",
+        "push [rbp + 8]; pop qword ptr fs:[rbx + 8]",
         "2:",
         "test r10, r10",
         "jz 4f",

@@ -1,17 +1,15 @@
 //! Clocks: recorded on the thread that uses MPI, and on every thread continuous across a change of machine.
 
-use holdfast_rank::{clock_reading, has_started_threads, outcome};
+use holdfast_rank::{Clock, clock_reading, entry_point, outcome};
 use libc::{c_int, clock_t, clockid_t, rusage, time_t, timespec, timeval};
 use rustix::io::{Errno, Result};
 use rustix::time::ClockId;
 use std::cell::Cell;
 use std::ffi::c_void;
-use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 
 use crate::kernel::{self, Plain, hidden, interpose, returned};
-use crate::{Kind, from_program, loaded, openmp, python};
+use crate::{Kind, from_program, loaded, openmp, python, redirect};
 
 pub(crate) const SECOND: i64 = 1_000_000_000;
 /// The unit of `times`, which is the same on every Linux.
@@ -20,14 +18,25 @@ const TICK: i64 = SECOND / 100;
 /// Odd from just before a snapshot until just after. Other threads run then, perhaps on another machine already.
 static SNAPSHOT_PHASE: AtomicU64 = AtomicU64::new(0);
 
-/// The code of C++'s `chrono`. A `wait_for` reads that clock or not, depending on how far another thread has come.
-static CPP_LIBRARY: OnceLock<Range<usize>> = OnceLock::new();
-
-pub(crate) fn find_cpp_library() {
-    if loaded::needs_any(&[c"libstdc++.so.6"]) {
-        // SAFETY: the name is a C string.
-        let now = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"_ZNSt6chrono3_V212steady_clock3nowEv".as_ptr()) };
-        loaded::segment_around(now as usize).map(|code| CPP_LIBRARY.set(code));
+/// Stands in for the timers of C++ and OpenMP, so that a reading is known by the place where the program asks for it.
+pub(crate) fn replace_timers() {
+    fn now(clock: clockid_t) -> i64 {
+        if from_program() { read(clock) } else { real_time(clock) }.expect("Linux has this clock")
+    }
+    fn in_seconds(nanoseconds: i64) -> f64 {
+        (nanoseconds / SECOND) as f64 + (nanoseconds % SECOND) as f64 / 1e9
+    }
+    openmp::replace_timers(
+        entry_point!(|_none: usize| in_seconds(now(libc::CLOCK_MONOTONIC))),
+        entry_point!(|_none: usize| in_seconds(now(libc::CLOCK_REALTIME))),
+    );
+    let chrono = [
+        (c"_ZNSt6chrono3_V212steady_clock3nowEv", entry_point!(|_none: usize| now(libc::CLOCK_MONOTONIC))),
+        (c"_ZNSt6chrono3_V212system_clock3nowEv", entry_point!(|_none: usize| now(libc::CLOCK_REALTIME))),
+    ];
+    for (name, timer) in chrono.into_iter().filter(|_| loaded::needs_any(&[c"libstdc++.so.6"])) {
+        // SAFETY: the name is a C string, and its function gives that clock's nanoseconds.
+        unsafe { redirect::try_jump(libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) as usize, timer) };
     }
 }
 
@@ -164,12 +173,10 @@ pub(crate) fn advance_to(clock: clockid_t, reading: i64) {
 }
 
 pub(crate) fn read(clock: clockid_t) -> Result<i64> {
-    read_recorded(clock, openmp::is_in_team())
-}
-
-fn read_recorded(clock: clockid_t, may_vary: bool) -> Result<i64> {
+    let later: fn(_, f64) -> _ = |value, seconds| (i64::from_le_bytes(value) + (seconds * 1e9) as i64).to_le_bytes();
+    let later = (clock == libc::CLOCK_REALTIME).then_some(later);
     let mut replayed = true;
-    let reading = i64::from_le_bytes(clock_reading(Kind::Clock as u8, clock, may_vary, || {
+    let reading = i64::from_le_bytes(clock_reading(Clock { kind: Kind::Clock as u8, number: clock, later }, || {
         replayed = false;
         unrecorded(clock).unwrap_or_else(|error| -i64::from(error.raw_os_error())).to_le_bytes()
     }));
@@ -193,7 +200,8 @@ fn usage(who: c_int) -> rusage {
         // A replay may ask more or less often here, which only readings of clocks allow.
         let mut usage = LATEST.get().filter(|&(of, ..)| of == who).map_or(rusage::zeroed(), |(.., usage)| usage);
         usage.ru_utime = to_timeval((used - from_timeval(usage.ru_stime)).max(from_timeval(usage.ru_utime)));
-        let largest = clock_reading(Kind::Usage as u8, who, true, || real_usage(who).ru_maxrss.to_le_bytes());
+        let clock = Clock { kind: Kind::Usage as u8, number: who, later: None };
+        let largest = clock_reading(clock, || real_usage(who).ru_maxrss.to_le_bytes());
         return rusage { ru_maxrss: i64::from_le_bytes(largest), ..usage };
     }
     let recent = LATEST.get().filter(|&(of, at, _)| of == who && used < at + RESOLUTION);
@@ -276,9 +284,6 @@ unsafe fn clock_gettime_for(clock: clockid_t, into: *mut timespec, caller: usize
     let now = match () {
         _ if !from_program() => real_time(clock),
         _ if python::reads_for_itself(caller, clock) => unrecorded(clock),
-        _ if has_started_threads() && CPP_LIBRARY.get().is_some_and(|code| code.contains(&caller)) => {
-            read_recorded(clock, true)
-        }
         _ => read(clock),
     };
     // SAFETY: the caller gives room for the time.

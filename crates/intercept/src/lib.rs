@@ -22,6 +22,7 @@ mod python;
 mod python_time;
 mod random;
 mod redirect;
+mod singles;
 mod staged;
 mod stand_in;
 mod startup;

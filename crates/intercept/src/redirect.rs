@@ -263,6 +263,17 @@ pub(crate) unsafe fn write_jumps(jumps: &[(usize, usize)]) -> Result<(), String>
     }
 }
 
+/// As [`write_jumps`], for a function that does no harm if it stays as it is, or is missing.
+///
+/// # Safety
+/// `replacement` must do for the function at `entry`.
+pub(crate) unsafe fn try_jump(entry: usize, replacement: Replacement) {
+    if entry != 0 && entry.is_multiple_of(16) {
+        // SAFETY: the caller says so.
+        unsafe { write_jumps(&[(entry, replacement as usize)]) }.ok();
+    }
+}
+
 /// `utimensat`, with times in microseconds.
 ///
 /// # Safety

@@ -99,7 +99,7 @@ unsafe extern "C" fn __libc_start_main() {
     )
 }
 
-/// How much of the stack to clear: in a rank, the 128 KiB with which the kernel starts it.
+/// How much of the stack to clear: in a rank, the 128 KiB with which the kernel starts it. It is 0 until the program begins.
 static LOADERS_DEPTH: AtomicUsize = AtomicUsize::new(0);
 
 /// Returns libc's `__libc_start_main`.
@@ -123,7 +123,9 @@ fn after_attach(world: World) {
     if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
-    clocks::find_cpp_library();
+    if LOADERS_DEPTH.load(Relaxed) == 0 {
+        clocks::replace_timers();
+    }
     staged::note_folder();
     files::installed::after_attach();
     early_files::check_reads(world.rank);

@@ -77,6 +77,7 @@ pub fn run<T>(future: impl Future<Output = T>) -> T {
     loop {
         match runtime::unhurried(|| resume(future.as_mut())) {
             Ok(output) => {
+                advance();
                 runtime::hurry();
                 return output;
             }
@@ -92,6 +93,7 @@ pub fn spawn(future: impl Future<Output = Result> + 'static) -> Ticket {
 pub fn spawn_answering(answers: Option<Pattern>, future: impl Future<Output = Result> + 'static) -> Ticket {
     let ticket = matcher().begin();
     drive(ticket, answers, Box::pin(future));
+    advance();
     ticket
 }
 
@@ -238,11 +240,19 @@ pub fn wait(ticket: Ticket) {
 /// Before a send: waits while the logs are full. Their receivers may be waiting for this rank to take a message of theirs.
 #[inline]
 pub fn wait_for_room() {
-    // Among threads, only the one that watches the ports may wait for them.
-    if !runtime::among_threads() {
-        while let Some(port) = runtime::wait_for_room(has_operations(), &expected) {
-            deliver(port);
-        }
+    if runtime::among_threads() {
+        return runtime::wait_for_room_among_threads(&expected, deliver);
+    }
+    while let Some(port) = runtime::wait_for_room(has_operations(), &expected) {
+        deliver(port);
+    }
+}
+
+/// Likewise in a collective, which leaves it to its driver to carry on with what waited for those messages.
+#[inline]
+pub fn wait_for_room_in_collective() {
+    while let Some(port) = runtime::wait_for_room(has_operations(), &expected) {
+        matcher().deliver(port);
     }
 }
 
@@ -301,6 +311,7 @@ pub fn wait_until(done: impl Fn() -> bool) {
 
 fn poll_ports(probed: Option<Pattern>, wanted: &dyn Fn(Port) -> bool, done: impl Fn() -> bool) -> bool {
     let is_backlogged = |port: Port| port.lane == Lane::Data && MATCHER.borrow().unexpected.is_backlogged(port.peer);
+    let mut latest = None;
     while !done() {
         chase(Awaited::Any(probed));
         if serve() {
@@ -311,7 +322,9 @@ fn poll_ports(probed: Option<Pattern>, wanted: &dyn Fn(Port) -> bool, done: impl
             return false;
         };
         deliver(port);
+        latest = Some(port.peer);
     }
+    latest.into_iter().for_each(|peer| matcher().unexpected.note_found(peer));
     true
 }
 

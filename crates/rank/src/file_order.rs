@@ -115,10 +115,13 @@ impl Runtime {
         }
         self.file_order.note(known.map_or(source, |(_, source)| source));
         let thread = holdfast_image::thread_name();
-        if std::mem::replace(&mut self.file_order.thread, thread) != thread && source != 0 {
+        let is_new_thread = std::mem::replace(&mut self.file_order.thread, thread) != thread;
+        if is_new_thread && source != 0 {
             self.file_order.contended_until = number + RECORDED_IN_A_ROW;
         }
-        let is_contended = source != 0 && number < self.file_order.contended_until && !is_early;
+        // A reader that is started anew for each step has nobody to take turns with, and each record would delay its next read.
+        let may_have_rival = is_new_thread || holdfast_image::living_threads() > 1;
+        let is_contended = source != 0 && number < self.file_order.contended_until && may_have_rival && !is_early;
         if (needs_record || is_contended) && known.is_none() && !is_replay {
             self.append(FILE_CALL, [number, call.action, source].map(u64::to_le_bytes).as_flattened());
         }

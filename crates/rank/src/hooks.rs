@@ -27,7 +27,7 @@ pub struct Hooks {
     pub before_blocking: fn() -> usize,
     /// Takes that lock again.
     pub after_blocking: fn(usize),
-    /// Whether the calling thread shares work with others, so that scheduling may decide how often it reads a clock.
+    /// Whether the calling thread shares work with others, so that scheduling is likely to decide how often it reads a clock.
     pub shares_work: fn() -> bool,
 }
 

@@ -14,7 +14,8 @@ use crate::installed::INSTALLED;
 use crate::keyed::KEYED;
 use crate::link::seconds;
 use crate::runtime::Runtime;
-use crate::unnumbered::{self, UNNUMBERED};
+use crate::takeovers::{self, TAKEOVER};
+use crate::unnumbered::UNNUMBERED;
 
 /// The kind of a record that names a port.
 const CHOICE: u8 = 0;
@@ -40,6 +41,8 @@ pub(crate) struct Journal {
     pub awaits_message: bool,
     /// Bytes recorded or replayed so far.
     pub offset: Offset,
+    /// Bytes recorded while there were still some to replay, which they follow in the journal.
+    pub early: u64,
     /// Where the tape stood when its pace was last looked at, and when.
     pub paced: (Offset, f64),
     pub last_turn: Option<Turn>,
@@ -90,7 +93,9 @@ impl Runtime {
         loop {
             let (arena, mut replay) = (&self.link.arena, self.link.ticket.replay);
             let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
-            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED) || header.index > self.journal.index {
+            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED | TAKEOVER)
+                || header.index > self.journal.index
+            {
                 return Some(header);
             }
             self.set_aside(header);
@@ -111,9 +116,13 @@ impl Runtime {
             self.take_record(&mut record);
             self.keyed.set_aside(&record);
         } else {
-            let mut record = unnumbered::Record::default();
+            let mut record = vec![0; header.length as usize];
             self.take_record(&mut record);
-            self.unnumbered.set_aside(header.index, record);
+            if header.kind == UNNUMBERED {
+                self.unnumbered.set_aside(&record, self.link.ticket.replay.offset);
+            } else {
+                takeovers::keep(&record);
+            }
         }
     }
 
@@ -160,12 +169,19 @@ impl Runtime {
                 self.journal.pace(tape.offset);
             }
         }
-        self.passed(bytes.len());
+        if self.link.ticket.replay.available(&self.link.arena) > 0 {
+            self.journal.early += (OutcomeHeader::SIZE + bytes.len()) as u64;
+        } else {
+            self.passed(bytes.len());
+        }
     }
 
     #[inline]
     fn passed(&mut self, length: usize) {
         self.journal.offset += (OutcomeHeader::SIZE + length) as u64;
+        if self.journal.early > 0 && self.link.ticket.replay.available(&self.link.arena) == 0 {
+            self.journal.offset += std::mem::take(&mut self.journal.early);
+        }
     }
 
     #[inline]
@@ -211,7 +227,6 @@ impl Runtime {
 
     /// `past` is what [`Self::past_turn`] has just given.
     pub fn pass_turn_to(&mut self, thread: u64, past: Option<Turn>) {
-        self.unnumbered.note_turn(self.journal.index, crate::turns::is_first_thread(thread));
         let turn = past.unwrap_or_else(|| Turn { thread, elapsed: self.elapsed.total() });
         if self.journal.last_turn.replace(turn) == Some(turn) {
             self.chose_as_usual();
@@ -221,6 +236,19 @@ impl Runtime {
         } else {
             self.record(TURN, &turn.encode());
         }
+    }
+
+    /// A choice, which usually comes out as false.
+    pub fn finds_logs_full(&mut self) -> bool {
+        match self.past_choice() {
+            Past::Chose(_) => return true,
+            Past::Unknown if self.link.arena.is_full() => {
+                self.record_choice(NO_PORT);
+                return true;
+            }
+            Past::Unknown | Past::Usual => self.chose_as_usual(),
+        }
+        false
     }
 
     pub fn record_choice(&mut self, port: Port) {

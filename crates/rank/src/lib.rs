@@ -3,6 +3,7 @@
 //! Whatever is built on these functions alone is deterministic, and so survives a restore without knowing of it.
 //! One thread calls them at a time, which a [`Call`] can see to. A snapshot may be taken in any that sends, waits or chooses.
 
+mod bursts;
 mod deadlock;
 mod direct;
 mod exec;
@@ -21,6 +22,7 @@ mod runtime;
 mod sealing;
 mod snapshot;
 mod streams;
+mod takeovers;
 mod turns;
 mod unnumbered;
 mod waiting;
@@ -28,7 +30,7 @@ mod waiting;
 pub use exec::{Borrowed, luggage, prepare_exec};
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
-pub use holdfast_image::{entry_point, has_started_threads, stack};
+pub use holdfast_image::{entry_point, has_started_threads, parent_name, stack, thread_name};
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
@@ -40,7 +42,9 @@ pub use installed::note_installed;
 pub use keyed::{earlier_record, leave_record};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};
 pub use snapshot::defer_snapshots;
-pub use turns::{Call, allow_threads, among_threads, wait_among_threads};
+pub use takeovers::{Others, expect_takeovers, note_takeover, other_threads, take_over, was_taken_over};
+pub use turns::{Call, allow_threads, among_threads, wait_among_threads, wait_for_room_among_threads};
+pub use unnumbered::Clock;
 
 use holdfast_protocol::Rank;
 use holdfast_shm::Note;
@@ -53,8 +57,11 @@ pub const OWN_MAPPINGS: std::ops::Range<usize> =
     holdfast_image::RESERVED.start as usize..holdfast_shm::Arena::IN_RANKS.end;
 
 const FILES: Port = Port { peer: Rank::LAUNCHER.0, lane: Lane::Files };
-/// The outcome kind of [`wall_time`].
-const WALL_TIME: u8 = 255;
+/// The clock of [`wall_time`].
+const WALL_TIME: Clock =
+    Clock { kind: 255, number: 0, later: Some(|value, seconds| (f64::from_le_bytes(value) + seconds).to_le_bytes()) };
+/// A library may lie elsewhere in a rank that has started again, but its code keeps its place within a page.
+const PAGE: usize = 4096;
 
 /// Starts a message; `payload` is its first bytes, usually all. It waits only while the logs are full.
 #[inline]
@@ -123,7 +130,20 @@ pub fn read(port: Port, into: &mut [u8]) {
 /// it returns instead a `posted` port that has a message. A replay ends each wait as it first ended.
 #[inline]
 pub fn wait_for(port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
-    enter().wait_for(port, posted)
+    let mut began = None;
+    among_visitors(|runtime| runtime.wait_for(port, posted, &mut began))
+}
+
+/// Repeats a `wait` that gives none when another thread wants the runtime. The awaited rank may be waiting for that one's file.
+#[inline]
+fn among_visitors<T>(mut wait: impl FnMut(&mut runtime::Runtime) -> Option<T>) -> T {
+    loop {
+        bursts::make_way();
+        if let Some(result) = wait(&mut enter()) {
+            return result;
+        }
+        runtime::let_visitors_in();
+    }
 }
 
 /// Waits until the logs have room, and gives none. If the rank `has_posted` operations or expects requests, it may
@@ -147,16 +167,19 @@ pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
         assert!(!block, "the only rank waits for a message that nobody can send");
         return None;
     }
-    let mut runtime = enter();
-    runtime.rerun.iter_mut().for_each(rerun::Rerun::note_choice);
-    let chosen = runtime.choose(wanted, block);
+    let chosen = among_visitors(|runtime| {
+        runtime.rerun.iter_mut().for_each(rerun::Rerun::note_choice);
+        runtime.choose(wanted, block).map(Some).or((!block).then_some(None))
+    });
     if chosen.is_none() {
-        runtime.unnumbered.note_empty_poll();
+        takeovers::count_empty_poll();
+        // A loop of polls sleeps inside the runtime, and is hardly ever out of it.
+        runtime::let_visitors_in();
     }
     chosen
 }
 
-/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 249, is checked on replay.
+/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 248, is checked on replay.
 pub fn outcome<const N: usize>(kind: u8, live: impl FnOnce() -> [u8; N]) -> [u8; N] {
     let Some(mut runtime) = try_enter() else { return live() };
     let mut bytes = [0; N];
@@ -185,35 +208,39 @@ pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
 }
 
 /// As [`outcome`], for one of the caller's clocks. In a tight loop it may repeat its last reading for up to 20 µs,
-/// and in a loop of empty polls for a quarter of the wait so far. With `may_vary`, scheduling may decide how many
-/// such readings the caller makes.
-pub fn clock_reading(kind: u8, clock: i32, may_vary: bool, mut live: impl FnMut() -> [u8; 8]) -> [u8; 8] {
-    if may_vary && recording() && (!among_threads() || turns::is_first_thread(holdfast_image::thread_name())) {
+/// and in a loop of empty polls for a quarter of the wait so far. Once the program has threads, scheduling may decide how
+/// many readings it makes.
+pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
+    if has_started_threads() && (recording() || unnumbered::is_named() && caller() == Caller::OtherThread) {
+        // That tells the readings in a parallel region from those around it, also where all come through one function.
+        let mut shares_work = false;
+        hooks::run(|hooks| shares_work = (hooks.shares_work)());
+        let place = stack::return_address() % PAGE + usize::from(shares_work) * PAGE;
         let _call = Call::local();
-        let mut runtime = visit();
-        if let Some(own) = runtime.read_clock_unnumbered(kind, clock, &mut live) {
-            return runtime.as_in_first_run(kind, clock, own);
-        }
+        return visit().read_clock_unnumbered(clock, place as u16, live);
     }
     let Some(mut runtime) = try_enter() else { return live() };
-    let own = runtime.read_clock(kind, clock, live);
-    runtime.as_in_first_run(kind, clock, own)
+    let own = runtime.read_clock(clock.kind, clock.number, live);
+    runtime.as_in_first_run(clock.kind, clock.number, own)
 }
 
 /// Seconds on a job-wide clock that never runs backwards, even across restores. Recorded.
 pub fn wall_time() -> f64 {
     turns::record_this_thread();
-    let mut may_vary = false;
-    hooks::run(|hooks| may_vary = (hooks.shares_work)());
-    let seconds = f64::from_le_bytes(clock_reading(WALL_TIME, 0, may_vary, || link::CLOCK.now().to_le_bytes()));
+    let seconds = f64::from_le_bytes(clock_reading(WALL_TIME, || link::CLOCK.now().to_le_bytes()));
     link::CLOCK.saw(seconds);
     seconds
+}
+
+/// Seconds on this machine's clock. They are not recorded, so only what a choice wants may depend on them.
+pub fn machine_time() -> f64 {
+    link::seconds(rustix::time::ClockId::Monotonic)
 }
 
 /// Rises with each message and each determinant, so while it stands still a replay does exactly the same. None on a
 /// thread whose determinants are not recorded.
 pub fn events() -> Option<u64> {
-    try_enter().map(|runtime| runtime.journal.index + runtime.unnumbered.made + heard())
+    try_enter().map(|mut runtime| runtime.journal.index + runtime.unnumbered_readings() + heard())
 }
 
 /// Whether an earlier process of this rank may have done what the caller is about to. Nothing that replays may depend on it.
@@ -238,6 +265,9 @@ pub fn from_launcher(into: &mut [u8]) {
     runtime.snapshots_barred = barred;
     runtime.read(FILES, into);
     runtime.snapshots_barred = false;
+    if barred && !runtime.may_be_repeating() {
+        bursts::note_reply();
+    }
 }
 
 /// A private folder on this machine. After a restore it is another, and empty.

@@ -25,6 +25,15 @@ struct Latest {
     /// When the clock may next be recorded. Of this machine, and only ever consulted for choices that are made afresh.
     due: f64,
     recorded_at: f64,
+    /// Another thread's reading is not repeated, since each has a clock of its own for its processor time.
+    thread: u64,
+}
+
+impl Readings {
+    /// For when the program has been given a value of this clock that [`Runtime::tick`] did not give.
+    pub fn forget(&mut self, kind: u8, clock: i32) {
+        self.0.remove(&(kind, clock));
+    }
 }
 
 impl Runtime {
@@ -39,19 +48,31 @@ impl Runtime {
             Some(8) => self.read_replayed(&mut latest.value),
             Some(_) => self.diverged(),
             None => {
-                let (value, now) = (live(), seconds(ClockId::Monotonic));
-                // A time further ahead than this was set on another machine.
-                let is_within_tick = (0.0..self.busy_wait_tick(now)).contains(&(now - latest.recorded_at));
-                if (now..now + SPACING).contains(&latest.due) || is_within_tick && previous.is_some() {
-                    self.chose_as_usual();
-                    return latest.value;
+                let (value, stands_still) = self.tick(kind, clock, live);
+                if stands_still {
+                    self.chose_as_usual()
+                } else {
+                    self.record(kind, &value)
                 }
-                let due = latest.due.clamp(now - BURST * SPACING, now) + SPACING;
-                latest = Latest { value, due, recorded_at: now };
-                self.record(kind, &value);
+                return value;
             }
         }
         self.readings.0.insert((kind, clock), latest);
         latest.value
+    }
+
+    /// What a clock reads now, and whether that is a repetition of its last reading.
+    pub fn tick(&mut self, kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> ([u8; 8], bool) {
+        let thread = holdfast_image::thread_name();
+        let previous = self.readings.0.get(&(kind, clock)).copied().filter(|latest| latest.thread == thread);
+        let (latest, value, now) = (previous.unwrap_or_default(), live(), seconds(ClockId::Monotonic));
+        // A time further ahead than this was set on another machine.
+        let is_within_tick = (0.0..self.busy_wait_tick(now)).contains(&(now - latest.recorded_at));
+        if (now..now + SPACING).contains(&latest.due) || is_within_tick && previous.is_some() {
+            return (latest.value, true);
+        }
+        let due = latest.due.clamp(now - BURST * SPACING, now) + SPACING;
+        self.readings.0.insert((kind, clock), Latest { value, due, recorded_at: now, thread });
+        (value, false)
     }
 }

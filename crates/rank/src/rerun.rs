@@ -28,8 +28,9 @@ pub(crate) struct Rerun {
     rank: u32,
     is_first: bool,
     has_chosen: bool,
-    /// How far each file has been written or read, by the kind of determinant and the clock.
-    offsets: BTreeMap<(u8, i32), u64>,
+    /// How far each file has been written or read, by the kind of determinant, the clock, and a number for the
+    /// thread and the place where it reads that.
+    offsets: BTreeMap<(u8, i32, u64), u64>,
     /// By receiver, a checksum of all messages.
     sent: BTreeMap<u32, u32>,
 }
@@ -84,14 +85,14 @@ impl Rerun {
 
     /// What the first run was told at this point. None in the first run, and when the first run asked less often.
     #[cold]
-    pub fn exchange(&mut self, kind: u8, clock: i32, own: &[u8]) -> Option<Vec<u8>> {
-        let offset = self.offsets.entry((kind, clock)).or_default();
+    fn exchange(&mut self, kind: u8, clock: i32, stream: u64, own: &[u8]) -> Option<Vec<u8>> {
+        let offset = self.offsets.entry((kind, clock, stream)).or_default();
         let start = std::mem::replace(offset, FILE_MAX);
         if start >= FILE_MAX {
             return None;
         }
         let flags = if self.is_first { OFlags::WRONLY | OFlags::CREATE } else { OFlags::RDONLY };
-        let path = self.folder.join(format!("{}.{kind}.{clock}", self.rank));
+        let path = self.folder.join(format!("{}.{kind}.{clock}.{stream:x}", self.rank));
         let file = open(path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR).ok()?;
         if self.is_first {
             let record = [&(own.len() as u32).to_le_bytes(), own].concat();
@@ -105,13 +106,17 @@ impl Rerun {
         *offset = start + 4 + value.len() as u64;
         Some(value)
     }
+
+    pub fn in_place_of<T: AsRef<[u8]> + TryFrom<Vec<u8>>>(&mut self, kind: u8, clock: i32, stream: u64, own: T) -> T {
+        self.exchange(kind, clock, stream, own.as_ref()).and_then(|value| value.try_into().ok()).unwrap_or(own)
+    }
 }
 
 impl crate::runtime::Runtime {
     /// `own`, unless this is a rerun.
     #[inline]
     pub fn as_in_first_run<T: AsRef<[u8]> + TryFrom<Vec<u8>>>(&mut self, kind: u8, clock: i32, own: T) -> T {
-        let first = self.rerun.as_mut().and_then(|rerun| rerun.exchange(kind, clock, own.as_ref()));
-        first.and_then(|value| value.try_into().ok()).unwrap_or(own)
+        let Some(rerun) = &mut self.rerun else { return own };
+        rerun.in_place_of(kind, clock, 0, own)
     }
 }

@@ -21,7 +21,7 @@ use crate::rerun::Rerun;
 use crate::streams::Ports;
 use crate::turns::{self, Call};
 use crate::unnumbered::Unnumbered;
-use crate::{exec, hooks};
+use crate::{exec, hooks, unnumbered};
 
 /// This process's place in its job.
 #[derive(Clone, Copy, Debug)]
@@ -153,6 +153,7 @@ fn join() -> World {
         runtime.inherit(&bequest);
         exec::close_bequest();
     }
+    unnumbered::prepare();
     runtime.notice_end_of_replay();
     // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
     unsafe {
@@ -246,9 +247,20 @@ fn wait_to_get_in() {
     SHARED.visitors.fetch_sub(1, SeqCst);
 }
 
+/// Whether some thread waits to get in.
+#[inline]
+pub(crate) fn is_visited() -> bool {
+    SHARED.visitors.load(SeqCst) > 0
+}
+
+/// Whether some thread is inside.
+pub(crate) fn is_busy() -> bool {
+    SHARED.busy.load(Relaxed) != 0
+}
+
 /// Keeps a thread that has just left the runtime from getting back in ahead of those that wait.
 pub(crate) fn let_visitors_in() {
-    while SHARED.visitors.load(SeqCst) > 0 && SHARED.busy.load(Relaxed) == 0 {
+    while is_visited() && !is_busy() {
         rustix::thread::sched_yield();
     }
 }
@@ -335,8 +347,13 @@ impl Runtime {
 
     /// As [`Runtime::wait`] for any source, but ends as soon as another thread wants the runtime.
     pub fn wait_unless_visited(&mut self, timeout: Duration, ready: impl Fn(&Self) -> bool) {
+        self.until_visited(|runtime| runtime.wait(None, timeout, |runtime| is_visited() || ready(runtime)));
+    }
+
+    /// Runs `sleep`, from which any thread that wants the runtime wakes this one.
+    pub fn until_visited(&mut self, sleep: impl FnOnce(&mut Self)) {
         SHARED.futex.store(self.link.berth().futex_address(), Relaxed);
-        self.wait(None, timeout, |runtime| SHARED.visitors.load(SeqCst) > 0 || ready(runtime));
+        sleep(self);
         SHARED.futex.store(0, Relaxed);
     }
 

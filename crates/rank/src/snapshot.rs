@@ -119,6 +119,9 @@ impl Runtime {
         // The old link's mapping and descriptors belonged to the captured process; the new one has their numbers.
         std::mem::forget(std::mem::replace(&mut self.link, link));
         (self.journal.offset, self.journal.paced) = (self.link.ticket.replay_at, Default::default());
+        self.journal.early = 0;
+        self.read_takeovers();
+        self.unnumbered.after_restore();
         (self.ports.known_at_request, self.ports.sequel) = (None, 0..0);
         for end in self.ports.logs.all.iter_mut().chain(&mut self.ports.sources.all) {
             (end.cursor, end.connection) = (None, None);

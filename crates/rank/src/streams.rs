@@ -11,7 +11,7 @@ use std::time::Duration;
 use crate::direct::Route;
 use crate::journal::{NO_PORT, Past};
 use crate::link::seconds;
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, is_visited};
 
 /// A large payload is published in pieces, so that its reader copies alongside: eight, within these sizes.
 const PIECES: usize = 8;
@@ -191,8 +191,10 @@ impl Runtime {
         self.count_waits();
         self.write(port, &[], bytes);
         let index = self.ports.logs.index(port);
-        let (known, end) =
-            ((self.journal.index + self.journal.offset, crate::heard()), self.ports.logs.all[index].offset);
+        let (known, end) = (
+            (self.journal.index + self.journal.offset + self.journal.early, crate::heard()),
+            self.ports.logs.all[index].offset,
+        );
         let is_sequel = self.ports.known_at_request.replace(known) == Some(known);
         self.ports.sequel = if is_sequel { self.ports.sequel.start } else { end }..end;
     }
@@ -265,15 +267,15 @@ impl Runtime {
         }
     }
 
+    /// None if another thread wants the runtime first. The wait then goes on with the same `began`.
     #[inline]
-    pub fn wait_for(&mut self, port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
+    pub fn wait_for(&mut self, port: Port, posted: &dyn Fn(Port) -> bool, began: &mut Option<f64>) -> Option<Port> {
         self.safe_point();
         let source = self.ports.sources.index(port);
-        let mut began = None;
         loop {
             // The journal is asked again after each wait, since the process may have been restored during it.
             match self.past_choice() {
-                Past::Chose(other) => return other,
+                Past::Chose(other) => return Some(other),
                 Past::Usual => break,
                 Past::Unknown if self.available(source) > 0 => break,
                 Past::Unknown => {}
@@ -284,6 +286,7 @@ impl Runtime {
             let stirred = |runtime: &Self| {
                 let mut others = 0..runtime.ports.sources.all.len();
                 runtime.available(source) > 0
+                    || is_visited()
                     || (watchful
                         && runtime.may_serve_out_of_turn()
                         && others.any(|other| runtime.is_ready(other, posted) && urgent(runtime, other)))
@@ -301,14 +304,18 @@ impl Runtime {
             };
             if let Some(other) = self.ready_source(posted, overdue) {
                 self.record_choice(other);
-                return other;
+                return Some(other);
+            }
+            if is_visited() {
+                return None;
             }
             // Thousands of ranks wait out every recovery, and should leave the cores to those that replay.
-            self.sleep((!watchful).then_some(source), (waited / 4).clamp(PATIENCE / 4, 8 * PATIENCE), stirred);
+            let timeout = (waited / 4).clamp(PATIENCE / 4, 8 * PATIENCE);
+            self.until_visited(|runtime| runtime.sleep((!watchful).then_some(source), timeout, stirred));
         }
         self.journal.awaits_message = self.available(source) == 0;
         self.waited_as_usual();
-        port
+        Some(port)
     }
 
     #[inline]
@@ -347,6 +354,7 @@ impl Runtime {
         self.link.berth().keeps_to_turn.load(SeqCst)
     }
 
+    /// With `block`, none means that no choice has been made yet, since another thread wants the runtime.
     pub fn choose(&mut self, wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
         self.safe_point();
         loop {
@@ -368,7 +376,10 @@ impl Runtime {
                 self.after_empty_poll(any);
                 break;
             }
-            self.wait(None, PATIENCE, any);
+            if is_visited() {
+                return None;
+            }
+            self.wait_unless_visited(PATIENCE, any);
         }
         self.chose_as_usual();
         None

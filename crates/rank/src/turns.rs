@@ -10,7 +10,7 @@
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::*};
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use holdfast_shm::Port;
@@ -25,8 +25,6 @@ const WATCH: Duration = Duration::from_millis(100);
 const CALLS_IN_A_ROW: u32 = 32;
 
 static ALLOWED: AtomicBool = AtomicBool::new(false);
-/// The name of the thread that allowed it.
-static FIRST_THREAD: OnceLock<u64> = OnceLock::new();
 static LOCK: Mutex<()> = Mutex::new(());
 /// Threads that wait for the lock, and calls that have ended while any did.
 static CONTENDERS: AtomicU32 = AtomicU32::new(0);
@@ -37,6 +35,8 @@ static SLEEPERS: AtomicU32 = AtomicU32::new(0);
 /// Threads in [`wait_among_threads`], and whether one of them watches the ports.
 static WAITERS: AtomicUsize = AtomicUsize::new(0);
 static WATCHED: AtomicBool = AtomicBool::new(false);
+/// Those that wait for room in the logs.
+static SENDERS: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Default)]
 struct Thread {
@@ -54,17 +54,12 @@ thread_local!(static THREAD: Thread = Thread::default());
 /// From now on any number of threads may be in MPI calls.
 pub fn allow_threads() {
     record_this_thread();
-    FIRST_THREAD.get_or_init(holdfast_image::thread_name);
     ALLOWED.store(true, SeqCst);
 }
 
-pub(crate) fn is_first_thread(name: u64) -> bool {
-    FIRST_THREAD.get() == Some(&name)
-}
-
-/// Whether the next thing that the caller records will be its turn.
-pub(crate) fn needs_turn() -> bool {
-    among_threads() && !THREAD.with(|thread| thread.has_turn.get())
+/// Whether some thread waits for a message, and lets the others in meanwhile.
+pub(crate) fn has_waiters() -> bool {
+    WAITERS.load(Relaxed) > 0
 }
 
 /// Where threads are allowed, the clocks and the like of each that has called this, or taken a turn, are recorded.
@@ -135,6 +130,23 @@ pub fn wait_among_threads(done: &dyn Fn() -> bool, usual: Option<Port>, wanted: 
     let port = (under_agent() && !done()).then(|| visit().choose_at_once(usual, &wanted)).flatten();
     WAITERS.fetch_sub(1, Relaxed);
     port
+}
+
+/// Before a send. While the logs are full, lets other threads have turns, and has the messages of `wanted` ports delivered.
+pub fn wait_for_room_among_threads(wanted: &dyn Fn(Port) -> bool, deliver: impl Fn(Port)) {
+    let wanted = |port| WAITERS.load(Relaxed) > 1 || wanted(port);
+    while under_agent() && visit().finds_logs_full() {
+        WAITERS.fetch_add(1, Relaxed);
+        SENDERS.fetch_add(1, Relaxed);
+        THREAD.with(|thread| {
+            thread.end_turn();
+            thread.take_turn(&|| !visit().link.arena.is_full(), &wanted);
+        });
+        let port = visit().choose_at_once(None, &wanted);
+        SENDERS.fetch_sub(1, Relaxed);
+        WAITERS.fetch_sub(1, Relaxed);
+        port.into_iter().for_each(&deliver);
+    }
 }
 
 fn announce_change() {
@@ -246,11 +258,12 @@ impl Thread {
         self.unlock();
         runtime.wait_unless_visited(WATCH, |runtime| sources.iter().any(|&source| runtime.available(source) > 0));
         let is_restored = runtime.past_turn().is_some();
+        let has_room = SENDERS.load(Relaxed) > 0 && !runtime.link.arena.is_full();
         drop(runtime);
         runtime::let_visitors_in();
         self.lock();
         WATCHED.store(false, Relaxed);
-        if is_restored {
+        if is_restored || has_room {
             announce_change();
         }
     }

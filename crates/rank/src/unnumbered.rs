@@ -1,94 +1,250 @@
-//! Clock readings of which a replay may make more or fewer, as in a loop whose iterations go to whichever thread is free.
+//! Clock readings of a program that has threads. Scheduling may decide how many a thread makes, so a replay may make more or fewer.
 //!
-//! They take no index, so the choices and outcomes around them keep theirs. Each record has the index of the next one that
-//! does. A replay that gets there is given those readings in order. Any that it makes beyond them are fresh, and any
-//! that it leaves are dropped. If that makes a difference to a message or to output, the replay check finds it.
-//!
-//! Where threads take turns, such readings take none, for as long as only the thread that started MPI has had any.
+//! They take no index and no turn, so the choices and outcomes around them keep theirs. A reading is known instead by its
+//! thread, by how many messages that has sent and taken, by the call's place in the program, and by how many were made there
+//! since the last message. A replay is given the reading that was known in the same way, wherever in the journal it lies, and
+//! otherwise a new one. If that makes a difference to a message or to output, the replay check finds it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ffi::c_void;
+use std::sync::OnceLock;
 
+use holdfast_shm::{Cursor, OutcomeHeader};
+use rustix::time::ClockId;
+
+use crate::link::seconds;
 use crate::runtime::Runtime;
 use crate::turns;
 
 /// The kind of such a record.
 pub(crate) const UNNUMBERED: u8 = 253;
-/// The kind and number of the clock, and then the reading.
-pub(crate) type Record = [u8; 13];
-/// Each reading is a record, so a program that spins has numbered ones, which may repeat: from so many empty polls in a
-/// row on, or so many readings.
-const EMPTY_POLLS_MAX: u64 = 8;
-const READINGS_MAX: u64 = 1 << 20;
+/// Where a clock stands still in a tight loop, a record also stands for so many further readings, or until the next.
+const REPEATS: u16 = 4096;
+/// Below `MPI_THREAD_MULTIPLE`, the name of whichever thread last used MPI.
+const MPI_THREAD: u64 = 1;
+
+type Value = [u8; 8];
+
+/// One of the caller's clocks.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    /// As for [`outcome`](crate::outcome).
+    pub kind: u8,
+    /// Which of that kind.
+    pub number: i32,
+    /// For a clock that goes on while the rank is lost: what it reads so many seconds after it read the value.
+    pub later: Option<fn(Value, f64) -> Value>,
+}
+
+/// The clock's kind and number, and where it is read.
+type Site = (u8, i32, u16);
+/// A thread, its count of messages, a site, and the count of readings there.
+type Key = (u64, u64, Site, u64);
+/// With the value, and how often it may be repeated.
+type Record = (Key, Value, u16);
 
 #[derive(Default)]
 pub(crate) struct Unnumbered {
-    /// Readings from the journal that have not been asked for, by clock, and the index before which they were made.
-    unread: BTreeMap<(u8, i32), VecDeque<[u8; 8]>>,
-    unread_before: u64,
-    /// Since the rank last sent or found a message. Unlike those of [`crate::polling`], a replay counts these too.
-    empty_polls: u64,
-    in_a_row: u64,
-    /// A second thread has had a turn, so no more are recorded.
-    is_over: bool,
-    /// How many the program has made in all.
-    pub made: u64,
+    /// Readings from the journal that have not been asked for, and how far the journal has been searched for them.
+    unread: BTreeMap<Key, (Value, u16)>,
+    searched: Option<Cursor>,
+    /// When this process was restored.
+    restored_at: f64,
+    /// Of the [`MPI_THREAD`].
+    reader: Reader,
+    messages: u64,
+}
+
+/// What one thread has read.
+#[derive(Default)]
+struct Reader {
+    messages: u64,
+    sites: BTreeMap<Site, Run>,
+    /// The last value of each clock, and when it was given.
+    latest: BTreeMap<(u8, i32), (Value, f64)>,
+    made: u64,
+}
+
+/// The readings at one site since the last message.
+#[derive(Clone, Copy, Default)]
+struct Run {
+    messages: u64,
+    made: u64,
+    value: Value,
+    repeats_left: u16,
+    was_repeated: bool,
+    /// The process that read the value, by its [`Unnumbered::restored_at`]. None for a replayed one.
+    read_by: Option<f64>,
+}
+
+thread_local! {
+    static MESSAGES: Cell<u64> = const { Cell::new(0) };
+    static IS_NAMED: Cell<bool> = const { Cell::new(false) };
+}
+/// Holds each thread's [`Reader`]. The destructor of a `thread_local!` would allocate from the program's heap.
+static READERS: OnceLock<libc::pthread_key_t> = OnceLock::new();
+
+pub(crate) fn prepare() {
+    extern "C" fn free(reader: *mut c_void) {
+        MESSAGES.set(MESSAGES.get() + 1);
+        // SAFETY: the key holds only boxes from `with_own_reader`, and the thread is ending.
+        drop(unsafe { Box::from_raw(reader.cast::<Reader>()) });
+    }
+    let mut key = 0;
+    // SAFETY: `key` is valid.
+    assert_eq!(unsafe { libc::pthread_key_create(&mut key, Some(free)) }, 0, "a process has keys to spare");
+    READERS.get_or_init(|| key);
+}
+
+/// From now on the caller's clocks are recorded, whichever thread uses MPI.
+pub(crate) fn name_this_thread() {
+    IS_NAMED.set(true);
+    MESSAGES.set(MESSAGES.get() + 1);
+}
+
+pub(crate) fn is_named() -> bool {
+    IS_NAMED.get()
 }
 
 impl Unnumbered {
-    pub fn set_aside(&mut self, index: u64, [kind, a, b, c, d, value @ ..]: Record) {
-        if std::mem::replace(&mut self.unread_before, index) != index {
-            self.unread.clear();
-        }
-        self.unread.entry((kind, i32::from_le_bytes([a, b, c, d]))).or_default().push_back(value);
+    /// A record replaces those that an earlier process made from there on, and that its successor had no use for.
+    fn keep(&mut self, bytes: &[u8]) {
+        let (key @ (thread, messages, site, _), value, repeats): Record =
+            postcard::from_bytes(bytes).expect("`read_afresh` made it");
+        self.forget(key..(thread, messages, site, u64::MAX));
+        self.unread.insert(key, (value, repeats));
     }
 
-    /// On a replay the first thread may still be on its way to the readings that it made just before another's first turn.
-    pub fn note_turn(&mut self, index: u64, is_first_threads: bool) {
-        let is_past = if self.is_over { is_first_threads } else { self.unread_before != index };
-        if is_past {
-            self.unread.clear();
+    fn forget(&mut self, keys: std::ops::Range<Key>) {
+        while let Some((&key, _)) = self.unread.range(keys.clone()).next() {
+            self.unread.remove(&key);
         }
-        self.is_over |= !is_first_threads;
     }
 
-    #[inline]
-    pub fn note_empty_poll(&mut self) {
-        self.empty_polls += 1;
+    /// For a record that the replay has passed, and that ends at `end` of its tape.
+    pub fn set_aside(&mut self, bytes: &[u8], end: u64) {
+        if self.searched.is_none_or(|searched| searched.offset < end) {
+            self.keep(bytes);
+        }
+    }
+
+    /// Whether the thread is known to have gone on to another message.
+    fn has_later(&self, (thread, messages, ..): Key) -> bool {
+        self.unread.range((thread, messages + 1, (0, i32::MIN, 0), 0)..).next().is_some_and(|(key, _)| key.0 == thread)
+    }
+
+    pub fn after_restore(&mut self) {
+        (self.searched, self.restored_at) = (None, seconds(ClockId::Monotonic));
     }
 
     #[inline]
     pub fn note_message(&mut self) {
-        (self.empty_polls, self.in_a_row) = (0, 0);
+        self.messages += 1;
+        if holdfast_image::has_started_threads() {
+            MESSAGES.set(MESSAGES.get() + 1);
+        }
     }
 }
 
 impl Runtime {
-    /// None if the reading must have an index after all.
-    pub fn read_clock_unnumbered(&mut self, kind: u8, clock: i32, live: impl FnOnce() -> [u8; 8]) -> Option<[u8; 8]> {
-        let is_replay = self.has_more_to_replay();
-        let Unnumbered { empty_polls, in_a_row, is_over, unread_before, .. } = self.unnumbered;
-        if !is_over && (empty_polls >= EMPTY_POLLS_MAX || in_a_row >= READINGS_MAX) {
-            return None;
+    /// Gives `act` the caller's name, its count of messages, and what it has read.
+    fn with_own_reader<T>(&mut self, act: impl FnOnce(&mut Self, u64, u64, &mut Reader) -> T) -> T {
+        if turns::is_recorded().is_none() && !is_named() {
+            let (messages, mut reader) = (self.unnumbered.messages, std::mem::take(&mut self.unnumbered.reader));
+            let result = act(self, MPI_THREAD, messages, &mut reader);
+            self.unnumbered.reader = reader;
+            return result;
         }
-        let is_due = is_over || unread_before == self.journal.index;
-        let unread = self.unnumbered.unread.get_mut(&(kind, clock)).filter(|_| is_due);
-        let value = match unread.and_then(VecDeque::pop_front) {
-            Some(value) => value,
-            None if is_over || self.is_another_threads_turn() => return None,
-            None => {
-                let value = live();
-                if !is_replay {
-                    self.append(UNNUMBERED, &[&[kind][..], &clock.to_le_bytes(), &value].concat());
-                }
-                value
+        let key = *READERS.get().expect("the process has joined");
+        // SAFETY: the box is this thread's own, and the runtime is not entered twice.
+        let reader = unsafe {
+            if libc::pthread_getspecific(key).is_null() {
+                libc::pthread_setspecific(key, Box::into_raw(Box::<Reader>::default()).cast());
             }
+            &mut *libc::pthread_getspecific(key).cast::<Reader>()
         };
-        self.unnumbered.in_a_row += 1;
-        self.unnumbered.made += 1;
-        Some(value)
+        act(self, holdfast_image::thread_name(), MESSAGES.get(), reader)
     }
 
-    fn is_another_threads_turn(&mut self) -> bool {
-        turns::needs_turn() && self.past_turn().is_some_and(|turn| !turns::is_first_thread(turn.thread))
+    /// How many such readings the caller has made.
+    pub fn unnumbered_readings(&mut self) -> u64 {
+        if holdfast_image::has_started_threads() { self.with_own_reader(|_, _, _, reader| reader.made) } else { 0 }
+    }
+
+    pub fn read_clock_unnumbered(&mut self, clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
+        self.with_own_reader(|runtime, thread, messages, reader| {
+            if std::mem::replace(&mut reader.messages, messages) != messages {
+                runtime.unnumbered.forget((thread, 0, (0, i32::MIN, 0), 0)..(thread, messages, (0, i32::MIN, 0), 0));
+            }
+            let (site, now) = ((clock.kind, clock.number, place), seconds(ClockId::Monotonic));
+            let run = reader.sites.entry(site).or_default();
+            if run.messages != messages {
+                *run = Run { messages, ..Run::default() };
+            }
+            let key = (thread, messages, site, run.made);
+            if !runtime.read_again(key, run) {
+                // A replay is behind the time. Were it told the true one, a time limit that held at first would be over.
+                let latest = reader.latest.get(&(clock.kind, clock.number)).filter(|_| runtime.has_more_to_replay());
+                let restored_at = runtime.unnumbered.restored_at;
+                let since = |at| (now - if (restored_at..=now).contains(at) { *at } else { restored_at }).max(0.0);
+                let behind = clock.later.zip(latest).map(|(later, (value, at))| later(*value, since(at)));
+                runtime.read_afresh(key, run, || behind.unwrap_or_else(live));
+            }
+            run.made += 1;
+            reader.made += 1;
+            reader.latest.insert((clock.kind, clock.number), (run.value, now));
+            let stream = thread ^ (u64::from(place) + 1) << 32;
+            runtime
+                .rerun
+                .as_mut()
+                .map_or(run.value, |rerun| rerun.in_place_of(clock.kind, clock.number, stream, run.value))
+        })
+    }
+
+    /// Puts in `run` what an earlier process read here, if it is known to have.
+    fn read_again(&mut self, key: Key, run: &mut Run) -> bool {
+        self.search_journal(key);
+        // A thread that sends nothing may have left many. Once nothing can depend on those, they would only be out of date.
+        if !self.has_more_to_replay() && !self.may_be_repeating() && !self.unnumbered.has_later(key) {
+            self.unnumbered.forget(key..(key.0, key.1, key.2, u64::MAX));
+            return false;
+        }
+        if let Some((value, repeats_left)) = self.unnumbered.unread.remove(&key) {
+            *run = Run { value, repeats_left, was_repeated: false, read_by: None, ..*run };
+        } else if run.repeats_left > 0 && run.read_by != Some(self.unnumbered.restored_at) {
+            (run.repeats_left, run.was_repeated) = (run.repeats_left - 1, true);
+        } else {
+            return false;
+        }
+        self.readings.forget(key.2.0, key.2.1);
+        true
+    }
+
+    /// Looks ahead until all of a thread's readings before its next message are known.
+    fn search_journal(&mut self, key: Key) {
+        let (arena, replay, readings) = (&self.link.arena, self.link.ticket.replay, &mut self.unnumbered);
+        let mut cursor = readings.searched.filter(|searched| searched.offset > replay.offset).unwrap_or(replay);
+        while cursor.available(arena) > 0 && !readings.has_later(key) {
+            let header = OutcomeHeader::read(&mut cursor, arena);
+            let bytes = cursor.read_to_vec(arena, header.length as usize);
+            if header.kind == UNNUMBERED {
+                readings.keep(&bytes);
+            }
+        }
+        readings.searched = Some(cursor);
+    }
+
+    fn read_afresh(&mut self, key: Key, run: &mut Run, live: impl FnOnce() -> Value) {
+        let (value, stands_still) = self.tick(key.2.0, key.2.1, live);
+        let is_repeat = stands_still && run.made > 0 && value == run.value;
+        if is_repeat && run.repeats_left > 0 {
+            (run.repeats_left, run.was_repeated) = (run.repeats_left - 1, true);
+            return;
+        }
+        let repeats_left = if is_repeat || run.was_repeated { REPEATS } else { 0 };
+        *run = Run { value, repeats_left, was_repeated: false, read_by: Some(self.unnumbered.restored_at), ..*run };
+        let record: Record = (key, value, repeats_left);
+        self.append(UNNUMBERED, postcard::to_slice(&record, &mut [0; 64]).expect("it has room"));
     }
 }

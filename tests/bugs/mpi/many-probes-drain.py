@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M16. Expected to fail.
+# Bug M16.
 """No fault. Many polls between two receives move the whole backlog into the rank's own memory, so its sender is never held back."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M8. Expected to fail.
+# Bug M8.
 """Under MPI_THREAD_MULTIPLE too, a program whose dynamic OpenMP loop calls MPI_Wtime on every thread must outlive a lost rank."""
 import sys
 sys.dont_write_bytecode = True

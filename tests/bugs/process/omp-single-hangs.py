@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M20. Expected to fail.
+# Bug M20.
 """A `single` that another thread takes while the master thread communicates must run, as under MPICH. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -305,7 +305,7 @@ unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
     )
 }
 
-extern "C" fn prepare_thread(start: Box<(Start, u64)>) -> Start {
+extern "C" fn prepare_thread(start: Box<(Start, [u64; 2])>) -> Start {
     names::adopt(start.1);
     stack::install_in_new_thread();
     if !renamed().is_empty() {

@@ -199,6 +199,13 @@ impl Files {
         self.descriptors.get(&descriptor).is_some_and(is_empty) && self.client.request(&Request::PollInput).is_err()
     }
 
+    pub(super) fn is_blocking_input(&self, descriptor: c_int) -> bool {
+        let is_empty = |it: &Description| matches!(&it.backing, Backing::Input(waiting) if waiting.is_empty());
+        self.descriptors
+            .get(&descriptor)
+            .is_some_and(|it| is_empty(&it.borrow()) && it.borrow().flags & libc::O_NONBLOCK == 0)
+    }
+
     pub(super) fn path_of(&self, descriptor: c_int) -> Option<Vec<u8>> {
         match &self.descriptors.get(&descriptor)?.borrow().backing {
             Backing::Job { path, .. } => Some(path.clone()),

@@ -222,6 +222,11 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
         // SAFETY: the caller says so.
         return call.and_then(early::serve).unwrap_or_else(|| unsafe { kernel::call(number, arguments) });
     }
+    if let Some(Call::OnDescriptor(descriptor, descriptors::Operation::Read { .. })) = call
+        && holdfast_rank::has_started_threads()
+    {
+        polls::await_input(descriptor);
+    }
     let verdict = match call.and_then(|call| order::enter_for(&call).map(|files| (call, files))) {
         Some((Call::OnDescriptor(descriptor, Operation::Close), mut files)) => {
             let (filter, closed) = (files.filter_of(descriptor), files.operate(descriptor, Operation::Close));

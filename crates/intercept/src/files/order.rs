@@ -17,6 +17,11 @@ pub(crate) fn enter() -> Option<Entered> {
     enter_to(|_| FileCall { file: 0, action: 0, is_write: false })
 }
 
+/// To ask whether there is standard input, which a thread may do at any time beside the others' calls.
+pub(super) fn enter_for_input() -> Option<Entered> {
+    enter_to(|_| FileCall { file: hash("stdin"), action: hash("stdin"), is_write: false })
+}
+
 fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
     let mut entered = enter_out_of_turn()?;
     if has_started_threads() {

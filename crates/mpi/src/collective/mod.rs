@@ -19,7 +19,7 @@ use crate::error::{Error, Result};
 use crate::group::Members;
 use crate::header::{Context, Header, Pattern, Traffic};
 use crate::matching::{Receipt, truncation};
-use crate::progress::{finished, matcher};
+use crate::progress::{finished, matcher, wait_for_room_in_collective};
 
 /// One collective call on this rank.
 pub struct Round {
@@ -127,10 +127,12 @@ impl Team<'_> {
     }
 
     pub fn send(self, to: usize, data: &Buffer) {
+        wait_for_room_in_collective();
         matcher().send(self.header(to, data.bytes()), data);
     }
 
     pub fn send_bytes(self, to: usize, bytes: &[u8]) {
+        wait_for_room_in_collective();
         matcher().send_bytes(self.header(to, bytes.len()), bytes);
     }
 

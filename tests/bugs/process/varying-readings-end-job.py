@@ -1,0 +1,24 @@
+#!/usr/bin/env python3
+# Bug M8.
+"""Programs in which scheduling decides how often a thread reads a clock must outlive lost ranks, and repeat the times that they send."""
+import sys
+sys.dont_write_bytecode = True
+from harness import *
+
+
+def test(folder):
+    program = build(folder, "varying_readings.cpp", "-fopenmp", "-pthread")
+    for way in ("spin", "wait", "loop"):
+        job = Job(fresh(folder, way), "-n", 2, "--machines", 3, "--checkpoint-every", "60s", program, way,
+                  env={"OMP_WAIT_POLICY": "passive"})
+        # The second replay repeats what the first has added to the journal.
+        for step in (60, 150):
+            job.until(f"step {step}", lambda: f"step {step} " in job.stdout or job.wait(0) is not None)
+            if job.wait(0) is None:
+                job.kill_rank(1)
+        if job.wait() != 0 or job.stdout.count("\n") != 600:
+            return False, f"{way}: a lost rank ended the job with {job.wait(0)}: {job.last_words()}"
+    return True, "all three outlived two losses of a rank"
+
+
+main(test)
