@@ -197,7 +197,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M17: threads with windows hung or panicked, and a stuck replay with a spinning thread hung](m17-threads-with-windows.md)
 - [M18: the Open MPI layer overflowed a buffer, and refused `MPI_PROC_NULL`](m18-open-mpi-layer.md)
 - [M19: a core dump took in the whole arena](m19-core-dumps.md)
-- [M20: polling stdin hung, so does `single nowait`, and the count of cores changed](m20-stdin-cores-and-single.md)
+- [M20: polling stdin hung, so did `single nowait`, and the count of cores changed](m20-stdin-cores-and-single.md)
 - [M21: a restored rank did not find a staged library](m21-staged-library-after-a-restore.md)
 - [M22: a crash in a job without protection hung it](m22-unprotected-crash-hangs.md)
 - [M23: a file in /dev/shm could no longer be mapped for writing](m23-shared-memory-refused.md)
@@ -211,6 +211,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M43: a mutex with priority inheritance hangs a restored rank](m43-mutexes-after-a-restore.md)
 - [M44: a thread's file call waits while the first thread waits in MPI](m44-thread-file-waits-for-mpi.md)
 - [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)
+- [M75: a thread that polls until another is done cannot replay](m75-varying-polls.md)
 
 **Hangs and needless halts**
 

@@ -40,7 +40,7 @@ and each was reproduced. The [known issues](../README.md#known-issues) say which
 | 44, 45 | `attach`: 4 KiB twice, late writes, scripts | **Open**: L14, L17. Repeating a command takes `--force`. Standard input is **open** too: L41 |
 | 46 | Locks; mappings; calls that bypass libc; changes from outside | **Open**: M11, M40, R41. No promise covers changes from outside the job |
 | 47 | Children; files from before joining | **Open**: M12, M13, R41, S40 |
-| 48 | Other threads' clocks, `rdtsc`, thread ids | No bug if they reach the output: the program is not deterministic (P27). Otherwise **open**: M8 |
+| 48 | Other threads' clocks, `rdtsc`, thread ids | No bug if they reach the output: the program is not deterministic (P27). Otherwise fixed: M8 |
 | 49 | The launcher's disk refuses | Narrowed; **open**: L4 |
 | 50 | Signals, locks, `madvise`, old thread ids, `EINTR` | Fixed: M6, M7, M11, M14. **Open** for mutexes: M43. Linux gives that `EINTR` after any stop. Lost `madvise` settings were not tried |
 | 52 | Code that is loaded later | `dlopen` is narrowed: M13. **Open** for a script's program: R40 |
@@ -58,11 +58,11 @@ and each was reproduced. The [known issues](../README.md#known-issues) say which
 | --- | --- |
 | Atomic mode's lock under `--wdir`; an independent write before a collective one; names of types and windows, and `MPI_Cart_sub`, for Open MPI | Fixed: M1, M10, M18 |
 | Open MPI's extensions and `MPI_LOGICAL1` | No bug: what is unsupported is refused |
-| A wait for room holds the library | **Open**: M16 |
+| A wait for room holds the library | Fixed for sends; **open** in a collective: M16 |
 | Any early end leaves an old writer unfenced | Narrowed by R5; **open**: L17 |
 | Damage in an owed log; SIGBUS from a spill file | Fixed: R4 |
 | A crash loses the last output | Fixed: L16 |
-| A thread's file call waits for the MPI thread | **Open**: M44 |
+| A thread's file call waits for the MPI thread | Fixed: M44 |
 | No repairs in other pauses and halts; SIGTERM to the last copies; kills in a paused job | Fixed: S2, S7, S1. **Open**: S16, and S2 without a majority |
 | Other jobs' ranks are reckoned at this job's size; `EIO` on a parcel; a holder with a shorter log | Fixed: S9, S8, S3 |
 | Nothing times a fetch or a roll call; `suspend` does nothing; `check` excuses polls | Fixed: H5, H6, H11, H10 |
@@ -73,7 +73,7 @@ and each was reproduced. The [known issues](../README.md#known-issues) say which
 | Two agents with one name and disk displace each other | No promise covers that, and the job goes on |
 | Names in notices, `wait_for` and `__pycache__` stop a replay; a linked directory does; MPI-IO deadlocks with `write` | Fixed: M8, M5, M9 |
 | A snapshot's signal cuts another thread's write; `mremap` and `mprotect` of a mapping | Fixed: R7, M7 |
-| A thread that waits for stdin holds up MPI | **Open**: M20 |
+| A thread that waits for stdin holds up MPI | Fixed: M20 |
 | A log from before joining voids a checkpoint | **Open**: S40 |
 | `freopen`, `openat`, `linkat`, `umask` and the like | **Open**: M41 |
 | `setenv`, a child's stdin, `execv` | **Open**: M42 |

@@ -3,10 +3,17 @@
 | How it showed | Cause | Fix | Test in `tests/bugs/mpi` |
 | --- | --- | --- | --- |
 | A rank that streams until a posted receive tells it to stop never stopped | An eager send is done at once, so no port was read | `MPI_Waitsome` and `MPI_Testsome` then take up to one message for each pending request | `waitsome-starves.py` |
-| A rank that polls between its receives grew by 300 MiB | Each poll moved all that had arrived into the unexpected queue | Polls leave a sender alone that has 16 MiB there. That doubles with each eight vain polls in which the program receives none, so a loop of polls still finds its message (`mpi/src/unexpected.rs`) | `probe-drains.py` |
+| A rank that polls between its receives grew by 300 MiB | Each poll moved all that had arrived into the unexpected queue | Polls leave a sender alone that has 16 MiB there. As much again is let in for each quarter of a second of vain polls in which the program receives none, so a loop of polls still finds its message, and the next time at once (`mpi/src/unexpected.rs`) | `probe-drains.py`, `many-probes-drain.py` |
 | A whole stream piled up in the logs behind one `MPI_Ssend` | A rank that waited for room served nobody | That wait is a choice, and serves out of turn as any other does | `send-no-progress.py` |
+| The same in a stream of broadcasts | A collective's sends did not make that wait | They do | `collective-no-progress.py` |
+| Two ranks that each send on one thread and receive on another logged all of both streams | The sender waited for room with the library's lock | It lets the others in, which is recorded | `sender-locks-threads-out.py` |
 
-**Cost.** Each send of a rank with unfinished operations or windows is counted as a choice. A poll may miss a message that lies behind 16 MiB of others, which later polls find.
+**Cost.** Each send of a rank with unfinished operations, windows or threads is counted as a choice. The first poll for a message that lies behind 100 MiB of others took 1.7 s, and later ones 0.1 s.
 
-**What remains.** A program that polls dozens of times for each receive can still take in much of a stream (`many-probes-drain.py`, expected to fail); the cure would be to look past messages without taking them, beyond the sender's credit too.
-The sends of collectives, and those of a program whose threads share the library, still wait for room without serving, until the limit is raised.
+**Wrong guess:** that a count of vain polls tells a program that waits from one that does not. With 200 between two receives, the limit that doubled for each eight was none.
+
+**What remains.** A program that polls for seconds between two receives takes in 64 MiB for each (`long-polls-drain.py`, expected to fail). It cannot be told from one that waits for a message behind those, which it must find;
+the cure would be to look past messages without taking them, beyond the sender's credit too. A collective waits for room with the library's lock, and one-sided and partitioned sends wait without serving, until the limit is raised.
+
+**Attacked** with the last two rows above, which failed; with a message behind 100 MiB; and with `MPI_Waitany`, `MPI_Testany` and `MPI_Request_get_status` beside a stream of eager sends.
+The first two of those calls starve the receive, which the standard allows, and MPICH's `MPI_Waitany` does too.

@@ -7,3 +7,6 @@
 | A replay waited for ever, as `running` | Threads had taken a lock of their own in another order, and one spun or woke on a timer | The job stops and names the rank ([how it knows](threads.md#knowing-that-a-replay-is-stuck)) | `threads_that_spin_…`, `threads_that_poll_…` |
 
 **Cost.** A turn's record has four more bytes, and there is one for each second. A program of the last kind has a race between its threads, and still cannot be replayed.
+
+**Attacked** with three threads on each of three ranks, each with a window of its own, that go through fences, exclusive locks, `MPI_Win_lock_all` and fetches after `MPI_Win_start` out of step with one another.
+With six ranks killed at random moments, with checkpoints and without, each of 27,000 increments was made once.

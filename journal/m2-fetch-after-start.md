@@ -13,3 +13,8 @@ serving by arrival or after a delay would make the bits depend on timing.
 `an_origin_that_fetches_goes_first_only_if_an_earlier_one_waits_for_it`.
 
 **Cost.** An atomic read now waits for the origins before it, as other fetches do. A waiting origin sends probes. Two kinds of message are new.
+
+**What remains.** An origin that polls counts as waiting, so a later one may be served first in one run and second in the next (`start-epoch-poll.py`, expected to fail). For polls no fix is possible.
+Take an origin that tests a receive from the later one until it succeeds, and another that gives up after *n* tests. The first needs the later origin served early, or the job hangs; the promise wants it served
+second for the other. The library sees the same *n* calls from both, so it must serve early after some number of them, and for a larger *n* timing decides whether they are all made by then. A delay would only make that rarer, and be paid in every
+epoch of the first program. Threads are the same case, since one that computes may or may not go on to make the call. For wildcards and locks, a search that waits until *every* possible sender is stuck would be exact. It has not been built.

@@ -4,6 +4,9 @@
 
 **Cause.** File requests pass through the runtime, which the waiting thread holds.
 
-**Open.** No fix has been tried. A wait would have to let file calls in, at points that a replay repeats.
+**Fix.** A wait for a message ends when another thread wants the runtime, lets it in, and begins again. No choice has been made by then, so a replay need not repeat that.
+A loop of empty polls, which sleeps inside the runtime, lets it in too.
 
-**Test.** `tests/bugs/process/thread-file-waits-for-mpi.py` is expected to fail.
+**Test.** `tests/bugs/process/thread-file-waits-for-mpi.py`.
+
+**Cost.** The message is taken only after the other thread's request has been answered.

@@ -16,7 +16,8 @@ and stalled behind a writer that asked `MPI_Comm_rank` for its file's name.
 Where threads alternate on files, each call is a determinant, so each that needs a reply waits until that is stable.
 
 **Two threads on one file.** Each write of a thread without MPI is recorded, known by its offset or its first bytes, and so are 64 calls after each change of thread on a file (`two-threads-one-file.py`).
-That makes a determinant of each such write, and threads that take turns to read a file wait for stability at each read.
+That makes a determinant of each such write, and threads that take turns to read a file wait for stability at each read. While only one started thread lives, only its first call counts as a turn;
+otherwise `reader-thread-ends-job.py`, which starts a reader for each step, overran its limit.
 
 **What remains.** A thread whose number of calls depends on timing (`watcher-thread-ends-job.py`, expected to fail), and one that begins to read a file after another has read it 64 times.
 Such a replay stops the job, or waits for a call that never comes.
@@ -24,4 +25,7 @@ Such a replay stops the job, or waits for a call that never comes.
 **Attacked** with a thread that makes hundreds of writes, which need no reply and leave no record. On a replay the main thread's next, new call came between them,
 and stopped the job. A change of source that the journal lacks now waits until the roll call has found every replay at its end (`log-overtakes-replayed-writer.py`).
 
-On a host with two tests on each core, the undisturbed run of `reader-thread-ends-job.py` once overran its 40 s, since each of its 8,000 reads waits for the launcher. That cost remains.
+On a host with two tests on each core, the undisturbed run of `reader-thread-ends-job.py` once overran its 40 s, since each of its 8,000 reads waits for the launcher.
+Most of that was spent on determinants: the two threads took turns, each wait for a message is one, and the next request waited until it was stable. A thread that is about to wait
+now lets such a thread finish its requests first, for up to 25 ms (`rank/src/bursts.rs`). On a busy host that run took over 45 s before, and 10 s after; the run of `io-thread-ends-job.sh`, whose limit is 50 s, took 13 s and 11 s.
+The price is that a thread which never stops asking slows the other's waits to about 25 a second, from 70. Trusting the cache for files that nobody writes was rejected, since another rank may begin to.

@@ -10,7 +10,7 @@ its return is recorded in the same way, so a replay has no wake-ups to repeat.
 | Question | Answer | Why not otherwise |
 | --- | --- | --- |
 | What names a thread? | Its parent's name and how many threads that had started | Ids change on a restore, and stacks are reused as timing has it |
-| Which calls are ordered? | Those that send, receive or wait, and recorded clocks | Programs call `MPI_Comm_rank` and build types in dynamic loops and under locks |
+| Which calls are ordered? | Those that send, receive or wait. Clocks were too, until [M8](m8-ordinary-python-and-timers.md) | Programs call `MPI_Comm_rank` and build types in dynamic loops and under locks |
 | When does recording begin? | When a second thread starts, unless it is OpenBLAS's | mpi4py always asks for this level. Beginning at the second thread's first call is too late: if that record is lost, a replay could let it in before sends that survivors have seen |
 | Python's global lock? | A thread releases it before it waits for its turn | `time.time()` holds it. Without the release, `python_threads_replay_…` hangs in its replay |
 
