@@ -130,3 +130,15 @@ To let a synchronous send be cancelled, a rank now serves answers whenever it wa
 send. In a replay it need not: a survivor resends all of its answers at once, and a rank that waited for another lost one read one too early
 and crashed, each time. Serving only the peers that owe an answer would have broken cancelling again, so an early answer is kept until its send
 is made (a8b4832). `tests/programs/early.c` fails without that.
+
+## The suites after the fixes for threads
+
+On three local machines that shared four cores of a busy host.
+
+| Suite | Result |
+| --- | --- |
+| MPICH 4.0.2, without the lines that are expected to fail, vary MPICH's tuning or ask for much memory | 563 of 564: `rma` 338 of 338, `pt2pt` 129 of 129, `io` 27 of 27, `threads` 69 of 70. The other folders were not run |
+| mpi4py 4.1.2, on two ranks | The 61 files other than `test_io`, `test_spawn` and `test_dynproc` pass |
+
+The failure is `mt_pt2pt_msgrate`, which compares the rates of messages with and without threads, and failed before these fixes too on that host.
+`rma_contig` and `atomic_rmw_gacc` took two minutes each, before and after.

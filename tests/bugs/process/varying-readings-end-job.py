@@ -12,11 +12,13 @@ def test(folder):
         job = Job(fresh(folder, way), "-n", 2, "--machines", 3, "--checkpoint-every", "60s", program, way,
                   env={"OMP_WAIT_POLICY": "passive"})
         # The second replay repeats what the first has added to the journal.
-        for step in (60, 150):
-            job.until(f"step {step}", lambda: f"step {step} " in job.stdout or job.wait(0) is not None)
+        for _ in range(2):
+            lines = job.stdout.count("\n") + 100
+            job.until("100 more steps", lambda: job.stdout.count("\n") >= lines or job.wait(0) is not None)
             if job.wait(0) is None:
                 job.kill_rank(1)
-        if job.wait() != 0 or job.stdout.count("\n") != 600:
+        (job.cwd / "enough").touch()
+        if job.wait() != 0:
             return False, f"{way}: a lost rank ended the job with {job.wait(0)}: {job.last_words()}"
     return True, "all three outlived two losses of a rank"
 

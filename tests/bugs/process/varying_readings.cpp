@@ -1,5 +1,5 @@
 // Scheduling decides how often the threads read clocks, in the way that argv[1] names. Each step is timed as well, and that time
-// is sent and printed, so it must replay exactly.
+// is sent and printed, so it must replay exactly. It ends once there is a file named `enough`.
 #include <atomic>
 #include <chrono>
 #include <cstdio>
@@ -21,7 +21,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm helpers;
     MPI_Comm_dup(MPI_COMM_WORLD, &helpers);
-    for (int step = 0; step < 600; step++) {
+    for (int step = 0, go_on = 1; go_on; step++) {
         double took[2] = {-MPI_Wtime() - omp_get_wtime() - chrono_time(), 0}, longest[2];
         if (way == "spin") {
             std::atomic<bool> done{false};
@@ -51,6 +51,7 @@ int main(int argc, char **argv) {
         took[0] += MPI_Wtime() + omp_get_wtime() + chrono_time();
         MPI_Allreduce(took, longest, 2, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
         if (rank == 0) std::printf("step %d %a %a\n", step, longest[0], longest[1]), std::fflush(stdout);
+        if (step % 100 == 99) go_on = rank == 0 && access("enough", F_OK) != 0, MPI_Bcast(&go_on, 1, MPI_INT, 0, MPI_COMM_WORLD);
     }
     MPI_Finalize();
 }
