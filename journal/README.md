@@ -210,6 +210,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M42: commands and children lack their rank's environment and open files](m42-children-inherit-too-little.md)
 - [M43: a mutex with priority inheritance hangs a restored rank](m43-mutexes-after-a-restore.md)
 - [M44: a thread's file call waits while the first thread waits in MPI](m44-thread-file-waits-for-mpi.md)
+- [M50: a rank that has used Python's forkserver does not replay](m50-forkserver.md)
 - [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)
 - [M75: a thread that polls until another is done cannot replay](m75-varying-polls.md)
 

@@ -18,6 +18,7 @@ Recording each call as it is made would be simpler. But a log could then end hal
 [The rules](../docs/files.md#child-processes) let harmless children go on, and most that write their output anew. Anything else stops the job before the change is made.
 
 **Cost.** Each start waits for the replicas' disks: about 35 ms on a local pool. Up to 1 MiB of log for each transcript, and a new kind of record. A child's stdout appears when it is collected, so after what the rank has printed meanwhile.
+A child that keeps the rank's stdout and waits for the rank's own end, other than on a pipe or socket, now holds the job, which says so.
 Jobs now stop that used to repeat a child's writes, even where that did no harm, such as workers of a `multiprocessing.Pool` that write files. Before Linux 5.5 any child that must run again stops the job.
 
 **Open.**

@@ -10,7 +10,6 @@ from subprocess import PIPE, Popen
 
 # The package is not needed here. Holdfast knows an MPI program by the words "import mpi4py", so this one joins as it starts.
 mpi = ctypes.CDLL("libmpich.so.12", ctypes.RTLD_GLOBAL)
-mpi.MPI_Init(None, None)
 
 
 def write(name, text, mode="w"):
@@ -91,9 +90,16 @@ def unawaited():
     yield Popen(["sh", "-c", "sleep 1; echo late > ran; echo printed"]).returncode
 
 
-results = list(globals()[sys.argv[1]]())
-write("holding", "")
-while os.path.exists("hold"):
-    time.sleep(0.02)
-print(*results, sep="\n", flush=True)
-mpi.MPI_Finalize()
+def forkserver():
+    with multiprocessing.get_context("forkserver").Pool(1) as pool:
+        yield pool.map(abs, [-1, -2])
+
+
+if __name__ == "__main__":
+    mpi.MPI_Init(None, None)
+    results = list(globals()[sys.argv[1]]())
+    write("holding", "")
+    while os.path.exists("hold"):
+        time.sleep(0.02)
+    print(*results, sep="\n", flush=True)
+    mpi.MPI_Finalize()

@@ -27,6 +27,9 @@ pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
 pub(super) use starts::note_request;
 
+/// About five seconds.
+const PAUSES_UNSAID: u64 = 20_000;
+
 #[derive(Default)]
 struct Children {
     starts: u64,
@@ -328,9 +331,16 @@ pub(super) fn finish(waits: bool) {
     if waits && !all.is_empty() {
         inheritance::close_channels(&with_children(|children| children.pipes.clone()));
     }
+    let mut pauses = 0u64;
     for child in &mut all {
         while waits && child.monitor.as_mut().is_some_and(Monitor::has_printers) {
             monitor::pause();
+            pauses += 1;
+            // Not by a request, since timing decides this.
+            if pauses == PAUSES_UNSAID {
+                let text = b"holdfast: a rank has ended, and waits for a child process that it has left running\n";
+                super::borrowed(2).and_then(|stderr| super::write_all(stderr, text)).ok();
+            }
         }
         child.pass_on_output();
     }

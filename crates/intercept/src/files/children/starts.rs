@@ -67,7 +67,7 @@ fn have_ended(group: i32, first_start: u64) -> bool {
         };
         (its_group == group.to_string() || status.contains(&monitor)).then_some(state == "Z")
     };
-    (0..40).any(|_| {
+    (0..100).any(|_| {
         std::thread::sleep(Duration::from_millis(50));
         let found = Vec::from_iter(std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(is_zombie));
         let is_empty = Pid::from_raw(group).is_some_and(|group| test_kill_process_group(group) == Err(Errno::SRCH));
