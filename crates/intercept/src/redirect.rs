@@ -83,6 +83,8 @@ fn on_descriptors() -> Table {
         (&[c"flock"], same!(SYS_flock)),
         (&[c"fsync"], same!(SYS_fsync)),
         (&[c"fdatasync"], same!(SYS_fdatasync)),
+        (&[c"sync_file_range"], same!(SYS_sync_file_range)),
+        (&[c"ioctl"], same!(SYS_ioctl)),
         (&[c"syncfs"], same!(SYS_syncfs)),
         (&[c"sync"], same!(SYS_sync)),
         (&[c"ftruncate"], same!(SYS_ftruncate)),
@@ -149,6 +151,7 @@ fn on_names() -> Table {
         (&[c"utimes"], same!(SYS_utimes)),
         (&[c"utimensat"], same!(SYS_utimensat)),
         (&[c"lutimes"], replacement!(|path, times| set_times(CWD, path, times, AT_SYMLINK_NOFOLLOW))),
+        (&[c"futimesat"], replacement!(|fd, path, times| set_times(fd, path, times, 0))),
         (&[c"listxattr"], same!(SYS_listxattr)),
         (&[c"getxattr"], same!(SYS_getxattr)),
         (&[c"setxattr"], same!(SYS_setxattr)),
@@ -169,6 +172,7 @@ fn on_processes() -> Table {
     use libc::*;
     vec![
         (&[c"_exit"], same!(SYS_exit_group)),
+        (&[c"umask"], same!(SYS_umask)),
         (&[c"uname"], same!(SYS_uname)),
         (&[c"kill"], same!(SYS_kill)),
         (&[c"tgkill"], same!(SYS_tgkill)),

@@ -4,8 +4,8 @@ use holdfast_rank::{outcome_bytes, recording};
 use libc::c_char;
 use std::ffi::CStr;
 
-use crate::Kind;
 use crate::kernel::interpose;
+use crate::{Kind, from_program};
 
 /// Gives the name that `live` first gave, at `into`.
 ///
@@ -20,7 +20,28 @@ unsafe fn recorded(into: *mut c_char, live: impl FnOnce() -> *mut c_char) -> *mu
     }
 }
 
+/// As libc's, which would draw a name of its own where there is no `O_TMPFILE`.
+fn nameless_stream() -> *mut libc::FILE {
+    let mut name = *b"/tmp/tmpfXXXXXX\0";
+    // SAFETY: all are C strings, and `name` may be changed.
+    unsafe {
+        let mut file = libc::open(c"/tmp".as_ptr(), libc::O_RDWR | libc::O_TMPFILE | libc::O_EXCL, 0o600);
+        if file < 0 {
+            file = libc::mkstemp(name.as_mut_ptr().cast());
+            if file < 0 {
+                return std::ptr::null_mut();
+            }
+            libc::unlink(name.as_ptr().cast());
+        }
+        libc::fdopen(file, c"w+b".as_ptr())
+    }
+}
+
 interpose! {
+    fn tmpfile() -> *mut libc::FILE = |real| if from_program() { nameless_stream() } else { real() };
+
+    fn tmpfile64() -> *mut libc::FILE = |real| if from_program() { nameless_stream() } else { real() };
+
     fn mktemp(template: *mut c_char) -> *mut c_char = |real| recorded(template, || real(template));
 
     fn tmpnam(into: *mut c_char) -> *mut c_char = |real| {

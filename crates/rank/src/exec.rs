@@ -54,6 +54,11 @@ impl Borrowed {
         self.0.may_be_repeating()
     }
 
+    /// Whether an earlier process of the rank is known to have joined, by what it has recorded.
+    pub fn has_joined_before(&mut self) -> bool {
+        self.0.link.ticket.replay.available(&self.0.link.arena) > 0
+    }
+
     /// As [`crate::to_launcher`].
     pub fn to_launcher(&mut self, bytes: &[u8]) {
         self.0.request(FILES, bytes);

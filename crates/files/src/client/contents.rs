@@ -118,6 +118,11 @@ impl<L: Link> Client<L> {
         }
     }
 
+    /// Which file it is.
+    pub fn id_of(&self, handle: Handle) -> FileId {
+        self.handles[&handle].id
+    }
+
     /// `fstat`.
     pub fn status(&mut self, handle: Handle) -> Result<Status> {
         self.cached(handle).repeats += 1;

@@ -113,6 +113,13 @@ pub(super) fn status(stat: Stat) -> Status {
     }
 }
 
+/// The system call would change it for a moment, also for other threads.
+pub(super) fn mask() -> Result<Answer> {
+    let status = std::fs::read_to_string("/proc/self/status").map_err(errno)?;
+    let digits = status.lines().find_map(|line| line.strip_prefix("Umask:")).ok_or(Errno::NOSYS)?;
+    Ok(Answer::Bytes(digits.trim().as_bytes().to_vec().into()))
+}
+
 fn space(file: OwnedFd) -> Result<Answer> {
     let found = fs::fstatfs(file)?;
     Ok(Answer::Space(Space {

@@ -292,6 +292,13 @@ impl OpenFiles {
             }
             Request::Settle => Ok(Answer::Done),
             Request::Claim { name, creation } => self.claims.claim(rank, name, creation).map(|()| Answer::Done),
+            Request::Mask => disk::mask(),
+            Request::Path { handle } => match self.name_of(self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?) {
+                Ok(Name::At(path)) if self.paths.access(&path) > Access::Hidden => {
+                    Ok(Answer::Bytes(path.into_os_string().into_encoded_bytes().into()))
+                }
+                _ => Err(Errno::NOENT),
+            },
             Request::Locate { name, creation } => Ok(Answer::Bytes(self.claims.locate(name, creation).into())),
             Request::Unclaim { name: path } | Request::Remove { path, folder: true } => {
                 if !self.claims.leave_folder(rank, path) {

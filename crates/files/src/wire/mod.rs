@@ -212,6 +212,12 @@ pub enum Request<'a> {
     Unclaim {
         name: &'a [u8],
     },
+    /// Answered by the path that an open file has now.
+    Path {
+        handle: Handle,
+    },
+    /// Answered by the launcher's `umask`, in octal digits.
+    Mask,
     /// Answered by the path that this job uses for a name in `/dev/shm`. With a `creation`, it takes the name from other jobs.
     Locate {
         name: &'a [u8],

@@ -25,6 +25,8 @@ pub(super) enum Call<'a> {
     LocalListing(c_int, &'a mut [u8]),
     /// `sync`, or `syncfs` of a job file.
     Sync,
+    /// `umask`.
+    Mask(u32),
     Fails(Errno),
 }
 
@@ -51,6 +53,7 @@ pub(super) unsafe fn decode<'a>(number: c_long, arguments: Arguments) -> Option<
             libc::SYS_fcntl if ours(a) && LOCK_COMMANDS.contains(&(b as c_int)) => {
                 Some(Call::Lock(a as c_int, LockCall::Range(b as c_int, &mut *(c as *mut libc::flock))))
             }
+            libc::SYS_umask => Some(Call::Mask(a as u32)),
             libc::SYS_sync => Some(Call::Sync),
             libc::SYS_syncfs if ours(a) => Some(Call::Sync),
             // These are the errors on which callers fall back to reading and writing.
@@ -104,6 +107,8 @@ unsafe fn on_descriptor<'a>(number: c_long, [_, b, c, d, e, f]: Arguments) -> Op
             }
             libc::SYS_fallocate => Fail(Errno::OPNOTSUPP),
             libc::SYS_fsync | libc::SYS_fdatasync => Persist,
+            libc::SYS_sync_file_range => Advise,
+            libc::SYS_ioctl if b as u32 == libc::FIONREAD as u32 => CountUnread(&mut *(c as *mut c_int)),
             libc::SYS_fchmod => SetMode(b as u32),
             libc::SYS_fchown => Fail(Errno::PERM),
             libc::SYS_utimensat if b == 0 => SetTimes(times(c, 1)),

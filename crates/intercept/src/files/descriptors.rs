@@ -1,7 +1,9 @@
 //! The descriptors that are ours rather than the kernel's, and the calls on them.
 
+mod rebinding;
+
 use holdfast_files::wire::script::Cue;
-use holdfast_files::wire::{Answer, Creation, Entry, Handle, Request, Target, Timestamp};
+use holdfast_files::wire::{Answer, Entry, Handle, Request, Target, Timestamp};
 use libc::c_int;
 use rustix::fs::{FileType, Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -16,7 +18,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use super::Files;
 use super::mapping::map_copy;
 use super::names::{NameOperation, shown};
-use super::places::tidy;
 use super::structures::{self, StatusInto};
 use crate::{Kind, kernel, random};
 
@@ -73,22 +74,51 @@ pub(super) enum Backing {
 }
 
 pub(super) enum Operation<'a> {
-    Read { into: Vec<&'a mut [u8]>, at: Option<i64> },
-    Write { from: Vec<&'a [u8]>, at: Option<i64>, flags: c_int },
-    Seek { offset: i64, from: c_int },
-    Map { address: usize, length: usize, access: c_int, flags: c_int, offset: u64 },
+    Read {
+        into: Vec<&'a mut [u8]>,
+        at: Option<i64>,
+    },
+    Write {
+        from: Vec<&'a [u8]>,
+        at: Option<i64>,
+        flags: c_int,
+    },
+    Seek {
+        offset: i64,
+        from: c_int,
+    },
+    Map {
+        address: usize,
+        length: usize,
+        access: c_int,
+        flags: c_int,
+        offset: u64,
+    },
     List(&'a mut [u8]),
     Status(StatusInto<'a>),
     Space(&'a mut libc::statfs),
-    Resize { size: i64, grow_only: bool },
+    Resize {
+        size: i64,
+        grow_only: bool,
+    },
     Persist,
+    /// `FIONREAD`.
+    CountUnread(&'a mut c_int),
+    /// It changes nothing that the program could see.
+    Advise,
     SetMode(u32),
     SetTimes([Timestamp; 2]),
     Enter,
     GetFlags,
     SetFlags(c_int),
-    Duplicate { at_least: c_int, close_on_exec: bool },
-    DuplicateTo { target: c_int, close_on_exec: bool },
+    Duplicate {
+        at_least: c_int,
+        close_on_exec: bool,
+    },
+    DuplicateTo {
+        target: c_int,
+        close_on_exec: bool,
+    },
     Close,
     Fail(Errno),
 }
@@ -219,6 +249,9 @@ impl Files {
             return on_placeholder(libc::SYS_close, [descriptor, 0, 0]);
         }
         let shared = self.descriptors.get(&descriptor).ok_or(Errno::BADF)?.clone();
+        if let Operation::Enter = operation {
+            self.follow_renaming(descriptor);
+        }
         if !self.scratch.is_empty() {
             self.note_operation(descriptor, &operation, &shared);
         }
@@ -243,39 +276,6 @@ impl Files {
                 unsafe { kernel::call(libc::SYS_mmap, arguments) }
             }
             _ => self.operate_on(&mut shared.borrow_mut(), operation),
-        }
-    }
-
-    fn note_operation(&mut self, descriptor: c_int, operation: &Operation, description: &RefCell<Description>) {
-        let Description { flags, position, .. } = *description.borrow();
-        let offset = match *operation {
-            Operation::Write { at: Some(at), .. } => Some(at as u64),
-            Operation::Write { .. } => position.filter(|_| flags & libc::O_APPEND == 0),
-            Operation::Resize { .. } => None,
-            _ => return,
-        };
-        self.path_of(descriptor).inspect(|path| self.before_change(&tidy(path), offset));
-    }
-
-    /// Has the descriptors of `name` lead to the file that is this rank's by that name now, which is made if need be.
-    pub(super) fn reopen(&mut self, name: &[u8], mode: u32) {
-        for description in Vec::from_iter(self.descriptors.values().cloned()) {
-            let Description { backing: Backing::Job { handle, path, .. }, flags, .. } = &mut *description.borrow_mut()
-            else {
-                continue;
-            };
-            if tidy(path) != name {
-                continue;
-            }
-            let path = self.locate(name, Some(Creation::Add));
-            let Ok(mut other) = self.client.open(&path, (*flags | libc::O_CREAT) as u32, mode) else {
-                holdfast_rank::abort(1, &format!("rank {} cannot make its scratch file {}", self.rank, shown(&path)))
-            };
-            // Otherwise the old one stays, with its locks.
-            if self.client.status(other).map(|it| it.id) != self.client.status(*handle).map(|it| it.id) {
-                std::mem::swap(handle, &mut other);
-            }
-            self.client.close(other);
         }
     }
 
@@ -330,6 +330,13 @@ impl Files {
                 Ok(0)
             }
             Operation::Fail(error) => Err(error),
+            Operation::Advise => Ok(0),
+            Operation::CountUnread(into) => {
+                let Backing::Job { handle, .. } = description.backing else { return Err(Errno::NOTTY) };
+                let unread = self.client.status(handle)?.size.saturating_sub(self.position(description)?);
+                *into = unread.try_into().unwrap_or(c_int::MAX);
+                Ok(0)
+            }
             _ => match (&mut description.backing, operation) {
                 (Backing::Job { handle, path, entries }, Operation::List(into)) => {
                     if entries.is_none() || description.position == Some(0) {

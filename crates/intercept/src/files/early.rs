@@ -12,7 +12,7 @@ use rustix::io::{DupFlags, Errno, Result};
 use rustix::process::{WaitId, WaitIdOptions};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::os::fd::{AsRawFd, IntoRawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
@@ -120,9 +120,16 @@ pub(super) fn serve(call: Call) -> Option<Result<usize>> {
     EARLY.try_with(|early| serve(early.try_borrow_mut().ok()?.as_mut()?)).ok()?
 }
 
+fn folder_of(name: Name) -> Result<BorrowedFd<'static>> {
+    if name.folder < 0 { Ok(rustix::fs::CWD) } else { borrowed(name.folder) }
+}
+
 fn on_machine(name: Name) -> Result<rustix::fs::Stat> {
-    let folder = if name.folder < 0 { rustix::fs::CWD } else { borrowed(name.folder)? };
-    rustix::fs::statat(folder, name.text, rustix::fs::AtFlags::SYMLINK_NOFOLLOW)
+    rustix::fs::statat(folder_of(name)?, name.text, rustix::fs::AtFlags::SYMLINK_NOFOLLOW)
+}
+
+fn throwaway() -> Result<usize> {
+    memfd_create(c"repeated", MemfdFlags::CLOEXEC).map(|file| file.into_raw_fd() as usize)
 }
 
 /// Such a child may have made files on this machine.
@@ -172,7 +179,17 @@ impl Early {
         if let NameOperation::Rename { from, .. } = operation {
             self.changed.extend(self.job_path(from).map(|path| tidy(&path)));
         }
-        let path = self.job_path(given)?;
+        let path = self.job_path(given);
+        if let NameOperation::Open { flags, mode } = operation
+            && flags & (libc::O_ACCMODE | libc::O_TMPFILE) == libc::O_WRONLY
+        {
+            let temporary =
+                || Some(tidy(given.text)).filter(|it| given.text[0] == b'/' && self.places.is_workspace(it));
+            let name = path.as_deref().map(tidy).or_else(temporary).filter(|name| !is_bytecode(name))?;
+            self.changed.insert(name.clone());
+            return Some(self.open_output(given, name, flags, mode));
+        }
+        let path = path?;
         let name = tidy(&path);
         let is_changed = self.changed.iter().any(|changed| is_within(&name, changed));
         if operation.changes_something() {
@@ -194,6 +211,23 @@ impl Early {
         })
     }
 
+    /// Opens the machine's file, unless a process that has gone on to join has written that already.
+    fn open_output(&mut self, given: Name, name: Vec<u8>, flags: c_int, mode: u32) -> Result<usize> {
+        let is_plain = on_machine(given).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
+        let has_joined = || STREAMS.with_borrow_mut(|streams| streams.as_mut()?.has_joined_before().then_some(()));
+        let repeated = if is_plain && self.places.is_in_directory(&name) && with_streams(has_joined).is_some() {
+            Some(throwaway())
+        } else {
+            self.repeat_change(given, &name, &NameOperation::Open { flags, mode })
+        };
+        let opened = repeated.unwrap_or_else(|| {
+            let (flags, mode) = (OFlags::from_bits_retain(flags as u32), Mode::from_bits_retain(mode & 0o7777));
+            Ok(rustix::fs::openat(folder_of(given)?, given.text, flags, mode)?.into_raw_fd() as usize)
+        })?;
+        super::outputs::note(opened as c_int, name, flags);
+        Ok(opened)
+    }
+
     /// Asks without the name, which may hold a time or a process id.
     fn is_listed(&mut self, name: &[u8]) -> bool {
         let (folder, last) = name.split_at(name.iter().rposition(|&byte| byte == b'/').unwrap_or(0));
@@ -213,9 +247,7 @@ impl Early {
             STREAMS.with_borrow(|streams| streams.as_ref()?.may_be_repeating().then_some(())).filter(|()| is_done)
         })?;
         Some(match operation {
-            NameOperation::Open { .. } => {
-                memfd_create(c"repeated", MemfdFlags::CLOEXEC).map(|it| it.into_raw_fd() as usize)
-            }
+            NameOperation::Open { .. } => throwaway(),
             _ => Ok(0),
         })
     }

@@ -14,10 +14,13 @@ pub(crate) mod installed;
 pub(crate) mod libraries;
 mod locks;
 mod mapping;
+mod masks;
 mod names;
 mod order;
+mod outputs;
 mod places;
 mod polls;
+mod renaming;
 mod scratch;
 mod script;
 mod shared_memory;
@@ -106,6 +109,8 @@ pub(crate) struct Files {
     scratch: scratch::Scratch,
     /// The names in `/dev/shm` for which the job has others, as far as this rank has used them.
     taken: BTreeSet<Vec<u8>>,
+    /// The program's `umask` and the launcher's, once the program has set one.
+    masks: Option<(u32, u32)>,
     script: Option<script::Awaiting>,
 }
 
@@ -200,8 +205,10 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         libraries: Default::default(),
         scratch: Default::default(),
         taken: BTreeSet::new(),
+        masks: None,
         script: None,
     };
+    files.adopt_outputs();
     files.review_inherited(rank == 0);
     setting.into_iter().for_each(|setting| files.take_on(setting));
     *lock().expect("nothing has used files yet").files = Some(files);
@@ -245,6 +252,7 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
         Some((Call::LocalFolder(descriptor), mut files)) => return files.enter_local_folder(descriptor),
         Some((Call::LocalListing(descriptor, into), files)) => files.list_local_folder(descriptor, into)?,
         Some((Call::Sync, mut files)) => return files.client.request(&Request::Sync).map(|_| 0),
+        Some((Call::Mask(mask), mut files)) => return files.set_mask(mask),
         Some((Call::Fails(error), _)) => return Err(error),
         None => Verdict::Kernel,
     };
@@ -291,6 +299,13 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
 pub(crate) fn claim(name: &[u8]) -> std::result::Result<(), u32> {
     let Some(mut files) = enter() else { return Ok(()) };
     files.client.request(&Request::Claim { name, creation: Creation::Replace }).map(drop).or(Err(files.rank))
+}
+
+/// The whole path of `text` in the open `folder`, if that is one of the job's.
+pub(crate) fn path_in(folder: libc::c_int, text: &[u8]) -> Option<Vec<u8>> {
+    let mut files = descriptors::is_ours(folder).then(enter).flatten()?;
+    files.follow_renaming(folder);
+    files.job_path(names::Name { folder, text, argument: 0 }).ok()
 }
 
 /// Writes to a descriptor of the kernel's.

@@ -61,7 +61,7 @@ impl Files {
         match call {
             Call::OnName(name, _) => self.leads_to_launcher(*name),
             Call::OnDescriptor(descriptor, _) => !is_other_thread() || self.is_at_launcher(*descriptor),
-            Call::Lock(..) | Call::Replacing(_) | Call::Sync => true,
+            Call::Lock(..) | Call::Replacing(_) | Call::Mask(_) | Call::Sync => true,
             Call::WorkingFolder(_) | Call::LocalFolder(_) | Call::LocalListing(..) | Call::Fails(_) => false,
         }
     }

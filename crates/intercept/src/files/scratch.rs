@@ -74,10 +74,11 @@ impl Files {
         // The launcher knows a claim by its tidy name.
         let path = if removes_folder && self.is_own(&name) { &name } else { given };
         let path = self.locate(path, creation.filter(|creation| *creation != Creation::Folder));
-        let result = match self.on_launchers_name(given, &path, operation) {
+        let result = match self.masked(given, &path, operation) {
             Err(Errno::EXIST) if is_claimed && creation == Some(Creation::Folder) => Ok(0),
             result => result,
         };
+        source.iter().filter(|_| result.is_ok()).for_each(|source| self.note_renamed(source, &name));
         match result {
             Ok(_) if removes_folder => _ = self.scratch.remove(&name),
             Ok(_) | Err(Errno::NOENT) if removes_file => self.note_gone(&name),

@@ -1,0 +1,56 @@
+//! Descriptors whose path, or whose file, changes while they are open.
+
+use holdfast_files::wire::Creation;
+use libc::c_int;
+use std::cell::RefCell;
+
+use super::{Backing, Description, Operation};
+use crate::files::Files;
+use crate::files::names::shown;
+use crate::files::places::tidy;
+
+impl Files {
+    pub(in crate::files) fn set_path(&mut self, descriptor: c_int, new: Vec<u8>) {
+        if let Backing::Job { path, .. } = &mut self.descriptors[&descriptor].borrow_mut().backing {
+            *path = new;
+        }
+    }
+
+    pub(super) fn note_operation(
+        &mut self,
+        descriptor: c_int,
+        operation: &Operation,
+        description: &RefCell<Description>,
+    ) {
+        let Description { flags, position, .. } = *description.borrow();
+        let offset = match *operation {
+            Operation::Write { at: Some(at), .. } => Some(at as u64),
+            Operation::Write { .. } => position.filter(|_| flags & libc::O_APPEND == 0),
+            Operation::Resize { .. } => None,
+            _ => return,
+        };
+        self.path_of(descriptor).inspect(|path| self.before_change(&tidy(path), offset));
+    }
+
+    /// Has the descriptors of `name` lead to the file that is this rank's by that name now, which is made if need be.
+    pub(in crate::files) fn reopen(&mut self, name: &[u8], mode: u32) {
+        for description in Vec::from_iter(self.descriptors.values().cloned()) {
+            let Description { backing: Backing::Job { handle, path, .. }, flags, .. } = &mut *description.borrow_mut()
+            else {
+                continue;
+            };
+            if tidy(path) != name {
+                continue;
+            }
+            let path = self.locate(name, Some(Creation::Add));
+            let Ok(mut other) = self.client.open(&path, (*flags | libc::O_CREAT) as u32, mode) else {
+                holdfast_rank::abort(1, &format!("rank {} cannot make its scratch file {}", self.rank, shown(&path)))
+            };
+            // Otherwise the old one stays, with its locks.
+            if self.client.status(other).map(|it| it.id) != self.client.status(*handle).map(|it| it.id) {
+                std::mem::swap(handle, &mut other);
+            }
+            self.client.close(other);
+        }
+    }
+}

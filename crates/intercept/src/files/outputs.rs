@@ -1,0 +1,85 @@
+//! Files that a process has opened only for writing before it joined, such as logs. Those that are still open then become the job's.
+
+use holdfast_files::wire::{frame, script};
+use libc::c_int;
+use rustix::fs::{FileType, Mode, OFlags};
+use rustix::io::Result;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use super::descriptors::Operation;
+use super::names::NameOperation;
+use super::{Files, borrowed};
+use crate::Kind;
+
+/// What has been written so far is recorded, so a longer file stays the machine's.
+const RECORDED_MAX: u64 = 256 << 10;
+
+struct Opened {
+    path: Vec<u8>,
+    flags: c_int,
+    id: Option<(u64, u64)>,
+}
+
+/// By descriptor. Each may have been closed since.
+static OPENED: Mutex<BTreeMap<c_int, Opened>> = Mutex::new(BTreeMap::new());
+
+/// A descriptor with its path, flags and position, and unless it appends, the file's contents.
+type Output = (c_int, Vec<u8>, c_int, u64, Vec<u8>);
+
+fn id_of(descriptor: c_int) -> Option<(u64, u64)> {
+    let status = borrowed(descriptor).and_then(rustix::fs::fstat).ok()?;
+    FileType::from_raw_mode(status.st_mode).is_file().then_some((status.st_dev, status.st_ino))
+}
+
+pub(super) fn note(descriptor: c_int, path: Vec<u8>, flags: c_int) {
+    OPENED.lock().expect("a panic aborts").insert(descriptor, Opened { path, flags, id: id_of(descriptor) });
+}
+
+fn examine(descriptor: c_int, Opened { path, flags, id }: Opened) -> Option<Output> {
+    id.filter(|_| id == id_of(descriptor))?;
+    // A duplicate, such as stdout, would no longer share its position.
+    (0..32).all(|other| other == descriptor || id_of(other) != id).then_some(())?;
+    let name = format!("/proc/self/fd/{descriptor}");
+    // It may have been renamed or removed; or be what a replay has in its place.
+    let last = |path: &[u8]| path.rsplit(|&byte| byte == b'/').next().map(<[u8]>::to_vec);
+    let now = rustix::fs::readlink(&name, []).ok()?.into_bytes();
+    (last(&now) == last(&path) || now.starts_with(b"/memfd:")).then_some(())?;
+    let file = borrowed(descriptor).ok()?;
+    let size = if flags & libc::O_APPEND == 0 { rustix::fs::fstat(file).ok()?.st_size as u64 } else { 0 };
+    let mut bytes = vec![0; (size <= RECORDED_MAX).then_some(size)? as usize];
+    rustix::io::pread(rustix::fs::open(name, OFlags::CLOEXEC, Mode::empty()).ok()?, &mut bytes[..], 0).ok()?;
+    Some((descriptor, path, flags, rustix::fs::tell(file).ok()?, bytes))
+}
+
+impl Files {
+    /// Their names and contents may hold a time or a process id, so a replay goes on with those of the first process.
+    pub(super) fn adopt_outputs(&mut self) {
+        let opened = std::mem::take(&mut *OPENED.lock().expect("a panic aborts"));
+        if opened.is_empty() {
+            return;
+        }
+        let found = || frame(&Vec::from_iter(opened.into_iter().filter_map(|(number, it)| examine(number, it))));
+        let recorded = holdfast_rank::outcome_bytes(Kind::MachineFile as u8, found);
+        for output in script::receive::<Vec<Output>>(&recorded[..]).unwrap_or_default() {
+            // The folder may be the machine's alone.
+            self.adopt(output).ok();
+        }
+    }
+
+    fn adopt(&mut self, (descriptor, path, flags, position, bytes): Output) -> Result<()> {
+        let flags = flags & if flags & libc::O_APPEND == 0 { !libc::O_EXCL } else { !(libc::O_EXCL | libc::O_TRUNC) }
+            | libc::O_CREAT;
+        let opened = self.at_launcher(&path, NameOperation::Open { flags, mode: 0o666 })? as c_int;
+        self.operate(opened, Operation::Write { from: vec![&bytes], at: None, flags: 0 })?;
+        self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
+        if opened != descriptor {
+            self.operate(
+                opened,
+                Operation::DuplicateTo { target: descriptor, close_on_exec: flags & libc::O_CLOEXEC != 0 },
+            )?;
+            self.operate(opened, Operation::Close)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,30 @@
+//! Requests name files by their paths. So a descriptor that stands for a path must follow its file when that is renamed.
+
+use holdfast_files::wire::Request;
+use libc::c_int;
+
+use super::Files;
+use super::places::{is_within, tidy};
+
+impl Files {
+    /// Gives the path that leads to an open file of the job's now, if one does.
+    pub(super) fn follow_renaming(&mut self, descriptor: c_int) -> Option<Vec<u8>> {
+        let (handle, path) = self.handle_of(descriptor).zip(self.path_of(descriptor))?;
+        let id = self.client.id_of(handle);
+        let known_as = self.launchers_name(&path);
+        if self.client.status_at(&known_as, true).is_ok_and(|found| found.id == id) {
+            return Some(path);
+        }
+        let path = self.request_bytes(&Request::Path { handle }).ok()?;
+        self.set_path(descriptor, path.clone());
+        Some(path)
+    }
+
+    /// The working directory follows what its own rank renames.
+    pub(super) fn note_renamed(&mut self, from: &[u8], to: &[u8]) {
+        let folder = tidy(&self.folder);
+        if is_within(&folder, from) {
+            self.folder = [to, &folder[from.len()..]].concat();
+        }
+    }
+}
