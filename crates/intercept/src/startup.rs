@@ -45,6 +45,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         },
         before_send: files::settle,
         after_loading: files::installed::note_libraries,
+        after_receive: files::refresh_mappings,
         before_blocking: python::release_lock,
         after_blocking: python::take_lock,
         shares_work: openmp::is_in_team,

@@ -22,6 +22,8 @@ pub struct Hooks {
     pub before_send: fn(),
     /// Runs before the first message or write after [`note_loading`].
     pub after_loading: fn(),
+    /// Runs when the first message has come after [`arm_after_receive`].
+    pub after_receive: fn(),
     /// Runs before a thread waits for another's MPI call, to release a lock that the other may need. Unless it gives 0,
     /// the next runs with what it gave, when the thread's own call is over.
     pub before_blocking: fn() -> usize,
@@ -34,6 +36,7 @@ pub struct Hooks {
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
 static ARMED: AtomicBool = AtomicBool::new(false);
 static HAS_LOADED: AtomicBool = AtomicBool::new(false);
+static ARMED_FOR_RECEIVE: AtomicBool = AtomicBool::new(false);
 static TOLD_ALONE: AtomicU8 = AtomicU8::new(0);
 static HEARD: AtomicU64 = AtomicU64::new(0);
 
@@ -50,6 +53,11 @@ pub fn arm_before_send() {
 /// The process is about to load code. Asks for one call of [`Hooks::after_loading`].
 pub fn note_loading() {
     HAS_LOADED.store(true, Relaxed);
+}
+
+/// Asks for one call of [`Hooks::after_receive`].
+pub fn arm_after_receive() {
+    ARMED_FOR_RECEIVE.store(true, Relaxed);
 }
 
 /// How many messages this rank has received.
@@ -95,6 +103,14 @@ pub fn before_output() {
     if HAS_LOADED.load(Relaxed) {
         HAS_LOADED.store(false, Relaxed);
         run(|hooks| (hooks.after_loading)());
+    }
+}
+
+#[inline]
+pub(crate) fn after_receive() {
+    if ARMED_FOR_RECEIVE.load(Relaxed) {
+        ARMED_FOR_RECEIVE.store(false, Relaxed);
+        run(|hooks| (hooks.after_receive)());
     }
 }
 

@@ -36,7 +36,8 @@ pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
 pub use holdfast_shm::descriptors::STAGED_PATH;
 pub use hooks::{
-    Hooks, ToldAlone, arm_before_send, before_output, heard, note_loading, note_told_alone, set_hooks, told_alone,
+    Hooks, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading, note_told_alone,
+    set_hooks, told_alone,
 };
 pub use installed::note_installed;
 pub use keyed::{earlier_record, leave_record};
@@ -107,6 +108,8 @@ pub fn next(port: Port) -> Envelope {
     let envelope = runtime.next(port);
     runtime.unnumbered.note_message();
     hooks::count_message();
+    drop(runtime);
+    hooks::after_receive();
     envelope
 }
 

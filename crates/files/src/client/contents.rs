@@ -38,6 +38,9 @@ pub(super) struct Cached {
     shared: bool,
     /// A handle through which the rank has changed this shared file since its last view.
     unsettled: Option<Handle>,
+    has_other_writer: bool,
+    /// How many views have found it changed by others.
+    changes: u64,
     ever_read: bool,
     ever_locked: bool,
     repeats: u32,
@@ -121,6 +124,16 @@ impl<L: Link> Client<L> {
     /// Which file it is.
     pub fn id_of(&self, handle: Handle) -> FileId {
         self.handles[&handle].id
+    }
+
+    /// Whether this rank has the file open for writing.
+    pub fn writes(&self, id: FileId) -> bool {
+        self.handles.values().any(|opened| opened.id == id && opened.writable)
+    }
+
+    /// At the last view: a count that rises when others change the file, and whether another rank had it open for writing.
+    pub fn others_at(&mut self, handle: Handle) -> (u64, bool) {
+        (self.cached(handle).changes, self.cached(handle).has_other_writer)
     }
 
     /// `fstat`.
@@ -272,11 +285,12 @@ impl<L: Link> Client<L> {
         if view.changed || view.status.size != self.cached(handle).status.size {
             self.doubt_caches();
             self.cached(handle).pages.clear();
+            self.cached(handle).changes += 1;
         }
         let cached = self.cached(handle);
         cached.pages.fill(offset, &view.bytes);
         cached.status = view.status;
-        cached.shared = view.shared;
+        (cached.shared, cached.has_other_writer) = (view.shared, view.has_other_writer);
         cached.viewed_at = Some(heard);
         cached.unsettled = None;
         cached.repeats = 0;

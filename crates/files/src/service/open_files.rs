@@ -396,6 +396,7 @@ impl OpenFiles {
         usage.changes +=
             u64::from(usage.last_seen.is_some_and(|seen| seen.0 == usage.changes && seen.1 != status.modified));
         usage.last_seen = Some((usage.changes, status.modified));
+        let has_other_writer = usage.users.iter().any(|(other, user)| *other != rank && user.writable_handles > 0);
         let alone = usage.users.len() == 1;
         let user = usage.users.get_mut(&rank).expect("a handle has a user");
         let changed = user.changes_seen != usage.changes;
@@ -411,7 +412,14 @@ impl OpenFiles {
             usage.owner = None;
         }
         let appended_to = user.appended_to.get(&handle).copied().unwrap_or(0);
-        Ok(Answer::View(View { status, changed, shared: usage.owner != Some(rank), appended_to, bytes }))
+        Ok(Answer::View(View {
+            status,
+            changed,
+            shared: usage.owner != Some(rank),
+            has_other_writer,
+            appended_to,
+            bytes,
+        }))
     }
 
     fn close(&mut self, rank: u32, handle: Handle) {

@@ -317,6 +317,8 @@ pub struct View {
     pub changed: bool,
     /// This rank is not its owner, and must settle its writes before it sends a message.
     pub shared: bool,
+    /// Another rank has it open for writing.
+    pub has_other_writer: bool,
     /// Where the last append through this handle ended.
     pub appended_to: u64,
     /// What was asked for, cut short only by the end of the file.

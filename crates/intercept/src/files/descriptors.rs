@@ -364,7 +364,9 @@ impl Files {
             Operation::Space(into) => return self.at_launcher(path, NameOperation::Space(into)),
             Operation::Enter => return self.at_launcher(path, NameOperation::Enter),
             Operation::Resize { size, grow_only } => {
-                return self.client.resize(handle, unsigned(size)?, grow_only).map(|()| 0);
+                self.client.resize(handle, unsigned(size)?, grow_only)?;
+                self.write_to_mappings(handle, None, &[]);
+                return Ok(0);
             }
             Operation::Map { access, flags, .. } if is_shared_and_writable(access, flags) => {
                 self.report(format!("cannot map {} for writing; use read and write on it", shown(path)));
@@ -372,7 +374,12 @@ impl Files {
             }
             Operation::Map { address, length, access, flags, offset } => {
                 self.note_read(path);
-                return map_copy(address, length, access, flags, |into| self.client.read(handle, offset, into));
+                let (start, copy) =
+                    map_copy(address, length, access, flags, |into| self.client.read(handle, offset, into))?;
+                if flags & libc::MAP_SHARED != 0 {
+                    self.follow_writes(handle, path, offset..offset + length as u64, &copy);
+                }
+                return Ok(start);
             }
             Operation::Persist => Request::Persist { handle },
             Operation::SetMode(mode) => Request::SetMode { target, mode },
@@ -404,6 +411,7 @@ impl Files {
             &joined
         };
         let end = self.client.write(handle, start, bytes)?;
+        self.write_to_mappings(handle, start, bytes);
         if at.is_none() && !bytes.is_empty() {
             description.position = start.and(Some(end));
         }

@@ -1,24 +1,40 @@
-//! A mapping of one of the job's files is of a copy, which later changes to the file do not reach.
+//! A mapping of one of the job's files is of a copy. A shared one follows the writes of the ranks that have the file open for
+//! writing when it is made: the own at once, and others' at the next message.
 //!
 //! The copy is a nameless file. Anonymous memory would turn to zeros when the program gives its pages back.
 
+use holdfast_files::wire::{FileId, Handle};
 use libc::c_int;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::Result;
-use std::os::fd::{AsRawFd, RawFd};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
+use super::Files;
 use crate::kernel;
 
 const PAGE: usize = 4096;
+const PIECE: u64 = 1 << 20;
+/// Above the descriptors that the program gets.
+const COPIES_FROM: c_int = 1012;
 
-/// As `mmap`, of what `read` gives.
+/// A shared mapping whose file may change.
+pub(super) struct Followed {
+    id: FileId,
+    range: Range<u64>,
+    copy: OwnedFd,
+    /// While another rank writes the file, a handle to watch it by, and the count of changes that the copy has.
+    watched: Option<(Handle, u64)>,
+}
+
+/// As `mmap`, of what `read` gives. Also gives the copy.
 pub(super) fn map_copy(
     address: usize,
     length: usize,
     access: c_int,
     flags: c_int,
     read: impl FnOnce(&mut [u8]) -> Result<usize>,
-) -> Result<usize> {
+) -> Result<(usize, OwnedFd)> {
     let length = length.checked_next_multiple_of(PAGE).ok_or(rustix::io::Errno::NOMEM)?;
     let copy = rustix::fs::memfd_create(c"copy", MemfdFlags::CLOEXEC)?;
     rustix::fs::ftruncate(&copy, length as u64)?;
@@ -47,5 +63,74 @@ pub(super) fn map_copy(
         read(std::slice::from_raw_parts_mut(start as *mut u8, length))
             .and_then(finish)
             .inspect_err(|_| _ = kernel::call(libc::SYS_munmap, [start, length, 0, 0, 0, 0]))
+    }
+    .map(|start| (start, copy))
+}
+
+impl Files {
+    pub(super) fn follow_writes(&mut self, handle: Handle, path: &[u8], range: Range<u64>, copy: &OwnedFd) {
+        let (id, (_, has_writer)) = (self.client.id_of(handle), self.client.others_at(handle));
+        if !has_writer && !self.client.writes(id) {
+            return;
+        }
+        self.forget_unmapped();
+        let Ok(copy) = rustix::io::fcntl_dupfd_cloexec(copy, COPIES_FROM) else {
+            return self.report("has mappings that miss later writes to their files; raise `ulimit -n`".into());
+        };
+        let (changes, path) = (self.client.others_at(handle).0, has_writer.then(|| self.launchers_name(path)));
+        let watched = path.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32, 0).ok());
+        watched.inspect(|_| holdfast_rank::arm_after_receive());
+        self.mappings.push(Followed { id, range, copy, watched: watched.map(|handle| (handle, changes)) });
+    }
+
+    fn forget_unmapped(&mut self) {
+        let maps = (!self.mappings.is_empty()).then(|| std::fs::read_to_string("/proc/self/maps").ok()).flatten();
+        let Some(maps) = maps else { return };
+        let copies = maps.lines().filter(|line| line.contains("/memfd:copy"));
+        let inodes: Vec<u64> = copies.filter_map(|line| line.split_whitespace().nth(4)?.parse().ok()).collect();
+        let is_gone = |it: &mut Followed| rustix::fs::fstat(&it.copy).is_ok_and(|it| !inodes.contains(&it.st_ino));
+        for (handle, _) in self.mappings.extract_if(.., is_gone).filter_map(|it| it.watched) {
+            self.client.close(handle);
+        }
+    }
+
+    /// For this rank's own write. Without an offset, the file's size has changed.
+    pub(super) fn write_to_mappings(&mut self, handle: Handle, offset: Option<u64>, bytes: &[u8]) {
+        if self.mappings.is_empty() {
+            return;
+        }
+        let id = self.client.id_of(handle);
+        for Followed { range, copy, .. } in self.mappings.iter().filter(|it| it.id == id) {
+            let offset = offset.unwrap_or_else(|| {
+                let size = self.client.status(handle).map_or(range.end, |it| it.size);
+                rustix::fs::ftruncate(copy, size.clamp(range.start, range.end) - range.start).ok();
+                let end = if bytes.is_empty() { size } else { self.client.appended_to(handle).unwrap_or(size) };
+                end.saturating_sub(bytes.len() as u64)
+            });
+            let (start, end) = (offset.max(range.start), range.end.min(offset + bytes.len() as u64));
+            if start < end {
+                rustix::io::pwrite(
+                    copy,
+                    &bytes[(start - offset) as usize..(end - offset) as usize],
+                    start - range.start,
+                )
+                .ok();
+            }
+        }
+    }
+
+    pub(super) fn refresh_mappings(&mut self) {
+        for Followed { range, copy, watched, .. } in &mut self.mappings {
+            let Some((handle, seen)) = *watched else { continue };
+            let end = self.client.status(handle).map_or(0, |it| it.size).min(range.end);
+            let (changes, has_writer) = self.client.others_at(handle);
+            for offset in (range.start..end).step_by(PIECE as usize).filter(|_| changes != seen) {
+                let mut piece = vec![0; PIECE.min(end - offset) as usize];
+                let length = self.client.read(handle, offset, &mut piece).unwrap_or(0);
+                rustix::io::pwrite(&*copy, &piece[..length], offset - range.start).ok();
+            }
+            *watched = has_writer.then_some((handle, changes));
+            if has_writer { holdfast_rank::arm_after_receive() } else { self.client.close(handle) }
+        }
     }
 }

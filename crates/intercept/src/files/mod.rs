@@ -111,6 +111,7 @@ pub(crate) struct Files {
     taken: BTreeSet<Vec<u8>>,
     /// The program's `umask` and the launcher's, once the program has set one.
     masks: Option<(u32, u32)>,
+    mappings: Vec<mapping::Followed>,
     script: Option<script::Awaiting>,
 }
 
@@ -206,6 +207,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         scratch: Default::default(),
         taken: BTreeSet::new(),
         masks: None,
+        mappings: Vec::new(),
         script: None,
     };
     files.adopt_outputs();
@@ -277,6 +279,14 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
 pub(crate) fn settle() {
     if let Some(mut files) = enter() {
         files.client.settle();
+    }
+}
+
+/// Brings the mappings of files that other ranks write up to date.
+pub(crate) fn refresh_mappings() {
+    match enter() {
+        Some(mut files) => files.refresh_mappings(),
+        None => holdfast_rank::arm_after_receive(),
     }
 }
 
