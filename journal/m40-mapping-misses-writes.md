@@ -4,6 +4,12 @@
 
 **Cause.** The mapping is filled once (`intercept/src/files/mapping.rs`).
 
-**Open.** No fix has been tried. It would have to be refreshed whenever the rank's caches age, which costs a request for each mapping after each message.
+**Fix.** A shared mapping takes its rank's own writes at once, if the rank has the file open for writing when it maps it. If another rank has, the mapping is refreshed after each message
+until that rank has closed the file.
 
-**Test.** `tests/bugs/process/mapping-misses-writes.py` is expected to fail.
+**Cost.** Meanwhile each message that is received waits for the launcher, a change has the whole mapping read again, and the mapping takes a descriptor. A new field in a view.
+
+**Test.** `tests/bugs/process/mapping-misses-writes.py`.
+
+**Open.** A writer that opens the file later, or a command, is not followed (`tests/bugs/process/mapping-misses-later-writer.py`). Nor are ranks that order themselves by files.
+Watching every mapping would make each message of each program with a mapped input wait for the launcher; that would have to tell the rank instead.

@@ -6,6 +6,11 @@ than under MPICH.
 
 **Cause.** By reading: a folder's descriptor stands for the path that it was opened with, the launcher's own mask applies, and the other calls reach the placeholder.
 
-**Open.** No fix has been tried. Each needs a request of its own, or a field in one.
+**Fix.** Before a folder's descriptor is used, the rank checks that its path still leads there, and otherwise asks for the new one (`intercept/src/files/renaming.rs`). The working directory follows
+its own rank's renames. `/proc/self/fd/N` is opened afresh, and can be linked. Once the program sets a mask, that applies (`intercept/src/files/masks.rs`). The other calls are redirected.
 
-**Test.** `tests/bugs/process/rare-file-calls-differ.py` is expected to fail.
+**Cost.** A call relative to a folder's descriptor may wait once more for the launcher, and so does the first `umask`. Two new requests.
+
+**Limits.** A mask that a script has set is not seen. On a named pool, linking an `O_TMPFILE` fails with `EXDEV` if the job's directory is on another file system.
+
+**Test.** `tests/bugs/process/rare-file-calls-differ.py`.

@@ -5,7 +5,13 @@ That breaks P22.
 
 **Cause.** Before it joins, a process has no stream to the launcher. libc's `scandirat` makes its system calls inline, and nothing sees those of `io_uring`.
 
-**Open.** No fix has been tried. `scandirat` could be interposed as `scandir` is. A rank that has written early could refuse to replay from its start, as one whose
-early reads have changed does ([M13](m13-replay-reads-newer-files.md)).
+**Fix.** `scandirat` goes to `scandir`. If the journal shows that an earlier process of the rank has joined, a file of the job's directory that is opened only for writing before joining, and is
+there, is not written again (`intercept/src/files/early.rs`). What is still open when the process joins becomes the job's ([S40](s40-early-file-voids-checkpoint.md)).
 
-**Tests.** `tests/bugs/process/early-write-is-doubled.py` and `tests/bugs/process/scandirat-replays-newer-folder.py` are expected to fail.
+**Rejected.** Sending early writes to the launcher: they hold times that cannot be recorded yet, so every replay would differ.
+
+**Cost.** One more determinant for such a rank.
+
+**Tests.** `tests/bugs/process/early-write-is-doubled.py` and `tests/bugs/process/scandirat-replays-newer-folder.py`.
+
+**Open.** Children before joining (`tests/bugs/process/early-command-is-doubled.py`), files that are opened for reading and writing, a rank that is lost before it has recorded anything, and calls without libc.

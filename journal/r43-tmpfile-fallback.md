@@ -4,6 +4,6 @@
 
 **Cause.** libc falls back on a name that it draws inline, so the replay asks for another file.
 
-**Open.** No fix has been tried. `tmpfile` could be interposed, as `mktemp` is (`intercept/src/temporary_names.rs`).
+**Fix.** `tmpfile` is interposed, and falls back on our `mkstemp` (`intercept/src/temporary_names.rs`). It costs nothing.
 
-**Test.** `tests/bugs/process/tmpfile-without-kernel-help.py` is expected to fail.
+**Test.** `tests/bugs/process/tmpfile-without-kernel-help.py`.

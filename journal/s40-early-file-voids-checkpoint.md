@@ -5,6 +5,12 @@
 
 **Cause.** Such a descriptor is saved by its path alone.
 
-**Open.** No fix has been tried. The snapshot could be refused, as with other state outside the process, or the restorer could make the file.
+**Fix.** A file in the job's directory or a temporary folder that the process has opened only for writing becomes the job's as it joins (`intercept/src/files/outputs.rs`). Its name, and unless it is
+appended to its contents, are recorded, since they may hold a time. So its later lines also reach the launcher, once.
 
-**Test.** `tests/bugs/process/early-log-voids-checkpoint.py` is expected to fail.
+**Cost.** A determinant of up to 256 KiB for each such file.
+
+**Test.** `tests/bugs/process/early-log-voids-checkpoint.py`.
+
+**Open.** A file that is longer, lies elsewhere, has a duplicate descriptor or is open for reading too, and so may be mapped or locked (`tests/bugs/process/early-store-voids-checkpoint.py`).
+Refusing the snapshot would leave such jobs without checkpoints also where all machines share the file.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S40. Expected to fail.
+# Bug S40.
 """A log that was opened before joining lies on one machine. Its rank's checkpoints must be of use when that machine is lost."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R41. Expected to fail.
+# Bug R41.
 """A replay must find in a folder what `scandirat` first found there."""
 import sys
 sys.dont_write_bytecode = True

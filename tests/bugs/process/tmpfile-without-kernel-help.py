@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R43. Expected to fail.
+# Bug R43.
 """`tmpfile` replays also where the launcher's /tmp has no O_TMPFILE, as on FUSE or NFS."""
 import sys
 sys.dont_write_bytecode = True

@@ -34,6 +34,29 @@ static long mapping(void) {
     return rank ? 0 : *table - '0';
 }
 
+static long own_mapping(void) {
+    int file = make("table", "1");
+    const char *table = mmap(NULL, 8192, PROT_READ, MAP_SHARED, file, 0);
+    pwrite(file, "2", 1, 0), pwrite(file, "3", 1, 5000);
+    return 10 * (table[0] - '0') + table[5000] - '0';
+}
+
+static long later_writer(void) {
+    if (rank) close(make("table", "1"));
+    MPI_Barrier(MPI_COMM_WORLD);
+    const char *table = rank ? NULL : mmap(NULL, 1, PROT_READ, MAP_SHARED, open("table", O_RDONLY), 0);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank) pwrite(open("table", O_WRONLY), "2", 1, 0);
+    MPI_Barrier(MPI_COMM_WORLD);
+    return rank ? 0 : *table - '0';
+}
+
+static long unmasked(void) {
+    struct stat status;
+    umask(0), fstat(make("result", "public"), &status);
+    return status.st_mode & 077;
+}
+
 static long renamed_folder(void) {
     mkdir("current", 0777);
     int folder = open("current", O_RDONLY | O_DIRECTORY);
@@ -166,6 +189,7 @@ static const struct {
     long (*run)(void);
 } CASES[] = {
     {"mapping", mapping}, {"renamed-folder", renamed_folder}, {"reopened", reopened}, {"linked", linked}, {"rare", rare},
+    {"own-mapping", own_mapping}, {"later-writer", later_writer}, {"unmasked", unmasked},
     {"masked", masked}, {"environment", environment}, {"child-input", child_input}, {"thread-file", thread_file},
     {"listing", listing}, {"inheriting", inheriting}, {"version", version}, {"command", command}, {"input", input},
     {"critical", critical}, {"scratch", scratch}, {"temporary", temporary},

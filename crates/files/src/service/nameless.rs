@@ -14,9 +14,9 @@ use rustix::io::{Errno, Result};
 
 use super::grants::end_grants;
 use super::open_files::{OpenFiles, Opened};
-use super::paths::{Place, errno, is_the_launchers};
+use super::paths::{Place, Use, errno, is_the_launchers};
 use super::unsynced::sync_path;
-use crate::wire::{Answer, FileId};
+use crate::wire::{Answer, FileId, Handle, OPEN_FILES};
 
 const PREFIX: &str = "removed-";
 /// The search for a file's other name looks at no more names than this.
@@ -54,6 +54,20 @@ impl OpenFiles {
             None if own.is_file() && own.nlink() > u64::from(kept.is_some()) => Name::Unknown,
             None => Name::None,
         })
+    }
+
+    /// Gives a name to an open file, such as one of `O_TMPFILE`.
+    pub fn link_open(&mut self, rank: u32, from: &[u8], to: &[u8]) -> Result<Answer> {
+        let handle = String::from_utf8_lossy(&from[OPEN_FILES.len()..]).parse().or(Err(Errno::NOENT))?;
+        let opened = self.handles.get(&(rank, Handle(handle))).ok_or(Errno::NOENT)?;
+        // The new name would be writable.
+        let file =
+            opened.changeable.then(|| format!("/proc/self/fd/{}", opened.file.as_raw_fd())).ok_or(Errno::ACCESS)?;
+        let (id, place) = (opened.id, self.paths.admit(to, false, Use::Replace)?);
+        fs::linkat(CWD, file, &place.folder, place.name(), AtFlags::SYMLINK_FOLLOW)?;
+        self.note_link(to);
+        self.doubt_path(id);
+        Ok(Answer::Done)
     }
 
     /// The job has given a file the further name `path`, and may now remove the one under which it has it open.

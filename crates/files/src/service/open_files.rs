@@ -23,7 +23,7 @@ use super::reopening::Unrecorded;
 use super::undo::UndoLog;
 use super::unsynced::{Unsynced, is_outage};
 use crate::wire::script::Cue;
-use crate::wire::{Answer, FileId, Handle, Inode, Request, Status, Target, Timestamp, View};
+use crate::wire::{Answer, FileId, Handle, Inode, OPEN_FILES, Request, Status, Target, Timestamp, View};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
 
@@ -309,6 +309,7 @@ impl OpenFiles {
                 }
                 Ok(Answer::Done)
             }
+            Request::Link { from, to, .. } if from.starts_with(OPEN_FILES.as_bytes()) => self.link_open(rank, from, to),
             Request::Link { to, .. } => disk::carry_out(&mut self.paths, request).inspect(|_| self.note_link(to)),
             Request::Rename { .. } => disk::carry_out(&mut self.paths, request).inspect_err(|_| {
                 self.undo_log.iter_mut().for_each(UndoLog::retract);

@@ -9,6 +9,9 @@ use serde_bytes::ByteBuf;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Handle(pub u64);
 
+/// How a path begins that stands for a handle.
+pub const OPEN_FILES: &str = "/proc/self/fd/";
+
 /// A file's identity at the launcher, whatever its names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
@@ -147,6 +150,7 @@ pub enum Request<'a> {
         to: &'a [u8],
         flags: u32,
     },
+    /// `from` may be [`OPEN_FILES`] and the number of a handle.
     Link {
         from: &'a [u8],
         to: &'a [u8],

@@ -1,6 +1,6 @@
 //! Calls that name a file by its path.
 
-use holdfast_files::wire::{Answer, Entry, Request, Target, Timestamp};
+use holdfast_files::wire::{Answer, Entry, OPEN_FILES, Request, Target, Timestamp};
 use libc::c_int;
 use rustix::io::{Errno, Result};
 use std::ffi::CString;
@@ -275,7 +275,12 @@ impl Files {
                 Request::Rename { from: &from_path, to: path, flags }
             }
             Link { from, flags } => {
-                from_path = self.launchers_name(&self.job_path(from)?);
+                from_path = match self.places.of(&self.absolute(from)?) {
+                    Place::Descriptor(open) if flags as c_int & libc::AT_SYMLINK_FOLLOW != 0 => {
+                        format!("{OPEN_FILES}{}", self.handle_of(open).ok_or(Errno::XDEV)?.0).into_bytes()
+                    }
+                    _ => self.launchers_name(&self.job_path(from)?),
+                };
                 Request::Link { from: &from_path, to: path, flags }
             }
             Symlink(text) => Request::Symlink { text, path },

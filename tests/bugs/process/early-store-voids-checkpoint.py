@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+# Bug S40. Expected to fail.
+"""A file that was opened for reading and writing before joining lies on one machine. Its rank's checkpoints must be of use when that machine is lost."""
+import sys
+sys.dont_write_bytecode = True
+from harness import *
+
+PYTHON = "/usr/bin/python3" if Path("/usr/bin/python3").exists() else sys.executable
+
+
+def test(folder):
+    cwd, local = fresh(folder, "run"), fresh(folder, "local")
+    program = f'log = open("{local}/log", "w+")\nexec(open("{HERE}/reads_before_joining.py").read())'
+    for name, text in {"restart": "0", "hold": "", "model.py": program}.items():
+        (cwd / name).write_text(text)
+    pool = Pool(folder, machines=4, slots=1, setup=lambda _: f"mount -t tmpfs local {local}")
+    job = Job(cwd, "-n", 1, "--checkpoint-every", "500ms", PYTHON, "model.py", pool=pool)
+    job.until("it holds", lambda: "holding" in job.stdout)
+    job.until("two checkpoints", lambda: len(job.events("saved")) >= 2, 10)
+    pool.crash(job.where(0)["machine"])
+    job.until_event("lost")
+    (cwd / "hold").unlink()
+    return job.wait(4) == 0, f"4 s after the loss: exit code {job.wait(0)}; {job.last_words()}"
+
+
+main(test)
