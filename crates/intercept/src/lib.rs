@@ -45,6 +45,7 @@ enum Kind {
     Hardware,
     DirectWrite,
     Signal,
+    EarlyOutputs,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

@@ -1,7 +1,7 @@
 //! Keeps a rank's place through an `exec`, for a shell that asks the launcher which program to become; and for a
 //! process that reads files before it joins.
 
-use holdfast_shm::{Bequest, descriptors};
+use holdfast_shm::{Bequest, OutcomeHeader, descriptors};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::FdFlags;
 use std::io::Write;
@@ -54,9 +54,15 @@ impl Borrowed {
         self.0.may_be_repeating()
     }
 
-    /// Whether an earlier process of the rank is known to have joined, by what it has recorded.
-    pub fn has_joined_before(&mut self) -> bool {
-        self.0.link.ticket.replay.available(&self.0.link.arena) > 0
+    /// The outcome of this `kind` that an earlier process of the rank recorded as it joined, if it did.
+    pub fn first_outcome(&self, kind: u8) -> Option<Vec<u8>> {
+        let (arena, mut replay) = (&self.0.link.arena, self.0.link.ticket.replay);
+        let next = || {
+            let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
+            Some((header.kind, replay.read_to_vec(arena, header.length as usize)))
+        };
+        // Threads' records may come first.
+        std::iter::from_fn(next).take(16).find_map(|(found, bytes)| (found == kind).then_some(bytes))
     }
 
     /// As [`crate::to_launcher`].

@@ -20,6 +20,7 @@ use super::decode::Call;
 use super::names::{Name, NameOperation, put_link};
 use super::places::{Places, is_bytecode, is_within, tidy};
 use super::{borrowed, structures, write_all};
+use crate::Kind;
 use crate::kernel::{self, Plain};
 
 /// A longer file is read on the machine.
@@ -128,6 +129,11 @@ fn on_machine(name: Name) -> Result<rustix::fs::Stat> {
     rustix::fs::statat(folder_of(name)?, name.text, rustix::fs::AtFlags::SYMLINK_NOFOLLOW)
 }
 
+fn open_on_machine(name: Name, flags: c_int, mode: u32) -> Result<usize> {
+    let (flags, mode) = (OFlags::from_bits_retain(flags as u32), Mode::from_bits_retain(mode & 0o7777));
+    Ok(rustix::fs::openat(folder_of(name)?, name.text, flags, mode)?.into_raw_fd() as usize)
+}
+
 fn throwaway() -> Result<usize> {
     memfd_create(c"repeated", MemfdFlags::CLOEXEC).map(|file| file.into_raw_fd() as usize)
 }
@@ -211,19 +217,16 @@ impl Early {
         })
     }
 
-    /// Opens the machine's file, unless a process that has gone on to join has written that already.
+    /// Opens the machine's file, unless an earlier process has written all of that which does not go through the launcher.
     fn open_output(&mut self, given: Name, name: Vec<u8>, flags: c_int, mode: u32) -> Result<usize> {
         let is_plain = on_machine(given).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
-        let has_joined = || STREAMS.with_borrow_mut(|streams| streams.as_mut()?.has_joined_before().then_some(()));
-        let repeated = if is_plain && self.places.is_in_directory(&name) && with_streams(has_joined).is_some() {
-            Some(throwaway())
+        let recorded = || STREAMS.with_borrow(|streams| streams.as_ref()?.first_outcome(Kind::EarlyOutputs as u8));
+        let opened = if is_plain && self.places.is_in_directory(&name) && with_streams(recorded) == Some(vec![1]) {
+            throwaway()
         } else {
-            self.repeat_change(given, &name, &NameOperation::Open { flags, mode })
-        };
-        let opened = repeated.unwrap_or_else(|| {
-            let (flags, mode) = (OFlags::from_bits_retain(flags as u32), Mode::from_bits_retain(mode & 0o7777));
-            Ok(rustix::fs::openat(folder_of(given)?, given.text, flags, mode)?.into_raw_fd() as usize)
-        })?;
+            let repeated = self.repeat_change(given, &name, &NameOperation::Open { flags, mode });
+            repeated.unwrap_or_else(|| open_on_machine(given, flags, mode))
+        }?;
         super::outputs::note(opened as c_int, name, flags);
         Ok(opened)
     }
@@ -246,8 +249,14 @@ impl Early {
         with_streams(|| {
             STREAMS.with_borrow(|streams| streams.as_ref()?.may_be_repeating().then_some(())).filter(|()| is_done)
         })?;
-        Some(match operation {
-            NameOperation::Open { .. } => throwaway(),
+        Some(match *operation {
+            NameOperation::Open { flags, .. } if flags & libc::O_APPEND != 0 && self.absent.contains(name) => {
+                throwaway()
+            }
+            // The same bytes again do no harm to what the job has added since.
+            NameOperation::Open { flags, mode } => {
+                open_on_machine(given, flags & !(libc::O_TRUNC | libc::O_EXCL), mode)
+            }
             _ => Ok(0),
         })
     }

@@ -66,13 +66,7 @@ impl NameOperation<'_> {
 
 impl Files {
     pub(super) fn operate_on_name(&mut self, name: Name, operation: NameOperation) -> Result<Verdict> {
-        let source = match operation {
-            NameOperation::Rename { from, .. } | NameOperation::Link { from, .. } => Some(from),
-            _ => None,
-        };
-        for relative in source.iter().chain([&name]).filter(|it| is_ours(it.folder) && !it.text.starts_with(b"/")) {
-            self.follow_renaming(relative.folder);
-        }
+        self.follow_folders(name, &operation);
         let path = self.absolute(name)?;
         let place = self.places.of(&path);
         let changes = operation.changes_something();

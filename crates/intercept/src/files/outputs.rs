@@ -4,7 +4,6 @@ use holdfast_files::wire::{frame, script};
 use libc::c_int;
 use rustix::fs::{FileType, Mode, OFlags};
 use rustix::io::Result;
-use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use super::descriptors::Operation;
@@ -15,14 +14,17 @@ use crate::Kind;
 /// What has been written so far is recorded, so a longer file stays the machine's.
 const RECORDED_MAX: u64 = 256 << 10;
 
+/// Programs have few files open by then, and the lowest numbers are given out first.
+const DESCRIPTORS_MAX: c_int = 256;
+
 struct Opened {
     path: Vec<u8>,
     flags: c_int,
     id: Option<(u64, u64)>,
 }
 
-/// By descriptor. Each may have been closed since.
-static OPENED: Mutex<BTreeMap<c_int, Opened>> = Mutex::new(BTreeMap::new());
+/// With their descriptors. Each may have been closed since.
+static OPENED: Mutex<Vec<(c_int, Opened)>> = Mutex::new(Vec::new());
 
 /// A descriptor with its path, flags and position, and unless it appends, the file's contents.
 type Output = (c_int, Vec<u8>, c_int, u64, Vec<u8>);
@@ -33,13 +35,15 @@ fn id_of(descriptor: c_int) -> Option<(u64, u64)> {
 }
 
 pub(super) fn note(descriptor: c_int, path: Vec<u8>, flags: c_int) {
-    OPENED.lock().expect("a panic aborts").insert(descriptor, Opened { path, flags, id: id_of(descriptor) });
+    let (mut opened, id) = (OPENED.lock().expect("a panic aborts"), id_of(descriptor));
+    opened.retain(|(number, earlier)| (*number, earlier.id) != (descriptor, id));
+    opened.push((descriptor, Opened { path, flags, id }));
 }
 
 fn examine(descriptor: c_int, Opened { path, flags, id }: Opened) -> Option<Output> {
     id.filter(|_| id == id_of(descriptor))?;
     // A duplicate, such as stdout, would no longer share its position.
-    (0..32).all(|other| other == descriptor || id_of(other) != id).then_some(())?;
+    (0..DESCRIPTORS_MAX).all(|other| other == descriptor || id_of(other) != id).then_some(())?;
     let name = format!("/proc/self/fd/{descriptor}");
     // It may have been renamed or removed; or be what a replay has in its place.
     let last = |path: &[u8]| path.rsplit(|&byte| byte == b'/').next().map(<[u8]>::to_vec);
@@ -59,7 +63,12 @@ impl Files {
         if opened.is_empty() {
             return;
         }
-        let found = || frame(&Vec::from_iter(opened.into_iter().filter_map(|(number, it)| examine(number, it))));
+        let is_open = |it: &Opened| it.id.is_some() && (0..DESCRIPTORS_MAX).any(|number| id_of(number) == it.id);
+        let still_open = opened.into_iter().filter(|(_, it)| is_open(it));
+        let outputs: Vec<_> = still_open.map(|(number, it)| examine(number, it)).collect();
+        // Tells a replay that it need write none of them on its machine.
+        holdfast_rank::outcome(Kind::EarlyOutputs as u8, || [outputs.iter().all(Option::is_some).into()]);
+        let found = || frame(&Vec::from_iter(outputs.into_iter().flatten()));
         let recorded = holdfast_rank::outcome_bytes(Kind::MachineFile as u8, found);
         for output in script::receive::<Vec<Output>>(&recorded[..]).unwrap_or_default() {
             // The folder may be the machine's alone.

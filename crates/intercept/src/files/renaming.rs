@@ -4,9 +4,21 @@ use holdfast_files::wire::Request;
 use libc::c_int;
 
 use super::Files;
+use super::names::{Name, NameOperation};
 use super::places::{is_within, tidy};
 
 impl Files {
+    /// For the open folders that a call's names are relative to.
+    pub(super) fn follow_folders(&mut self, name: Name, operation: &NameOperation) {
+        let source = match *operation {
+            NameOperation::Rename { from, .. } | NameOperation::Link { from, .. } => Some(from),
+            _ => None,
+        };
+        for relative in source.iter().chain([&name]).filter(|it| !it.text.starts_with(b"/")) {
+            self.follow_renaming(relative.folder);
+        }
+    }
+
     /// Gives the path that leads to an open file of the job's now, if one does.
     pub(super) fn follow_renaming(&mut self, descriptor: c_int) -> Option<Vec<u8>> {
         let (handle, path) = self.handle_of(descriptor).zip(self.path_of(descriptor))?;
