@@ -138,7 +138,7 @@ On three local machines that shared four cores of a busy host.
 | Suite | Result |
 | --- | --- |
 | MPICH 4.0.2, without the lines that are expected to fail, vary MPICH's tuning or ask for much memory | 563 of 564: `rma` 338 of 338, `pt2pt` 129 of 129, `io` 27 of 27, `threads` 69 of 70. The other folders were not run |
-| mpi4py 4.1.2, on two ranks | The 61 files other than `test_io`, `test_spawn` and `test_dynproc` pass |
+| mpi4py 4.1.2, on two ranks | The same 62 files pass as before. `test_io` took seven minutes |
 
 The failure is `mt_pt2pt_msgrate`, which compares the rates of messages with and without threads, and failed before these fixes too on that host.
 `rma_contig` and `atomic_rmw_gacc` took two minutes each, before and after.
