@@ -10,4 +10,4 @@
 
 **Cost.** A few more frames during a drain.
 
-**What is left.** A draining leader hands over only to a seat that stays and that it reaches. While that link is dead, `drain` does not return.
+**What was left** is [H40](h40-drain-beside-a-dead-link.md).

@@ -5,6 +5,8 @@ what [H4](h4-draining-voters.md) left.
 
 **Cause.** etcd's connections are not relayed, and a draining leader hands over only to a seat that stays.
 
-**Open.** No fix has been tried. It could hand over to another leaver that reaches that seat.
+**Fix.** A leader that has to go, and has reached no seat that stays for 3 s, hands over to the next voter that it does reach (`Situation::next_leaver`). They take turns, so one that reaches that seat comes to lead.
 
-**Test.** `tests/bugs/histories/dead-link-holds-up-drain.sh` is expected to fail.
+**Tests.** `tests/bugs/histories/dead-link-holds-up-drain.sh`, and `leavers_take_turns_to_lead_…`.
+
+**Cost.** While no voter reaches such a seat, the lead changes every 3 s.

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug H40. Expected to fail.
+# Bug H40.
 exec "$(dirname "$0")/drain-with-a-dead-link.py" --must-end

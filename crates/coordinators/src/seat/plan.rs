@@ -14,6 +14,8 @@ const LEARNER_PATIENCE: Duration = Duration::from_secs(30);
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(15);
 /// A live voter is not dismissed on a roster that may be about to change again, as after a cold start.
 const RETIRE_AFTER: Duration = Duration::from_millis(300);
+/// A leader that has to go, and reaches no seat that stays, lets another voter try after this long.
+const PASS_ON_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Step {
@@ -34,6 +36,8 @@ pub(super) struct Situation<'a> {
     pub members_age: Duration,
     /// How long the roster has.
     pub roster_age: Duration,
+    /// How long the leader has led.
+    pub leader_age: Duration,
 }
 
 /// Whether `member` is run by the machine that the roster has at its address.
@@ -76,7 +80,14 @@ impl Situation<'_> {
             (Some(leaver), Some(_)) if self.has_majority(-1, -1) => Some(Step::Remove(leaver.id)),
             _ => None,
         };
-        retirement.or(invitation)
+        retirement.or(invitation).or_else(|| self.next_leaver().filter(|_| heir.is_none()).map(Step::HandOver))
+    }
+
+    /// Links of etcd are not relayed, so another voter may reach a seat that the leader does not. Each gets its turn.
+    fn next_leaver(&self) -> Option<MemberId> {
+        let others = self.alive.iter().copied().filter(|id| *id != self.leader);
+        let next = others.min_by_key(|id| id.wrapping_sub(self.leader));
+        next.filter(|_| self.leader_age.min(self.roster_age) > PASS_ON_AFTER)
     }
 
     fn is_alive(&self, member: &Member) -> bool {
@@ -117,7 +128,7 @@ mod tests {
 
     fn step(roster: &[Seat], members: &[Member], alive: &[MemberId]) -> Option<Step> {
         let age = Duration::from_secs(1);
-        Situation { roster, members, alive, leader: 1, members_age: age, roster_age: age }.next_step()
+        Situation { roster, members, alive, leader: 1, members_age: age, roster_age: age, leader_age: age }.next_step()
     }
 
     #[test]
@@ -151,6 +162,26 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn leavers_take_turns_to_lead_while_none_reaches_a_seat_that_stays() {
+        let (roster, members, age) = ([seat(4, 4)], voters(4), Duration::from_secs(4));
+        let step = |leader, leader_age| {
+            let alive = &[1, 2, 3];
+            Situation {
+                roster: &roster,
+                members: &members,
+                alive,
+                leader,
+                members_age: age,
+                roster_age: age,
+                leader_age,
+            }
+            .next_step()
+        };
+        assert_eq!([1, 2, 3].map(|leader| step(leader, age)), [2, 3, 1].map(|next| Some(Step::HandOver(next))));
+        assert_eq!(step(1, Duration::ZERO), None);
     }
 
     #[test]

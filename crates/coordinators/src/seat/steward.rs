@@ -40,13 +40,14 @@ impl<T: Clone + PartialEq> Aged<Vec<T>> {
 pub(super) struct Steward {
     roster: Aged<Vec<Seat>>,
     members: Aged<Vec<Member>>,
+    leader: Aged<Vec<MemberId>>,
     /// When each seat of the roster was last invited from here.
     invited: HashMap<u64, Instant>,
 }
 
 impl Steward {
     pub fn new() -> Steward {
-        Steward { roster: Aged::new(), members: Aged::new(), invited: HashMap::new() }
+        Steward { roster: Aged::new(), members: Aged::new(), leader: Aged::new(), invited: HashMap::new() }
     }
 
     /// Takes at most one step, given a survey by this agent's own etcd. Returns whether more may be due soon.
@@ -69,6 +70,7 @@ impl Steward {
             return Ok(true);
         }
         let leader = cluster.leader(local).await?;
+        let leader_age = self.leader.age_of(&[leader]);
         if leader != *mine {
             let stray = members.iter().find(|member| member.id == leader && !plan::is_seated(member, &roster));
             if let Some(stray) = stray.filter(|_| me.is_some() && roster_age.min(members_age) > USURP_AFTER) {
@@ -80,7 +82,8 @@ impl Steward {
         let alive = find_alive(cluster, members, &roster).await;
         self.invited.retain(|id, _| roster.iter().any(|seat| seat.id == *id));
         roster.sort_by_key(|seat| self.invited.get(&seat.id).copied());
-        let situation = Situation { roster: &roster, members, alive: &alive, leader, members_age, roster_age };
+        let situation =
+            Situation { roster: &roster, members, alive: &alive, leader, members_age, roster_age, leader_age };
         let Some(step) = situation.next_step() else { return Ok(true) };
         tracing::debug!(?step, "changing the seats");
         match step {
