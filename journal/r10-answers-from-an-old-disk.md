@@ -17,6 +17,9 @@ every restarted seat would make each power cut need a `rebuild`. If two leaders 
 [copy](s5-copies-of-another-history.md) is deleted and no [output](r6-spliced-output.md) is spliced. The same holds for the other cases that
 [the documents](../docs/coordinators.md#what-remains-undetectable) list, since each is a fork or a loss of the log's end; a loss without a fork is followed by
 a revival, whose void the launcher checks.
-There is no script: two candidates must ask that seat for its vote in the same term, before and after its rollback, and the harness cannot steer etcd's elections.
+
+`recovery/old-disk-votes.py` shows the plainest form, and is expected to fail. Of three seats, m2 is off while m0 and m1 enter a job. Then m1 is off, and m0 comes back with a disk from before, beside m2.
+Those two disks are, byte for byte, what they would be after a power cut in which nothing more had happened, and then these two must resume the pool
+([a bare majority](../docs/coordinators.md) does). So no rule that reads disks and asks the living can refuse the one and allow the other. It takes a counter that cannot go back with the disk, or waiting for every seat after each power cut.
 
 **Attacked** by reading, and with its script again, which holds.

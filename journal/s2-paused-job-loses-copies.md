@@ -18,6 +18,10 @@ copy is from a ready holder: only then is the journal known to be whole.
 **Attacked** with about 1,000 simulated pauses of five kinds, with losses, power cuts and damage aimed at the repairs and rescues. None gave a wrong result, and single losses 15 s apart lost no job.
 One showed [S16](s16-paused-rank-without-holders.md). `operations/no-majority-repairs-nothing.py` shows what is left.
 
+**Without a majority** a rank now has three copies to lose and not two, with its [own machine's](s11-last-checkpoint.md#the-restart). Repair itself is not impossible there, and has not been built. Nobody can be named a holder, but a copy
+need not be: an own copy is not either, and is offered and judged afterwards. What stands in the way is that the replacements cannot join. Machines that have not joined would have to find out by themselves which holders are dead,
+exchange a job's frames with members, and keep copies on a disk that the pool has never seen, which `review_copies` sets aside.
+
 **Tried and undone: `chaos` that strikes during repairs,** as long as a copy is left. A machine that a repair needs is given up 2 s later, and half the faults then met one.
 The tutorial's run with faults took over 100 s on a busy host, and its test ran out of time. So `chaos` waits for repairs as it did, unless it is given `--overlap`.
 That was not the only cause: on cores that other tests shared, that run did not end in 110 s on dcc7773 either.

@@ -31,5 +31,7 @@ operator deletes it, also on a machine that was away for 1,000 jobs. Two histori
 
 **What is left.** No command brings a copy back from `set-aside/`. If the superseded side ran the job on, and the other has no copy of some rank, the job waits for good.
 Cutting such a copy back to the fork was considered: its older checkpoint is gone by then, and its `settled` would vouch for outcomes that it never had.
+No rule can mix the two either. A checkpoint from after the fork has read messages that the surviving history's ranks may never send, and their senders have trimmed what an earlier one would need.
+Only all of the other side's copies together fit, with the output of that side's launcher. To use them is to restart the job from `set-aside/` as from an archive, which no command does yet.
 
 **Attacked** by reading. An agent that must set copies aside on a full disk exits, and deletes nothing. `operations/rebuild-supersedes-the-running-side.py` shows what is left.
