@@ -17,6 +17,18 @@ and the job halted, took its survivors back, and then waited for the destroyed m
 **Cost.** Two fields in posts, and a log that stays in memory until its rank is secure.
 
 **What is left.** A holder that was given up while the rank *ran on* lacks its later determinants. It can borrow them from any newer holder, or from the machine, but not once all of those are destroyed: then they are gone.
-In a job that syncs, the same faults still halt the job in 9 of 40 timings, and lose it in one: the destroyed holder's *own* rank has then lost its disk, and had run on without its holders.
+
+**In a job that syncs,** the same faults halted the job in 9 of 40 timings, and lost it in one: the destroyed holder's *own* rank had lost its disk, and had run on without its holders. Two rules were missing.
+
+- Its new holders had been sent all of its log, and were not ready only for want of the checkpoint. Such a holder now copies that from the old ones when they return, and is then ready,
+  provided that its log is the very one that the inquest would go by (`Job::has_whole_log`). The inquest then ends as any other.
+- Or its last batch had reached no holder, and only an empty one the new ones. If a recipient is back without that batch, and nobody has heard from the machine since that recipient was given up,
+  nothing has been done on it, and it does not count (`Inquest::cut_by_returners`).
+
+The simulator's `to_a_machine_for_good_whose_…` test both. They cost no new entry or frame; the first takes a repair, and so 5 s.
+
+Now no timing loses the job, and one in 40 halts it (`recovery/syncing-machine-is-destroyed-while-its-holders-are-away.sh`). There the machine was heard after its second holder was given up, and was destroyed
+2 ms later. Its batch may then have passed on the new holders' answers to an empty one, so survivors may indeed depend on what nobody has. Holding those messages for one more batch would close that, but
+the rescue would need a new proof of it. That has not been built.
 
 **Attacked** with 600 simulated seeds in which the machine and one holder pause or restart, and the other is destroyed during the restore, half of them with a power cut. 22 lost the job ([S15](s15-log-on-one-disk.md)), and pass now.

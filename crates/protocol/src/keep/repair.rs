@@ -10,7 +10,7 @@ use crate::host::Storage;
 use crate::ids::*;
 use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
-use crate::pool::JobDecree;
+use crate::pool::{JobDecree, Place};
 
 /// How often a holder is asked before the others' copies must do.
 const TRIES: u32 = 3;
@@ -38,7 +38,8 @@ impl Estate {
     /// Takes what is better than its own, as long as checkpoint and journal still fit together.
     fn merge(&mut self, replica: Replica, own_generation: Option<Generation>) {
         let Replica { checkpoint, journal, settled, relied_on, is_whole } = replica;
-        let takes_journal = is_whole || settled >= self.settled;
+        // A journal that has been kept whole is longer than one that is settled just as far.
+        let takes_journal = is_whole || settled >= self.settled && !self.following;
         let checkpoint = checkpoint.filter(|it| is_whole || Some(it.generation) > own_generation);
         if let Some(manifest) = checkpoint.filter(|it| takes_journal || self.journal.covers(it.journal)) {
             (self.checkpoints.usable, self.checkpoints.provisional) = (manifest, None);
@@ -130,7 +131,8 @@ impl Keep {
                     repair.asked = Some((disk, None));
                     context.send(disk, JobFrame::QueryReplica { rank, epoch: repair.epoch });
                 } else if let Some(is_whole) = repair.is_whole.filter(|_| context.job.has_saved_checkpoint(&claim)) {
-                    return Some((rank, repair.epoch, is_whole));
+                    let has_kept_up = estate.following && matches!(post.place, Place::Lost(_));
+                    return Some((rank, repair.epoch, is_whole || has_kept_up));
                 } else {
                     // A better copy may yet return.
                     *repair = Repair { epoch: repair.epoch, ask_at: context.now + 10 * RETRY, ..Repair::default() };

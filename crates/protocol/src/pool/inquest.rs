@@ -78,6 +78,19 @@ impl Inquest {
         last - Batch::from(missed)
     }
 
+    /// Likewise where no holder is ready. A recipient that is back without the last batch shows that nothing has been done
+    /// on it either, if nobody has heard from the machine since that recipient was given up.
+    fn cut_by_returners(&self, job: &Job, members: &Members, heard_in: Option<View>) -> Batch {
+        let last = self.heard.values().map(|testimony| testimony.batch).max().unwrap_or(0);
+        let is_unheard = |recipient| heard_in.is_some() && heard_in < members.departed_in(recipient);
+        let lacks_it =
+            |recipient| self.heard.values().any(|said| said.received_as == recipient && said.batch + 1 == last);
+        let mut recipients = self.heard.values().filter(|said| said.batch == last).flat_map(|said| &said.recipients);
+        let missed = recipients.any(|recipient| is_unheard(*recipient) && lacks_it(*recipient));
+        let has_no_source = self.posts(job).all(|post| post.sources(members).next().is_none());
+        if missed && has_no_source { last - 1 } else { self.cut() }
+    }
+
     /// The holders that a rank with no ready one can be restored from after all. The machine might have sent later
     /// batches to those that are not back; these do not matter if nobody has heard from it in the view that allowed them.
     fn reinstated(&self, post: &Post, members: &Members, cut: Batch, heard_in: Option<View>) -> Option<Vec<Holder>> {
@@ -107,7 +120,7 @@ impl Inquest {
         if self.awaited(job, members).next().is_some() || job.awaits_deposit(self.ranks.iter().copied(), members) {
             return Finding::Pending;
         }
-        let cut = self.cut();
+        let cut = self.cut_by_returners(job, members, heard_in);
         let holders_of = |post: &Post| match post.sources(members).next() {
             Some(_) => Some(post.holders.clone()),
             None => self.reinstated(post, members, cut, heard_in),
@@ -134,6 +147,18 @@ impl Job {
 
     pub(super) fn hear_rumours(&mut self, rumours: &[Rumour]) {
         rumours.iter().for_each(|rumour| self.hearsay.hear(rumour));
+    }
+
+    /// Whether a lost rank's log at this live holder, ready or not, is just the one that its inquest would go by.
+    pub(super) fn has_whole_log(&self, rank: Rank, holder: MachineId, members: &Members) -> bool {
+        let post = &self.posts[rank.0 as usize];
+        let Place::Lost(lost) = post.place else { return false };
+        self.inquests.get(&lost).is_some_and(|inquest| {
+            !post.borrowed
+                && inquest.logs.contains_key(&(rank, holder))
+                && inquest.awaited(self, members).next().is_none()
+                && inquest.heard[&holder].batch == inquest.cut()
+        })
     }
 
     pub(crate) fn has_inquest(&self, lost: MachineId) -> bool {

@@ -2,6 +2,9 @@
 //!
 //! A running rank's own machine has its new holders copy it (`tenant/save.rs`). For any other rank, a new holder copies
 //! what the old ones have (`keep/repair.rs`). Its disk then counts like theirs: a rescue or revival judges it by its claims.
+//!
+//! A new holder may have been sent all of a rank's log, and not yet its checkpoint, when the rank is lost. It gets that in the
+//! same way from old holders that return, and is then as ready as if the rank's machine had supplied it.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -65,6 +68,17 @@ impl Job {
         self.posts.unplaced().chain(all.filter(|(_, post)| post.host().is_some() && post.is_unstable()))
     }
 
+    /// The holders of a lost rank that lack only its checkpoint, if no holder is ready and a disk with that is back.
+    fn holders_without_checkpoint(&self, rank: Rank, members: &Members) -> Vec<MachineId> {
+        let post = &self.posts[rank.0 as usize];
+        if post.sources(members).next().is_some() || post.disks_with_copy(members).is_empty() {
+            return Vec::new();
+        }
+        let holders = post.live_holders(members).map(|holder| holder.machine);
+        let idle = holders.filter(|holder| post.repairs.iter().all(|repair| repair.holder != *holder));
+        idle.filter(|holder| can_hold(&members.live[holder]) && self.has_whole_log(rank, *holder, members)).collect()
+    }
+
     /// The first rank that runs nowhere, and should have a further holder which the pool could give it.
     pub(crate) fn first_to_repair(&self, members: &Members) -> Option<(Rank, Epoch)> {
         let able = || members.live.values().filter(|member| can_hold(member));
@@ -73,8 +87,10 @@ impl Job {
             post.too_few_keepers(members)
                 .is_some_and(|keepers| others.take(COPIES).any(|it| !keepers.contains(&it.spec.id)))
         };
-        let (rank, post) =
-            self.ranks_that_run_nowhere().find(|(_, post)| self.spec.protect != Protect::None && is_due(post))?;
+        let (rank, post) = self.ranks_that_run_nowhere().find(|(rank, post)| {
+            self.spec.protect != Protect::None
+                && (is_due(post) || !self.holders_without_checkpoint(*rank, members).is_empty())
+        })?;
         Some((rank, post.epoch))
     }
 
@@ -84,7 +100,10 @@ impl Job {
         let mut by_load: BTreeSet<_> = able.map(|(id, _)| (self.posts.held_by(*id).len(), *id)).collect();
         let (zone, mut changed) = (|machine: &MachineId| members.live[machine].spec.zone.as_ref(), false);
         for rank in Vec::from_iter(self.ranks_that_run_nowhere().map(|(rank, _)| rank)) {
+            let holders = self.holders_without_checkpoint(rank, members);
             let post = &mut self.posts[rank.0 as usize];
+            changed |= !holders.is_empty();
+            post.repairs.extend(holders.into_iter().map(|holder| Repair { holder, is_done: false }));
             while let Some(keepers) = post.too_few_keepers(members) {
                 // A rank that has been placed has new holders already, which its machine cannot supply yet.
                 let wanted = by_load.iter().filter(|(_, id)| post.wanted_holders().any(|holder| holder == *id));
@@ -116,12 +135,13 @@ impl Job {
         (rank, epoch, is_whole): (Rank, Epoch, bool),
         members: &Members,
     ) -> bool {
+        let has_whole_log = self.post(rank).is_some() && self.has_whole_log(rank, holder, members);
         let post = self.posts.get_mut(rank.0 as usize).filter(|post| post.epoch == epoch);
         let Some(post) = post.filter(|post| post.awaits_copy_at(holder) && members.is_live(holder)) else {
             return false;
         };
         post.repairs.iter_mut().for_each(|repair| repair.is_done |= repair.holder == holder);
-        if !is_whole || !post.is_ready_to_start(members) {
+        if !is_whole || !post.is_ready_to_start(members) && !has_whole_log {
             return false;
         }
         post.holders.iter_mut().for_each(|it| it.ready |= it.machine == holder);
