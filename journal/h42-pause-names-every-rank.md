@@ -4,6 +4,6 @@
 
 **Cause.** `Job::why_stranded` names all stranded ranks. [H12](h12-names-order-and-memory.md) mended only the error that follows `--wait-for-copies`.
 
-**Open.** No fix has been tried. Name the same ranks in both.
+**Fix.** Both name the ranks that have no disk in the pool, if there are any (`Job::name_lost_ranks`).
 
-**Test.** `tests/bugs/histories/pause-names-every-rank.py` is expected to fail.
+**Test.** `tests/bugs/histories/pause-names-every-rank.py`. It also deletes the records of the rank's own machine, since [the job would go on from those](s11-last-checkpoint.md#the-restart).

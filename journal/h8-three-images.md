@@ -12,6 +12,9 @@ cancelled pulls have given up theirs and removed files are gone (`make_room` in 
 
 **Cost.** A checkpoint's transfer may wait for one write of the records, or a quarter of a second for a cancelled pull to notice.
 
+**Since [S11](s11-last-checkpoint.md#the-restart)** a machine also has up to two images of each of its own ranks, so a disk of a triple may have six files and not four. The first two tests
+now count by rank, and in all. A draft does not say whose it is, so it counts only in all.
+
 **What failed.** The change to the protocol alone left the test failing now and then. The cancelled drafts and the spares were found by reading.
 
 **Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.

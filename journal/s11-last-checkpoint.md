@@ -13,10 +13,31 @@ it depends on, and never once the rank has gone on without it (`pool/last_checkp
 
 **Cost.** Such a machine rejoins later, by one checkpoint, and by at most 10 s if a rank makes no MPI call. Its disk has that checkpoint until the rank is secure. There is one more kind of entry.
 
-**What is left.**
+## The restart
 
-- A machine that *restarts* while both holders are destroyed has nothing. Only a third copy would help, on its own disk, which takes half as much again of disk and writing, and breaks the bound of [H8](h8-three-images.md).
-- So has one that hears that it was given up before the pool has given up both holders.
+A machine that *restarted* while both holders were destroyed had nothing. Nor had one that heard that it was given up before its holders were, or a rank that was killed just then.
+
+**Fix.** A machine keeps an *own copy* of each rank that it runs and does not hold (`keep/own_copies.rs`). It has what a holder's disk has: the saved checkpoint, the next one, and the
+determinant log, which each roll call settles. A seal waits for it, so it has every checkpoint that is called saved. After a move or a restore it is fetched from a holder.
+The pool knows nothing of it until the rank is stranded and the disks that it counts are not enough. An `OwnCopies` entry then makes the machine a former holder.
+
+No new proof was needed. The log is cut where it is settled, since an inquest may have discarded what follows. What remains is a disk that a holder could have had if it had been given
+up at that moment, and rescues and revivals judge it by the same claim. A last checkpoint is now taken only where there is no such copy.
+
+**Tests.** `recovery/own-disk-is-last-copy.py`, and `own_copies` in the simulator. One random seed in seven has disks without the room, and so have the scripts for last checkpoints.
+
+**Cost.** Half as much again of disk, and of writing checkpoints and determinants; nothing on the network but one more transfer after a move or a restore. A disk now has up to six images for each
+rank that its machine runs, where [H8](h8-three-images.md) had four. Four are still enough to run: own copies are kept only with room for six and 256 MiB, and are given up when the disk is full.
+A job that sets `--log-disk` or `--log-budget` takes no more in all than it did: own copies come out of the logs' part, and must fit in half of it. Without that rule `memory_and_disk_level_off_…` failed, with 480 MiB for 384.
+Records have one more field, and there is one more kind of entry. The time that this adds to a checkpoint has not been measured on real machines.
+
+**What failed.** Staying within four images. A commit needs the old and the new image of both held ranks, so the own copy would be gone during every checkpoint, and just after each `saved`.
+At first the copy's record was written after its parcels, which made a simulated job that does nothing but checkpoint (`--direct` seed 184) 5% slower, and miss its deadline.
+
+**What is left.** There is no own copy on a disk without the room, and nothing says so; nor between a rank's arrival and that transfer. A damaged one is found only when it is read.
+`recovery/restart-without-room-for-own-copies.sh` shows the first.
+
+## The last checkpoint
 
 **Not taken.** Taking the live process back would need every stream and fence to undo a loss.
 

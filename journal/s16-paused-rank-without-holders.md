@@ -12,5 +12,8 @@ a rank was lost for good, although three other machines had had room for its cop
 
 **Cost.** In a pause that rank computes until it next sends, waits or polls.
 
-**What is left.** No snapshot can be saved while another rank is stranded, since it may depend on that rank's lost outcomes; nor alone under `--protect global`.
-`recovery/rank-loses-both-holders-while-another-is-stranded.sh` shows the first.
+**Where no snapshot can be saved.** None can while another rank is stranded, since it may depend on that rank's lost outcomes; nor alone under `--protect global`. There the new holders
+copy the last saved checkpoint from the machine's [own copy](s11-last-checkpoint.md#the-restart), as they would from a holder (`Tenant::can_repair`).
+`recovery/rank-loses-both-holders-while-another-is-stranded.sh` and two scripts in the simulator's `own_copies` test that.
+
+**What is left.** The same as of S11: a machine that has no own copy.

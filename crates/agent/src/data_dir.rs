@@ -198,6 +198,7 @@ mod tests {
             line: 0,
             rank: Rank(rank),
             own: None,
+            is_own_copy: false,
             journal: None,
             checkpoints: None,
             settled: 7,

@@ -176,6 +176,8 @@ pub struct Space {
     /// The memory and the disk that the logs are meant to keep to.
     pub log_budget: u64,
     pub log_disk: u64,
+    /// The job's user has set that, and so has said how much of the disk the job may take.
+    pub is_limited: bool,
     /// What is free, less a reserve for small writes.
     pub free: u64,
     /// What checkpoints take, with the files that are kept for the next ones; and what the logs take.
@@ -215,6 +217,8 @@ pub struct Record {
     /// Set if the rank ran here under this epoch, and this is the machine's own copy of its determinant log.
     /// The first such record of a write says which writes it depends on, itself included.
     pub own: Option<(Epoch, Writes)>,
+    /// The rank ran here, and this is the copy of its checkpoint and log that the pool does not count.
+    pub is_own_copy: bool,
     /// What the records so far lack of it.
     pub journal: Option<Piece>,
     /// None if they have not changed.

@@ -1,6 +1,7 @@
 //! How a machine divides its disk between one job's checkpoints and its sender logs, and what it does when those are full.
 //!
-//! Checkpoints come first. The logs get their memory, and of the rest of the disk at most what they are meant to keep to.
+//! Checkpoints come first: those that it holds, and then those of its own ranks if they fit.
+//! The logs get their memory, and of the rest of the disk at most what they are meant to keep to.
 //! At that limit ranks wait before they send, until a checkpoint trims the logs. If every rank of the job waits and a
 //! checkpoint has not helped, the program needs more messages in transit than that, so the limit doubles. When the disk
 //! allows no more, the job says that it is paused. A rank that computes, and has little to read, may be waiting in its own
@@ -47,6 +48,8 @@ pub(crate) struct Quota {
     pub capacity: u64,
     /// The memory that the logs can have touched by now, at a cost that does not show.
     pub warm: u64,
+    /// The disk can take copies of the machine's own ranks, beside those that it holds.
+    pub has_room_for_own: bool,
     pub is_computing: bool,
     pub is_backlogged: bool,
     pub awaited_transfer: Option<u64>,
@@ -92,6 +95,13 @@ impl Need {
         let held = (COPIES as u64 * size.min(sharers as u64 * each)).min(sharers as u64 * size);
         Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * held * image }
     }
+
+    /// What copies of their own ranks take, if those fit. Under a user's limit they may have half of the logs' part.
+    fn for_own_copies(&self, space: &Space, usable: u64) -> Option<u64> {
+        let own = self.checkpoints / COPIES as u64;
+        let is_allowed = !space.is_limited || own / self.sharers <= space.log_disk / 2;
+        (is_allowed && usable >= self.checkpoints + own + RESERVE).then_some(own)
+    }
 }
 
 fn mebibytes(bytes: u64) -> String {
@@ -127,7 +137,11 @@ impl Quota {
             let rest = usable.saturating_sub(checkpoints.max(need.sharers * space.checkpoints));
             (rest - RESERVE.min(rest / 8)) / need.sharers
         };
-        let on_disk = space.log_disk.min(for_logs(need.checkpoints + need.checkpoints / 8));
+        let own = need.for_own_copies(&space, usable);
+        self.has_room_for_own = own.is_some();
+        let (own, limit) = (own.unwrap_or(0), space.log_disk);
+        let limit = if space.is_limited { limit - own / need.sharers } else { limit };
+        let on_disk = limit.min(for_logs((need.checkpoints + own) * 9 / 8));
         self.capacity = space.log_budget + on_disk;
         let (cores, age) =
             (context.members.live[&context.me].spec.cores, context.now - *self.began_at.get_or_insert(context.now));

@@ -79,6 +79,7 @@ impl Scenario {
             ..Scenario::plain(seed, machines, 1)
         };
         (scenario.sync_determinants, scenario.limits_wait) = syncs_and_limits_wait(seed);
+        scenario.small_disks = seed % 7 == 3;
         scenario.add_rare_faults(rng, span, &kinds);
         scenario.add_launcher_faults(span);
         scenario
@@ -261,6 +262,7 @@ impl Scenario {
         let size = rng.u32(5..=14);
         let mut scenario = Scenario::plain(seed, machines, size);
         (scenario.sync_determinants, scenario.limits_wait) = syncs_and_limits_wait(seed);
+        scenario.small_disks = seed % 7 == 3;
         scenario.log_budget = pick(rng, &[1 << 30, 1 << 30, 40_000, 8_000]);
         (scenario.delays.link, scenario.delays.disk) = (pick(rng, &[1, 2, 10]), pick(rng, &[1, 10, 150]));
         scenario.flakiness = pick(rng, &[0, 0, 0, 3]);

@@ -28,6 +28,8 @@ pub struct Scenario {
     pub log_disk: Option<u64>,
     /// Jobs sync their determinants from the start, as large ones do.
     pub sync_determinants: bool,
+    /// The disks have room for what their machines hold, and not for copies of their own ranks.
+    pub small_disks: bool,
     /// The user limits the wait for copies, as in one seed of three.
     pub limits_wait: bool,
     /// If set, agents remember only so many decrees, and those that ask around may be given annals.
@@ -257,6 +259,7 @@ impl Scenario {
             log_budget: 1 << 30,
             log_disk: None,
             sync_determinants: false,
+            small_disks: false,
             limits_wait: seed % 3 == 1,
             decrees_kept: None,
             store: None,

@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-# Bug H42. Expected to fail.
-"""The pool loses power, and both holders of one rank come back empty. The pause must not name ranks whose copies are back."""
+# Bug H42.
+"""The pool loses power, and both holders of one rank come back empty, and its machine without its records.
+The pause must not name ranks whose copies are back."""
 
 import re
+import shutil
 import sys
 import time
 
@@ -16,14 +18,15 @@ def main(folder):
     job = Job(pool, 6, "ring", "--checkpoint-every 1s", pause=20000, watch=False)
     if not job.goes_on():
         raise NotLanded("the job did not start")
-    emptied = set(job.holders(0))
+    host, emptied = job.copyset(0)[0], set(job.holders(0))
     lacking = {rank for rank in range(job.ranks) if set(job.holders(rank)) == emptied}
     pool.power_off(*pool.machines)
+    shutil.rmtree(host.disk / "records")
     for machine in pool.machines:
         machine.start("empty" if machine in emptied else "own")
     if not until(lambda: len(pool.live()) == len(pool.machines) and "a copy of" in job.state()[1], 40, 0.5):
         print(f"the job does not wait for copies: {job.state()}")
-        return 2 if job.state()[0] != "running" else 0
+        return 2
     time.sleep(8)
     reason = job.state()[1]
     runs = re.findall(r"(\d+)(?:-(\d+))?", reason.partition("(")[0])

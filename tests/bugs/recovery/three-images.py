@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Bug H8.
-"""docs/promises.md sizes a disk for two images of each rank that it holds. This counts the images on each disk while ranks
-are killed between their seal and their generation's commit. With `--control` nothing is killed."""
+"""docs/promises.md sizes a disk for two images of each rank that it holds or runs. This counts the images on each disk while
+ranks are killed between their seal and their generation's commit. With `--control` nothing is killed."""
 
 import os
 import signal
@@ -24,6 +24,12 @@ def parcels(pool, machine):
     return large, small
 
 
+def too_many(images):
+    """Drafts and spares do not say whose they are, so they count only towards the whole."""
+    of_each = [sum(name.startswith(f"1-{rank}-") for name in images) for rank in range(RANKS)]
+    return max(of_each) > 2 or len(images) > 2 * RANKS
+
+
 def test():
     with Pool(RANKS, ["--patience", "3s"]) as pool:
         pool.run("-n", RANKS, "--checkpoint-every", "1s", pool.compile("ring.c"), 100000, MIB)
@@ -33,8 +39,8 @@ def test():
             seals = set()
             for machine in pool.address:
                 large, small = parcels(pool, machine)
-                if len(large) > 4 and len(large & parcels(pool, machine)[0]) > 4:
-                    return False, f"after {kills} kills {machine}, which holds two ranks, has {len(large)} files as large as an image: {sorted(large)}"
+                if too_many(large) and too_many(large & parcels(pool, machine)[0]):
+                    return False, f"after {kills} kills {machine} has {len(large)} files as large as an image: {sorted(large)}"
                 seals |= {name for name in small if not name.startswith(".")}
             # Once a generation has been saved, the next seals are those of one that is not.
             if known is None or len(pool.events("saved")) != saves:

@@ -215,11 +215,16 @@ fn a_holder_keeps_two_images_of_each_rank_also_when_a_generation_is_broken_off()
     let (draft, id) = (pool.site.path("disks/m1/records/1.draft"), agent.own_id);
     let delay = format!("-f -P {} -e trace=fdatasync -e inject=fdatasync:delay_enter=400ms -p {id}", draft.display());
     let strace = pool.site.start("strace", pool.site.command(pool.host("m1"), "strace").args(delay.split(' ')));
-    let (rank, mut image, mut most) = (job.history().ranks_on("m3")[0], 0, 0);
+    let (rank, mut image, mut most) = (job.history().ranks_on("m3")[0], 0, [0; 3]);
+    let own = format!("/parcels/1-{}-", job.history().ranks_on("m2")[0]);
     let mut measure = |pool: &Pool| {
         let is_parcel = |(path, _): &(PathBuf, u64)| path.parent().is_some_and(|it| it.ends_with("parcels"));
-        let sizes = Vec::from_iter(pool.files("m2").into_iter().filter(is_parcel).map(|(_, size)| size));
-        (image, most) = (sizes.iter().copied().fold(image, u64::max), most.max(sizes.iter().sum()));
+        let files = Vec::from_iter(pool.files("m2").into_iter().filter(is_parcel));
+        let sum = |part: &str| files.iter().filter(|(it, _)| it.to_string_lossy().contains(part)).map(|it| it.1).sum();
+        // Drafts and spares do not say whose they are.
+        let (all, of_own, nameless): (u64, u64, u64) = (sum("/"), sum(&own), sum("/parcels/."));
+        image = files.iter().map(|(_, size)| *size).fold(image, u64::max);
+        most = [most[0].max(all - of_own - nameless), most[1].max(of_own), most[2].max(all)];
     };
     for turn in 0..4 {
         // Each time at another point of the generation.
@@ -233,7 +238,10 @@ fn a_holder_keeps_two_images_of_each_rank_also_when_a_generation_is_broken_off()
         });
     }
     assert!(strace.stderr().contains("DELAYED"), "{}", strace.stderr());
-    assert!((3 * image..=4 * image + image / 4).contains(&most), "{most} bytes, for two ranks of {image}");
+    // For the two ranks that it holds, for its own, and in all.
+    for (most, (least, limit)) in most.into_iter().zip([(3, 4), (1, 2), (4, 6)]) {
+        assert!((least * image..=limit * image + image / 4).contains(&most), "{most} bytes, for {limit} of {image}");
+    }
     strace.process().signal(Signal::INT);
     fs::write(pool.site.path("work/stop"), "").unwrap();
     judge(job.finish(), "right\n", &pool);

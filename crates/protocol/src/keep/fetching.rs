@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Estate, Keep};
+use super::{Estate, Keep, OwnCopy};
 use crate::context::Context;
 use crate::host::Storage;
 use crate::ids::*;
@@ -83,7 +83,9 @@ impl Keep {
 
     fn wants(&self, parcel: Parcel) -> bool {
         let last = self.last_checkpoints.get(&parcel.rank).into_iter().flat_map(Manifest::parcels);
-        self.estates.get(&parcel.rank).into_iter().flat_map(Estate::parcels).chain(last).any(|wanted| wanted == parcel)
+        let own = self.own_copies.get(&parcel.rank).into_iter().flat_map(OwnCopy::parcels);
+        let held = self.estates.get(&parcel.rank).into_iter().flat_map(Estate::parcels);
+        held.chain(own).chain(last).any(|wanted| wanted == parcel)
     }
 
     /// Deletes the parcels that are no longer wanted, and fetches those that have waited for that.

@@ -42,13 +42,14 @@ impl Estate {
 
 impl Keep {
     fn provenances(&self) -> impl Iterator<Item = Provenance> + '_ {
-        let held = self.estates.values().map(|estate| estate.source.provenance);
+        let estates = self.estates.values().chain(self.own_copies.values().map(|copy| &copy.estate));
+        let held = estates.map(|estate| estate.source.provenance);
         held.chain(self.own_logs.values().map(|log| log.source.provenance)).flatten()
     }
 
     /// Whether there is no checkpoint and no determinant log.
     pub fn is_empty(&self) -> bool {
-        self.estates.is_empty() && self.own_logs.is_empty() && self.stored.is_empty()
+        self.estates.is_empty() && self.own_copies.is_empty() && self.own_logs.is_empty() && self.stored.is_empty()
     }
 
     /// Whether nothing here is of another job with the same number.
@@ -70,7 +71,8 @@ impl Keep {
         }
         self.estates.retain(|_, estate| is_ours(estate.source.provenance));
         self.own_logs.retain(|_, log| is_ours(log.source.provenance));
-        for estate in self.estates.values_mut() {
+        self.own_copies.retain(|_, copy| is_ours(copy.estate.source.provenance));
+        for estate in self.all_estates() {
             let (tip, muster) = (estate.journal.tip(), estate.source.provenance.map_or(0, |it| it.view()));
             estate.journal.cut_below(first_stamp(muster + 1).max(estate.settled));
             has_any |= estate.journal.tip() != tip;

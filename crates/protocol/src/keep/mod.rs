@@ -5,7 +5,9 @@ mod fetching;
 mod histories;
 mod last_checkpoint;
 mod message_cache;
+mod own_copies;
 mod own_log;
+mod records;
 mod repair;
 mod witness;
 
@@ -14,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::context::Context;
 use crate::frame::{CachedMessages, JobFrame, Reply};
 use crate::hearsay::Rumour;
-use crate::host::{Checkpoints, Record, Storage, TransferError};
+use crate::host::{Checkpoints, Storage, TransferError};
 use crate::ids::*;
 use crate::journal::{Journal, Mark, Piece};
 use crate::manifest::{Manifest, Parcel};
@@ -24,11 +26,10 @@ use crate::provenance::Provenance;
 use crate::write_numbers::Writes;
 use fetching::Deferred;
 use histories::Source;
+pub(crate) use own_copies::Original;
+use own_copies::OwnCopy;
 use own_log::OwnLog;
 use repair::Repair;
-
-/// The file of records is written afresh after this many appends, or at a new checkpoint.
-const APPENDS: u32 = 4096;
 
 /// Where journals stood before a batch; nowhere if the batch had all of one.
 type Tips = Vec<(Rank, Epoch, Option<Mark>)>;
@@ -106,6 +107,9 @@ pub(crate) struct Keep {
     /// The same once they have a new epoch, in which they may never start.
     earlier_journals: BTreeMap<Rank, Journal>,
     own_logs: BTreeMap<Rank, OwnLog>,
+    /// Of ranks that run or ran here, and that it does not hold; and when the disk may have room for those again.
+    own_copies: BTreeMap<Rank, OwnCopy>,
+    own_room_at: Millis,
     /// Of ranks that ran here, until the pool has heard of them.
     last_checkpoints: BTreeMap<Rank, Manifest>,
     /// The writes that those depend on.
@@ -132,27 +136,9 @@ pub(crate) struct Keep {
 }
 
 impl Keep {
-    /// What an earlier life of this machine left on its disk.
-    pub fn load(records: Vec<Record>, parcels: Vec<Parcel>) -> Keep {
-        let mut keep = Keep { stored: parcels.into_iter().collect(), reshaped: true, ..Keep::default() };
-        for (_, record) in records.into_iter().enumerate().take_while(|(line, record)| record.line == *line) {
-            keep.provenance = record.written_in;
-            if let Some((epoch, writes)) = record.own {
-                let log = keep.own_logs.entry(record.rank).or_default();
-                log.load(epoch, record.journal, record.settled);
-                log.note_source(record.provenance);
-                if !writes.is_empty() {
-                    keep.own_writes = writes;
-                }
-                continue;
-            }
-            let estate = keep.estates.entry(record.rank).or_default();
-            record.journal.into_iter().for_each(|piece| estate.journal.extend(piece));
-            record.checkpoints.into_iter().for_each(|checkpoints| estate.checkpoints = *checkpoints);
-            (estate.settled, estate.durable, estate.relied_on) = (record.settled, record.settled, record.relied_on);
-            estate.note_source(record.provenance);
-        }
-        keep
+    /// What it holds, and its own copies.
+    fn all_estates(&mut self) -> impl Iterator<Item = &mut Estate> {
+        self.estates.values_mut().chain(self.own_copies.values_mut().map(|copy| &mut copy.estate))
     }
 
     pub fn outcomes_below(&self) -> Stamp {
@@ -172,6 +158,7 @@ impl Keep {
     /// Makes room for the ranks that this machine is to hold, and drops those that its disk is no longer counted on for.
     pub fn follow_layout(&mut self, context: &Context) {
         self.provenance = Provenance::of(context.job);
+        self.adopt_own_copies(context);
         for &rank in context.job.posts.held_by(context.me) {
             let post = context.post(rank);
             let entry = post.holders.iter().find(|holder| holder.machine == context.me);
@@ -299,12 +286,14 @@ impl Keep {
     }
 
     pub fn commit(&mut self, generation: Generation) {
-        for estate in self.estates.values_mut() {
+        let mut has_changed = false;
+        for estate in self.all_estates() {
             if let Some((_, manifest)) = estate.checkpoints.provisional.take_if(|(of, _)| *of == generation) {
                 estate.adopt(manifest);
-                self.reshaped = true;
+                has_changed = true;
             }
         }
+        self.reshaped |= has_changed;
     }
 
     /// Whether a checkpoint is on its way here that waits for no generation: a repair, or one that goes alone.
@@ -339,7 +328,8 @@ impl Keep {
         if self.storing.remove(&parcel) && result.is_ok() {
             self.stored.insert(parcel);
         }
-        if result == Err(TransferError::DiskFull) {
+        let is_own = result.as_ref().is_err_and(|error| self.handle_own_failure(parcel, error, context.now));
+        if result == Err(TransferError::DiskFull) && !is_own {
             context.propose_disk_full();
         }
     }
@@ -354,14 +344,14 @@ impl Keep {
             self.failed_at = None;
         }
         if self.is_durable(self.issued) {
-            self.estates.values_mut().for_each(|it| it.durable = it.written.map_or(0, |(_, settled)| settled));
+            self.all_estates().for_each(|it| it.durable = it.written.map_or(0, |(_, settled)| settled));
         }
     }
 
     /// Writes what has changed, noting that every outcome stamped below `settled` is here. Returns a ticket for
     /// [`Keep::is_durable`].
     pub fn settle(&mut self, storage: &mut dyn Storage, settled: Stamp, relied_on: Stamp) -> u64 {
-        for estate in self.estates.values_mut().filter(|estate| estate.following) {
+        for estate in self.all_estates().filter(|estate| estate.following) {
             (estate.settled, estate.relied_on) = (estate.settled.max(settled), estate.relied_on.max(relied_on));
         }
         self.own_logs.values_mut().for_each(|log| log.settled = log.settled.max(settled));
@@ -390,45 +380,11 @@ impl Keep {
         (self.answered < self.issued).then_some(self.answered + 1)
     }
 
-    fn persist(&mut self, storage: &mut dyn Storage) {
-        let replace = std::mem::take(&mut self.reshaped) || self.appends >= APPENDS;
-        self.tidy &= !replace;
-        let (mut records, first) = (Vec::new(), if replace { 0 } else { self.lines });
-        for (&rank, estate) in &mut self.estates {
-            estate.durable = estate.durable.min(estate.settled);
-            let written = estate.written.replace((estate.journal.tip(), estate.settled)).filter(|_| !replace);
-            let journal = estate.journal.piece_after(written.map(|(tip, _)| tip));
-            if journal.is_some() || written.is_none_or(|(_, settled)| settled != estate.settled) {
-                let checkpoints = replace.then(|| Box::new(estate.checkpoints.clone()));
-                records.push(Record {
-                    line: first + records.len(),
-                    rank,
-                    own: None,
-                    journal,
-                    checkpoints,
-                    settled: estate.settled,
-                    relied_on: estate.relied_on,
-                    provenance: estate.note_source(self.provenance),
-                    written_in: self.provenance,
-                });
-            }
-        }
-        let mut writes = self.own_writes.clone();
-        for (&rank, log) in &mut self.own_logs {
-            records.extend(log.next_record(rank, first + records.len(), replace, &mut writes, self.provenance));
-        }
-        if replace || !records.is_empty() {
-            (self.issued, self.lines) = (self.issued + 1, first + records.len());
-            (self.appends, self.replacing) =
-                if replace { (0, self.issued) } else { (self.appends + 1, self.replacing) };
-            storage.persist(records, replace, self.issued);
-        }
-    }
-
     pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
         self.testify(context, storage);
         self.make_deposits(context);
         self.offer_last_checkpoints(context);
+        self.offer_own_copies(context);
         self.apply_seals();
         self.advance_repairs(context);
         // One rewrite at a time, so that seals which come together share it.

@@ -59,6 +59,7 @@ impl OwnLog {
             line,
             rank,
             own: Some(own),
+            is_own_copy: false,
             journal,
             checkpoints: None,
             settled: self.settled,

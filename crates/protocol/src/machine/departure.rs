@@ -19,11 +19,9 @@ impl Machine {
         self.with_shares(now, host, |share, context, host| {
             let job = latest.jobs.get(&context.id).filter(|_| rejoins);
             let ranks = job.map_or(Vec::new(), |job| job.known_only_to(machine, &latest.members));
-            if ranks.is_empty() {
-                return share.evict(context, host);
+            if share.begin_last_checkpoints(context, host, ranks) {
+                standing = Standing::Checkpointing;
             }
-            share.begin_last_checkpoints(context, host, ranks);
-            standing = Standing::Checkpointing;
         });
         self.standing = standing;
     }

@@ -107,6 +107,7 @@ mod tests {
             line: 0,
             rank,
             own: None,
+            is_own_copy: false,
             journal: None,
             checkpoints: None,
             settled: 1,

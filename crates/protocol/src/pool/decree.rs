@@ -267,6 +267,8 @@ pub enum JobDecree {
     },
     /// The machine that this rank was lost with is back, and has checkpointed its process first.
     LastCheckpoint { rank: Rank, epoch: Epoch, holder: MachineId },
+    /// This machine has kept copies of stranded ranks that it ran, and is to count as their former holder.
+    OwnCopies { holder: MachineId, ranks: Vec<(Rank, Epoch)> },
     /// Comes before the holder is reinstated.
     Deposit { holder: MachineId, deposits: Vec<Deposit> },
     /// All that the machines of this muster have heard from those that were lost before it.

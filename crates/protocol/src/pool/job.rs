@@ -371,6 +371,7 @@ impl Job {
                 }
             }
             JobDecree::LastCheckpoint { rank, epoch, holder } => self.note_last_checkpoint(rank, epoch, holder),
+            JobDecree::OwnCopies { holder, ref ranks } => self.count_own_copies(holder, ranks, members),
             JobDecree::Deposit { holder, ref deposits } => {
                 self.deposits.offer(holder, deposits);
             }

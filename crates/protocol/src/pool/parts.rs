@@ -75,7 +75,7 @@ impl Part {
 }
 
 impl Post {
-    pub(super) fn host(&self) -> Option<MachineId> {
+    pub(crate) fn host(&self) -> Option<MachineId> {
         if let Place::On(machine) = self.place { Some(machine) } else { None }
     }
 

@@ -134,9 +134,7 @@ impl Job {
                 false
             }
             JobDecree::GiveUp { .. } if !self.stranded.is_empty() => {
-                // After a power cut every rank is stranded, though most have their copies back.
-                let lost = self.stranded_without_disk(members);
-                let ranks = name_ranks(if lost.is_empty() { &self.stranded } else { &lost });
+                let ranks = self.name_lost_ranks(members);
                 self.end(Ending::failure(format!(
                     "every sound copy of {ranks} is lost, so the job cannot go on; start it again, or from its archive"
                 )));
@@ -152,6 +150,10 @@ impl Job {
         is_open && matches!(self.stall, Some((_, super::Stall::Disk)))
     }
 
+    pub(super) fn rescue_falls_short(&self) -> bool {
+        self.rescue.as_ref().is_some_and(|rescue| rescue.falls_short)
+    }
+
     /// Whether going back would only give the survivors up, and then wait for the same machines as the rescue does.
     pub(crate) fn rollback_would_wait(&self) -> bool {
         self.rescue.as_ref().is_some_and(|rescue| rescue.falls_short && rescue.lacks_copy)
@@ -164,6 +166,12 @@ impl Job {
         machines.filter(|machine| members.heir_to_disk(*machine).is_none()).collect()
     }
 
+    /// After a power cut every rank is stranded, though most have their copies back.
+    fn name_lost_ranks(&self, members: &Members) -> String {
+        let lost = self.stranded_without_disk(members);
+        name_ranks(if lost.is_empty() { &self.stranded } else { &lost })
+    }
+
     /// Why the job stands still, if ranks are stranded.
     pub(super) fn why_stranded(&self, members: &Members) -> Option<String> {
         if self.stranded.is_empty() {
@@ -174,7 +182,7 @@ impl Job {
         Some(match self.why_halted() {
             Some(why) => format!("{why}{away}. Only `--go-back` takes the survivors back to their saved checkpoints"),
             None => self.describe_failure().unwrap_or_else(|| {
-                format!("waiting for a machine with a copy of {} to return{away}", name_ranks(&self.stranded))
+                format!("waiting for a machine with a copy of {} to return{away}", self.name_lost_ranks(members))
             }),
         })
     }
@@ -202,9 +210,7 @@ impl Job {
 
     /// Whether the copies that are there now have yet to be judged, so that a halt may be over in a moment.
     pub(crate) fn awaits_verdict(&self, members: &Members) -> bool {
-        self.can_revive(members)
-            && !self.has_diverged()
-            && self.rescue.as_ref().is_none_or(|rescue| !rescue.falls_short)
+        self.can_revive(members) && !self.has_diverged() && !self.rescue_falls_short()
     }
 
     pub(super) fn has_survivors(&self) -> bool {

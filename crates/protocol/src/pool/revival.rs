@@ -69,6 +69,10 @@ pub(super) fn witnesses<'a>(post: &'a Post, members: &'a Members) -> impl Iterat
     ready.chain(post.former_holders.iter().copied()).filter_map(|holder| members.heir_to_disk(holder))
 }
 
+fn has_disk(post: &Post, members: &Members) -> bool {
+    witnesses(post, members).any(|witness| !post.unsound.contains(&witness))
+}
+
 /// Whether `lender` has a journal that is whole for longer than all of `usable`, and that one of them could borrow.
 fn could_improve(lender: &Claim, usable: &[(MachineId, Claim)]) -> bool {
     let fits = |claim: &Claim| claim.checkpoint.is_some_and(|(_, offset)| lender.journal_start <= offset);
@@ -103,8 +107,23 @@ impl Job {
 
     /// The stranded ranks of which no disk in the pool should have a sound copy.
     pub(super) fn stranded_without_disk(&self, members: &Members) -> Vec<Rank> {
-        let has_disk = |post: &Post| witnesses(post, members).any(|witness| !post.unsound.contains(&witness));
-        self.stranded.iter().copied().filter(|rank| !has_disk(&self.posts[rank.0 as usize])).collect()
+        self.stranded.iter().copied().filter(|rank| !has_disk(&self.posts[rank.0 as usize], members)).collect()
+    }
+
+    /// Whether a rank is stranded, and the disks that the pool counts are not enough for it (`keep/own_copies.rs`).
+    pub(crate) fn needs_another_copy(&self, rank: Rank, members: &Members) -> bool {
+        let post = &self.posts[rank.0 as usize];
+        self.stranded.binary_search(&rank).is_ok()
+            && post.host().is_none()
+            && (self.is_reviving() || self.rescue_falls_short() || !has_disk(post, members))
+    }
+
+    pub(super) fn count_own_copies(&mut self, holder: MachineId, ranks: &[(Rank, Epoch)], members: &Members) {
+        for &(rank, epoch) in ranks.iter().filter(|_| members.is_live(holder)) {
+            let post = self.posts.get_mut(rank.0 as usize).filter(|post| post.epoch == epoch);
+            let post = post.filter(|post| post.host().is_none() && !post.is_on_disk_of(holder, members));
+            post.into_iter().for_each(|post| post.former_holders.push(holder));
+        }
     }
 
     /// Whether every rank is being taken back.
@@ -170,9 +189,13 @@ impl Job {
         Some(offers)
     }
 
+    /// A checkpoint of an earlier generation is from before the rank's last saved one.
+    pub(crate) fn saved_generation(&self, rank: Rank) -> Generation {
+        self.generation.max(self.posts[rank.0 as usize].saved)
+    }
+
     pub(crate) fn has_saved_checkpoint(&self, claim: &Claim) -> bool {
-        let floor = self.generation.max(self.posts[claim.rank.0 as usize].saved);
-        claim.checkpoint.is_some_and(|(of, _)| of >= floor)
+        claim.checkpoint.is_some_and(|(of, _)| of >= self.saved_generation(claim.rank))
     }
 
     /// How far a disk that says `settled` is whole. It may have lost power again before it had recorded an earlier cut.

@@ -1,7 +1,8 @@
 //! Checkpointing the ranks of a machine that has been given up together with all of their holders.
 //!
 //! Their processes may be all that is left of them. Nothing can have replaced those yet, so the machine puts each on its
-//! own disk before it ends them and rejoins. The pool uses such a checkpoint only while no holder has one.
+//! own disk before it ends them and rejoins, unless that has a copy already (`keep/own_copies.rs`). The pool uses such a
+//! checkpoint only while no holder has one.
 
 use std::collections::BTreeMap;
 
@@ -22,9 +23,19 @@ pub(super) struct LastCheckpoints {
 }
 
 impl Share {
-    /// In place of [`Share::evict`], which is to follow.
-    pub fn begin_last_checkpoints(&mut self, context: &mut Context, host: &mut dyn JobHost, mut ranks: Vec<Rank>) {
+    /// In place of [`Share::evict`], which is to follow. False if none of `ranks` needs one, and it has been evicted.
+    pub fn begin_last_checkpoints(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        mut ranks: Vec<Rank>,
+    ) -> bool {
         ranks.retain(|rank| self.tenants.contains_key(rank) && !self.keep.holds(*rank));
+        ranks.retain(|rank| !self.keep.has_own_copy(context, *rank));
+        if ranks.is_empty() {
+            self.evict(context, host);
+            return false;
+        }
         self.keep.stop_following(context, host);
         self.frozen = false;
         host.freeze(false);
@@ -33,6 +44,7 @@ impl Share {
         }
         let under_way = ranks.into_iter().map(|rank| (rank, false)).collect();
         self.last_checkpoints = Some(LastCheckpoints { since: context.now, under_way });
+        true
     }
 
     /// Evicts the share once they are done. True if it has been.

@@ -163,6 +163,7 @@ impl Share {
             host,
             streams,
             gate,
+            keep: &self.keep,
             call,
             durable,
             replaying,
@@ -206,6 +207,7 @@ impl Share {
     /// Brings this machine in line with the pool's state, after each decree.
     pub fn follow(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         self.stirred = true;
+        self.keep.adopt_own_copies(context);
         self.streams.failure.take_if(|_| context.job.is_reviving());
         let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
@@ -413,6 +415,8 @@ impl Share {
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });
+        let originals = self.tenants.values().filter(|_| protected).map(|tenant| tenant.original(context));
+        self.keep.follow_originals(context, host, self.quota.has_room_for_own, originals);
         self.door.advance(context, host);
         self.advance_caching(context, host);
         self.streams.advance_direct(context, host);

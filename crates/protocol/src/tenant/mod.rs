@@ -18,6 +18,7 @@ use crate::hearsay::Entry;
 use crate::host::JobHost;
 use crate::ids::*;
 use crate::journal::{Journal, Piece};
+use crate::keep::Keep;
 use crate::manifest::{Manifest, Parcel, Snapshot};
 use crate::marks::mark;
 use crate::pool::{Crash, JobDecree, LauncherState, Origin, Protect, ReplayFailure};
@@ -37,6 +38,7 @@ pub(crate) struct Surroundings<'a> {
     pub host: &'a mut dyn JobHost,
     pub streams: &'a mut Streams,
     pub gate: &'a mut Gate,
+    pub keep: &'a Keep,
     pub call: Call,
     pub durable: Stamp,
     /// Some rank of this machine has yet to catch up.
@@ -462,10 +464,10 @@ impl Tenant {
             unreplayed: self.keeps_to_turn
                 && (!around.host.has_replayed(self.rank) || around.streams.lagging(around.host, self.rank).is_some()),
             unsettled: starting || self.has_crashed() || self.moving.is_some(),
-            insecure: !post.is_secure() && !self.needs_generation(context),
+            insecure: !post.is_secure() && !self.needs_generation(context, around),
             unpledged: pledge.is_none(),
             unsealed: pledge.is_none_or(|(_, kept)| !kept),
-            wants_generation: self.needs_generation(context)
+            wants_generation: self.needs_generation(context, around)
                 || self.needs_trim(context, around)
                 || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
             image_bytes: self.image_bytes,

@@ -10,12 +10,15 @@ use super::{Draft, Life, Surroundings, Tenant};
 use crate::context::Context;
 use crate::event::RankEvent;
 use crate::ids::*;
+use crate::keep::Original;
 use crate::manifest::Manifest;
 use crate::marks::mark;
-use crate::pool::{Holder, Protect};
+use crate::pool::{COPIES, Holder, Protect};
 
 /// Copying the last checkpoint to a new holder is given up for a fresh one after this many failures.
 const REPAIR_TRIES: u32 = 4;
+/// The holders take turns of this length at supplying a machine's own copy, since one of theirs may be damaged.
+const SOURCE_TURN: Millis = 5_000;
 
 /// On what terms a draft is being sealed.
 pub(super) struct Packed {
@@ -26,18 +29,37 @@ pub(super) struct Packed {
 
 impl Tenant {
     /// Whether new holders can be given the checkpoint that the old ones have.
-    fn can_repair(&self, context: &Context) -> bool {
+    fn can_repair(&self, context: &Context, around: &Surroundings) -> bool {
         let post = context.post(self.rank);
+        // Where no fresh snapshot could be saved alone, this machine's own copy is passed on.
+        let needs_own = !context.job.stranded.is_empty() || context.job.spec.protect == Protect::Global;
         let has_source = post.sources(context.members).next().is_some() || self.committed_in == Some(post.tenure);
+        let has_source = has_source || needs_own && around.keep.has_parcels(&self.base);
         (has_source || self.base.parcels().next().is_none()) && self.copies.most_failures() < REPAIR_TRIES
     }
 
     /// A global rollback must find every rank in the same generation. So under it no rank is ever saved alone, and one that
     /// cannot repair its copies needs the next generation to do that.
-    pub(super) fn needs_generation(&self, context: &Context) -> bool {
+    pub(super) fn needs_generation(&self, context: &Context, around: &Surroundings) -> bool {
         context.job.spec.protect == Protect::Global
             && !context.post(self.rank).is_secure()
-            && (self.draft.as_ref().is_some_and(|draft| draft.packed.is_some()) || !self.can_repair(context))
+            && (self.draft.as_ref().is_some_and(|draft| draft.packed.is_some()) || !self.can_repair(context, around))
+    }
+
+    /// What this machine's own copy is to have. A holder is not asked for it while anything more pressing goes on.
+    pub fn original(&self, context: &Context) -> Original<'_> {
+        let (post, draft) = (context.post(self.rank), self.draft.as_ref());
+        let is_at_rest = self.caught_up && draft.is_none() && post.is_secure() && self.destination(context).is_none();
+        let turn = (self.rank.0 as usize + (context.now / SOURCE_TURN) as usize) % COPIES;
+        Original {
+            rank: self.rank,
+            epoch: self.epoch,
+            journal: &self.journal,
+            base: &self.base,
+            source: post.sources(context.members).take(turn + 1).last().filter(|_| is_at_rest),
+            image: draft.and_then(|draft| draft.image),
+            sealing: draft.and_then(|draft| draft.packed.as_ref()).map(|packed| (&packed.manifest, packed.generation)),
+        }
     }
 
     pub fn is_sealing_alone(&self) -> bool {
@@ -47,8 +69,8 @@ impl Tenant {
     pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut Surroundings) {
         let post = context.post(self.rank);
         let may_go_alone = context.job.spec.protect != Protect::Global;
-        let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context);
-        let exposed = unrepaired && !self.can_repair(context);
+        let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context, around);
+        let exposed = unrepaired && !self.can_repair(context, around);
         if unrepaired && !exposed {
             let mut sources: Vec<_> = post.sources(context.members).collect();
             // A machine that is leaving needs its network for its own ranks.
@@ -183,7 +205,9 @@ impl Tenant {
         let Some(draft) = &mut self.draft else { return };
         let Some(Packed { manifest, generation }) = &draft.packed else { return };
         let target = Target { manifest, sources: &[], generation: *generation };
-        if !self.copies.seal(context, around.gate, post.wanted_holders(), target) {
+        if !self.copies.seal(context, around.gate, post.wanted_holders(), target)
+            || !draft.sealed && around.keep.awaits_own_copy(self.rank, manifest)
+        {
             return;
         }
         draft.sealed_at = post.wanted_holders().collect();

@@ -40,6 +40,7 @@ pub(crate) struct Body {
     pub programs: Vec<Program>,
     pub log_budget: u64,
     pub log_disk: Option<u64>,
+    pub disk_is_small: bool,
     pub unfit: bool,
     pub bug: Option<Bug>,
     pub folds: Folds,
@@ -90,7 +91,7 @@ impl Host for Body {
             )
         };
         let wing = self.wings.entry(id).or_insert_with(new);
-        wing.memory.direct.bug = self.bug;
+        (wing.memory.direct.bug, wing.disk_is_small) = (self.bug, self.disk_is_small);
         wing
     }
 

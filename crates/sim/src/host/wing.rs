@@ -49,6 +49,7 @@ pub(crate) struct Wing {
     log_disk: Option<u64>,
     limits: Option<LogLimits>,
     pub disk_is_full: bool,
+    pub disk_is_small: bool,
     /// Some rank has waited for room in the logs, and must be woken.
     pub has_rested: bool,
     pub unfit: bool,
@@ -80,6 +81,7 @@ impl Wing {
             log_disk,
             limits: None,
             disk_is_full: false,
+            disk_is_small: false,
             has_rested: false,
             unfit,
             memory: Memory::default(),
@@ -245,7 +247,14 @@ impl Processes for Wing {
         Space {
             log_budget: self.log_budget,
             log_disk: self.log_disk.unwrap_or(0),
-            free: if self.disk_is_full { 0 } else { 1 << 40 },
+            is_limited: self.log_disk.is_some(),
+            free: if self.disk_is_full {
+                0
+            } else if self.disk_is_small {
+                255 << 20
+            } else {
+                1 << 40
+            },
             is_full: self.logs_are_full(),
             is_computing: self.processes.values().any(|process| process.state == State::Starting),
             ..Space::default()

@@ -49,6 +49,7 @@ impl World<'_> {
             programs: scenario.jobs.iter().map(|job| job.program).collect(),
             log_budget: scenario.log_budget,
             log_disk: scenario.log_disk,
+            disk_is_small: scenario.small_disks,
             unfit: scenario.unfit == Some(site - self.machines().start),
             bug: scenario.bug,
             folds: self.ledger.folds.clone(),

@@ -348,6 +348,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Launcher { state: LauncherState::AwaitedBy(_), .. } => "a rank waits for a launcher",
             JobDecree::Launcher { .. } => "a launcher is silent",
             JobDecree::Testify { .. } => "decree Testify",
+            JobDecree::OwnCopies { .. } => "decree OwnCopies",
             JobDecree::LastCheckpoint { .. } => "decree LastCheckpoint",
             JobDecree::Deposit { .. } => "decree Deposit",
             JobDecree::Canvassed { .. } => "decree Canvassed",

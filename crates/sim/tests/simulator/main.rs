@@ -7,6 +7,7 @@ mod global;
 mod model;
 mod new_processes;
 mod old_disks;
+mod own_copies;
 mod pauses;
 mod planted;
 mod power_cuts;

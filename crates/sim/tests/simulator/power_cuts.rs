@@ -127,7 +127,7 @@ fn to_the_pool_while_one_holder_is_damaged_and_the_other_returns_late() {
     });
 }
 
-/// The rank's process is all that is left of it.
+/// The rank's process is all that is left of it, since its machine has no room for a copy.
 #[test]
 fn to_both_holders_for_good_while_the_machine_is_cut_off() {
     for sync_determinants in [false, true] {
@@ -135,7 +135,7 @@ fn to_both_holders_for_good_while_the_machine_is_cut_off() {
             let cut = Isolate { targets: vec![HostOf(11)], outwards: true, inwards: true, lasting: 6_000 };
             let faults = vec![cut, Destroy(HolderOf(11, 0)), Destroy(HolderOf(11, 1))];
             let scenario = Scenario { sync_determinants, slots: 1 + timing as u32 % 2, ..plain(timing, 14, 12) };
-            scenario.with(At(5_000 + 37 * timing), Burst(faults))
+            Scenario { small_disks: true, ..scenario }.with(At(5_000 + 37 * timing), Burst(faults))
         });
     }
 }
@@ -156,6 +156,32 @@ fn to_one_holder_for_good_just_after_the_other_and_the_machine_have_stood_still(
     }
 }
 
+/// As above in a job that syncs. The synced log of that holder's own rank is destroyed with it, `delay` after the other two
+/// are given up.
+fn destroy_a_synced_log(timing: u64, delay: u64) -> Scenario {
+    let mut scenario = Scenario { sync_determinants: true, ..plain(timing, 12, 12) };
+    (scenario.delays.transfer, scenario.jobs[0].program.clock_rate) = (600, 100);
+    let at = 5_000 + 37 * timing;
+    scenario
+        .with(At(at), Pause(HolderOf(11, 0), 8_000))
+        .with(At(at + timing % 4 * 60), Pause(HostOf(11), 8_000))
+        .with(after("a holder is queried", 1, delay), Destroy(HolderOf(11, 0)))
+}
+
+#[test]
+fn to_a_machine_for_good_whose_new_holders_have_its_log_and_whose_old_ones_have_its_checkpoint() {
+    completes(40, "decree Repaired", |timing| destroy_a_synced_log(timing, 100));
+}
+
+/// The job still halts if the machine was heard after that, since it may then have acted on the batch.
+#[test]
+fn to_a_machine_for_good_whose_last_batch_has_reached_no_holder() {
+    let campaign = run_seeds(0..40, THREADS, |timing| destroy_a_synced_log(timing, 0));
+    assert!(campaign.failures.is_empty(), "{} fail: {:?}", campaign.failures.len(), campaign.failures);
+    let halts = campaign.marks.get("decree Halt").copied().unwrap_or(0);
+    assert!(campaign.marks["a job completes"] == 40 && halts <= 5, "{halts} halts");
+}
+
 /// Only that holder has the end of the rank's log, so nothing may rely on it before the rank has started.
 #[test]
 fn to_the_pool_and_for_good_to_the_only_holder_that_a_rank_is_being_restored_from() {
@@ -174,7 +200,7 @@ fn to_the_pool_just_after_a_rescue_from_a_last_checkpoint() {
     completes(40, "decree LastCheckpoint", |timing| {
         let cut = Isolate { targets: vec![HostOf(8)], outwards: true, inwards: true, lasting: 6_000 };
         let faults = vec![cut, Restart(HolderOf(8, 0), DiskFate::Same, 20_000), Destroy(HolderOf(8, 1))];
-        let mut scenario = Scenario { calm_at: 40_000, ..plain(timing, 9, 9) };
+        let mut scenario = Scenario { calm_at: 40_000, small_disks: true, ..plain(timing, 9, 9) };
         scenario.jobs[0].program.clock_rate = 100;
         scenario.with(At(5_000 + 37 * timing), Burst(faults)).with(after("a holder is queried", 1, 0), PowerCut(1_000))
     });

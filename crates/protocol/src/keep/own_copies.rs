@@ -1,0 +1,195 @@
+//! The copies that a machine keeps of its own ranks, so that they outlast its restart while both holders are destroyed.
+//!
+//! Such a copy has what a holder's has: the saved checkpoint, the next one from its seal on, and the determinant log as far as
+//! roll calls have settled it. The pool does not count it. When a stranded rank has nothing better, the machine offers it and
+//! so becomes a former holder, whose disk a rescue or revival judges by its claim like any other.
+
+use super::{Estate, Keep};
+use crate::context::Context;
+use crate::host::{Storage, TransferError};
+use crate::ids::*;
+use crate::journal::Journal;
+use crate::manifest::{Manifest, Parcel};
+use crate::marks::mark;
+use crate::pool::JobDecree;
+
+/// Stands for the generation of a checkpoint that goes alone, which no commit names.
+const ALONE: Generation = Generation::MAX;
+/// After a transfer has failed, and after one has found no room.
+const RETRY: Millis = 2_000;
+const ROOM_RETRY: Millis = 60_000;
+/// Holders that have lost power with this machine get so long to return, unless the job limits its wait.
+const OFFER_AFTER: Millis = 2_000;
+
+/// What a rank that runs here has.
+pub(crate) struct Original<'a> {
+    pub rank: Rank,
+    pub epoch: Epoch,
+    pub journal: &'a Journal,
+    /// Its last saved checkpoint, and a holder to get that from if it is not here.
+    pub base: &'a Manifest,
+    pub source: Option<MachineId>,
+    /// The image of its next checkpoint; and the manifest once that is being sealed, with its generation unless it goes alone.
+    pub image: Option<Parcel>,
+    pub sealing: Option<(&'a Manifest, Option<Generation>)>,
+}
+
+#[derive(Default)]
+pub(super) struct OwnCopy {
+    pub estate: Estate,
+    /// The process that it is of, while that runs here.
+    epoch: Option<Epoch>,
+    /// The parcels of the next checkpoint.
+    next: Vec<Parcel>,
+    /// The write that has the provisional checkpoint.
+    ticket: u64,
+    /// Set while it waits to fetch again. No seal waits for it meanwhile.
+    retry_at: Option<Millis>,
+    needed_since: Option<Millis>,
+}
+
+impl OwnCopy {
+    pub fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
+        self.estate.parcels().chain(self.next.iter().copied())
+    }
+}
+
+impl Keep {
+    /// Brings the copies in line with the ranks that run here. There are none of those unless the disk `has_room`.
+    pub fn follow_originals<'a>(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        has_room: bool,
+        originals: impl Iterator<Item = Original<'a>>,
+    ) {
+        let has_room = has_room && context.now >= self.own_room_at && !context.members.has_full_disk(context.me);
+        self.own_copies.values_mut().for_each(|copy| copy.estate.following = false);
+        for original in originals {
+            if has_room && !self.holds(original.rank) {
+                self.follow_original(context, storage, original);
+            } else {
+                self.reshaped |= self.own_copies.remove(&original.rank).is_some();
+            }
+        }
+        let before = self.own_copies.len();
+        self.own_copies.retain(|rank, copy| {
+            let post = context.post(*rank);
+            if !copy.estate.following {
+                (copy.epoch, copy.next) = (None, Vec::new());
+            }
+            post.host().is_none_or(|host| host == context.me) || post.is_idle() || !post.is_secure()
+        });
+        self.reshaped |= self.own_copies.len() != before;
+    }
+
+    fn follow_original(&mut self, context: &Context, storage: &mut dyn Storage, original: Original) {
+        let Original { rank, epoch, journal, base, source, image, sealing } = original;
+        let copy = self.own_copies.entry(rank).or_default();
+        if copy.epoch != Some(epoch) {
+            let estate = Estate { journal: journal.clone(), ..Estate::default() };
+            (*copy, self.reshaped) = (OwnCopy { estate, epoch: Some(epoch), ..OwnCopy::default() }, true);
+        }
+        let estate = &mut copy.estate;
+        estate.following = true;
+        journal.piece_after(Some(estate.journal.tip())).into_iter().for_each(|piece| estate.journal.extend(piece));
+        if estate.checkpoints.usable != *base {
+            estate.adopt(base.clone());
+            self.reshaped = true;
+        }
+        let next = Vec::from_iter(image.into_iter().chain(sealing.and_then(|(manifest, _)| manifest.owed)));
+        let provisional = &mut estate.checkpoints.provisional;
+        self.reshaped |= provisional.take_if(|(_, it)| sealing.is_none() || it.image != image).is_some();
+        // The record is written while the parcels come. But a generation may yet be committed while its rank goes on alone.
+        let may_replace = provisional.is_none() || next.iter().all(|it| self.stored.contains(it));
+        if let Some((manifest, generation)) = sealing.filter(|_| may_replace) {
+            let generation = generation.unwrap_or(ALONE);
+            if provisional.as_ref().is_none_or(|(of, it)| (*of, it) != (generation, manifest)) {
+                (*provisional, copy.ticket) = (Some((generation, manifest.clone())), self.issued + 1);
+                self.reshaped = true;
+            }
+        }
+        self.tidy &= copy.next == next;
+        copy.next.clone_from(&next);
+        copy.retry_at.take_if(|at| context.now >= *at);
+        if copy.retry_at.is_none() {
+            let is_pressed = sealing.is_some_and(|(_, generation)| generation.is_none());
+            let missing = source.into_iter().flat_map(|source| base.parcels().map(move |it| (it, source, false)));
+            for (parcel, from, is_pressed) in next.into_iter().map(|it| (it, context.me, is_pressed)).chain(missing) {
+                if !self.stored.contains(&parcel) {
+                    self.store(context, storage, parcel, from, is_pressed);
+                }
+            }
+        }
+    }
+
+    /// Whether a checkpoint is on its way to this machine's own copy, and must not be called sealed yet.
+    pub fn awaits_own_copy(&self, rank: Rank, manifest: &Manifest) -> bool {
+        self.own_copies.get(&rank).filter(|copy| copy.retry_at.is_none() && self.can_write()).is_some_and(|copy| {
+            let is_there = copy.estate.checkpoints.provisional.as_ref().is_some_and(|(_, it)| it == manifest);
+            !is_there || !self.is_durable(copy.ticket) || !self.has_parcels(manifest)
+        })
+    }
+
+    /// Whether holders can get a checkpoint from this machine's disk.
+    pub fn has_parcels(&self, manifest: &Manifest) -> bool {
+        manifest.parcels().all(|parcel| self.stored.contains(&parcel))
+    }
+
+    /// True if only an own copy wanted the parcel. The disk then has room for what it holds, for all that is known.
+    pub(super) fn handle_own_failure(&mut self, parcel: Parcel, error: &TransferError, now: Millis) -> bool {
+        let Some(copy) = self.own_copies.get_mut(&parcel.rank) else { return false };
+        copy.retry_at = Some(now + RETRY);
+        if *error == TransferError::DiskFull {
+            self.own_room_at = now + ROOM_RETRY;
+        }
+        !self.holds(parcel.rank)
+    }
+
+    /// The checkpoint of an own copy that a restore could use, if any.
+    fn own_checkpoint(&self, context: &Context, rank: Rank) -> Option<&Manifest> {
+        let Estate { checkpoints, journal, settled, relied_on, .. } = &self.own_copies.get(&rank)?.estate;
+        let alone = checkpoints.provisional.iter().filter(|(of, _)| *of == ALONE).map(|(_, manifest)| manifest);
+        alone.chain([&checkpoints.usable]).find(|manifest| {
+            let is_current = manifest.generation >= context.job.saved_generation(rank)
+                && *settled >= manifest.relied_on.max(*relied_on);
+            is_current && self.has_parcels(manifest) && journal.covers(manifest.journal)
+        })
+    }
+
+    pub fn has_own_copy(&self, context: &Context, rank: Rank) -> bool {
+        self.own_checkpoint(context, rank).is_some()
+    }
+
+    pub(super) fn offer_own_copies(&mut self, context: &mut Context) {
+        let wait = if context.job.spec.wait_for_copies.is_some() { 0 } else { OFFER_AFTER };
+        let mut ranks = Vec::new();
+        for (&rank, copy) in &mut self.own_copies {
+            let is_needed = context.job.needs_another_copy(rank, context.members);
+            copy.needed_since = is_needed.then(|| copy.needed_since.unwrap_or(context.now));
+            let is_due = copy.needed_since.is_some_and(|since| context.now >= since + wait);
+            ranks.extend(is_due.then(|| (rank, context.post(rank).epoch)));
+        }
+        ranks.retain(|(rank, _)| self.has_own_copy(context, *rank));
+        if !ranks.is_empty() {
+            context.propose(JobDecree::OwnCopies { holder: context.me, ranks });
+        }
+    }
+
+    /// Once the pool counts this disk for a rank, an own copy is like one that is left from an earlier life as its holder.
+    pub fn adopt_own_copies(&mut self, context: &Context) {
+        let is_counted = |rank: &Rank| context.post(*rank).is_on_disk_of(context.me, context.members);
+        for rank in Vec::from_iter(self.own_copies.keys().copied().filter(is_counted)) {
+            let manifest = self.own_checkpoint(context, rank).filter(|_| !self.holds(rank)).cloned();
+            let mut estate = self.own_copies.remove(&rank).expect("listed above").estate;
+            self.reshaped = true;
+            let Some(manifest) = manifest else { continue };
+            mark("a machine's copy of its own rank comes to count");
+            // What comes later may never have reached a holder, and an inquest may have gone on without it.
+            estate.journal.cut_below(estate.settled);
+            estate.adopt(manifest);
+            (estate.checkpoints.provisional, estate.following) = (None, false);
+            self.estates.insert(rank, estate);
+        }
+    }
+}

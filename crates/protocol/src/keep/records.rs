@@ -1,0 +1,74 @@
+//! Writing what a machine keeps of a job to its file of records, and reading that back.
+
+use super::Keep;
+use crate::host::{Record, Storage};
+use crate::manifest::Parcel;
+
+/// The file of records is written afresh after this many appends, or at a new checkpoint.
+const APPENDS: u32 = 4096;
+
+impl Keep {
+    /// What an earlier life of this machine left on its disk.
+    pub fn load(records: Vec<Record>, parcels: Vec<Parcel>) -> Keep {
+        let mut keep = Keep { stored: parcels.into_iter().collect(), reshaped: true, ..Keep::default() };
+        for (_, record) in records.into_iter().enumerate().take_while(|(line, record)| record.line == *line) {
+            keep.provenance = record.written_in;
+            if let Some((epoch, writes)) = record.own {
+                let log = keep.own_logs.entry(record.rank).or_default();
+                log.load(epoch, record.journal, record.settled);
+                log.note_source(record.provenance);
+                if !writes.is_empty() {
+                    keep.own_writes = writes;
+                }
+                continue;
+            }
+            let estate = match record.is_own_copy {
+                true => &mut keep.own_copies.entry(record.rank).or_default().estate,
+                false => keep.estates.entry(record.rank).or_default(),
+            };
+            record.journal.into_iter().for_each(|piece| estate.journal.extend(piece));
+            record.checkpoints.into_iter().for_each(|checkpoints| estate.checkpoints = *checkpoints);
+            (estate.settled, estate.durable, estate.relied_on) = (record.settled, record.settled, record.relied_on);
+            estate.note_source(record.provenance);
+        }
+        keep
+    }
+
+    pub(super) fn persist(&mut self, storage: &mut dyn Storage) {
+        let replace = std::mem::take(&mut self.reshaped) || self.appends >= APPENDS;
+        self.tidy &= !replace;
+        let (mut records, first) = (Vec::new(), if replace { 0 } else { self.lines });
+        let held = self.estates.iter_mut().map(|(rank, estate)| (*rank, estate, false));
+        let own = self.own_copies.iter_mut().map(|(rank, copy)| (*rank, &mut copy.estate, true));
+        for (rank, estate, is_own_copy) in held.chain(own) {
+            estate.durable = estate.durable.min(estate.settled);
+            let written = estate.written.replace((estate.journal.tip(), estate.settled)).filter(|_| !replace);
+            let journal = estate.journal.piece_after(written.map(|(tip, _)| tip));
+            if journal.is_some() || written.is_none_or(|(_, settled)| settled != estate.settled) {
+                let checkpoints = replace.then(|| Box::new(estate.checkpoints.clone()));
+                records.push(Record {
+                    line: first + records.len(),
+                    rank,
+                    own: None,
+                    is_own_copy,
+                    journal,
+                    checkpoints,
+                    settled: estate.settled,
+                    relied_on: estate.relied_on,
+                    provenance: estate.note_source(self.provenance),
+                    written_in: self.provenance,
+                });
+            }
+        }
+        let mut writes = self.own_writes.clone();
+        for (&rank, log) in &mut self.own_logs {
+            records.extend(log.next_record(rank, first + records.len(), replace, &mut writes, self.provenance));
+        }
+        if replace || !records.is_empty() {
+            (self.issued, self.lines) = (self.issued + 1, first + records.len());
+            (self.appends, self.replacing) =
+                if replace { (0, self.issued) } else { (self.appends + 1, self.replacing) };
+            storage.persist(records, replace, self.issued);
+        }
+    }
+}
