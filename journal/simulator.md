@@ -399,6 +399,13 @@ Runs of 320,000 seeds found these, which 10,000 had not:
 | 3: 489347, 599501, 679924 | The job waits for copies for good. | In 599501, under `--protect global`, the one replica that a rollback had chosen was destroyed at once, and the other no longer counted. |
 | 3: 97476, 543341, 762491 | Survivors go back, under `--go-back`, where the checker sees no need. | Not explained. |
 
+## With own copies
+
+None of 20,000 fresh seeds failed once machines kept [copies of their own ranks](s11-last-checkpoint.md#the-restart), at about 80 seeds a second on each core. A million have not been run since.
+
+Seed 10389 failed at 15eaddf, and **its cause has not been found**. It passes now, but nothing was aimed at it, so that is probably its timing. After a rescue from synced logs, with a log budget of 300 bytes,
+rank 7 caught up and never came to the end of its determinants. The job stayed unverified, so nothing was saved, while roll calls went on and `status` said `running`.
+
 ## What it does not show
 
 - etcd is a model: a log that grows while a majority of voters can reach a leader, where an old or empty disk has no
