@@ -211,6 +211,9 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M43: a mutex with priority inheritance hangs a restored rank](m43-mutexes-after-a-restore.md)
 - [M44: a thread's file call waits while the first thread waits in MPI](m44-thread-file-waits-for-mpi.md)
 - [M50: a rank that has used Python's forkserver does not replay](m50-forkserver.md)
+- [M51: children that no transcript covers stopped or hung their job](m51-unrecorded-children.md)
+- [M52: a child that waits for its rank's end holds the job](m52-child-awaits-its-rank.md)
+- [M53: a child does not share its rank's open files](m53-child-and-open-files.md)
 - [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)
 - [M75: a thread that polls until another is done cannot replay](m75-varying-polls.md)
 

@@ -12,3 +12,5 @@
 
 **Open.** Whatever else a command or a script changes, and names after a `cd` (`restart-repeats-hidden-append.py`). That would take a copy of all that it may change, or a trace of its system calls.
 Cutting back every file that a command names would ruin one that it edits in place.
+
+**Attacked** only by reading. After a `cd` in the command, the file of that name in the rank's folder is noted instead, so a restart also cuts back or removes what others have since added there.

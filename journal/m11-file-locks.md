@@ -22,3 +22,4 @@ A rank with such a handler, as any in Python, waits for its replicas at each fur
 keeps that file's locks among ranks only. It does not refuse, since the holder is most likely a launcher that stands still.
 
 **Attacked** by running two ranks that insert into one SQLite database, and that take turns on one HDF5 file. Both were right.
+The kernel's locks, `EDEADLK` and `EINTR` were attacked only by reading, which found nothing.

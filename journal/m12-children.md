@@ -18,8 +18,8 @@ Recording each call as it is made would be simpler. But a log could then end hal
 [The rules](../docs/files.md#child-processes) let harmless children go on, and most that write their output anew. Anything else stops the job before the change is made.
 
 **Cost.** Each start waits for the replicas' disks: about 35 ms on a local pool. Up to 1 MiB of log for each transcript, and a new kind of record. A child's stdout appears when it is collected, so after what the rank has printed meanwhile.
-A child that keeps the rank's stdout and waits for the rank's own end, other than on a pipe or socket, now holds the job, which says so.
-Jobs now stop that used to repeat a child's writes, even where that did no harm, such as workers of a `multiprocessing.Pool` that write files. Before Linux 5.5 any child that must run again stops the job.
+A child that keeps the rank's stdout and waits for the rank's own end, other than on a pipe or socket, now holds the job, which says so ([M52](m52-child-awaits-its-rank.md)).
+Some jobs now stop that used to repeat a child's writes, even where that did no harm ([M51](m51-unrecorded-children.md)). Before Linux 5.5 any child that must run again stops the job.
 
 **Open.**
 
@@ -31,3 +31,5 @@ Jobs now stop that used to repeat a child's writes, even where that did no harm,
 **Rejected.** Running all children at the launcher: they ask about their own machine and parent, share semaphores with it, and may be the job's real work.
 
 **Attacked** by running a program that drives its filter step by step, which the first fix broke: [M24](m24-filters-run-late.md).
+Also by 24 small Python programs, each compared with MPICH after a replay from the start, and by seven kills and a drain of two ranks that start three children at each step, with a checkpoint each second.
+Timeouts, `poll`, `asyncio`, threads, pools without files, imports that start children, 50 MB of output and the two ranks were right. The rest is [M51](m51-unrecorded-children.md), [M52](m52-child-awaits-its-rank.md) and [M53](m53-child-and-open-files.md).

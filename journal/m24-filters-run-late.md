@@ -14,3 +14,5 @@ A write to one that has ended fails with `EPIPE`, but raises no signal.
 
 **Open.** A filter that is open when its launcher is lost used to survive that, and no longer does (`filter-lost-with-launcher.py`). Starting it again would double
 what it has appended, or give a shell the second half of its script.
+
+**Attacked** only by reading, which found nothing more.

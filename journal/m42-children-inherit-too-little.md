@@ -13,3 +13,6 @@ between machines, and so on a replay. A child gets its machine's file at the sam
 **Cost.** The requests for commands have a new field. A child's reads do not move the rank's position.
 
 **Open.** The `execv` (`program-executes-itself.py`). A rank can pass its streams through an `exec` only while it has recorded no determinant, and its open files would be lost.
+
+**Attacked** by replaying a rank that extends `LD_LIBRARY_PATH` and runs a command, which was right. By reading, a replay from the start would stop as "not deterministic" on a machine where that variable begins otherwise,
+as with Holdfast in another folder. A file without a name does not reach a child: [M53](m53-child-and-open-files.md).

@@ -3,9 +3,14 @@ import ctypes
 import mmap
 import multiprocessing
 import os
+import resource
+import selectors
+import signal
 import subprocess
 import sys
+import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from subprocess import PIPE, Popen
 
 # The package is not needed here. Holdfast knows an MPI program by the words "import mpi4py", so this one joins as it starts.
@@ -90,6 +95,82 @@ def unawaited():
     yield Popen(["sh", "-c", "sleep 1; echo late > ran; echo printed"]).returncode
 
 
+def other_channels():
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+    files = [open(f"file{number}", "w") for number in range(30)]
+    child = Popen(["sh", "-c", "echo a; sleep 0.2; echo b >&2; sleep 0.2; echo c"], stdout=PIPE, stderr=PIPE)
+    with selectors.EpollSelector() as pipes:
+        for pipe in (child.stdout, child.stderr):
+            pipes.register(pipe, selectors.EVENT_READ)
+        said = []
+        while pipes.get_map():
+            for key, _ in pipes.select():
+                said += os.read(key.fd, 99).split() or pipes.unregister(key.fileobj)[:0]
+    yield sorted(said), child.wait(), len(files)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    if (child := os.fork()) == 0:
+        os.kill(os.getppid(), signal.SIGUSR1)
+        os._exit(0)
+    yield signal.sigwait([signal.SIGUSR1]) == signal.SIGUSR1, os.waitpid(child, 0)[1]
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    with open("log", "w+") as log:
+        yield subprocess.run(["echo", "handled"], stdout=log).returncode, log.seek(0), log.read()
+
+
+def task(number):
+    write("log", "a worker's\n")
+    write("ran", "task\n", "a")
+    return number
+
+
+def workers():
+    with multiprocessing.get_context("fork").Pool(2) as pool:
+        yield pool.map(task, range(4))
+    with ProcessPoolExecutor(2, multiprocessing.get_context("fork")) as pool:
+        yield list(pool.map(task, range(4)))
+    write("log", "the rank's\n")
+
+
+def held_task(name):
+    write(name, "begun\n")
+    barrier.wait()
+    hold()
+    write(name, "ended\n")
+
+
+def held_workers():
+    global barrier
+    barrier = multiprocessing.get_context("fork").Barrier(2)
+    with multiprocessing.get_context("fork").Pool(2) as pool:
+        yield pool.map(held_task, ["ran", "log"], 1)
+
+
+def left_running():
+    """What it leaves is cut off with the rank, so the file has not had all its changes."""
+    yield subprocess.run(["sh", "-c", "(echo begun; while test -e hold; do sleep 0.02; done; echo ended) > ran &"]).returncode
+    while not os.path.exists("ran"):
+        time.sleep(0.02)
+
+
+def nameless_input():
+    with tempfile.TemporaryFile(dir=".") as file:
+        file.write(b"input"), file.seek(0)
+        yield subprocess.run(["cat"], stdin=file, stdout=PIPE).stdout
+
+
+def outlives():
+    watch = 'touch watching; while test "$(cut -d " " -f 4 /proc/$$/stat)" = $PPID; do sleep 0.1; done'
+    yield Popen(["sh", "-c", watch]).returncode
+    while not os.path.exists("watching"):
+        time.sleep(0.02)
+
+
+def hold():
+    write("holding", "")
+    while os.path.exists("hold"):
+        time.sleep(0.02)
+
+
 def forkserver():
     with multiprocessing.get_context("forkserver").Pool(1) as pool:
         yield pool.map(abs, [-1, -2])
@@ -98,8 +179,6 @@ def forkserver():
 if __name__ == "__main__":
     mpi.MPI_Init(None, None)
     results = list(globals()[sys.argv[1]]())
-    write("holding", "")
-    while os.path.exists("hold"):
-        time.sleep(0.02)
+    hold()
     print(*results, sep="\n", flush=True)
     mpi.MPI_Finalize()

@@ -3,7 +3,7 @@
 use libc::{POLLIN, POLLRDNORM, c_int, fd_set, nfds_t, pollfd, sigset_t, timespec, timeval};
 use std::time::Duration;
 
-use super::children::{is_transcribed, observe_call};
+use super::children::{is_transcribed, note_other_channel, observe_call};
 use super::descriptors::is_ours;
 use super::order::{enter_for_input, enter_out_of_turn};
 use crate::clocks::{from_timespec, to_timespec};
@@ -93,6 +93,14 @@ unsafe fn select_in_slices(
     }
 }
 
+/// # Safety
+/// Each set must be null, or have room for so many descriptors.
+unsafe fn is_any_transcribed(count: c_int, sets: [*mut fd_set; 2]) -> bool {
+    // SAFETY: the caller says so.
+    let is_asked = |it| sets.into_iter().any(|set| !set.is_null() && unsafe { libc::FD_ISSET(it, set) });
+    (0..count.min(libc::FD_SETSIZE as c_int)).any(|it| is_asked(it) && is_transcribed(it))
+}
+
 fn micros(timeout: Option<&timespec>) -> i64 {
     timeout.map_or(i64::MAX, |time| from_timespec(*time).saturating_add(999) / 1000)
 }
@@ -114,6 +122,9 @@ interpose! {
     };
 
     fn ppoll(list: *mut pollfd, count: nfds_t, timeout: *const timespec, mask: *const sigset_t) -> c_int = |real| {
+        if (0..count as usize).any(|index| is_transcribed((*list.add(index)).fd)) {
+            note_other_channel();
+        }
         poll_in_slices(list, count, micros(timeout.as_ref()), |asked, slice| real(asked, count, &to_timespec(slice * 1000), mask))
             .unwrap_or_else(|| real(list, count, timeout, mask))
     };
@@ -129,8 +140,7 @@ interpose! {
     };
 
     fn select(count: c_int, reads: *mut fd_set, writes: *mut fd_set, errors: *mut fd_set, timeout: *mut timeval) -> c_int = |real| {
-        let is_asked = |it| [reads, writes].into_iter().any(|set| !set.is_null() && libc::FD_ISSET(it, set));
-        if (0..count.min(libc::FD_SETSIZE as c_int)).any(|it| is_asked(it) && is_transcribed(it)) {
+        if is_any_transcribed(count, [reads, writes]) {
             let sets = [reads, writes, errors].map(|set| (set as usize, (count as usize).div_ceil(8)));
             let places = |_| [&sets[..], &[(timeout as usize, size_of::<timeval>())]].concat();
             let live = || as_result(real(count, reads, writes, errors, timeout));
@@ -146,8 +156,18 @@ interpose! {
     fn pselect(
         count: c_int, reads: *mut fd_set, writes: *mut fd_set, errors: *mut fd_set, timeout: *const timespec, mask: *const sigset_t
     ) -> c_int = |real| {
+        if is_any_transcribed(count, [reads, writes]) {
+            note_other_channel();
+        }
         let for_slice = |slice: i64| real(count, reads, writes, errors, &to_timespec(slice * 1000), mask);
         select_in_slices(count, [reads, writes, errors], &mut micros(timeout.as_ref()), for_slice)
             .unwrap_or_else(|| real(count, reads, writes, errors, timeout, mask))
+    };
+
+    fn epoll_ctl(set: c_int, operation: c_int, descriptor: c_int, event: *mut libc::epoll_event) -> c_int = |real| {
+        if is_transcribed(descriptor) {
+            note_other_channel();
+        }
+        real(set, operation, descriptor, event)
     };
 }

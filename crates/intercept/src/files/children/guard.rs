@@ -5,7 +5,7 @@
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, c_int, c_long, pid_t, sock_filter};
 use rustix::fs::{FileType, Stat};
-use rustix::io::Result;
+use rustix::io::{Errno, Result};
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
 use std::collections::BTreeSet;
 use std::io::{IoSlice, IoSliceMut};
@@ -27,10 +27,13 @@ const WATCHED: [c_long; 17] = {
         SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_symlink, SYS_symlinkat,
     ]
 };
-/// `SECCOMP_IOCTL_NOTIF_RECV`, `SECCOMP_IOCTL_NOTIF_SEND` and `AUDIT_ARCH_X86_64`.
+/// `SECCOMP_IOCTL_NOTIF_RECV`, `SECCOMP_IOCTL_NOTIF_SEND`, `SECCOMP_IOCTL_NOTIF_ADDFD` and `AUDIT_ARCH_X86_64`.
 const RECEIVE: usize = 0xc050_2100;
 const SEND: usize = 0xc018_2101;
+const ADD_DESCRIPTOR: usize = 0x4018_2103;
 const X86_64: u32 = 0xc000_003e;
+/// What is written in place of a file is kept in memory.
+const DISCARDED_MAX: i64 = 1 << 30;
 const UNWATCHED: &str = "and this machine's kernel cannot show whether it changes files (that needs Linux 5.5)";
 
 pub(super) struct Guard {
@@ -40,6 +43,8 @@ pub(super) struct Guard {
     /// When the child was first started, in nanoseconds of the Unix epoch.
     first_start: u64,
     standing: Standing,
+    /// An earlier run went on until the rank had no child left, so the files have had all its changes.
+    is_done: bool,
     made: BTreeSet<Vec<u8>>,
     read: BTreeSet<Vec<u8>>,
 }
@@ -130,12 +135,25 @@ pub(super) fn serve(guard: &mut Guard, listener: RawFd) {
         if control(RECEIVE, &raw mut call as usize).is_err() {
             return;
         }
-        if let Some(harm) = exclusively(|| guard.judge(call.pid, call.data.nr.into(), call.data.args)) {
-            guard.stop(&harm);
-        }
         let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-        let verdict = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
-        if control(SEND, &raw const verdict as usize) == Err(rustix::io::Errno::INVAL) {
+        let mut verdict = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
+        if let Some(harm) = exclusively(|| guard.judge(call.pid, call.data.nr.into(), call.data.args)) {
+            // The child gets a file without a name instead. That needs Linux 5.9.
+            let nameless = |flags: u64| {
+                let file = rustix::fs::memfd_create(c"discarded", rustix::fs::MemfdFlags::empty()).ok()?.into_raw_fd();
+                let (id, srcfd, newfd_flags) = (call.id, file as u32, (flags as c_int & libc::O_CLOEXEC) as u32);
+                let addition = libc::seccomp_notif_addfd { id, flags: 0, srcfd, newfd: 0, newfd_flags };
+                let added = control(ADD_DESCRIPTOR, &raw const addition as usize);
+                close(file);
+                // A signal may have ended the call.
+                added.ok().or(matches!(added, Err(Errno::NOENT | Errno::SRCH)).then_some(0))
+            };
+            match exclusively(|| guard.as_repeated_write(&call)).and_then(nameless) {
+                Some(descriptor) => (verdict.val, verdict.flags) = (descriptor as i64, 0),
+                None => guard.stop(&harm),
+            }
+        }
+        if control(SEND, &raw const verdict as usize) == Err(Errno::INVAL) {
             guard.stop(UNWATCHED);
         }
     }
@@ -163,9 +181,9 @@ fn path_of(process: u32, folder: c_int, address: u64) -> Option<Vec<u8>> {
 }
 
 impl Guard {
-    pub fn new(files: &Files, first_start: u64, standing: Standing) -> Guard {
+    pub fn new(files: &Files, first_start: u64, standing: Standing, is_done: bool) -> Guard {
         let (process, places) = (rustix::process::getpid().as_raw_pid(), files.places.clone());
-        Guard { rank: files.rank, process, places, first_start, standing, made: [].into(), read: [].into() }
+        Guard { rank: files.rank, process, places, first_start, standing, is_done, made: [].into(), read: [].into() }
     }
 
     /// Whether this file has changed since the child was first started.
@@ -234,6 +252,28 @@ impl Guard {
         })
     }
 
+    /// The call's flags, if it opens a file only to write what an earlier run has written. A later read of it stops the job.
+    fn as_repeated_write(&self, call: &libc::seccomp_notif) -> Option<u64> {
+        let [a, b, c, ..] = call.data.args;
+        let (folder, name, flags) = match call.data.nr.into() {
+            libc::SYS_open => (libc::AT_FDCWD, a, b),
+            libc::SYS_openat => (a as c_int, b, c),
+            _ => return None,
+        };
+        let how = opening(flags);
+        let only_writes =
+            how == Use::Replace || how == Use::Append && flags as c_int & libc::O_ACCMODE == libc::O_WRONLY;
+        let status = rustix::fs::stat(path_of(call.pid, folder, name)?).ok()?;
+        let is_written = self.is_done && self.is_in_group(call.pid) && self.finds_changed(&status);
+        (only_writes && is_written && status.st_size <= DISCARDED_MAX).then_some(flags)
+    }
+
+    /// Outside the rank's group, its twin may have outlived the earlier rank.
+    fn is_in_group(&self, process: u32) -> bool {
+        let group = |process| on_placeholder(libc::SYS_getpgid, [process, 0, 0]);
+        group(process as c_int) == group(self.process)
+    }
+
     fn allows(&mut self, process: u32, path: &[u8], how: Use) -> bool {
         let folders = (1..path.len()).filter(|end| path[*end] == b'/').map(|end| &path[..end]);
         let parent = folders.clone().next_back().unwrap_or(b"/");
@@ -245,10 +285,8 @@ impl Guard {
         }
         let status = rustix::fs::stat(path).ok();
         let (exists, is_changed) = (status.is_some(), status.is_some_and(|status| self.finds_changed(&status)));
-        let is_refused = |path| rustix::fs::access(path, rustix::fs::Access::WRITE_OK) == Err(rustix::io::Errno::ROFS);
-        // Outside the rank's group, its twin may have outlived the earlier rank.
-        let group = |process| on_placeholder(libc::SYS_getpgid, [process, 0, 0]);
-        let is_alone = self.standing == Standing::Alone && group(process as c_int) == group(self.process);
+        let is_refused = |path| rustix::fs::access(path, rustix::fs::Access::WRITE_OK) == Err(Errno::ROFS);
+        let is_alone = self.standing == Standing::Alone && self.is_in_group(process);
         let is_last_act = self.standing >= Standing::LastAct;
         let is_untouched = status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file()) && !is_changed;
         let makes = match how {

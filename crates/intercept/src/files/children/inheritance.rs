@@ -6,7 +6,7 @@ use rustix::io::{Errno, Result};
 use rustix::pipe::{PipeFlags, pipe_with};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::rc::{Rc, Weak};
 use std::sync::atomic::{AtomicI32, AtomicPtr, Ordering::*};
 
@@ -21,6 +21,8 @@ use crate::kernel;
 /// The program's descriptors are below the runtime's. Ours are above those, so that they change none of its numbers.
 pub(super) const RUNTIME: std::ops::RangeInclusive<RawFd> = 1000..=1005;
 const OWN_FROM: RawFd = 1010;
+/// Under `ulimit -n 1024` there is little room up there.
+const OWN_ELSE_FROM: RawFd = 500;
 
 /// With its path, in case the rank closes it meanwhile.
 type JobFile = (Weak<RefCell<Description>>, Option<Vec<u8>>);
@@ -63,7 +65,7 @@ pub(super) struct Inventory {
     outputs: Vec<Destination>,
     /// Job files that are open for reading, as this machine has them.
     inputs: Vec<(OwnedFd, Vec<RawFd>)>,
-    /// Such as a socket, or a file of the machine's that a child could write.
+    /// Such as a socket, a pseudo-terminal, or a file of the machine's that a child could write.
     pub has_other_channels: bool,
 }
 
@@ -91,8 +93,9 @@ pub(super) fn pipe_at(descriptor: RawFd) -> Option<u64> {
     FileType::from_raw_mode(status.st_mode).is_fifo().then_some(status.st_ino)
 }
 
-fn set_aside(descriptor: OwnedFd) -> Result<OwnedFd> {
-    rustix::io::fcntl_dupfd_cloexec(descriptor, OWN_FROM)
+fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
+    let copy = |from| rustix::io::fcntl_dupfd_cloexec(&descriptor, from);
+    copy(OWN_FROM).or_else(|_| copy(OWN_ELSE_FROM))
 }
 
 /// The launcher's names of the job files that a child may read, by descriptor. It cannot also write them, so one that is
@@ -119,7 +122,7 @@ impl Inventory {
                 FileType::Fifo => {
                     all.pipes.push(Pipe { number, inode: status.st_ino, is_readable: access != OFlags::WRONLY })
                 }
-                FileType::CharacterDevice => {}
+                FileType::CharacterDevice => all.has_other_channels |= status.st_rdev == rustix::fs::makedev(5, 2),
                 _ => all.has_other_channels |= access != OFlags::RDONLY,
             }
         }
@@ -159,7 +162,7 @@ impl Inventory {
     pub fn set_up(&self, destinations: &[Destination], guard: Option<Guard>) -> Result<(Setup, Option<Monitor>)> {
         let (mut replacements, mut outputs, mut monitors_ends) = (Vec::new(), Vec::new(), Vec::new());
         for (input, numbers) in &self.inputs {
-            replacements.push((rustix::io::fcntl_dupfd_cloexec(input, OWN_FROM)?, numbers.clone()));
+            replacements.push((set_aside(input)?, numbers.clone()));
         }
         for destination in destinations {
             let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;

@@ -15,12 +15,13 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::*};
 
+use super::order::enter_out_of_turn;
 use super::{enter, is_entered, this_thread};
 use crate::interruptions::{action, mask};
 use crate::kernel::{self, Arguments};
 use inheritance::{Destination, Inventory, Setup};
 use monitor::Monitor;
-use starts::{KEYS, TRANSCRIPT, announce};
+use starts::{ENDED, KEYS, TRANSCRIPT, announce};
 use transcript::{Observation, Transcript};
 
 pub(crate) use inheritance::{prepare_if_child, spawned};
@@ -33,6 +34,8 @@ const PAUSES_UNSAID: u64 = 20_000;
 #[derive(Default)]
 struct Children {
     starts: u64,
+    /// The keys of those since the rank last had no child.
+    unended: Vec<u64>,
     all: Vec<Child>,
     /// The inodes of the pipes that may lead to them.
     pipes: BTreeSet<u64>,
@@ -71,6 +74,16 @@ fn has_real_children() -> bool {
     waitid(WaitId::All, Options::EXITED | Options::NOHANG | Options::NOWAIT).is_ok()
 }
 
+fn is_blocked(signal: c_int) -> bool {
+    mask(libc::SIG_BLOCK, 0) >> (signal - 1) & 1 == 1
+}
+
+/// A handler of `SIGCHLD` may have interrupted anything. The output of a child that it collects is passed on at the exit.
+fn may_be_in_handler() -> bool {
+    let (handler, flags) = action(libc::SIGCHLD);
+    handler > libc::SIG_IGN && (flags & libc::SA_NODEFER != 0 || is_blocked(libc::SIGCHLD))
+}
+
 /// How a child begins.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Way {
@@ -93,13 +106,16 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     holdfast_rank::defer_snapshots(true);
     let key = with_children(|children| {
         children.starts += 1;
+        children.unended.push(children.starts * KEYS);
         children.starts * KEYS
     });
     let (guard, past) = announce(&mut files, key);
-    let inventory = Inventory::take(&files, &with_input, guard.as_ref());
+    let mut inventory = Inventory::take(&files, &with_input, guard.as_ref());
+    let is_expected = |signal| action(signal).0 > libc::SIG_IGN || is_blocked(signal);
+    inventory.has_other_channels |= way == Way::Fork && [libc::SIGUSR1, libc::SIGUSR2].into_iter().any(is_expected);
     // A handler would collect it at no point that a replay repeats.
-    let is_awaited = action(libc::SIGCHLD).0 == libc::SIG_DFL;
-    let is_plain = is_awaited && (way != Way::Fork || !inheritance::has_shared_memory());
+    let on_end = action(libc::SIGCHLD).0;
+    let is_plain = on_end == libc::SIG_DFL && (way != Way::Fork || !inheritance::has_shared_memory());
     let (is_skipped, streams) = with_children(|children| children.admit(key, past, &inventory, is_plain));
     let destinations = inventory.destinations(streams);
     let begin = || {
@@ -117,7 +133,7 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
         with_children(|children| children.transcript.iter_mut().for_each(|it| it.stand_ins.push(pid as pid_t)));
     }
     let started = observe(libc::SYS_fork, 0, || (started, Vec::new())).0;
-    let pid = started.ok().filter(|_| is_awaited).map(|pid| pid as pid_t);
+    let pid = started.ok().filter(|_| on_end != libc::SIG_IGN).map(|pid| pid as pid_t);
     with_children(|children| children.all.push(Child { pid, destinations, monitor }));
     drop(files);
     if started.is_err() {
@@ -149,9 +165,12 @@ impl Children {
         inventory: &Inventory,
         is_plain: bool,
     ) -> (bool, Vec<Destination>) {
+        let has_others = has_real_children();
+        if !has_others && action(libc::SIGCHLD).0 != libc::SIG_DFL {
+            self.all.iter_mut().for_each(|child| child.pid = None);
+        }
         self.all.retain_mut(|child| child.pid.is_some() || child.monitor.as_mut().is_some_and(|it| !it.is_spent()));
         self.pipes = inventory.pipes_to_children(&self.pipes);
-        let has_others = has_real_children();
         self.transcript.take_if(|_| !has_others);
         let transcript = match past {
             Some(past) => self.transcript.insert(Transcript::read(&past)),
@@ -242,6 +261,7 @@ pub(super) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Option<Re
             libc::SYS_kill | libc::SYS_getpgid | libc::SYS_getsid if is_child() => {
                 observe(number, 0, || (live(), Vec::new())).0
             }
+            libc::SYS_wait4 | libc::SYS_waitid if !IS_TRANSCRIBING.load(Relaxed) && may_be_in_handler() => return None,
             libc::SYS_wait4 => {
                 let mut own = 0;
                 let status = if b == 0 { &raw mut own as usize } else { b };
@@ -259,6 +279,7 @@ pub(super) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Option<Re
                 found.inspect(|_| _ = (has_ended && d as c_int & libc::WNOWAIT == 0).then(|| collect(details.si_pid())))
             }
             libc::SYS_readv | libc::SYS_splice if is_transcribed(first) => return unobserved(),
+            libc::SYS_ioctl if b as u32 == libc::FIONREAD as u32 && is_transcribed(first) => return unobserved(),
             libc::SYS_pidfd_open => return unobserved(),
             _ => return None,
         })
@@ -315,7 +336,16 @@ fn end_transcript_if_last() {
         let exchange = |descriptor, rest| observe(libc::SYS_splice, descriptor, || (Ok(0), rest)).1;
         inheritance::refill(&pipes, exchange).unwrap_or_else(|_: Errno| note_other_channel());
     }
+    let is_whole = IS_TRANSCRIBING.load(Relaxed);
     with_children(|children| children.transcript.take()).into_iter().for_each(Transcript::end);
+    // While the files are entered no other thread starts a child, and `/proc` is the kernel's.
+    let Some(files) = enter_out_of_turn().filter(|_| !has_real_children()) else { return };
+    let mut ended = with_children(|children| std::mem::take(&mut children.unended));
+    if is_whole || starts::have_left_processes() {
+        ended.clear();
+    }
+    drop(files);
+    ended.into_iter().for_each(|key| holdfast_rank::leave_record(key + ENDED, &[]));
 }
 
 /// Passes on what is left of the children's output. A rank that ends well waits, as `mpiexec` does, while any has its stdout or stderr.

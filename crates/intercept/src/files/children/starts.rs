@@ -3,7 +3,7 @@
 use holdfast_files::wire::{Request, frame, script};
 use holdfast_rank::{earlier_record, leave_record};
 use rustix::io::Errno;
-use rustix::process::{Pid, getpgrp, test_kill_process_group};
+use rustix::process::{Pid, getpgrp, getpid, test_kill_process_group};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,16 +12,20 @@ use super::guard::{Guard, Standing, monitor_name};
 use super::monitor::pause;
 use crate::files::Files;
 
-/// Each start has so many keys: for a [`Start`], for the fact that the rank has gone on to use files, and for a transcript.
-pub(super) const KEYS: u64 = 3;
+/// Each start has so many keys: for a [`Start`], for the fact that the rank has gone on to use files, for a transcript, and for
+/// the fact that all children have ended.
+pub(super) const KEYS: u64 = 4;
 const WENT_ON: u64 = 1;
 pub(super) const TRANSCRIPT: u64 = 2;
+pub(super) const ENDED: u64 = 3;
 
 /// The time, and the rank's process group with the kernel and namespace that give its id a meaning.
 type Start = (u64, i32, (Vec<u8>, u64));
 
 /// The key of the last start, until the next request to the launcher.
 static LAST_START: AtomicU64 = AtomicU64::new(0);
+/// With it, that of the first of those which have followed each other while a child lived, as a pool's workers do.
+static FIRST_START: AtomicU64 = AtomicU64::new(0);
 
 fn nanoseconds(clock: ClockId) -> u64 {
     Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64
@@ -29,12 +33,16 @@ fn nanoseconds(clock: ClockId) -> u64 {
 
 /// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
 pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
-    let [first, went_on, transcript] = [0, WENT_ON, TRANSCRIPT].map(|part| earlier_record(key + part));
+    let [first, went_on, transcript, ended] = [0, WENT_ON, TRANSCRIPT, ENDED].map(|part| earlier_record(key + part));
     let first = first.map(|record| script::receive::<Start>(&record[..]).expect("we made it"));
     let namespace = rustix::fs::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino);
     let (now, here) = (nanoseconds(ClockId::Realtime), (holdfast_files::boot_id(), namespace));
     if first.is_none() {
         leave_record(key, &frame(&(now, getpgrp().as_raw_pid(), &here)));
+    }
+    if !super::has_real_children() || LAST_START.swap(0, Relaxed) == 0 {
+        note_request();
+        FIRST_START.store(key, Relaxed);
     }
     // A record is stable before the next request leaves.
     files.client.request(&Request::Settle).ok();
@@ -54,22 +62,43 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
         _ => Standing::Overtaken,
     };
     let first_start = first.map(|(time, ..)| time).or(is_unsure.then_some(now));
-    (first_start.map(|time| Guard::new(files, time, standing)), transcript)
+    (first_start.map(|time| Guard::new(files, time, standing, ended.is_some() && !is_unsure)), transcript)
+}
+
+struct Process {
+    status: String,
+    is_zombie: bool,
+    id: i32,
+    parent: i32,
+    group: i32,
+}
+
+fn processes() -> impl Iterator<Item = Process> {
+    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(|entry| {
+        let id = entry.file_name().to_str()?.parse().ok()?;
+        let status = String::from_utf8_lossy(&std::fs::read(entry.path().join("stat")).ok()?).into_owned();
+        let mut fields = status.rsplit(')').next()?.split_whitespace();
+        let (is_zombie, parent, group) =
+            (fields.next()? == "Z", fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        Some(Process { status, is_zombie, id, parent, group })
+    })
+}
+
+/// Whether a rank's children, which have all ended, may have left something running in its group.
+pub(super) fn have_left_processes() -> bool {
+    let (rank, group) = (getpid().as_raw_pid(), getpgrp().as_raw_pid());
+    let living = Vec::from_iter(processes().filter(|it| it.group == group && !it.is_zombie));
+    // The rank's own are monitors.
+    living.is_empty() || living.iter().any(|it| it.id != rank && it.parent != rank)
 }
 
 /// Whether only zombies are left of the first run's process group, and of the monitors of any later runs. That may take a moment.
 fn have_ended(group: i32, first_start: u64) -> bool {
     let monitor = format!("({}) ", monitor_name(first_start));
-    let is_zombie = |entry: std::fs::DirEntry| {
-        let status = String::from_utf8_lossy(&std::fs::read(entry.path().join("stat")).ok()?).into_owned();
-        let [state, _, its_group, ..] = Vec::from_iter(status.rsplit(')').next()?.split_whitespace())[..] else {
-            return None;
-        };
-        (its_group == group.to_string() || status.contains(&monitor)).then_some(state == "Z")
-    };
+    let is_zombie = |it: Process| (it.group == group || it.status.contains(&monitor)).then_some(it.is_zombie);
     (0..100).any(|_| {
         std::thread::sleep(Duration::from_millis(50));
-        let found = Vec::from_iter(std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(is_zombie));
+        let found = Vec::from_iter(processes().filter_map(is_zombie));
         let is_empty = Pid::from_raw(group).is_some_and(|group| test_kill_process_group(group) == Err(Errno::SRCH));
         !found.contains(&false) && (is_empty || !found.is_empty())
     })
@@ -77,7 +106,7 @@ fn have_ended(group: i32, first_start: u64) -> bool {
 
 /// Runs before each request to the launcher.
 pub(in crate::files) fn note_request() {
-    if let key @ 1.. = LAST_START.swap(0, Relaxed) {
-        leave_record(key + WENT_ON, &[]);
+    if let last @ 1.. = LAST_START.swap(0, Relaxed) {
+        (FIRST_START.load(Relaxed)..=last).step_by(KEYS as usize).for_each(|key| leave_record(key + WENT_ON, &[]));
     }
 }
