@@ -175,6 +175,9 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X42: the stack's canary followed from the time of the launch](x42-canary-from-launch-time.md)
 - [X65: an agent without slots gave other machines what its user had hidden](x65-head-agent-ignores-hide.md)
 - [X66: helpers of a Python that had not joined drew the same "random" bytes](x66-early-helpers-same-bytes.md)
+- [X67: a key behind a hidden link was readable in a folder that the job may use](x67-linked-key-in-granted-folder.md)
+- [X68: under a umask of 077, a job lost its own library and inputs](x68-project-under-closed-umask.md)
+- [X69: the search for private files slowed every launch](x69-search-slows-launch.md)
 
 **Legal programs went wrong**
 

@@ -19,4 +19,4 @@ from the staged copies.
 
 **Attacked** by reading all that such an agent does on the pool's word. It let a machine leave out the user's `--hide`:
 [X65](x65-head-agent-ignores-hide.md). And an order to upload had it write `generation-N/rank-K` in any folder, outside the sandbox, so agents now upload only to
-a folder with an archive's mark; that has no test. Staging reads any path, but keeps it only if its hash is the one that was named.
+a folder with an archive's mark (`tests/bugs/security/upload-to-any-folder.py`). Staging reads any path, but keeps it only if its hash is the one that was named.

@@ -16,6 +16,6 @@ sandbox. All of the installation's `bin`, `include` and `share` is read-only.
 **Cost.** Inputs in a closed folder of the home folder need `--allow-read`. Deeper files were
 [X16](x16-private-file-in-open-folder.md).
 
-**Attacked** by reading. The installation's `share`, from which root copies systemd's units, was still writable, and is not now. Links below
-other hidden folders, such as `~/.config/rclone`, are not followed, but their targets are hidden by their modes. An agent without slots did not
+**Attacked** by reading. The installation's `share`, from which root copies systemd's units, was still writable, and is not now
+(`installation-writable.py`). Links below other hidden folders, such as `~/.config/rclone`, are not followed, but their targets are hidden by their modes. An agent without slots did not
 hide the folder of jobs ([X65](x65-head-agent-ignores-hide.md)). Standard input still passes to rank 0's script, as it must.

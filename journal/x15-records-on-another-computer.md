@@ -16,3 +16,5 @@ network file systems. Hiding the home folder by default would end jobs whose inp
 
 **Cost.** With another home folder, the commands are refused outside the job's directory, and a job inherits the `--hide` of others that
 were launched there. Records have one more file. A user who takes over a job that they never launched, or that has ended, is not protected.
+
+**Attacked** by reading, and by the scripts of X5. Nothing was found.

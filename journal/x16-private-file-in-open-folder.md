@@ -17,3 +17,6 @@ kernel apply the rule, by an idmapped mount.
 **Cost.** A launch takes one `stat` for each entry of the home folder, which may be minutes on a large one; the launcher says so after 5 s, and
 `--hide` or `--allow-read` spares it. Each private file is a mount for each rank and command. Inputs of mode 0600 outside the job's directory need
 `--allow-read`. The staged description has a new field. Files that appear later are [X41](x41-later-private-file.md).
+
+**Attacked** with a umask of 077 (a program, its library, its inputs and a virtual environment), with links to keys, and with 20,000 private files. That found
+[X67](x67-linked-key-in-granted-folder.md), [X68](x68-project-under-closed-umask.md) and [X69](x69-search-slows-launch.md). A home folder of a million open files was not tried.

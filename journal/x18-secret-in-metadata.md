@@ -13,3 +13,5 @@ role may read.
 `systemd-analyze verify`, and the network policy has met no cluster.
 
 **Cost.** The machines need nftables. They cannot use their role for an archive in a bucket, so the launcher needs a key.
+
+**Attacked** by reading the units and the rule. `make deploy-check` passes with the new templates.

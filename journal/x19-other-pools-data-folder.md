@@ -14,3 +14,5 @@ temporary folders. `init` and `run` note those that they see in the folder of jo
 
 **Cost.** A `stat` for each folder on the path of a request, a pass over `/proc` for each sandbox, and a mount for each agent. A data folder on
 a disk that hangs can hold up the start of other agents' ranks on that computer. A folder whose agent was never seen running is, to a command, like any copy of one.
+
+**Attacked** by reading only. Nothing was found.

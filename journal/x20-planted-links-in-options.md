@@ -19,3 +19,5 @@ of which the user has a record. `--events` takes a link to `/dev/stdout` again.
 have been a job's, so now every link is that leads out of its own folder, but for the system's and those directly in the home folder or in a hidden
 one. A job could also turn away a link that `--hide` names, so the folder of jobs keeps all that such a path has led to. The test is
 `tests/bugs/security/links-from-elsewhere.py`. Private software behind such a link now needs `--allow-read`.
+
+**Attacked** by reading, and with a closed virtual environment on the path. Nothing was found.

@@ -16,3 +16,5 @@ rank, and keeps the old file if one there is replaced by another. What ranks rea
 commands too. So does one at the top, if that has over 1,000 entries or `--allow-write` names one that is yet to be made. To list every folder so would
 hide new inputs. The kernel could judge by mode only on an idmapped mount, which takes root.
 `tests/bugs/security/later-private-file-in-folder.py` is expected to fail.
+
+**Attacked** by reading, and with closed projects and environments at the top of the home folder, which still work.

@@ -10,3 +10,5 @@ The canary is a hash of it, and the early bytes are ChaCha20's under it.
 **Test.** `tests/bugs/security/canary-follows-launch-time.py`.
 
 **Cost.** One more variable. A wrapper that empties the environment leaves only the time of the launch again.
+
+**Attacked** by reading only. A job that a job launches gets a key of its own, and a restart keeps the old one.

@@ -10,3 +10,5 @@
 **Test.** `tests/bugs/security/head-agent-ignores-hide.py`.
 
 **Cost.** What was hidden once stays so for ranks on that agent, until its link in `hidden` is removed.
+
+**Attacked** by reading only. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/early-random-bytes.py`.
 
 **Cost.** One small file for each such command line.
+
+**Attacked** by reading only. Each process of a rank has a new private folder, so a replay from the start counts from 1 again.

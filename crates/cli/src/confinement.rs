@@ -114,11 +114,25 @@ impl Confinement {
 pub fn grants_of(program: &Program, given: Grants) -> Result<Grants> {
     let basis = policy(&Grants([program.all_grants().0, given.0.clone()].concat()), None)?;
     let of = |app: &App| holdfast_sandbox::software(&app.path, &program.environment_of(app), &basis);
-    let software = BTreeSet::from_iter(program.apps.iter().flat_map(of)).into_iter().map(|path| (path, Access::Read));
-    let mut grants = Grants(software.chain(grants_of_this_computer(&basis)).chain(given.0).collect());
+    let project = basis.project_of(&program.directory).filter(|_| closes_all_files());
+    let needed = BTreeSet::from_iter(program.apps.iter().flat_map(of).chain(project));
+    let mut grants = Grants(
+        needed
+            .into_iter()
+            .map(|path| (path, Access::Read))
+            .chain(grants_of_this_computer(&basis))
+            .chain(given.0)
+            .collect(),
+    );
     token_files().for_each(|file| grants.hide(&file));
     hidden_paths::remember_data_folders();
     Ok(grants)
+}
+
+/// Under a umask of 077, modes do not tell the inputs and libraries of the user's project from secrets.
+fn closes_all_files() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    status.lines().any(|line| line.starts_with("Umask:") && line.ends_with("77"))
 }
 
 /// Those that depend on no program. `basis` tells where the job may write.

@@ -112,6 +112,12 @@ impl Policy {
         ))
     }
 
+    /// The folder at the top of a home folder that has `directory` in it, unless that is hidden.
+    pub fn project_of(&self, directory: &Path) -> Option<PathBuf> {
+        let is_on_top = |it: &&Path| self.private_files.homes.iter().any(|home| Some(&**home) == it.parent());
+        directory.ancestors().find(is_on_top).filter(|it| self.access(it) == Access::Read).map(Path::to_owned)
+    }
+
     fn hide_private_files(&mut self, home: &Path, grants: &Grants) -> io::Result<()> {
         self.hide_names(home, ".");
         let is_the_jobs = grants.0.contains(&(home.into(), Access::Write));

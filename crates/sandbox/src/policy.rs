@@ -100,7 +100,8 @@ impl Policy {
 
     /// Gives `path` at most this access. Narrower rules stay.
     pub fn restrict(&mut self, path: &Path, access: Access) {
-        if self.access(path) > access {
+        // What only its mode hides needs the rule, or a later grant of its folder would open it.
+        if self.access_by_name(path) > access {
             self.rules.insert(path.into(), access);
         }
     }
@@ -158,12 +159,16 @@ impl Policy {
 
     /// What may be done to `path`.
     pub fn access(&self, path: &Path) -> Access {
-        let is_hidden = |at: &Path| self.has_hidden_name(at) || is_data_folder(at);
-        let decides = |at: &Path| self.rules.get(at).copied().or_else(|| is_hidden(at).then_some(Access::Hidden));
-        match path.ancestors().find_map(decides).unwrap_or(Access::Hidden) {
+        match self.access_by_name(path) {
             Access::Read if self.private_files.includes(path) => Access::Hidden,
             access => access,
         }
+    }
+
+    fn access_by_name(&self, path: &Path) -> Access {
+        let is_hidden = |at: &Path| self.has_hidden_name(at) || is_data_folder(at);
+        let decides = |at: &Path| self.rules.get(at).copied().or_else(|| is_hidden(at).then_some(Access::Hidden));
+        path.ancestors().find_map(decides).unwrap_or(Access::Hidden)
     }
 
     /// The paths from which on the job may write.
@@ -214,7 +219,9 @@ impl Policy {
     fn private_paths(&self) -> io::Result<Vec<PathBuf>> {
         let mut found = Vec::new();
         for home in self.private_files.homes.iter().filter(|home| self.access(home) == Access::Read) {
-            found.extend(self.private_files.find(home, |path| self.rules.contains_key(path))?);
+            let is_decided =
+                |it: &Path| self.rules.contains_key(it) || it.parent() == Some(home) && self.has_hidden_name(it);
+            found.extend(self.private_files.find(home, &is_decided)?);
         }
         Ok(found)
     }
@@ -240,13 +247,16 @@ impl Policy {
 
     /// The rules for what exists now, all that is private included, and for the writable folders that lead to them.
     pub(crate) fn existing_rules(&self) -> io::Result<BTreeMap<PathBuf, Access>> {
-        let own = self.own_paths()?;
-        let access = |path: &Path| if own.contains(path) { Access::Hidden } else { self.access(path) };
+        let (mut covered, private, files) = (self.own_paths()?, self.private_paths()?, &self.private_files);
+        // The search may have been made for another of the job's policies.
+        let is_unwanted = |it: &&PathBuf| !files.is_granted(it) && !files.is_in_use(it) && it.is_dir();
+        covered.extend(private.iter().filter(is_unwanted).cloned());
+        let access = |path: &Path| if covered.contains(path) { Access::Hidden } else { self.access(path) };
         // The folders round these may have been closed since they were granted.
         let granted = self.private_files.granted.iter().filter(|path| self.access(path) == Access::Read);
-        let known = self.rules.keys().chain(&own).chain(granted).cloned();
+        let known = self.rules.keys().chain(&covered).chain(granted).cloned();
         let mut rules = BTreeMap::new();
-        for path in BTreeSet::from_iter(known.chain(self.private_paths()?)) {
+        for path in BTreeSet::from_iter(known.chain(private)) {
             let narrows = path.parent().is_some_and(|folder| access(&path) < access(folder));
             let real = if narrows { unless_absent(&path, path.canonicalize())? } else { path.canonicalize().ok() };
             if real.as_ref() == Some(&path) {
@@ -316,6 +326,29 @@ mod tests {
         ] {
             assert_eq!(policy.access(path.as_ref()), access, "{path}");
         }
+    }
+
+    #[test]
+    fn the_search_enters_no_hidden_folder_and_covers_a_folder_of_private_files_once() {
+        use std::os::unix::fs::PermissionsExt;
+        let folder = tempfile::tempdir().unwrap();
+        let home = resolved(folder.path());
+        let make = |name: &str, mode| {
+            let path = home.join(name);
+            std::fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::fs::write(&path, "")).unwrap();
+            for it in path.ancestors().take_while(|it| *it != home) {
+                std::fs::set_permissions(it, PermissionsExt::from_mode(if it == path { mode } else { 0o755 })).unwrap();
+            }
+        };
+        [".cache/key", "data/key"].iter().for_each(|name| make(name, 0o600));
+        (0..200).for_each(|number| make(&format!("data/many/{}/{number}", number % 4), 0o600));
+        make("data/grid", 0o644);
+        let mut policy = Policy::uniform(Read);
+        policy.hide_names(&home, ".");
+        policy.private_files.homes.push(home.clone());
+        assert_eq!(policy.private_paths().unwrap(), ["data/key", "data/many"].map(|it| home.join(it)));
+        let rules = policy.existing_rules().unwrap();
+        assert!([".cache", "data/key", "data/many"].iter().all(|it| rules[&home.join(it)] == Hidden));
     }
 
     #[test]

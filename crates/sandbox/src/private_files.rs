@@ -11,6 +11,8 @@ use std::sync::{Arc, Mutex};
 
 /// A search of more entries is made once for a job, and not for each of its processes.
 const REPEATED_MAX: usize = 2_000;
+/// Each is a mount for every process. A folder that has more, and nothing else, is covered as a whole.
+const COVERS_MAX: usize = 100;
 /// By `statfs`: NFS, SMB (three kinds), Lustre, GPFS, BeeGFS, Ceph, PanFS, Weka, AFS, GFS2, OCFS2, 9P and FUSE.
 const NETWORKED: [u32; 15] = [
     0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x0bd00bd0, 0x47504653, 0x19830326, 0x00c36400, 0xaad7aaea, 0x18031977,
@@ -72,32 +74,61 @@ impl PrivateFiles {
         !inner.iter().any(|it| self.granted.contains(*it)) && closed.next().is_some_and(|it| !self.is_in_use(it))
     }
 
-    /// The outermost private paths in `home`. It passes over those for which `has_rule` holds.
-    pub fn find(&self, home: &Path, has_rule: impl Fn(&Path) -> bool) -> io::Result<Vec<PathBuf>> {
+    /// Whether `path` lies in, or is, a granted folder of a home folder.
+    pub fn is_granted(&self, path: &Path) -> bool {
+        path.ancestors().take_while(|it| !self.homes.iter().any(|home| home == it)).any(|it| self.granted.contains(it))
+    }
+
+    /// What to cover in `home`: the outermost private paths, or a folder of many with nothing else in it. It passes over
+    /// the paths for which `is_decided` holds.
+    pub fn find(&self, home: &Path, is_decided: &dyn Fn(&Path) -> bool) -> io::Result<Vec<PathBuf>> {
         let mut known = self.searches.0.lock().expect("a panic aborts");
         if let Some(found) = known.get(home) {
             return Ok(found.clone());
         }
         let Ok(device) = home.metadata().map(|it| it.dev()) else { return Ok(Vec::new()) };
-        let (mut found, mut folders, mut count) = (Vec::new(), vec![home.to_owned()], 0);
-        while let Some(folder) = folders.pop() {
-            for entry in unless_unreadable(folder.read_dir())?.into_iter().flatten() {
-                let Some(entry) = unless_unreadable(entry)? else { break };
-                let path = entry.path();
-                count += 1;
-                if self.granted.contains(&path) || has_rule(&path) {
-                    continue;
-                }
-                match unless_unreadable(entry.metadata())? {
-                    Some(it) if is_closed(&it) => found.extend((!self.is_in_use(&path)).then_some(path)),
-                    // A mounted bucket or server may have no end.
-                    Some(it) if it.is_dir() && (it.dev() == device || !is_networked(&path)) => folders.push(path),
-                    _ => {}
-                }
+        let mut search = Search { files: self, is_decided, device, found: Vec::new(), count: 0 };
+        search.enter(home)?;
+        known.extend((search.count > REPEATED_MAX).then(|| (home.to_owned(), search.found.clone())));
+        Ok(search.found)
+    }
+}
+
+struct Search<'a> {
+    files: &'a PrivateFiles,
+    is_decided: &'a dyn Fn(&Path) -> bool,
+    device: u64,
+    found: Vec<PathBuf>,
+    count: usize,
+}
+
+impl Search<'_> {
+    /// Returns whether a job may have a use for anything in `folder`.
+    fn enter(&mut self, folder: &Path) -> io::Result<bool> {
+        let (mut is_of_use, mut folders) = (false, Vec::new());
+        for entry in unless_unreadable(folder.read_dir())?.into_iter().flatten() {
+            let Some(entry) = unless_unreadable(entry)? else { break };
+            let path = entry.path();
+            self.count += 1;
+            let is_searched = !self.files.granted.contains(&path) && !(self.is_decided)(&path);
+            match if is_searched { unless_unreadable(entry.metadata())? } else { None } {
+                Some(it) if is_closed(&it) && self.files.is_in_use(&path) => is_of_use = true,
+                Some(it) if is_closed(&it) => self.found.push(path),
+                // A mounted bucket or server may have no end.
+                Some(it) if it.is_dir() && (it.dev() == self.device || !is_networked(&path)) => folders.push(path),
+                _ => is_of_use = true,
             }
         }
-        known.extend((count > REPEATED_MAX).then(|| (home.to_owned(), found.clone())));
-        Ok(found)
+        for inner in folders {
+            let start = self.found.len();
+            if self.enter(&inner)? {
+                is_of_use = true;
+            } else if self.found.len() - start > COVERS_MAX {
+                self.found.truncate(start);
+                self.found.push(inner);
+            }
+        }
+        Ok(is_of_use)
     }
 }
 

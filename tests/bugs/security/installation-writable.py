@@ -13,7 +13,11 @@ def test(lab):
     text = lab.run("run", "-n", 1, lab.probe, *[word for name in names for word in ("write", f"dist/bin/{name}", "changed")])
     need("holdfast-restore: Permission denied" in text, "the control went wrong: " + text[-300:])
     written = [name for name in names if f"dist/bin/{name}: done" in text]
-    return ["a rank wrote " + ", ".join(written) + " in dist/bin"] * bool(written)
+    # Root loads the units that are there.
+    shared = lab.run("run", "-n", 1, lab.probe, "write", unit := "dist/share/holdfast-agent.service", "changed")
+    need(f"write {unit}: " in shared, "the job did not run: " + shared[-300:])
+    return (["a rank wrote " + ", ".join(written) + " in dist/bin"] * bool(written)
+            + [f"a rank wrote {unit}"] * (f"{unit}: done" in shared))
 
 
 main(test, "the installation is read-only")

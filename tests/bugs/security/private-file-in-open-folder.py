@@ -24,6 +24,7 @@ def test(lab):
     lab.file("home/Downloads/late.pem", lab.canary + "\n", 0o600), (lab.job / "go").touch()
     texts = {"a small": lab.finish(job)}
     # More than the job has descriptors, and than is searched for each process.
+    lab.file("home/data/2024/many/open", "")
     for number in range(2100):
         os.close(os.open(lab.home / f"data/2024/many/{number}", os.O_CREAT, 0o600))
     texts["a large"] = lab.finish(start(*steps(private + usable), before=["prlimit", "--nofile=2048"]))
