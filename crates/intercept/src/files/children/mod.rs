@@ -26,7 +26,6 @@ use transcript::{Observation, Transcript};
 
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
-pub(super) use starts::note_request;
 
 /// About five seconds.
 const PAUSES_UNSAID: u64 = 20_000;
@@ -36,6 +35,8 @@ struct Children {
     starts: u64,
     /// The keys of those since the rank last had no child.
     unended: Vec<u64>,
+    /// One was started while `SIGCHLD` was handled or ignored, as gfortran does. It has the rank's own streams.
+    has_handled_ends: bool,
     all: Vec<Child>,
     /// The inodes of the pipes that may lead to them.
     pipes: BTreeSet<u64>,
@@ -54,6 +55,7 @@ struct Child {
 
 static IS_TRANSCRIBING: AtomicBool = AtomicBool::new(false);
 static IS_AWAITING: AtomicBool = AtomicBool::new(false);
+static HAS_UNENDED: AtomicBool = AtomicBool::new(false);
 
 /// No handler runs meanwhile, since it might want them too.
 fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
@@ -64,6 +66,7 @@ fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
     let result = act(children);
     IS_TRANSCRIBING.store(children.transcript.as_ref().is_some_and(Transcript::is_whole), Relaxed);
     IS_AWAITING.store(IS_TRANSCRIBING.load(Relaxed) || children.all.iter().any(|it| it.pid.is_some()), Relaxed);
+    HAS_UNENDED.store(!children.unended.is_empty(), Relaxed);
     drop(guard);
     mask(libc::SIG_SETMASK, signals);
     result
@@ -106,7 +109,6 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     holdfast_rank::defer_snapshots(true);
     let key = with_children(|children| {
         children.starts += 1;
-        children.unended.push(children.starts * KEYS);
         children.starts * KEYS
     });
     let (guard, past) = announce(&mut files, key);
@@ -134,7 +136,11 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     }
     let started = observe(libc::SYS_fork, 0, || (started, Vec::new())).0;
     let pid = started.ok().filter(|_| on_end != libc::SIG_IGN).map(|pid| pid as pid_t);
-    with_children(|children| children.all.push(Child { pid, destinations, monitor }));
+    with_children(|children| {
+        children.all.push(Child { pid, destinations, monitor });
+        children.unended.push(key);
+        children.has_handled_ends |= on_end != libc::SIG_DFL;
+    });
     drop(files);
     if started.is_err() {
         end_transcript_if_last();
@@ -338,14 +344,28 @@ fn end_transcript_if_last() {
     }
     let is_whole = IS_TRANSCRIBING.load(Relaxed);
     with_children(|children| children.transcript.take()).into_iter().for_each(Transcript::end);
-    // While the files are entered no other thread starts a child, and `/proc` is the kernel's.
-    let Some(files) = enter_out_of_turn().filter(|_| !has_real_children()) else { return };
-    let mut ended = with_children(|children| std::mem::take(&mut children.unended));
-    if is_whole || starts::have_left_processes() {
-        ended.clear();
+    if is_whole {
+        with_children(|children| children.unended.clear());
+    } else if let Some(_files) = enter_out_of_turn() {
+        note_end();
     }
-    drop(files);
-    ended.into_iter().for_each(|key| holdfast_rank::leave_record(key + ENDED, &[]));
+}
+
+/// Records that the children have done all that they would, if that is so. The files must be entered, so that no other
+/// thread starts one, and `/proc` is the kernel's.
+fn note_end() {
+    if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !has_real_children() {
+        let ended = with_children(|children| std::mem::take(&mut children.unended));
+        if !starts::have_left_processes() {
+            ended.into_iter().for_each(|key| holdfast_rank::leave_record(key + ENDED, &[]));
+        }
+    }
+}
+
+/// Runs before each request to the launcher. A handler may have collected the last child meanwhile.
+pub(super) fn note_request() {
+    starts::note_going_on();
+    note_end();
 }
 
 /// Passes on what is left of the children's output. A rank that ends well waits, as `mpiexec` does, while any has its stdout or stderr.
@@ -358,19 +378,27 @@ pub(super) fn finish(waits: bool) {
         std::mem::take(&mut children.all)
     });
     all.retain(|child| child.monitor.is_some());
-    if waits && !all.is_empty() {
+    let has_handled_ends = waits && with_children(|children| children.has_handled_ends);
+    if has_handled_ends || waits && !all.is_empty() {
         inheritance::close_channels(&with_children(|children| children.pipes.clone()));
     }
     let mut pauses = 0u64;
+    let mut pause = || {
+        monitor::pause();
+        pauses += 1;
+        // Not by a request, since timing decides this.
+        if pauses == PAUSES_UNSAID {
+            let text = b"holdfast: a rank has ended, and waits for a child process that it has left running\n";
+            super::borrowed(2).and_then(|stderr| super::write_all(stderr, text)).ok();
+        }
+    };
+    let monitors = Vec::from_iter(all.iter().flat_map(|child| &child.monitor).map(|monitor| monitor.pid));
+    while has_handled_ends && has_real_children() && starts::has_printing_child(&monitors) {
+        (0..100).for_each(|_| pause());
+    }
     for child in &mut all {
         while waits && child.monitor.as_mut().is_some_and(Monitor::has_printers) {
-            monitor::pause();
-            pauses += 1;
-            // Not by a request, since timing decides this.
-            if pauses == PAUSES_UNSAID {
-                let text = b"holdfast: a rank has ended, and waits for a child process that it has left running\n";
-                super::borrowed(2).and_then(|stderr| super::write_all(stderr, text)).ok();
-            }
+            pause();
         }
         child.pass_on_output();
     }

@@ -2,6 +2,7 @@
 
 use holdfast_files::wire::{Request, frame, script};
 use holdfast_rank::{earlier_record, leave_record};
+use rustix::fs::{Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, getpgrp, getpid, test_kill_process_group};
 use rustix::time::{ClockId, clock_gettime};
@@ -11,6 +12,7 @@ use std::time::Duration;
 use super::guard::{Guard, Standing, monitor_name};
 use super::monitor::pause;
 use crate::files::Files;
+use crate::files::order::enter_out_of_turn;
 
 /// Each start has so many keys: for a [`Start`], for the fact that the rank has gone on to use files, for a transcript, and for
 /// the fact that all children have ended.
@@ -41,7 +43,7 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
         leave_record(key, &frame(&(now, getpgrp().as_raw_pid(), &here)));
     }
     if !super::has_real_children() || LAST_START.swap(0, Relaxed) == 0 {
-        note_request();
+        note_going_on();
         FIRST_START.store(key, Relaxed);
     }
     // A record is stable before the next request leaves.
@@ -73,10 +75,13 @@ struct Process {
     group: i32,
 }
 
+/// Not by `opendir`, since the program's heap must not depend on timing.
 fn processes() -> impl Iterator<Item = Process> {
-    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(|entry| {
-        let id = entry.file_name().to_str()?.parse().ok()?;
-        let status = String::from_utf8_lossy(&std::fs::read(entry.path().join("stat")).ok()?).into_owned();
+    let open = |path: &str| rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty());
+    open("/proc").and_then(Dir::new).into_iter().flatten().flatten().filter_map(move |entry| {
+        let (id, mut bytes) = (entry.file_name().to_str().ok()?.parse().ok()?, [0; 256]);
+        let length = rustix::io::read(open(&format!("/proc/{id}/stat")).ok()?, &mut bytes).ok()?;
+        let status = String::from_utf8_lossy(&bytes[..length]).into_owned();
         let mut fields = status.rsplit(')').next()?.split_whitespace();
         let (is_zombie, parent, group) =
             (fields.next()? == "Z", fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
@@ -92,6 +97,21 @@ pub(super) fn have_left_processes() -> bool {
     living.is_empty() || living.iter().any(|it| it.id != rank && it.parent != rank)
 }
 
+/// Whether a child other than these `monitors` has the rank's stdout or stderr for one of its own.
+pub(super) fn has_printing_child(monitors: &[i32]) -> bool {
+    let pipes = |id: i32| {
+        let inode = move |number| rustix::fs::stat(format!("/proc/{id}/fd/{number}")).ok();
+        [1, 2]
+            .into_iter()
+            .filter_map(inode)
+            .filter(|it| FileType::from_raw_mode(it.st_mode).is_fifo())
+            .map(|it| it.st_ino)
+    };
+    let (_files, rank) = (enter_out_of_turn(), getpid().as_raw_pid());
+    let mut children = processes().filter(|it| it.parent == rank && !monitors.contains(&it.id));
+    children.any(|child| pipes(child.id).any(|pipe| pipes(rank).any(|own| own == pipe)))
+}
+
 /// Whether only zombies are left of the first run's process group, and of the monitors of any later runs. That may take a moment.
 fn have_ended(group: i32, first_start: u64) -> bool {
     let monitor = format!("({}) ", monitor_name(first_start));
@@ -104,8 +124,7 @@ fn have_ended(group: i32, first_start: u64) -> bool {
     })
 }
 
-/// Runs before each request to the launcher.
-pub(in crate::files) fn note_request() {
+pub(super) fn note_going_on() {
     if let last @ 1.. = LAST_START.swap(0, Relaxed) {
         (FIRST_START.load(Relaxed)..=last).step_by(KEYS as usize).for_each(|key| leave_record(key + WENT_ON, &[]));
     }
