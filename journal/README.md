@@ -213,6 +213,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M42: commands and children lack their rank's environment and open files](m42-children-inherit-too-little.md)
 - [M43: a mutex with priority inheritance hangs a restored rank](m43-mutexes-after-a-restore.md)
 - [M44: a thread's file call waits while the first thread waits in MPI](m44-thread-file-waits-for-mpi.md)
+- [M46: ordinary Python did not replay what it did before it joined](m46-early-habits-stop-replay.md)
+- [M47: a shared temporary file with a 0 in its path was split](m47-shared-name-with-a-zero.md)
 - [M50: a rank that has used Python's forkserver does not replay](m50-forkserver.md)
 - [M51: children that no transcript covers stopped or hung their job](m51-unrecorded-children.md)
 - [M52: a child that waits for its rank's end holds the job](m52-child-awaits-its-rank.md)

@@ -17,9 +17,9 @@ For Python, a hash of all that it has opened is still recorded as it joins, and 
 **Rejected.** Joining at the first read: wrappers would break. Starting again with recorded contents: the first attempt has printed by then.
 
 **Cost.** Such libraries and early reads pass through the launcher, and a file takes its size in memory while it is open. A long local listing is read again for each buffer.
-A process that looks, before it joins, for a name that holds the time or its id now stops the job if it replays from its start.
 
 **Open.** A library that is loaded only as a dependency is the machine's (`needed-library-replays-newer-file.py`): the loader opens it by calls of its own. A copy has no `$ORIGIN`.
 Before joining, so are Python's modules, files over 256 MiB, and what is read by other threads, by a wrapper's children, or while a child runs.
 
 **Attacked** by running `dlopen` of a library that finds another by `$ORIGIN`; `time` and `strace` as wrappers; and `numpy.load`, also mapped, with a file left open across a restore. All work.
+Names with the time or an id, stored bytecode, written modules and `rmtree` did not, and a listing was the machine's once the process had written a log there: see [M46](m46-early-habits-stop-replay.md).

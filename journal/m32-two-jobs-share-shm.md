@@ -17,3 +17,5 @@ The same rule for `/tmp`: jobs pass files to each other there, and commands use 
 **Tests.** `two-jobs-share-shm.py` and `two-jobs-share-pids.py` in `tests/bugs/process`, and a unit test for the change of launcher.
 
 **Open.** Commands and scripts take no part, and the locks end with their launcher. `tests/bugs/process/two-jobs-share-tmp.py` shows a fixed name in `/tmp`, and is expected to fail.
+
+**Attacked** only by reading, which found nothing. The archive's tests, which use `/dev/shm`, pass.

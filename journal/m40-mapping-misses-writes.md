@@ -13,3 +13,5 @@ until that rank has closed the file.
 
 **Open.** A writer that opens the file later, or a command, is not followed (`tests/bugs/process/mapping-misses-later-writer.py`). Nor are ranks that order themselves by files.
 Watching every mapping would make each message of each program with a mapped input wait for the launcher; that would have to tell the rank instead.
+
+**Attacked** only by reading, which found nothing.

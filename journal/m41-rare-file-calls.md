@@ -14,3 +14,5 @@ its own rank's renames. `/proc/self/fd/N` is opened afresh, and can be linked. O
 **Limits.** A mask that a script has set is not seen. On a named pool, linking an `O_TMPFILE` fails with `EXDEV` if the job's directory is on another file system.
 
 **Test.** `tests/bugs/process/rare-file-calls-differ.py`.
+
+**Attacked** only by reading, which found nothing.

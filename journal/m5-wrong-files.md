@@ -21,7 +21,7 @@
 - A rank claims its process id when it first asks for it. If that is taken, it gets one above the kernel's range.
 - `MPI_LOCALRANKID` and `OMPI_COMM_WORLD_LOCAL_RANK` are the rank in the world, which agrees with one `/tmp`. Scripts need that, since they all run at the launcher.
 - After `MPI_Comm_split_type`, a rank claims a temporary name that it truncates or removes before it has read or written it. If the path holds a 0, which is its rank on the node,
-  so does any other way to make it: appending, `O_EXCL`, a link, a rename, `mkdir`. An opening for both reading and writing, which is Fortran's for any file, is judged by its first use.
+  so does any other way to make it: appending, `O_EXCL`, a link, a rename, `mkdir`. An opening that does not truncate, such as Fortran's, is judged by its first use.
   After `MPI_Get_processor_name` alone, it takes both a truncation and a 0.
 - If another rank has made the name in the same way, the rank gets a file of its own. One that it neither reads nor removes was meant to be shared, so the rank exits with 1.
   A command that names such a file stops the job.
@@ -39,4 +39,5 @@ but ranks that append to one log, or write their parts of one file, would get ot
 since every rank is its node's first; the former needs a file for each, and the latter one for all. They get one (`tmp-name-not-truncated.py`). A file that is read first, or continued at its end, is likewise taken for shared.
 Only a true rank on the node would tell them apart, and that would promise shared memory between ranks that move.
 
-**Attacked** by running gfortran's `unknown`, `new` and `delete` on four ranks without barriers, which found nothing.
+**Attacked** by running gfortran's `unknown`, `new` and `delete` on four ranks without barriers, which found nothing. Ranks that share a name with a 0 on purpose were split silently, which is
+[M47](m47-shared-name-with-a-zero.md). By reading, `MPI_File_open` is safe, since only its first rank creates the file.

@@ -15,3 +15,5 @@ there, is not written again (`intercept/src/files/early.rs`). What is still open
 **Tests.** `tests/bugs/process/early-write-is-doubled.py` and `tests/bugs/process/scandirat-replays-newer-folder.py`.
 
 **Open.** Children before joining (`tests/bugs/process/early-command-is-doubled.py`), files that are opened for reading and writing, a rank that is lost before it has recorded anything, and calls without libc.
+
+**Attacked** with a write that only the first process makes, which stopped the replay ([M46](m46-early-habits-stop-replay.md)), and with `logging` and `tempfile`, which work.

@@ -7,3 +7,5 @@
 **Fix.** `tmpfile` is interposed, and falls back on our `mkstemp` (`intercept/src/temporary_names.rs`). It costs nothing.
 
 **Test.** `tests/bugs/process/tmpfile-without-kernel-help.py`.
+
+**Attacked** only by reading, which found nothing.

@@ -14,3 +14,5 @@ appended to its contents, are recorded, since they may hold a time. So its later
 
 **Open.** A file that is longer, lies elsewhere, has a duplicate descriptor or is open for reading too, and so may be mapped or locked (`tests/bugs/process/early-store-voids-checkpoint.py`).
 Refusing the snapshot would leave such jobs without checkpoints also where all machines share the file.
+
+**Attacked** with a log that is named by the process id and a replay from the start, which works.

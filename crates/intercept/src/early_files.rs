@@ -19,10 +19,16 @@ static READ_EARLY: AtomicU64 = AtomicU64::new(0);
 /// Of a longer file, the hash has the start and the time of modification.
 const HASHED_MAX: usize = 16 << 20;
 
+/// Whether this is a Python that has run before it joined. Its replay may leave out a write whose file is there by then, so the
+/// same outcomes are recorded with and without one.
+pub(crate) fn has_opened() -> bool {
+    HAS_OPENED.load(Relaxed)
+}
+
 /// Stops the job if the rank's first process had found other files.
 pub(crate) fn check_reads(rank: u32) {
     let read = READ_EARLY.load(Relaxed).to_le_bytes();
-    if HAS_OPENED.load(Relaxed) && holdfast_rank::outcome(Kind::MachineFile as u8, || read) != read {
+    if has_opened() && holdfast_rank::outcome(Kind::MachineFile as u8, || read) != read {
         let problem = format!(
             "rank {rank} cannot replay: files that it reads before it joins the job have changed. Import mpi4py in the \
              script that Python is started with, or start it with `python -m mpi4py`"
@@ -50,7 +56,8 @@ fn note_read(path: &[u8], descriptor: c_int) -> rustix::io::Result<()> {
 
 /// Tells the user, now that the process has attached, if it has written a file already.
 pub(crate) fn report() {
-    if let Some(name) = WRITTEN_EARLY.get().map(|name| files::first_name(name)) {
+    let name = has_opened().then(|| files::first_name(WRITTEN_EARLY.get().map_or("", String::as_str)));
+    if let Some(name) = name.filter(|name| !name.is_empty()) {
         files::report(|| {
             format!(
                 "wrote {name} before it joined the job, so on its own machine and unprotected. Import mpi4py in the \

@@ -54,6 +54,11 @@ impl Borrowed {
         self.0.may_be_repeating()
     }
 
+    /// Whether an earlier process of the rank is known to have joined, by what it has recorded.
+    pub fn has_joined_before(&self) -> bool {
+        self.0.link.ticket.replay.available(&self.0.link.arena) > 0
+    }
+
     /// The outcome of this `kind` that an earlier process of the rank recorded as it joined, if it did.
     pub fn first_outcome(&self, kind: u8) -> Option<Vec<u8>> {
         let (arena, mut replay) = (&self.0.link.arena, self.0.link.ticket.replay);

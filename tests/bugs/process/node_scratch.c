@@ -1,4 +1,5 @@
-/* Ranks use a file in a temporary folder, argv[2], in the way that argv[1] says. It is right on one machine and on many. */
+/* Ranks use a file in a temporary folder, argv[2], in the way that argv[1] says. It is right on one machine and on many.
+   argv[3] may name the file. */
 #include <dirent.h>
 #include <fcntl.h>
 #include <stdlib.h>
@@ -63,12 +64,13 @@ int main(int argc, char **argv) {
     sprintf(name, has_folder ? "%s/data" : "%s", folder);
     if (!strcmp(how, "log") || !strcmp(how, "parts")) strcpy(name, "all");
     if (!strcmp(how, "turns") || !strcmp(how, "input")) strcpy(name, "step.000");
+    if (argc > 3) strcpy(name, argv[3]);
     CHECK(chdir(argv[2]) == 0);
     for (int turn = 0; turn < size; turn++) {
         if (rank == turn) make(how);
         MPI_Barrier(MPI_COMM_WORLD);
     }
-    int own = sum();
+    int own = strcmp(how, "elected") ? sum() : open(name, O_WRONLY | O_CREAT | O_EXCL, 0644) >= 0;
     MPI_Allreduce(&own, &total, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
     for (int turn = 0; has_folder && turn < size; turn++) {
         if (rank == turn) {

@@ -16,7 +16,8 @@ def test(folder):
         if control and control.stdout != f"{right}\n":
             raise CannotRun(f"{case}: stock MPICH printed {control.stdout!r}")
         job = Job(fresh(folder, case), "-n", 3, program, case, scratch := fresh(folder, f"{case}-tmp"))
-        if (job.wait(), job.stdout) != (0, f"{right}\n") or case == "folder" and os.listdir(scratch):
+        # These are also the calls of ranks that share a log, so the job must say that it cannot tell.
+        if (job.wait(), job.stdout) != (int(case == "appended"), f"{right}\n") or case == "folder" and os.listdir(scratch):
             wrong.append(f"{case}: exit code {job.wait(0)} and {job.stdout.strip()} for {right}")
     return not wrong, "; ".join(wrong) or "each rank read what it should"
 

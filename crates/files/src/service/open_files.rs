@@ -347,7 +347,7 @@ impl OpenFiles {
                     }
                 }
             }
-            Request::List { .. } => return disk::list(file),
+            Request::List { new_since, .. } => return disk::list(file, new_since),
             Request::SetMode { .. } | Request::SetTimes { .. } if !changeable => {
                 self.notice = Some(self.paths.policy.refusal(name.as_ref(), Access::Write));
                 return Err(Errno::PERM);
@@ -474,7 +474,7 @@ fn handle_of(request: &Request) -> Option<Handle> {
         | Request::Grant { handle }
         | Request::Release { handle, .. }
         | Request::Persist { handle }
-        | Request::List { handle }
+        | Request::List { handle, .. }
         | Request::SetMode { target: Target::Open(handle), .. }
         | Request::SetTimes { target: Target::Open(handle), .. } => Some(handle),
         _ => None,

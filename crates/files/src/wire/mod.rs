@@ -115,6 +115,8 @@ pub enum Request<'a> {
     /// Answered by [`Answer::Entries`].
     List {
         handle: Handle,
+        /// An entry with a digit in its name gets the inode 0 if its file was made after this time, in nanoseconds.
+        new_since: Option<i64>,
     },
     /// Answered by [`Answer::Status`].
     Status {
@@ -236,8 +238,12 @@ pub enum Creation {
     Replace,
     /// It is removed, to make way.
     Removal,
-    /// It is written to.
+    /// It is changed in some other way.
     Add,
+    /// It is first written at this offset.
+    WriteAt(u64),
+    /// It is appended to.
+    Append,
     /// None may be there.
     New,
     /// `mkdir`.

@@ -340,7 +340,7 @@ impl Files {
             _ => match (&mut description.backing, operation) {
                 (Backing::Job { handle, path, entries }, Operation::List(into)) => {
                     if entries.is_none() || description.position == Some(0) {
-                        let answer = self.client.request(&Request::List { handle: *handle })?;
+                        let answer = self.client.request(&Request::List { handle: *handle, new_since: None })?;
                         let Answer::Entries(listed) = answer else { unreachable!("a listing gives entries") };
                         *entries = Some(self.as_rank_sees(path, listed));
                     }

@@ -3,15 +3,17 @@
 //! Nothing can be recorded yet, but the launcher's replies replay. So the process borrows the rank's streams for each call.
 //! It may be a wrapper, whose child or successor joins. So all that it gets is the kernel's: a file is a copy in memory.
 
+mod folders;
+
 use holdfast_files::client::{Client, Direct, Link};
-use holdfast_files::wire::{Answer, Entry, FileId, Grant, Request, Status};
+use holdfast_files::wire::{Answer, Entry, Grant, Request, Status};
 use holdfast_rank::Borrowed;
 use libc::c_int;
-use rustix::fs::{FileType, MemfdFlags, Mode, OFlags, SeekFrom, Timespec, Timestamps, memfd_create};
+use rustix::fs::{FileType, MemfdFlags, Mode, OFlags, Timespec, Timestamps, memfd_create};
 use rustix::io::{DupFlags, Errno, Result};
 use rustix::process::{WaitId, WaitIdOptions};
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
@@ -19,13 +21,16 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use super::decode::Call;
 use super::names::{Name, NameOperation, put_link};
 use super::places::{Places, is_bytecode, is_within, tidy};
-use super::{borrowed, structures, write_all};
+use super::{borrowed, write_all};
 use crate::Kind;
 use crate::kernel::{self, Plain};
+use folders::{Folder, Listed};
 
 /// A longer file is read on the machine.
 const COPIED_MAX: u64 = 256 << 20;
 const PIECE: u64 = 1 << 20;
+/// A process that looks for a name so often waits for another to make it.
+const LOOKS_MAX: u32 = 16;
 
 /// The thread whose calls are served: the process's first. Scheduling would decide the order of any other's.
 static SERVED: AtomicI32 = AtomicI32::new(0);
@@ -75,8 +80,22 @@ struct Early {
     changed: BTreeSet<Vec<u8>>,
     /// What it has been told is not there.
     absent: BTreeSet<Vec<u8>>,
-    /// The folder that was listed last.
-    listing: (Vec<u8>, Vec<Entry>),
+    /// What it has not found in a listing, and how often a replay has looked for each such name.
+    unlisted: BTreeSet<Vec<u8>>,
+    looks: BTreeMap<Vec<u8>, u32>,
+    /// What a replay has removed, or left to the job, which may have made it again; and what it has made there since.
+    removed: BTreeSet<Vec<u8>>,
+    remade: BTreeSet<Vec<u8>>,
+    is_replay: Option<bool>,
+    /// The job's start, in nanoseconds.
+    launched: i64,
+    folders: BTreeMap<Vec<u8>, Folder>,
+    stand_ins: Vec<Vec<u8>>,
+    code_changes: i64,
+    /// The name of the last `stat`.
+    looked_at: Vec<u8>,
+    /// What each descriptor of a folder gives.
+    listings: BTreeMap<c_int, (Vec<u8>, Vec<Entry>)>,
 }
 
 /// Serves the calling thread from now on, once libc's calls on names are redirected.
@@ -94,7 +113,17 @@ pub(crate) fn start() {
         agents,
         changed: BTreeSet::new(),
         absent: BTreeSet::new(),
-        listing: Default::default(),
+        unlisted: BTreeSet::new(),
+        looks: BTreeMap::new(),
+        removed: BTreeSet::new(),
+        remade: BTreeSet::new(),
+        is_replay: None,
+        launched: (holdfast_rank::launched().unwrap_or_default() * 1e9) as i64,
+        folders: BTreeMap::new(),
+        stand_ins: Vec::new(),
+        code_changes: 0,
+        looked_at: Vec::new(),
+        listings: BTreeMap::new(),
     })));
     SERVED.store(rustix::thread::gettid().as_raw_nonzero().get(), Relaxed);
 }
@@ -134,6 +163,11 @@ fn open_on_machine(name: Name, flags: c_int, mode: u32) -> Result<usize> {
     Ok(rustix::fs::openat(folder_of(name)?, name.text, flags, mode)?.into_raw_fd() as usize)
 }
 
+fn remove_on_machine(name: Name, is_folder: bool) -> Result<()> {
+    let flags = if is_folder { rustix::fs::AtFlags::REMOVEDIR } else { rustix::fs::AtFlags::empty() };
+    rustix::fs::unlinkat(folder_of(name)?, name.text, flags)
+}
+
 fn throwaway() -> Result<usize> {
     memfd_create(c"repeated", MemfdFlags::CLOEXEC).map(|file| file.into_raw_fd() as usize)
 }
@@ -158,14 +192,29 @@ fn with_streams<T>(ask: impl FnOnce() -> Option<T>) -> Option<T> {
     answer
 }
 
+fn ask_runtime<T>(ask: impl FnOnce(&Borrowed) -> Option<T>) -> Option<T> {
+    with_streams(|| STREAMS.with_borrow(|streams| ask(streams.as_ref()?)))
+}
+
+/// Python reads a module's source or its bytecode, whichever is there; and the loader reads the machine's libraries.
+fn is_code(name: &[u8]) -> bool {
+    is_bytecode(name) || [&b".py"[..], b".pyc", b".so"].iter().any(|end| name.ends_with(end))
+}
+
+/// Whether an earlier process has written all of its outputs that does not go through the launcher.
+fn has_written_outputs() -> bool {
+    ask_runtime(|runtime| runtime.first_outcome(Kind::EarlyOutputs as u8)) == Some(vec![1])
+}
+
 impl Early {
-    /// The launcher's path for it, if it is data in the job's directory.
+    /// The launcher's path for it, if it is in the job's directory.
     fn job_path(&self, name: Name) -> Option<Vec<u8>> {
         let base = match name.folder {
             _ if name.text.starts_with(b"/") => Vec::new(),
             libc::AT_FDCWD => rustix::process::getcwd([]).ok()?.into_bytes(),
             folder => rustix::fs::readlink(format!("/proc/self/fd/{folder}"), []).ok()?.into_bytes(),
         };
+        let base = self.stood_in_for(&base).unwrap_or(base);
         let given =
             if name.text.starts_with(b"/") { name.text.to_vec() } else { [&base, &b"/"[..], name.text].concat() };
         let path = match self.substitute.as_ref().filter(|folder| is_within(&given, folder)) {
@@ -174,40 +223,129 @@ impl Early {
             None => self.places.respell(given),
         };
         let name = tidy(&path);
-        // Python reads a module's source or its bytecode, whichever is there; and the loader reads the machine's libraries.
-        let is_code = is_bytecode(&name) || [&b".py"[..], b".pyc", b".so"].iter().any(|end| name.ends_with(end));
         let is_in = |folder: &Vec<u8>| !folder.is_empty() && is_within(&name, folder);
-        let is_jobs = self.places.is_in_directory(&name) && !self.agents.iter().any(is_in);
-        (is_jobs && !is_code).then_some(path)
+        (self.places.is_in_directory(&name) && !self.agents.iter().any(is_in)).then_some(path)
+    }
+
+    fn is_replay(&mut self) -> bool {
+        self.is_replay = self.is_replay.or_else(|| ask_runtime(|runtime| Some(runtime.may_be_repeating())));
+        self.is_replay == Some(true)
+    }
+
+    fn is_changed(&self, name: &[u8]) -> bool {
+        self.changed.iter().any(|changed| is_within(name, changed))
+    }
+
+    fn is_gone(&self, name: &[u8]) -> bool {
+        let is_removed = |it: &Vec<u8>| is_within(name, it);
+        self.removed.iter().any(is_removed) && !self.remade.contains(name) && !has_had_child()
     }
 
     fn on_name(&mut self, given: Name, operation: NameOperation) -> Option<Result<usize>> {
-        if let NameOperation::Rename { from, .. } = operation {
-            self.changed.extend(self.job_path(from).map(|path| tidy(&path)));
-        }
+        let source = match operation {
+            NameOperation::Rename { from, .. } => self.job_path(from).map(|path| tidy(&path)),
+            _ => None,
+        };
+        self.changed.extend(source);
         let path = self.job_path(given);
+        let name = path.as_deref().map(tidy);
+        if let Some(name) = &name {
+            self.is_replay();
+            if is_code(name) {
+                return self.on_code(given, name, &operation);
+            }
+            if self.is_gone(name) {
+                let NameOperation::Open { flags, .. } = operation else {
+                    return self.on_gone(given, name, &operation);
+                };
+                if flags & libc::O_CREAT == 0 {
+                    return Some(Err(Errno::NOENT));
+                }
+                self.remade.insert(name.clone());
+                if flags & libc::O_ACCMODE != libc::O_WRONLY || !has_written_outputs() {
+                    // All of it will be written again.
+                    remove_on_machine(given, false).ok();
+                }
+            }
+        }
         if let NameOperation::Open { flags, mode } = operation
             && flags & (libc::O_ACCMODE | libc::O_TMPFILE) == libc::O_WRONLY
         {
             let temporary =
-                || Some(tidy(given.text)).filter(|it| given.text[0] == b'/' && self.places.is_workspace(it));
-            let name = path.as_deref().map(tidy).or_else(temporary).filter(|name| !is_bytecode(name))?;
+                || Some(tidy(given.text)).filter(|it| given.text.starts_with(b"/") && self.places.is_workspace(it));
+            let name = name.or_else(temporary).filter(|name| !is_bytecode(name))?;
             self.changed.insert(name.clone());
             return Some(self.open_output(given, name, flags, mode));
         }
-        let path = path?;
-        let name = tidy(&path);
-        let is_changed = self.changed.iter().any(|changed| is_within(&name, changed));
+        let (path, name) = path.zip(name)?;
+        let is_changed = self.is_changed(&name);
+        if let NameOperation::Remove { folder } = operation {
+            let found = if is_changed { None } else { self.look(given, &path, NameOperation::Access(0)) };
+            return self.remove(given, name, folder, found);
+        }
         if operation.changes_something() {
             // Programs make sure of folders that are there, and may hold their inputs.
-            let is_there = matches!(operation, NameOperation::MakeFolder(_)) && !is_changed && self.is_listed(&name);
+            let is_there =
+                matches!(operation, NameOperation::MakeFolder(_)) && !is_changed && self.walk(&name) == Listed::Old;
             self.changed.extend((!is_there).then(|| name.clone()));
             return self.repeat_change(given, &name, &operation);
         }
-        if is_changed {
-            return None;
+        if let NameOperation::Status { follow: true, .. } = operation {
+            // Before Python stores bytecode it looks at the folder, and a replay finds that stored.
+            if std::mem::replace(&mut self.looked_at, name.clone()) == [&name[..], b"/__pycache__"].concat() {
+                return None;
+            }
+            // A child may have made a module.
+            if self.folders.contains_key(&name) && has_had_child() && on_machine(given).is_ok() {
+                return None;
+            }
         }
-        with_streams(|| match self.ask(given, &path, operation) {
+        if is_changed { None } else { self.look(given, &path, operation) }
+    }
+
+    fn on_code(&mut self, given: Name, name: &[u8], operation: &NameOperation) -> Option<Result<usize>> {
+        if is_bytecode(name) {
+            let is_look = matches!(operation, NameOperation::Status { .. }) && name.ends_with(b"/__pycache__");
+            let error = is_look.then(|| on_machine(given).err()).flatten()?;
+            self.looked_at = name.into();
+            return Some(Err(error));
+        }
+        self.note_code(name.into(), operation.changes_something());
+        let NameOperation::Remove { .. } = operation else {
+            self.remade.extend(operation.changes_something().then(|| name.into()));
+            return None;
+        };
+        // The launcher's listing has named it.
+        (self.is_replay() && on_machine(given).is_err()).then_some(Ok(0))
+    }
+
+    fn on_gone(&mut self, given: Name, name: &[u8], operation: &NameOperation) -> Option<Result<usize>> {
+        use NameOperation::*;
+        if !matches!(operation, MakeFolder(_) | MakeSpecial | Rename { .. } | Link { .. } | Symlink(_)) {
+            return Some(Err(Errno::NOENT));
+        }
+        self.remade.insert(name.into());
+        self.changed.insert(name.into());
+        if let Rename { .. } = operation {
+            // Whatever a folder holds has come with it.
+            self.removed.retain(|it| !is_within(it, name));
+        }
+        self.repeat_change(given, name, operation)
+    }
+
+    /// Carries out a call that changes nothing, on a name that the process has not changed.
+    fn look(&mut self, given: Name, path: &[u8], operation: NameOperation) -> Option<Result<usize>> {
+        let name = tidy(path);
+        match self.seek(&name) {
+            Listed::Old => {}
+            Listed::New => return None,
+            Listed::Not => {
+                *self.looks.entry(name).or_default() += 1;
+                let has_waited = self.looks.values().any(|looks| *looks > LOOKS_MAX);
+                return (self.is_replay() && !has_waited && !has_had_child()).then_some(Err(Errno::NOENT));
+            }
+        }
+        with_streams(|| match self.ask(given, path, operation) {
             Ok(result) => result.map(Ok),
             Err(error @ (Errno::NOENT | Errno::NOTDIR)) if !has_had_child() => {
                 self.absent.insert(name);
@@ -217,11 +355,45 @@ impl Early {
         })
     }
 
-    /// Opens the machine's file, unless an earlier process has written all of that which does not go through the launcher.
+    /// `found` is what the launcher says of the name, if it was asked.
+    fn remove(
+        &mut self,
+        given: Name,
+        name: Vec<u8>,
+        folder: bool,
+        found: Option<Result<usize>>,
+    ) -> Option<Result<usize>> {
+        let is_there = found == Some(Ok(0));
+        self.changed.insert(name.clone());
+        if !self.is_replay() {
+            return (is_there && self.substitute.is_some() && on_machine(given).is_err()).then_some(Ok(0));
+        }
+        let kind = on_machine(given).map(|it| FileType::from_raw_mode(it.st_mode));
+        let has_joined = ask_runtime(|runtime| Some(runtime.has_joined_before())) == Some(true);
+        let result = match found {
+            // It may be a link that leads nowhere, or the call may be for the other kind of file.
+            _ if kind == Ok(FileType::Symlink) || kind.is_ok_and(|kind| kind.is_dir() != folder) => return None,
+            Some(Err(error)) => return Some(Err(error)),
+            // What is there now is the job's.
+            _ if is_there && has_joined && (!folder || self.is_emptied(&name)) => Ok(()),
+            _ => remove_on_machine(given, folder).or_else(|error| match error {
+                Errno::NOENT => Ok(()),
+                Errno::NOTEMPTY if self.is_emptied(&name) => Ok(()),
+                _ => Err(error),
+            }),
+        };
+        if result.is_ok() {
+            self.remade.retain(|it| !is_within(it, &name));
+            self.absent.insert(name.clone());
+            self.removed.insert(name);
+        }
+        Some(result.map(|()| 0))
+    }
+
+    /// Opens the machine's file, unless an earlier process has written it.
     fn open_output(&mut self, given: Name, name: Vec<u8>, flags: c_int, mode: u32) -> Result<usize> {
         let is_plain = on_machine(given).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
-        let recorded = || STREAMS.with_borrow(|streams| streams.as_ref()?.first_outcome(Kind::EarlyOutputs as u8));
-        let opened = if is_plain && self.places.is_in_directory(&name) && with_streams(recorded) == Some(vec![1]) {
+        let opened = if is_plain && self.places.is_in_directory(&name) && has_written_outputs() {
             throwaway()
         } else {
             let repeated = self.repeat_change(given, &name, &NameOperation::Open { flags, mode });
@@ -231,26 +403,18 @@ impl Early {
         Ok(opened)
     }
 
-    /// Asks without the name, which may hold a time or a process id.
-    fn is_listed(&mut self, name: &[u8]) -> bool {
-        let (folder, last) = name.split_at(name.iter().rposition(|&byte| byte == b'/').unwrap_or(0));
-        name == self.launched_in
-            || self.entries(folder).is_some_and(|all| all.iter().any(|it| it.name[..] == last[1..]))
-    }
-
     /// A replay is told what its first process found, and so goes on to make the changes that this has made already.
     fn repeat_change(&self, given: Name, name: &[u8], operation: &NameOperation) -> Option<Result<usize>> {
-        let was_absent = self.absent.iter().any(|absent| is_within(name, absent));
+        let is_in = |names: &BTreeSet<Vec<u8>>| names.iter().any(|absent| is_within(name, absent));
         let is_done = match *operation {
-            NameOperation::Remove { .. } => on_machine(given).is_err(),
             NameOperation::Rename { from, .. } => on_machine(from).is_err(),
-            _ => was_absent && on_machine(given).is_ok(),
+            _ => (is_in(&self.absent) || is_in(&self.unlisted)) && on_machine(given).is_ok(),
         };
-        with_streams(|| {
-            STREAMS.with_borrow(|streams| streams.as_ref()?.may_be_repeating().then_some(())).filter(|()| is_done)
-        })?;
+        (is_done && self.is_replay == Some(true)).then_some(())?;
         Some(match *operation {
-            NameOperation::Open { flags, .. } if flags & libc::O_APPEND != 0 && self.absent.contains(name) => {
+            NameOperation::Open { flags, .. }
+                if flags & libc::O_APPEND != 0 && (self.absent.contains(name) || self.looks.contains_key(name)) =>
+            {
                 throwaway()
             }
             // The same bytes again do no harm to what the job has added since.
@@ -261,35 +425,29 @@ impl Early {
         })
     }
 
-    fn entries(&mut self, folder: &[u8]) -> Option<Vec<Entry>> {
-        with_streams(|| {
-            let handle = self.client.open(folder, libc::O_DIRECTORY as u32, 0).ok()?;
-            let answer = self.client.request(&Request::List { handle });
-            self.client.close(handle);
-            if let Ok(Answer::Entries(entries)) = answer { Some(entries) } else { None }
-        })
+    fn status(&mut self, path: &[u8], follow: bool) -> Result<Status> {
+        self.known_status(&tidy(path)).filter(|_| follow).map_or_else(|| self.client.status_at(path, follow), Ok)
     }
 
     fn ask(&mut self, given: Name, path: &[u8], operation: NameOperation) -> Result<Option<usize>> {
         Ok(match operation {
             NameOperation::Status { follow, into } => {
-                let status = self.client.status_at(path, follow)?;
-                // A folder is opened on the machine, and programs check that it is the one that they have looked at.
-                let own = on_machine(given).ok().filter(|own| status.is_folder() && own.st_mode == status.mode);
-                Some(into.put(Status {
-                    id: own.map_or(status.id, |it| FileId { device: it.st_dev, inode: it.st_ino }),
-                    ..status
-                }))
+                let status = self.status(path, follow)?;
+                Some(into.put(self.as_opened(given, &tidy(path), status)))
             }
-            NameOperation::Access(0) => self.client.status_at(path, true).map(|_| Some(0))?,
+            NameOperation::Access(0) => self.status(path, true).map(|_| Some(0))?,
             NameOperation::Access(mode) => self.client.request(&Request::Access { path, mode }).map(|_| Some(0))?,
             NameOperation::ReadLink(into) => match self.client.request(&Request::ReadLink { path })? {
                 Answer::Bytes(text) => Some(put_link(&text, into)),
                 other => unreachable!("{other:?} is no link"),
             },
             NameOperation::Open { flags, .. } if flags & libc::O_PATH == 0 => {
-                let Status { mode, size, .. } = self.client.status_at(path, true)?;
-                let is_copied = FileType::from_raw_mode(mode).is_file() && size <= COPIED_MAX;
+                let status = self.status(path, true)?;
+                if status.is_folder() && on_machine(given).is_err() {
+                    let text = &self.stand_in(&tidy(path));
+                    return Ok(open_on_machine(Name { text, ..given }, flags, 0).ok());
+                }
+                let is_copied = FileType::from_raw_mode(status.mode).is_file() && status.size <= COPIED_MAX;
                 is_copied.then(|| self.copy(path, flags)).transpose()?
             }
             _ => None,
@@ -318,23 +476,5 @@ impl Early {
         let kept = if flags & libc::O_CLOEXEC == 0 { DupFlags::empty() } else { DupFlags::CLOEXEC };
         rustix::io::dup3(for_reading, &mut file, kept)?;
         Ok(file.into_raw_fd() as usize)
-    }
-
-    /// The descriptor's position counts the entries.
-    fn list(&mut self, descriptor: c_int, into: &mut [u8]) -> Option<Result<usize>> {
-        let path = tidy(&self.job_path(Name { folder: descriptor, text: b"", argument: 0 })?);
-        let folder = borrowed(descriptor).ok()?;
-        let mut position = rustix::fs::tell(folder).ok()?;
-        if position == 0 || self.listing.0 != path {
-            self.listing = Default::default();
-            let is_concerned = |changed: &Vec<u8>| is_within(changed, &path) || is_within(&path, changed);
-            if self.changed.iter().any(is_concerned) || has_had_child() {
-                return None;
-            }
-            let entries = self.entries(&path)?;
-            self.listing = (path, entries);
-        }
-        let filled = structures::put_entries(&self.listing.1, &mut position, into);
-        Some(rustix::fs::seek(folder, SeekFrom::Start(position)).and(filled))
     }
 }

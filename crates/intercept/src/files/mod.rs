@@ -33,7 +33,7 @@ use holdfast_files::wire::{Answer, Creation, Grant, Request};
 use libc::c_long;
 use rustix::io::Result;
 use std::cell::UnsafeCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::*};
@@ -107,6 +107,8 @@ pub(crate) struct Files {
     filters: filters::Filters,
     libraries: libraries::Copies,
     scratch: scratch::Scratch,
+    /// The scratch files that are the rank's own, though they were made as a common log or a lock is.
+    doubts: BTreeMap<Vec<u8>, Creation>,
     /// The names in `/dev/shm` for which the job has others, as far as this rank has used them.
     taken: BTreeSet<Vec<u8>>,
     /// The program's `umask` and the launcher's, once the program has set one.
@@ -205,6 +207,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         filters: Default::default(),
         libraries: Default::default(),
         scratch: Default::default(),
+        doubts: BTreeMap::new(),
         taken: BTreeSet::new(),
         masks: None,
         mappings: Vec::new(),

@@ -60,7 +60,7 @@ impl Files {
     /// Their names and contents may hold a time or a process id, so a replay goes on with those of the first process.
     pub(super) fn adopt_outputs(&mut self) {
         let opened = std::mem::take(&mut *OPENED.lock().expect("a panic aborts"));
-        if opened.is_empty() {
+        if opened.is_empty() && !crate::early_files::has_opened() {
             return;
         }
         let is_open = |it: &Opened| it.id.is_some() && (0..DESCRIPTORS_MAX).any(|number| id_of(number) == it.id);

@@ -57,11 +57,12 @@ impl Files {
             NameOperation::Rename { from, .. } => Some(tidy(&self.job_path(from)?)),
             _ => None,
         };
-        source.iter().for_each(|source| self.before_change(source, None));
+        source.iter().for_each(|source| self.before_change(source, Creation::Add));
         let creation = creation_by(&operation).filter(|_| self.scratch.get(&name) != Some(&Use::Shared));
         let is_claimed = creation.is_some_and(|creation| {
             let is_wanted = match operation {
-                NameOperation::Open { flags, .. } if creation == Creation::Add && flags & libc::O_RDWR != 0 => false,
+                // Its first write will tell more.
+                NameOperation::Open { .. } if creation == Creation::Add => false,
                 NameOperation::Rename { .. } => {
                     source.as_ref().is_some_and(|source| self.is_own(source)) || self.may_be_own(&name, Creation::New)
                 }
@@ -78,7 +79,10 @@ impl Files {
             Err(Errno::EXIST) if is_claimed && creation == Some(Creation::Folder) => Ok(0),
             result => result,
         };
-        source.iter().filter(|_| result.is_ok()).for_each(|source| self.note_renamed(source, &name));
+        if let Some(source) = source.as_ref().filter(|_| result.is_ok()) {
+            self.note_renamed(source, &name);
+            self.note_used(source);
+        }
         match result {
             Ok(_) if removes_folder => _ = self.scratch.remove(&name),
             Ok(_) | Err(Errno::NOENT) if removes_file => self.note_gone(&name),
@@ -93,9 +97,10 @@ impl Files {
     /// one as a lock; but then nothing in its name depends on the rank.
     fn may_be_own(&self, name: &[u8], creation: Creation) -> bool {
         let discards = matches!(creation, Creation::Replace | Creation::Removal);
+        let is_made = |folder: &[u8]| matches!(self.scratch.get(folder), Some(Use::Claimed | Use::Shared));
         match holdfast_rank::told_alone() {
-            Some(ToldAlone::ByCommunicator) => discards || self.places.has_local_rank(name),
-            Some(ToldAlone::ByName) => discards && self.places.has_local_rank(name),
+            Some(ToldAlone::ByCommunicator) => discards || self.places.has_local_rank(name, is_made),
+            Some(ToldAlone::ByName) => discards && self.places.has_local_rank(name, is_made),
             None => false,
         }
     }
@@ -112,7 +117,11 @@ impl Files {
             Err(_) => Use::Shared,
         };
         let before = self.scratch.insert(name.into(), found);
-        if let (Use::Private { .. }, Creation::Add | Creation::New) = (found, creation) {
+        if matches!(found, Use::Private { .. }) && !matches!(creation, Creation::Replace | Creation::Removal) {
+            if matches!(creation, Creation::Append | Creation::New) {
+                let doubt = self.doubts.entry(name.into()).or_insert(creation);
+                *doubt = if creation == Creation::Append { creation } else { *doubt };
+            }
             // An earlier job may have left one.
             let path = self.locate(name, Some(Creation::Removal));
             self.client.request(&Request::Remove { path: &path, folder: false }).ok();
@@ -123,12 +132,12 @@ impl Files {
         found != Use::Shared
     }
 
-    /// For a file that is about to be changed, perhaps by a write at `offset`.
-    pub(super) fn before_change(&mut self, name: &[u8], offset: Option<u64>) {
+    /// For a file that is about to be changed. Ranks that write their parts of one file begin at different offsets.
+    pub(super) fn before_change(&mut self, name: &[u8], creation: Creation) {
         let Some(&Use::Opened(made)) = self.scratch.get(name) else { return };
         // A rank that goes on at the end of what it has found has used that.
-        let starts_afresh = made.is_some_and(|(_, size)| size == 0 || offset != Some(size));
-        if !(starts_afresh && self.may_be_own(name, Creation::Add) && self.claim(name, Creation::Add)) {
+        let starts_afresh = made.is_some_and(|(_, size)| size == 0 || creation != Creation::WriteAt(size));
+        if !(starts_afresh && self.may_be_own(name, creation) && self.claim(name, creation)) {
             self.scratch.insert(name.into(), Use::Shared);
         }
     }
@@ -172,7 +181,17 @@ impl Files {
         self.scratch.insert(name, now);
     }
 
+    /// What is read back or renamed was no lock.
+    fn note_used(&mut self, name: &[u8]) {
+        if self.doubts.get(name) == Some(&Creation::New) {
+            self.doubts.remove(name);
+        }
+    }
+
     pub(super) fn note_read(&mut self, path: &[u8]) {
+        if !self.doubts.is_empty() {
+            self.note_used(&tidy(path));
+        }
         match (!self.scratch.is_empty()).then(|| self.scratch.get_mut(&tidy(path))).flatten() {
             Some(Use::Private { is_read }) => *is_read = true,
             Some(opened @ Use::Opened(_)) => *opened = Use::Shared,
@@ -219,9 +238,17 @@ impl Files {
         Some(format!("rank {} runs a command on {path}, which another rank has made too, and {ADVICE}", self.rank))
     }
 
-    /// Removes the rank's own files. False if it has never read one of them, which was then meant for somebody else.
+    /// Removes the rank's own files. False if it has never read one of them, which was then meant for somebody else,
+    /// or if one may as well have been a common log or a lock.
     pub(super) fn finish_scratch(&mut self) -> bool {
-        let mut is_sound = true;
+        let mut is_sound = self.doubts.is_empty();
+        for (path, creation) in std::mem::take(&mut self.doubts) {
+            let (path, kind) = (shown(&path), if creation == Creation::Append { "log" } else { "lock" });
+            self.report(format!(
+                "had a file of its own for {path}, which another rank has made too; if that is a common {kind}, the results \
+                 are wrong. The 0 in its name may be its rank on the node, since {ADVICE}"
+            ));
+        }
         for (path, it) in self.scratch.clone() {
             let Use::Private { is_read } = it else { continue };
             let own = self.launchers_name(&path);

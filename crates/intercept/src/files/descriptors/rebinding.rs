@@ -23,13 +23,13 @@ impl Files {
         description: &RefCell<Description>,
     ) {
         let Description { flags, position, .. } = *description.borrow();
-        let offset = match *operation {
-            Operation::Write { at: Some(at), .. } => Some(at as u64),
-            Operation::Write { .. } => position.filter(|_| flags & libc::O_APPEND == 0),
-            Operation::Resize { .. } => None,
+        let creation = match *operation {
+            Operation::Write { .. } if flags & libc::O_APPEND != 0 => Creation::Append,
+            Operation::Write { at, .. } => at.map(|at| at as u64).or(position).map_or(Creation::Add, Creation::WriteAt),
+            Operation::Resize { .. } => Creation::Add,
             _ => return,
         };
-        self.path_of(descriptor).inspect(|path| self.before_change(&tidy(path), offset));
+        self.path_of(descriptor).inspect(|path| self.before_change(&tidy(path), creation));
     }
 
     /// Has the descriptors of `name` lead to the file that is this rank's by that name now, which is made if need be.

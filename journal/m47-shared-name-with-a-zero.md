@@ -1,0 +1,16 @@
+# M47: a shared temporary file with a 0 in its path was split
+
+**How it showed.** After `MPI_Comm_split_type`, three ranks appended to `/tmp/…/out_000`, or to a file in `tmp.aXz0`, and summed 6 for 18. All three won the lock `lock.0`. The code was 0.
+This came with the fix of [M5](m5-wrong-files.md).
+
+**Cause.** Any word that ends in 0 was taken for the rank on the node, and any write for the start of a scratch file.
+
+**Fix.** In a folder's name, which may be random, the 0 must be a word of its own unless the rank has made the folder. A file that is not truncated is claimed at its first write,
+and ranks whose first offsets differ share it. Where a rank gets a file of its own by appending, or by an exclusive creation that it neither reads nor renames, it says so and exits with 1:
+those are also the calls of a common log or lock.
+
+**Test.** `tests/bugs/process/tmp-name-with-a-zero-is-split.py`.
+
+**Cost.** A job that appends to scratch files named by the rank on the node has right results and code 1 (`tmp-name-appended-fails.py`, expected to fail). Its calls and those for a common `scratch.0` are the same, byte for byte.
+
+**Open.** Ranks that all write from one offset, or all resize the file first, and then read it, still get their own with code 0. So does each `mkdir` of a name with a 0 succeed.
