@@ -97,6 +97,7 @@ pub(crate) fn ended_threads() -> u64 {
 
 extern "C" fn release(signals: *mut c_void) {
     RELEASED.fetch_add(1, SeqCst);
+    crate::threads::rename_robust_mutexes();
     set_top(0);
     let none = libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
     // SAFETY: the thread is ending on its first stack, and neither calls nor signals will use the others again.

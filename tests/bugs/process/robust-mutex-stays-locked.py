@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M43. Expected to fail.
+# Bug M43.
 """The owner of a robust mutex is seen to die, also if it is a restored thread."""
 import sys
 sys.dont_write_bytecode = True

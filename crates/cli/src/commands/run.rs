@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use holdfast_launcher::Task;
+use holdfast_platform::Processor;
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::Pool;
 
@@ -73,6 +74,13 @@ fn parse_name(text: &str) -> Result<String, &'static str> {
     is_fit.then(|| text.into()).ok_or("a name is one word of up to 64 bytes, and not a number")
 }
 
+/// The processors from which a job's kind is chosen. A machine without slots, such as a fleet's head, has a say only while
+/// there are no others, since a job that had no kind would run on all that come later.
+fn deciding(slots_and_processors: Vec<(u32, Processor)>) -> Vec<Processor> {
+    let has_workers = slots_and_processors.iter().any(|(slots, _)| *slots > 0);
+    slots_and_processors.into_iter().filter(|(slots, _)| *slots > 0 || !has_workers).map(|(_, it)| it).collect()
+}
+
 impl Run {
     pub fn run(self) -> Result<ExitCode> {
         let (mut program, mut progress) = (self.job.program()?, self.telling.progress()?);
@@ -94,9 +102,9 @@ impl Run {
         let mut sight = contact.look()?;
         Run::wait_for_newcomers(&mut sight, program.ranks())?;
         let members = sight.pool.members.live.values();
-        // A machine without slots, such as a fleet's head, has no say in the kind of processor.
-        let workers = members.clone().filter(|member| member.spec.slots > 0);
-        let processors: Vec<_> = workers.filter_map(|member| holdfast_wire::decode(&member.spec.processor)).collect();
+        let specs = members.clone().map(|member| &member.spec);
+        let processors =
+            deciding(specs.filter_map(|spec| Some((spec.slots, holdfast_wire::decode(&spec.processor)?))).collect());
         let submitter = MachineId(holdfast_wire::random_id());
         program.stage_also = self.stage.then(|| self.stage_also.clone());
         confinement::data_folders(&sight.pool).iter().for_each(|folder| program.grants.hide(folder));
@@ -123,5 +131,17 @@ impl Run {
             slots >= ranks.into() && live.len() >= MACHINES_TO_SAVE || last_change.1.elapsed() >= SETTLING_TIME
         };
         sight.wait(10 * SETTLING_TIME, settled).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_is_launched_before_its_machines_have_come_has_a_kind_of_processor() {
+        let [head, worker] = [1, 2].map(|cores| Processor { cores, ..Processor::here() });
+        assert_eq!(deciding(vec![(0, head), (0, head), (4, worker)]), [worker]);
+        assert_eq!(deciding(vec![(0, head)]), [head]);
     }
 }

@@ -12,6 +12,8 @@ mod own_state;
 mod pending;
 mod tids;
 
+pub(crate) use tids::rename_robust_mutexes;
+
 use std::ffi::c_void;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;

@@ -77,6 +77,27 @@ unsafe fn real_tid(thread: pthread_t) -> Option<i32> {
     (unsafe { cache(thread) }.load(SeqCst) == entry.cached.load(SeqCst)).then(|| entry.real.load(SeqCst))
 }
 
+/// For a thread that is ending. The kernel frees its robust mutexes only if they have its real id.
+pub fn rename_robust_mutexes() {
+    /// The bits of a mutex that name its owner, and the most entries that the kernel follows.
+    const OWNER: i32 = (1 << 30) - 1;
+    const ENTRIES_MAX: usize = 2048;
+    // SAFETY: this is the calling thread. Only it changes its list, whose entries are in mutexes that it holds.
+    unsafe {
+        let Some(real) = real_tid(thread_pointer()) else { return };
+        let (cached, mut head, mut length) = (cache(thread_pointer()).load(SeqCst), 0_u64, 0_usize);
+        if syscall!(libc::SYS_get_robust_list, 0, &raw mut head, &raw mut length).is_err() || head == 0 {
+            return;
+        }
+        let (offset, next) = ((head as *const i64).add(1).read(), |entry: &u64| (*entry as *const u64).read() & !1);
+        let entries = std::iter::successors(Some(next(&head)), |entry| Some(next(entry)).filter(|next| *next != 0));
+        for entry in entries.take_while(|entry| *entry != head).take(ENTRIES_MAX) {
+            let word = AtomicI32::from_ptr(entry.wrapping_add_signed(offset) as *mut i32);
+            let _ = word.fetch_update(SeqCst, SeqCst, |it| (it & OWNER == cached).then_some(it & !OWNER | real));
+        }
+    }
+}
+
 /// glibc's own version of an interposed function.
 macro_rules! next {
     ($name:literal as $type:ty) => {{
