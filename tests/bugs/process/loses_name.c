@@ -45,9 +45,18 @@ static void exchanged(void) {
     unlink(one), unlink(other);
 }
 
+static void in_open_folder(void) {
+    char path[64];
+    mkdir("folder", 0700);
+    sprintf(path, "/proc/self/fd/%d/made", open("folder", O_RDONLY | O_DIRECTORY));
+    dprintf(open(path, O_WRONLY | O_CREAT, 0600), "inside");
+    show(path), show("folder/made");
+}
+
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     if (!strcmp(argv[1], "exchanged")) exchanged();
+    else if (!strcmp(argv[1], "folder")) in_open_folder();
     else by_descriptor(fileno(tmpfile())), by_descriptor(open("named", O_WRONLY | O_CREAT, 0600));
     MPI_Finalize();
 }

@@ -215,7 +215,11 @@ impl Files {
     fn absolute(&self, name: Name) -> Result<Vec<u8>> {
         let base = match name.folder {
             _ if name.text.starts_with(b"/") => {
-                return Ok(identity::own_proc_path(name.text).unwrap_or_else(|| name.text.to_vec()));
+                let path = identity::own_proc_path(name.text).unwrap_or_else(|| name.text.to_vec());
+                let below = places::below_descriptor(&path);
+                return Ok(below
+                    .and_then(|(folder, rest)| Some([&self.path_of(folder)?, rest].concat()))
+                    .unwrap_or(path));
             }
             libc::AT_FDCWD => self.folder.clone(),
             folder if is_ours(folder) => self.path_of(folder).ok_or(Errno::NOTDIR)?,

@@ -188,6 +188,13 @@ fn descriptor_named(path: &[u8]) -> Option<i32> {
     standard.map(|number| number as i32).or_else(|| str::from_utf8(numbered?).ok()?.parse().ok())
 }
 
+/// `N` and `/name` for `/proc/self/fd/N/name`, by which a call without a form for open folders reaches into one.
+pub(super) fn below_descriptor(path: &[u8]) -> Option<(i32, &[u8])> {
+    let numbered = path.strip_prefix(b"/dev/fd/").or_else(|| path.strip_prefix(b"/proc/self/fd/"))?;
+    let (number, rest) = numbered.split_at(numbered.iter().position(|&byte| byte == b'/')?);
+    Some((str::from_utf8(number).ok()?.parse().ok()?, rest))
+}
+
 /// Whether opening this file of the machine's is safe to do again on a replay.
 pub(super) fn is_harmless(path: &[u8], writes: bool) -> bool {
     let path = tidy(path);
