@@ -93,6 +93,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R43: `tmpfile` ends the job at a replay if `/tmp` has no `O_TMPFILE`](r43-tmpfile-fallback.md)
 - [R70: bytes on disk were checked once, and read again later](r70-block-checked-once.md)
 - [R71: a pause cut short the writes of children, to sockets and by `pwritev2`](r71-pause-cuts-other-writes.md)
+- [R72: a job that came before its machines had no kind of processor](r72-job-without-a-kind.md)
 
 **Saved checkpoints were deleted or abandoned**
 
@@ -221,6 +222,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M53: a child does not share its rank's open files](m53-child-and-open-files.md)
 - [M54: Fortran's commands in the background were cut off, or stopped a replay](m54-fortran-background-commands.md)
 - [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)
+- [M72: `/proc/self/fd/N/name` did not lead into an open folder](m72-folder-by-its-descriptor.md)
 - [M75: a thread that polls until another is done cannot replay](m75-varying-polls.md)
 
 **Hangs and needless halts**

@@ -20,3 +20,5 @@ in which every rank is killed in `MPI_Finalize` and must come to the same sum ag
 **Tests.** `check-misses-short-phase.sh`, `check_passes_a_program_whose_messages_vary_once_a_whole_run_has_replayed`, `lines_in_another_order_are_not_the_same`.
 
 **Cost.** A CRC of each message, in `check` only, and twice the program's time for that run. A log that several ranks append to needs `--ignore`.
+
+**Attacked** by running the tutorial: `ocean` needs no further run. By reading, a program that closes its last session and then opens another is summed up only as far as the first.

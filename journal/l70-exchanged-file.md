@@ -7,3 +7,5 @@
 **Fix.** An exchange keeps nothing, since both files still have a name.
 
 **Test.** `tests/bugs/process/exchanged-file-loses-writes.py`.
+
+**Attacked** by reading only. Nothing was found.

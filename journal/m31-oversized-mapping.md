@@ -7,3 +7,5 @@ A database maps gigabytes of a small file. A copy that is mapped for reading now
 
 A private, writable mapping gets anonymous zeros beyond the file's end, since its program may yet make the file longer. Only those that are written take memory
 (`tests/bugs/process/private-mapping-fills-memory.py`). It is then two mappings, so an `mremap` that makes the whole longer fails with `EFAULT`.
+
+**Attacked** by running such an `mremap`. It used to succeed, but then gave `SIGBUS` in all that it had added, so no program that uses the addition has been lost.

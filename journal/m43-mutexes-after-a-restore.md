@@ -11,4 +11,7 @@ on that id too, and `pthread_create` hands the kernel the cores of the rank's fi
 
 **Cost.** `pthread_mutexattr_getprotocol` says none too.
 
-**Open.** The kernel frees a dying thread's robust mutexes only if they have its real id (`robust-mutex-stays-locked.py`, expected to fail). No fix has been tried for that, nor for the cores.
+**Robust mutexes.** The kernel frees a dying thread's only if they have its real id. So a restored thread writes that into each on its list as it ends (`robust-mutex-stays-locked.py`).
+A destructor of thread-specific data that runs after this can no longer unlock one, and the next owner is told `EOWNERDEAD`.
+
+**Open.** The cores: `new-thread-lacks-its-core.py` is expected to fail, with a seccomp filter for the smaller machine. No fix has been tried. A second attempt without the binding would need a copy of attributes that glibc keeps opaque.

@@ -10,3 +10,5 @@ The standard streams stay duplicates.
 **Test.** `tests/bugs/process/file-by-its-descriptor.py`.
 
 **Cost.** Two more waits for the launcher. A file without a name cannot be opened for more than it was at first, nor linked.
+
+**Attacked** by running appends, `fopen` of `/dev/fd/N`, and a renamed and a removed file, all as under MPICH. A folder showed [M72](m72-folder-by-its-descriptor.md).

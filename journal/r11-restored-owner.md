@@ -15,3 +15,5 @@ so the roll call found none left, and rank 0 said that it had written all.
 **Test.** `tests/bugs/replay/owner-asked-early.py`. Without the drain it held before too.
 
 **Cost.** One more field in the handover.
+
+**Attacked** by reading only. Nothing was found.

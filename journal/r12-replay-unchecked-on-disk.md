@@ -38,6 +38,9 @@ Bytecode counts as its source. `/etc`, `/var` and `/boot` are left out.
 
 **Cost.** In a mixed pool the other kinds run no ranks by default, and a job pauses if the last machine of its kind goes.
 
+**Attacked** by running machines that differ only in a module's time, its bytecode and `/etc/hosts`; none is passed over (`like-machines-passed-over.py`). `restart --any-processor` was run on one kind.
+By reading, the kind is fixed at launch, so a pool whose commonest kind changes later pauses the job only when the last of its own goes. A pool without workers showed [R72](r72-job-without-a-kind.md).
+
 ## Still open
 
 A file that a rank first reads after a restore or a move is compared with nothing (`library-first-loaded-elsewhere.sh`, expected to fail). That would take a reference for the whole job, such as the launcher's copy, and a round trip for each import.

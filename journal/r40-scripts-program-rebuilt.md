@@ -11,3 +11,6 @@ has over 64 MiB (or 2 GiB for all ranks together), or finds libraries by `$ORIGI
 **Tests.** `scripts-program-rebuilt.py` and `scripts-library-rebuilt.py` in `tests/bugs/process`.
 
 **Cost.** Each rank of a script gets its program once from the launcher, unless that is staged, and begins with a determinant for each library. A copy has another `/proc/self/exe`.
+
+**Attacked** by running a script that starts its program by a relative link and goes on afterwards. It held.
+By reading, those determinants give a script's rank something to lose before its first checkpoint, which a deterministic program did not have.

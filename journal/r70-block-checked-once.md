@@ -10,3 +10,5 @@ checked a stored reply only when it was read from its start, which a rank that i
 **Tests.** `tests/bugs/replay/spill-damage-later.py`, `damage_that_comes_after_a_reply_was_first_read_is_found_in_any_part_of_it`.
 
 **Cost.** One more copy of what is read back from a log on disk.
+
+**Attacked** by reading only. Nothing was found.

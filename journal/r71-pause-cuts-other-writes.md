@@ -9,3 +9,6 @@
 **Test.** `tests/bugs/process/pause-cuts-other-writes.py`.
 
 **Cost.** That of R7 now falls on children too, and `pthread_cancel` does not wake their threads from a `write`. A static program is not reached, nor are `send` and its kin.
+
+**Attacked** by running pipelines, a shell that traps `SIGPIPE`, Perl, gcc, a threaded `sort` and a failed `vfork` as children. All gave the right output.
+By reading, a child whose signal handler only sets a flag stays in a half-done write until somebody reads or closes the pipe.
