@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/power/syncfs-misses-other-files.py`.
 
 **Cost.** They wait for everybody's writes, as on Linux, and so do the job's other file calls meanwhile.
+
+**Attacked** by reading only. Nothing was found.

@@ -19,3 +19,4 @@ copies them aside, discards them, reads what is behind and puts them back (`disc
 four more copies of each at every snapshot. Such a kernel cannot discard locked pages, which therefore count as the file's.
 
 **Attacked** by running a mapping that is far longer than its file: [M31](m31-oversized-mapping.md).
+The path for old kernels was read, and nothing found.
