@@ -98,6 +98,18 @@ Seed 17192 was started three times, since the check itself was wrong twice:
 
 `make independent-check` needed no change. Requests that neither check makes broke more promises: see [the admitted limits](admitted-limits.md).
 
+## After further fixes
+
+These are all the runs that were made, and **every one held.** The seeds were fresh, but for 509864.
+
+| Commit | `make promise-check` | `make independent-check` |
+| --- | --- | --- |
+| c3ecbf2 | Whole: 126255 (115 faults, 407 restores) | Halts 948829, archives 147103, random 639848, aimed 786550, disks 112793, consented 61261 |
+| 3fd4ca0 | Whole, in two halves: 669035 and 475130 (104 faults, 288 restores) | Random 348297, archives 13469, aimed 546239, disks 342280, halts 545292, ledgers 189220 |
+| 217dfcf | Only `damaged`, `paused` and `wild`, without the controls: 766175 (8 faults) | Disks 822139, halts 419873, ledgers 509864 |
+
+Only 217dfcf has the fix of S11. Seed 509864 had lost the job without it, but a seed does not fix who the holders are, so that is weak evidence.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
