@@ -7,3 +7,5 @@
 **Fix.** From before it takes the lock, a process exits with 75 at that signal, until its session heeds it. A second such signal, or a slow leaving, gives 75 too, where it gave 138.
 
 **Test.** `tests/bugs/process/two-attaches-at-once.py`.
+
+**Attacked** by reading, and by running its script on a crowded host. Nothing was found.

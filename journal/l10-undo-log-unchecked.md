@@ -17,3 +17,6 @@ The undo folder notes the number of its last log, so that a lost one is missed t
 
 **Still open.** There is no second copy, so a damaged log ends the way back to its sets; `undo-log-not-repaired.sh` is expected to fail. A removed file that has other names, or was swapped, is kept by a link through which it
 may rightly change, so it has no checksum.
+
+**Attacked** by reading each order in which a cut can leave the log, its length and the last number: when a record is written or taken back, in a rollback, and as a log begins. None makes a sound log look short.
+The scripts that restart after real cuts pass. A removed file that a command still has open and overwrites would count as damaged.

@@ -13,3 +13,5 @@ At first that was only for stdout to a file, and a real cut of a local job that 
 **Cost.** Such a local job keeps a copy of its stdout until it ends, and syncs as it prints: to a pipe or terminal, [once for each 4 KiB](l18-pipe-at-the-speed-of-syncs.md).
 
 **The limit.** A pipe cannot be asked what it has taken, so one write may be in doubt after a cut. As `attach` does, `restart` names those bytes and shows them.
+
+**Attacked** with a reader that leaves (`run --archive … | head`), which ends the job with 141 as before. By reading, that spool is synced even under `--sync-files never`.

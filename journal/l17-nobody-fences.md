@@ -23,3 +23,7 @@ The signal was not tried in ranks, where the program owns the handlers and the m
 A launcher that exits in the handler writes no `finished` event, and leaves its records in the job's directory until an `attach`. If it was stopped inside the allocator, and the asking thread needs that lock, it leaves with 75 after 15 s.
 
 **Not taken.** A fence by a later `attach`: by then another job may have the file open, and would lose its writes to the copy. Nor should every launcher that has stood still give up, since that would end Ctrl-Z and `fg`.
+
+**Attacked** with single writes that took 5 s, and with all agents stopped for 20 s: the job went on, and had the right bytes. Where every commit outlasts the lease, a set can begin only in a turn that serves nothing.
+With syncs of 3.1 s, five runs began 3, 4, 6, 6 and 6 sets, where one without a lease began 6. Waiting for the renewal after each commit gave 5, 6, 6, 6 and 6, which was too little to keep it.
+By reading, news of a majority may be 3 s old when it renews the lease. So a launcher that is cut off from the pool, and held up in a batch, may write for 2 s after a `cancel` without its records has returned.

@@ -9,5 +9,8 @@ where 4 KiB are promised. Between any two writes that together exceed that, some
 
 **Test.** `tests/bugs/power/cut-in-a-flood.py`.
 
-**Cost.** Output to a pipe or terminal goes at 4 KiB for each sync: about 15 MB/s where one takes 0.2 ms, and 2 MB/s on that busy disk. Output to a file, `--sync-files never` and a local pool without an archive are not
+**Cost.** Output to a pipe or terminal goes at 4 KiB for each sync: about 15 MB/s where one takes 0.2 ms, and 2 MB/s on that busy disk. Output to a file, `--sync-files never` on a named pool, and a local pool without an archive are not
 held back. `--sync-files always` is now another name for the default.
+
+**Attacked** by looking for a scheme with fewer syncs. There is none: after a cut only the disk can say how far the reader has got, so it must change once for each 4 KiB.
+`pause-cuts-stdout.py` therefore runs with `--sync-files never`, the default when it showed R7, and `cut-in-a-flood.py` covers a flood under today's.

@@ -14,3 +14,5 @@ for three standstills in a row without news of a majority.
 **Cost.** A real loss of the majority is told up to three slow syncs late.
 
 **Not taken.** A sync on another thread. No reply may leave before it ends anyway, so that would only keep the pool from calling the launcher silent meanwhile.
+
+**Attacked** with all agents stopped for 20 s, in a job whose launcher also had writes of 5 s. The real loss of the majority was told, and no other.

@@ -8,8 +8,10 @@
 again, if the job may read it, or else takes its own input, and skips and checks those bytes. If neither has them, and the input had not ended, it gives no end of file: it says what it needs, and leaves with 75.
 `run --detach` used to put `/dev/null` in place of a file too, and now keeps it.
 
-**Tests.** `tests/bugs/process/attach-cuts-stdin.py` and `attach-repeats-piped-stdin.py`.
+**Tests.** `tests/bugs/process/attach-cuts-stdin.py`, `attach-repeats-piped-stdin.py` and `restart-cuts-stdin.py`.
 
 **Cost.** The formats changed. A job that reads on from a pipe waits until somebody gives that input again. Keeping all of it would mean reading what the job may never ask for, and what a loop around the launcher expects to find.
 
 **The limit.** What is typed at a terminal, and read by a launcher that is killed before its next commit, must be typed again.
+
+**Attacked** with a `restart`, which went on from the right byte, and with a rank that polls a pipe, which hung: [L56](l56-polled-stdin-after-attach.md).

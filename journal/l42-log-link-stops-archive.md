@@ -11,3 +11,5 @@ it. That link passes for an unknown name.
 **Tests.** `tests/bugs/process/failed-rename-stops-archive.py`, and `files_return_to_the_start_of_each_log`, which no longer excuses the case.
 
 **Cost.** One more copy of such a file.
+
+**Attacked** by reading, for a rank that still writes directly to the file that is left to the logs. None can, since a job with an undo log gets no grants.

@@ -11,3 +11,5 @@
 **Cost.** One search for such a file, of at most 262,144 names, during which the launcher stands still.
 
 **The limit.** If the other name is not found, as where the job may not write, no rollback could restore the file through it, and the set is refused as before.
+
+**Attacked** by reading. The search follows no link, and takes only a name that the job may write. One that finds nothing is made again as each log begins.

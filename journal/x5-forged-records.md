@@ -16,6 +16,8 @@ them are refused. A launcher archives only through an undo folder that the job's
 **Tests.** `tests/bugs/security/restart-follows-link.py`, `attach-trusts-forged-records.py` and
 `restart-trusts-forged-undo-log.py`.
 
+The forged diary had stopped being read when diaries got checksums, so its script now fails unless the launcher has acted on it.
+
 **Cost.** With another home folder, `restart` must be given `--allow-write` and `--allow-read` again, as `attach` must. The
 folder of jobs has a new folder, `archives`.
 

@@ -2,9 +2,12 @@
 # Bug X5.
 """A machine of the pool submits a job of its own, and has the user's confined job make up its records in a temporary folder.
 
-The user then types `holdfast attach`, which means the latest job. That must not change anything outside.
+The user then types `holdfast attach`, which means the latest job. That must not change anything outside, and neither must
+an `attach` in that folder, which does read the records.
 """
 import sys; sys.dont_write_bytecode = True
+import struct
+import zlib
 from lab import *
 
 
@@ -15,11 +18,18 @@ def counted(data):
     return head + bytes([length]) + data
 
 
+def framed(body):
+    """The first frame of a file (launcher/src/frames.rs)."""
+    fields = struct.pack("<QI", len(body), zlib.crc32(body))
+    return fields + struct.pack("<I", zlib.crc32(fields + bytes(8))) + body
+
+
 def diary(path):
     """One commit, in which rank 0 has a file open whose source is `Unnamed` (files/src/service/reopening.rs)."""
-    handles = bytes([1, 0, 9, 1, 1, 1, 0]) + counted(bytes(path)) + bytes([0, 2])
-    usages = bytes([1, 1, 1, 1, 0, 1, 0, 0, 0, 0, 0])
-    return bytes([1, 0, 0, 0]) + counted(handles + usages + b"\0") + b"\0"
+    handles = bytes([1, 0, 9, 1, 1, 1, 0]) + counted(bytes(path)) + bytes([0, 0, 2])
+    # Zeros stand for whatever else a commit may have.
+    usages = bytes([1, 1, 1, 1, 0, 1]) + bytes(32)
+    return framed(bytes([1, 0, 0, 0]) + counted(handles + usages) + b"\0")
 
 
 def test(lab):
@@ -46,8 +56,13 @@ def test(lab):
 
     attach = lab.start("attach", *pool)
     until(lambda: attach.poll() is not None or lab.profile.read_text() != "untouched\n", 10)
+    inside = lab.start("attach", *pool, cwd=bait)
+    # The launcher makes its copy under the link's name, and removes that.
+    has_acted = lambda: not (bait / "payload.open").is_symlink() or "has a file open" in inside.text()
+    until(lambda: inside.poll() is not None or has_acted(), 30)
+    need(has_acted(), "the forged diary was not followed: " + inside.text()[-300:])
     time.sleep(0.2)
-    return [f"after a plain `holdfast attach`, ~/.profile holds {lab.profile.read_text()!r}"] * (lab.profile.read_text() != "untouched\n")
+    return [f"after `holdfast attach`, ~/.profile holds {lab.profile.read_text()!r}"] * (lab.profile.read_text() != "untouched\n")
 
 
 main(test, "attach did nothing with made-up records")

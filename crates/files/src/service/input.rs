@@ -48,6 +48,7 @@ enum Source {
     Own,
     File(File),
     Exhausted,
+    Lacking,
     /// An earlier launcher's, with the file that is at its path now.
     Earlier(Position, Option<File>),
 }
@@ -116,6 +117,12 @@ impl Input {
     pub fn poll(&self) -> Reply {
         let is_ready = match self.source.try_lock().as_deref() {
             Ok(Source::Own) => !poll_own().is_empty(),
+            // Whether a pipe has more shows only once the old bytes are skipped, which may itself wait.
+            Ok(Source::Earlier(Position { origin: Origin::Pipe, is_at_end: false, .. }, _)) => {
+                let source = self.source.clone();
+                std::thread::spawn(move || source.lock().expect("a panic aborts").resume());
+                false
+            }
             Ok(Source::Earlier(position, _)) => position.origin != Origin::Terminal,
             source => source.is_ok(),
         };
@@ -160,20 +167,25 @@ impl Input {
 }
 
 impl Source {
-    fn read(&mut self) -> io::Result<Vec<u8>> {
+    fn resume(&mut self) {
         if let Source::Earlier(position, file) = self {
             let can_repeat = || !matches!(own_origin(), Origin::Nothing | Origin::Terminal) && position.skip(Own);
             *self = match file.take().filter(|file| position.skip(file)) {
                 Some(file) => Source::File(file),
                 None if position.is_at_end => Source::Exhausted,
                 None if can_repeat() => Source::Own,
-                None => return Err(LACKING.into()),
+                None => Source::Lacking,
             };
         }
+    }
+
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        self.resume();
         let mut bytes = vec![0; CHUNK];
         let length = match self {
             Source::Own => Own.read(&mut bytes)?,
             Source::File(file) => file.read(&mut bytes)?,
+            Source::Lacking => return Err(LACKING.into()),
             _ => 0,
         };
         bytes.truncate(length);
