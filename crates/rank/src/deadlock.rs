@@ -77,6 +77,11 @@ impl Elapsed {
         *self = Elapsed { total: self.total, restored_at: self.total, ..Elapsed::start() };
     }
 
+    /// The replay itself holds a thread up, and not for long.
+    pub fn excuse_stall(&mut self) {
+        self.stall = None;
+    }
+
     /// Whether the turn with this index will never be taken. The first run took it when the total was `first_taken_at`, and
     /// threads wait for theirs on `turns`.
     pub fn is_deadlocked(&mut self, index: u64, first_taken_at: u32, turns: &AtomicU32) -> bool {

@@ -219,7 +219,10 @@ pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
         let mut shares_work = false;
         hooks::run(|hooks| shares_work = (hooks.shares_work)());
         let place = stack::return_address() % PAGE + usize::from(shares_work) * PAGE;
-        let _call = Call::local();
+        let call = Call::local();
+        if call.is_outermost() {
+            return unnumbered::read_in_order(clock, place as u16, live);
+        }
         return visit().read_clock_unnumbered(clock, place as u16, live);
     }
     let Some(mut runtime) = try_enter() else { return live() };

@@ -29,8 +29,10 @@ static LOCK: Mutex<()> = Mutex::new(());
 /// Threads that wait for the lock, and calls that have ended while any did.
 static CONTENDERS: AtomicU32 = AtomicU32::new(0);
 static CONTENDED_CALLS: AtomicU32 = AtomicU32::new(0);
-/// Counts the ends of turns. It is a futex, on which so many threads sleep.
+/// Counts the ends of turns. It is a futex.
 static CHANGES: AtomicU32 = AtomicU32::new(0);
+/// Counts replayed readings of clocks, and is one too. So many sleep on either.
+static READINGS: AtomicU32 = AtomicU32::new(0);
 static SLEEPERS: AtomicU32 = AtomicU32::new(0);
 /// Threads in [`wait_among_threads`], and whether one of them watches the ports.
 static WAITERS: AtomicUsize = AtomicUsize::new(0);
@@ -98,6 +100,11 @@ impl Call {
         if ALLOWED.load(Relaxed) { Call::in_turn() } else { Call { is_outermost: false } }
     }
 
+    /// Never below `MPI_THREAD_MULTIPLE`.
+    pub(crate) fn is_outermost(&self) -> bool {
+        self.is_outermost
+    }
+
     fn in_turn() -> Call {
         let call = Call::local();
         THREAD.with(|thread| {
@@ -149,10 +156,23 @@ pub fn wait_for_room_among_threads(wanted: &dyn Fn(Port) -> bool, deliver: impl 
     }
 }
 
+/// Within an outermost [`Call`]: lets the other threads in until one announces a reading, or for a moment.
+pub(crate) fn await_reading() {
+    THREAD.with(|thread| thread.sleep_on(&READINGS, futex::Timespec { tv_sec: 0, tv_nsec: 100_000_000 }));
+}
+
+pub(crate) fn announce_reading() {
+    announce(&READINGS);
+}
+
 fn announce_change() {
-    CHANGES.fetch_add(1, SeqCst);
+    announce(&CHANGES);
+}
+
+fn announce(count: &AtomicU32) {
+    count.fetch_add(1, SeqCst);
     if SLEEPERS.load(SeqCst) > 0 {
-        let _ = futex::wake(&CHANGES, futex::Flags::PRIVATE, i32::MAX as u32);
+        let _ = futex::wake(count, futex::Flags::PRIVATE, i32::MAX as u32);
     }
 }
 
@@ -241,11 +261,15 @@ impl Thread {
 
     /// Lets go of the lock until some turn ends, or for some seconds.
     fn sleep(&self) {
-        let seen = CHANGES.load(SeqCst);
+        self.sleep_on(&CHANGES, futex::Timespec { tv_sec: 2, tv_nsec: 0 });
+    }
+
+    fn sleep_on(&self, count: &AtomicU32, timeout: futex::Timespec) {
+        let seen = count.load(SeqCst);
         self.prepare_to_block();
         SLEEPERS.fetch_add(1, SeqCst);
         self.unlock();
-        let _ = futex::wait(&CHANGES, futex::Flags::PRIVATE, seen, Some(&futex::Timespec { tv_sec: 2, tv_nsec: 0 }));
+        let _ = futex::wait(count, futex::Flags::PRIVATE, seen, Some(&timeout));
         SLEEPERS.fetch_sub(1, SeqCst);
         self.lock();
     }

@@ -4,9 +4,12 @@
 //! thread, by how many messages that has sent and taken, by the call's place in the program, and by how many were made there
 //! since the last message. A replay is given the reading that was known in the same way, wherever in the journal it lies, and
 //! otherwise a new one. If that makes a difference to a message or to output, the replay check finds it.
+//!
+//! A new one is held at the thread's next recorded one, so that the clock does not go back there. Under
+//! `MPI_THREAD_MULTIPLE` a recorded one waits for those that other threads made before it, until one of them fails to come.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_void;
 use std::sync::OnceLock;
 
@@ -14,16 +17,22 @@ use holdfast_shm::{Cursor, OutcomeHeader};
 use rustix::time::ClockId;
 
 use crate::link::seconds;
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, visit};
 use crate::turns;
 
 /// The kind of such a record.
 pub(crate) const UNNUMBERED: u8 = 253;
 /// Where a clock stands still in a tight loop, a record also stands for so many further readings, or until the next.
 const REPEATS: u16 = 4096;
+/// A thread that has been held for so many readings and seconds may be waiting for the clock, which must then go on.
+const HELD_READINGS: u32 = 16;
+const HELD_SECONDS: f64 = 1.0;
+/// A reading that another thread has not asked for after so many seconds may never be.
+const PATIENCE: f64 = 2.0;
 /// Below `MPI_THREAD_MULTIPLE`, the name of whichever thread last used MPI.
 const MPI_THREAD: u64 = 1;
 
+/// An `i64`, or a positive `f64`, whose bits are in the same order.
 type Value = [u8; 8];
 
 /// One of the caller's clocks.
@@ -47,8 +56,14 @@ type Record = (Key, Value, u16);
 #[derive(Default)]
 pub(crate) struct Unnumbered {
     /// Readings from the journal that have not been asked for, and how far the journal has been searched for them.
-    unread: BTreeMap<Key, (Value, u16)>,
+    unread: BTreeMap<Key, (Value, u16, u64)>,
     searched: Option<Cursor>,
+    /// Their threads in the journal's order, by the last number of each.
+    order: BTreeMap<u64, u64>,
+    /// This replay has given up that order.
+    is_unordered: bool,
+    /// Where a thread seemed to wait for the clock, which is not held there again.
+    awaited: BTreeSet<Site>,
     /// When this process was restored.
     restored_at: f64,
     /// Of the [`MPI_THREAD`].
@@ -76,6 +91,8 @@ struct Run {
     was_repeated: bool,
     /// The process that read the value, by its [`Unnumbered::restored_at`]. None for a replayed one.
     read_by: Option<f64>,
+    /// How many have been held, and when the first was.
+    held: (u32, f64),
 }
 
 thread_local! {
@@ -107,18 +124,47 @@ pub(crate) fn is_named() -> bool {
     IS_NAMED.get()
 }
 
+/// Within an outermost [`turns::Call`]. A replay's threads may wait here for each other.
+pub(crate) fn read_in_order(clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
+    let mut began = None;
+    while visit().is_reading_early(clock, place) {
+        let now = seconds(ClockId::Monotonic);
+        if (0.0..PATIENCE).contains(&(now - *began.get_or_insert(now))) {
+            visit().elapsed.excuse_stall();
+            turns::await_reading();
+        } else {
+            visit().unnumbered.is_unordered = true;
+        }
+    }
+    let mut runtime = visit();
+    let unread = runtime.unnumbered.unread.len();
+    let value = runtime.read_clock_unnumbered(clock, place, live);
+    if runtime.unnumbered.unread.len() != unread {
+        turns::announce_reading();
+    }
+    value
+}
+
 impl Unnumbered {
     /// A record replaces those that an earlier process made from there on, and that its successor had no use for.
     fn keep(&mut self, bytes: &[u8]) {
         let (key @ (thread, messages, site, _), value, repeats): Record =
             postcard::from_bytes(bytes).expect("`read_afresh` made it");
         self.forget(key..(thread, messages, site, u64::MAX));
-        self.unread.insert(key, (value, repeats));
+        let number = self.order.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.order.insert(number, thread);
+        self.unread.insert(key, (value, repeats, number));
+    }
+
+    fn take(&mut self, key: Key) -> Option<(Value, u16)> {
+        let (value, repeats, number) = self.unread.remove(&key)?;
+        self.order.remove(&number);
+        Some((value, repeats))
     }
 
     fn forget(&mut self, keys: std::ops::Range<Key>) {
         while let Some((&key, _)) = self.unread.range(keys.clone()).next() {
-            self.unread.remove(&key);
+            self.take(key);
         }
     }
 
@@ -129,13 +175,31 @@ impl Unnumbered {
         }
     }
 
-    /// Whether the thread is known to have gone on to another message.
-    fn has_later(&self, (thread, messages, ..): Key) -> bool {
-        self.unread.range((thread, messages + 1, (0, i32::MIN, 0), 0)..).next().is_some_and(|(key, _)| key.0 == thread)
+    /// A reading that the thread is known to have made after its next message.
+    fn later(&self, (thread, messages, ..): Key) -> Option<Key> {
+        let first = self.unread.range((thread, messages + 1, (0, i32::MIN, 0), 0)..).next();
+        first.map(|(&key, _)| key).filter(|key| key.0 == thread)
+    }
+
+    fn has_later(&self, key: Key) -> bool {
+        self.later(key).is_some()
+    }
+
+    /// The least value of this clock, from `floor` on, that the thread is due at any site up to those of `last`.
+    fn next_due(&self, (thread, messages, (kind, number, _), _): Key, last: Key, floor: i64) -> Option<i64> {
+        let first_from =
+            |from: Key| self.unread.range(from..).next().filter(|(key, _)| (key.0, key.1) <= (thread, last.1));
+        std::iter::successors(first_from((thread, messages, (0, i32::MIN, 0), 0)), |(key, _)| {
+            first_from((thread, key.1, key.2, u64::MAX))
+        })
+        .filter(|(key, _)| (key.2.0, key.2.1) == (kind, number))
+        .map(|(_, (value, ..))| i64::from_le_bytes(*value))
+        .filter(|&value| value >= floor)
+        .min()
     }
 
     pub fn after_restore(&mut self) {
-        (self.searched, self.restored_at) = (None, seconds(ClockId::Monotonic));
+        (self.searched, self.is_unordered, self.restored_at) = (None, false, seconds(ClockId::Monotonic));
     }
 
     #[inline]
@@ -172,6 +236,23 @@ impl Runtime {
         if holdfast_image::has_started_threads() { self.with_own_reader(|_, _, _, reader| reader.made) } else { 0 }
     }
 
+    /// Whether another thread has yet to be given a reading that came before the caller's next.
+    fn is_reading_early(&mut self, clock: Clock, place: u16) -> bool {
+        self.with_own_reader(|runtime, thread, messages, reader| {
+            let site = (clock.kind, clock.number, place);
+            let made = reader.sites.get(&site).filter(|run| run.messages == messages).map_or(0, |run| run.made);
+            let key = (thread, messages, site, made);
+            runtime.search_journal(key);
+            let Unnumbered { unread, order, is_unordered, .. } = &runtime.unnumbered;
+            let is_behind_another = order.first_key_value().is_some_and(|(_, &first)| first != thread);
+            !is_unordered && is_behind_another && unread.contains_key(&key) && runtime.is_replay_at(key)
+        })
+    }
+
+    fn is_replay_at(&mut self, key: Key) -> bool {
+        self.has_more_to_replay() || self.may_be_repeating() || self.unnumbered.has_later(key)
+    }
+
     pub fn read_clock_unnumbered(&mut self, clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
         self.with_own_reader(|runtime, thread, messages, reader| {
             if std::mem::replace(&mut reader.messages, messages) != messages {
@@ -185,11 +266,22 @@ impl Runtime {
             let key = (thread, messages, site, run.made);
             if !runtime.read_again(key, run) {
                 // A replay is behind the time. Were it told the true one, a time limit that held at first would be over.
-                let latest = reader.latest.get(&(clock.kind, clock.number)).filter(|_| runtime.has_more_to_replay());
+                let latest = reader.latest.get(&(clock.kind, clock.number));
+                let ceiling = runtime.ceiling(key, latest.map(|(value, _)| *value));
+                let latest = latest.filter(|_| runtime.has_more_to_replay());
                 let restored_at = runtime.unnumbered.restored_at;
                 let since = |at| (now - if (restored_at..=now).contains(at) { *at } else { restored_at }).max(0.0);
                 let behind = clock.later.zip(latest).map(|(later, (value, at))| later(*value, since(at)));
-                runtime.read_afresh(key, run, || behind.unwrap_or_else(live));
+                runtime.read_afresh(key, run, || {
+                    i64::from_le_bytes(behind.unwrap_or_else(live)).min(ceiling.unwrap_or(i64::MAX)).to_le_bytes()
+                });
+                if ceiling == Some(i64::from_le_bytes(run.value)) {
+                    let (count, since) = if run.held.0 == 0 { (0, now) } else { run.held };
+                    run.held = (count.saturating_add(1), since);
+                    if count >= HELD_READINGS && !(0.0..HELD_SECONDS).contains(&(now - since)) {
+                        runtime.unnumbered.awaited.insert(site);
+                    }
+                }
             }
             run.made += 1;
             reader.made += 1;
@@ -206,11 +298,11 @@ impl Runtime {
     fn read_again(&mut self, key: Key, run: &mut Run) -> bool {
         self.search_journal(key);
         // A thread that sends nothing may have left many. Once nothing can depend on those, they would only be out of date.
-        if !self.has_more_to_replay() && !self.may_be_repeating() && !self.unnumbered.has_later(key) {
+        if !self.is_replay_at(key) {
             self.unnumbered.forget(key..(key.0, key.1, key.2, u64::MAX));
             return false;
         }
-        if let Some((value, repeats_left)) = self.unnumbered.unread.remove(&key) {
+        if let Some((value, repeats_left)) = self.unnumbered.take(key) {
             *run = Run { value, repeats_left, was_repeated: false, read_by: None, ..*run };
         } else if run.repeats_left > 0 && run.read_by != Some(self.unnumbered.restored_at) {
             (run.repeats_left, run.was_repeated) = (run.repeats_left - 1, true);
@@ -219,6 +311,16 @@ impl Runtime {
         }
         self.readings.forget(key.2.0, key.2.1);
         true
+    }
+
+    /// What a reading that a replay adds must not exceed.
+    fn ceiling(&mut self, key: Key, latest: Option<Value>) -> Option<i64> {
+        if !self.is_replay_at(key) || self.unnumbered.awaited.contains(&key.2) {
+            return None;
+        }
+        let last = self.unnumbered.later(key).unwrap_or(key);
+        self.search_journal(last);
+        self.unnumbered.next_due(key, last, latest.map_or(i64::MIN, i64::from_le_bytes))
     }
 
     /// Looks ahead until all of a thread's readings before its next message are known.
