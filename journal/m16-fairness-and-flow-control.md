@@ -17,3 +17,4 @@ the cure would be to look past messages without taking them, beyond the sender's
 
 **Attacked** with the last two rows above, which failed; with a message behind 100 MiB; and with `MPI_Waitany`, `MPI_Testany` and `MPI_Request_get_status` beside a stream of eager sends.
 The first two of those calls starve the receive, which the standard allows, and MPICH's `MPI_Waitany` does too.
+The unrecorded time by which polls now go was traced by reading: it decides only which ports a new choice wants, and a replay takes its ports from the journal.

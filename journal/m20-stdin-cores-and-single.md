@@ -10,7 +10,9 @@ The team's last thread now waits there for the first, and after 10 s, or 2 s of 
 So a takeover is recorded, a replay gives that `single` to the same thread (`rank/src/takeovers.rs`), and both threads' clocks are recorded from then on. The tests are `omp-single-hangs.py` and `omp-single-taken-over.py`.
 
 **Cost.** One thread of a team cannot pass a `single nowait` before the first has come, and may have to be woken. A program that needs the takeover stands still for those seconds, once for each such place.
-Random bytes that are drawn in a `single` that was taken over are not recorded. With `OMP_CANCELLATION`, threads may pass different singles, so all still go to the first. The journal has a new kind of record.
+Random bytes that are drawn in a `single` that was taken over are not recorded. With `OMP_CANCELLATION`, threads may pass different singles, so all still go to the first ([M78](m78-single-with-cancellation.md)). The journal has a new kind of record.
 
 **Attacked** with `ppoll`, `pselect`, the `poll` of `_FORTIFY_SOURCE`, and a thread that blocks in `read`. All four hung. The first three now ask the launcher too, and where there are threads a `read` polls
 every 50 ms until there is input (`awaited-stdin-hangs.py`, which also loses the rank). `epoll_ctl` refuses stdin with `EPERM`, as it does under any MPI for `< file`.
+The takeover was read for nested teams, teams of changing size and a `single` that the compiler has duplicated, and none lets it run twice. One race was seen and not provoked: a restored process's
+other threads run just before the takeovers are read, so a first thread that is not the one in MPI could miss one.

@@ -10,3 +10,5 @@ A loop of empty polls, which sleeps inside the runtime, lets it in too.
 **Test.** `tests/bugs/process/thread-file-waits-for-mpi.py`.
 
 **Cost.** The message is taken only after the other thread's request has been answered.
+
+**Attacked** by reading alone, for a wait that is left after its choice was recorded, or that a replay ends differently. None was found.

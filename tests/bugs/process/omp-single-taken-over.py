@@ -15,7 +15,10 @@ def test(folder):
         return False, str(problem)
     job.kill_rank(1)
     (job.cwd / "enough").touch()
-    return job.wait() == 0, f"after one lost rank the exit code is {job.wait(0)}: {job.last_words()}"
+    if job.wait() != 0:
+        return False, f"after one lost rank the exit code is {job.wait(0)}: {job.last_words()}"
+    steps = [int(line.split()[1]) for line in job.stdout.splitlines()]
+    return steps == list(range(len(steps) // 100 * 100)), f"{len(steps)} lines up to step {steps[-1]}, after one lost rank"
 
 
 main(test)

@@ -20,6 +20,9 @@ def test(folder):
         (job.cwd / "enough").touch()
         if job.wait() != 0:
             return False, f"{way}: a lost rank ended the job with {job.wait(0)}: {job.last_words()}"
+        steps = [int(line.split()[1]) for line in job.stdout.splitlines()]
+        if len(steps) < 200 or steps != list(range(len(steps) // 100 * 100)):
+            return False, f"{way}: the {len(steps)} lines are not one for each step"
     return True, "all three outlived two losses of a rank"
 
 
