@@ -29,3 +29,5 @@ On a host with two tests on each core, the undisturbed run of `reader-thread-end
 Most of that was spent on determinants: the two threads took turns, each wait for a message is one, and the next request waited until it was stable. A thread that is about to wait
 now lets such a thread finish its requests first, for up to 25 ms (`rank/src/bursts.rs`). On a busy host that run took over 45 s before, and 10 s after; the run of `io-thread-ends-job.sh`, whose limit is 50 s, took 13 s and 11 s.
 The price is that a thread which never stops asking slows the other's waits to about 25 a second, from 70. Trusting the cache for files that nobody writes was rejected, since another rank may begin to.
+
+A later overrun of that control was timed again, with five jobs on four cores: its undisturbed run took 13 to 18 s of its 40, and 33 s or more without the wait for bursts.
