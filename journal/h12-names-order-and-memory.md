@@ -15,4 +15,6 @@ Coordinators also trimmed at most 100 batches a second, and now go on at once.
 **A rank that was killed as it arrived had no `moved` event,** since only a process that runs reports its start. The launcher now tells such a move, with
 `pid` 0, when the cluster log gives the rank a later epoch for another reason (`tests/bugs/process/killed-on-arrival.py`).
 
+**Attacked** by reading, and by five runs of that script on a busy host. Nothing was found.
+
 **What is left.** `make soak` has not been run on this build.

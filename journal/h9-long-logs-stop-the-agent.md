@@ -13,9 +13,8 @@ A long log that arrives with a rank [is unpacked onto the disk](log-on-disk.md#l
 
 **Attacked** on a heavily loaded host, where `crash-stalls-agent.py` had still failed twice. `ReplayCheck::advance` compared in one turn all that the replay had written since the last,
 and so could fall ever further behind a fast writer. It now checks 8 MiB of a stream in a turn. Until it is done the stream is not shared, nothing new of that rank leaves through the agent, and the rank counts as replaying.
-The script then held in both of two runs under such a load.
+The script then held in both of two runs under such a load. It has since held in nine more, three of them at a load of over 100 on 32 cores, and is an ordinary test.
 
-**What remains.** It has since held in six more runs, beside a compiler on the same four cores. That does not show that no standstill is left on a host
-as loaded as that one, so the script is still marked as expected to fail.
-The journal of a rank that cannot be checkpointed still grows, and is still handled at once: as it is encoded (`wire/src/transport.rs`), put together and decoded, and
+**What remains.** The journal of a rank that cannot be checkpointed still grows, and is still handled at once: as it is encoded (`wire/src/transport.rs`), put together and decoded, and
 copied twice for the start (`share/arrivals.rs`, `agent/src/job/processes.rs`). Each of those would have to go in steps, or to a thread.
+`tests/bugs/replay/journal-without-checkpoint.py` is expected to fail: an agent stood still for 1.5 s, and a healthy machine was given up.

@@ -18,3 +18,4 @@ The job then ends. Only if it is the pool's one job does the agent start again, 
 
 **Attacked** with 72 seeds, and by reading what the protocol does with each value from that memory. A note that is well formed and false was
 only reasoned about. That no such note can make the protocol panic is not proved.
+Its eight seeds then held in five more runs on a busy host, and a second reading of the changes to `shm` found nothing.
