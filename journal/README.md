@@ -115,6 +115,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [S16: a paused job's rank that had lost both holders was never saved again](s16-paused-rank-without-holders.md)
 - [S17: a signal from outside ended the job if the program's handler passed it on](s17-caught-signal-ends-job.md)
 - [S40: a file that was opened before joining ties a checkpoint to its machine](s40-early-file-voids-checkpoint.md)
+- [S61: full logs waited for a checkpoint that waited for a replay](s61-full-logs-and-a-replay.md)
+- [S62: own copies took more disk than is promised](s62-own-copies-beyond-the-total.md)
 
 **The launcher and the archive lost output**
 

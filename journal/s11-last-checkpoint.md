@@ -28,7 +28,7 @@ up at that moment, and rescues and revivals judge it by the same claim. A last c
 
 **Cost.** Half as much again of disk, and of writing checkpoints and determinants; nothing on the network but one more transfer after a move or a restore. A disk now has up to six images for each
 rank that its machine runs, where [H8](h8-three-images.md) had four. Four are still enough to run: own copies are kept only with room for six and 256 MiB, and are given up when the disk is full.
-A job that sets `--log-disk` or `--log-budget` takes no more in all than it did: own copies come out of the logs' part, and must fit in half of it. Without that rule `memory_and_disk_level_off_…` failed, with 480 MiB for 384.
+A job takes no more in all than it did: own copies come out of the logs' part ([S62](s62-own-copies-beyond-the-total.md)). Without that rule `memory_and_disk_level_off_…` failed, with 480 MiB for 384.
 Records have one more field, and there is one more kind of entry. The time that this adds to a checkpoint has not been measured on real machines.
 
 **What failed.** Staying within four images. A commit needs the old and the new image of both held ranks, so the own copy would be gone during every checkpoint, and just after each `saved`.

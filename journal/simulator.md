@@ -403,8 +403,9 @@ Runs of 320,000 seeds found these, which 10,000 had not:
 
 None of 20,000 fresh seeds failed once machines kept [copies of their own ranks](s11-last-checkpoint.md#the-restart), at about 80 seeds a second on each core. A million have not been run since.
 
-Seed 10389 failed at 15eaddf, and **its cause has not been found**. It passes now, but nothing was aimed at it, so that is probably its timing. After a rescue from synced logs, with a log budget of 300 bytes,
-rank 7 caught up and never came to the end of its determinants. The job stayed unverified, so nothing was saved, while roll calls went on and `status` said `running`.
+Seed 10389 failed at 15eaddf, and then passed only by its timing. It was [S61](s61-full-logs-and-a-replay.md).
+
+The planted `NoWriteNumbers` was caught by none of its 60 seeds with own copies. That was chance: of 300 seeds 10 catch it with them, and 5 without. Its test now has 200 with them.
 
 ## What it does not show
 

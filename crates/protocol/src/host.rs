@@ -176,7 +176,7 @@ pub struct Space {
     /// The memory and the disk that the logs are meant to keep to.
     pub log_budget: u64,
     pub log_disk: u64,
-    /// The job's user has set that, and so has said how much of the disk the job may take.
+    /// They are held to that, as on every real machine.
     pub is_limited: bool,
     /// What is free, less a reserve for small writes.
     pub free: u64,

@@ -96,10 +96,12 @@ impl Need {
         Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * held * image }
     }
 
-    /// What copies of their own ranks take, if those fit. Under a user's limit they may have half of the logs' part.
+    /// What copies of their own ranks take, if those fit. They come out of the logs' part, and leave those half of it or as
+    /// much as their budget of memory.
     fn for_own_copies(&self, space: &Space, usable: u64) -> Option<u64> {
         let own = self.checkpoints / COPIES as u64;
-        let is_allowed = !space.is_limited || own / self.sharers <= space.log_disk / 2;
+        let is_allowed =
+            !space.is_limited || own / self.sharers + space.log_budget.min(space.log_disk / 2) <= space.log_disk;
         (is_allowed && usable >= self.checkpoints + own + RESERVE).then_some(own)
     }
 }

@@ -277,7 +277,8 @@ impl RollCall {
             order,
             interval,
             haste: schedule::is_hasty(&tally),
-            computing: tally.computing || tally.unsettled || tally.insecure && !tally.replaying,
+            // A rank that waits to be saved will be, unless a replay must end first. That may itself wait for the logs.
+            computing: tally.computing || tally.unsettled || tally.insecure && !tally.replaying && !tally.unreplayed,
             backlogged: tally.backlogged || tally.unsettled || tally.insecure,
             activity: tally.progress.activity,
             wants_slacks,

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 # Bug H8.
 """docs/promises.md sizes a disk for two images of each rank that it holds or runs. This counts the images on each disk while
-ranks are killed between their seal and their generation's commit. With `--control` nothing is killed."""
+ranks are killed between their seal and their generation's commit. With `--control` nothing is killed.
+
+The agents' logs have no room to give to own copies, so four images are all that a disk may have (S62). With `--own-copies` they have."""
 
 import os
 import signal
@@ -10,7 +12,8 @@ import time
 
 from loopback import NoVerdict, Pool, main, need, send
 
-RANKS, MIB, SECONDS = 3, 48, 70
+OWN_COPIES = "--own-copies" in sys.argv
+RANKS, MIB, SECONDS = 3, 48, 20 if OWN_COPIES else 70
 
 
 def parcels(pool, machine):
@@ -27,11 +30,11 @@ def parcels(pool, machine):
 def too_many(images):
     """Drafts and spares do not say whose they are, so they count only towards the whole."""
     of_each = [sum(name.startswith(f"1-{rank}-") for name in images) for rank in range(RANKS)]
-    return max(of_each) > 2 or len(images) > 2 * RANKS
+    return max(of_each) > 2 or len(images) > (6 if OWN_COPIES else 4)
 
 
 def test():
-    with Pool(RANKS, ["--patience", "3s"]) as pool:
+    with Pool(RANKS, ["--patience", "3s"], "256M" if OWN_COPIES else "12M") as pool:
         pool.run("-n", RANKS, "--checkpoint-every", "1s", pool.compile("ring.c"), 100000, MIB)
         need("a saved checkpoint of every rank", lambda: pool.saved(RANKS))
         began, kills, killed_at, known, saves = time.time(), 0, 0, None, 0

@@ -113,11 +113,8 @@ impl Job {
 
     /// A job that sets its own budget wants short logs. Otherwise they have room for minutes of a busy solver's messages.
     fn log_disk(&self) -> u64 {
-        self.disk_limit().unwrap_or(LOG_DISK_TO_BUDGET * self.services.log_budget)
-    }
-
-    fn disk_limit(&self) -> Option<u64> {
-        self.runnable.as_ref().and_then(|it| it.program.log_disk.or(it.program.log_budget))
+        let own = self.runnable.as_ref().and_then(|it| it.program.log_disk.or(it.program.log_budget));
+        own.unwrap_or(LOG_DISK_TO_BUDGET * self.services.log_budget)
     }
 
     fn make_arena(&mut self) -> io::Result<Arc<Arena>> {

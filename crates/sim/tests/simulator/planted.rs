@@ -6,7 +6,11 @@ use crate::THREADS;
 
 /// The scenarios pass as they are, and with the bug one of them breaks each of `promises`.
 fn assert_caught(bug: Bug, promises: &[Promise], faults: impl Fn(Scenario) -> Scenario + Sync) {
-    let campaign = |bug| run_seeds(0..60, THREADS, |seed| faults(Scenario { bug, ..Scenario::plain(seed, 5, 5) }));
+    assert_caught_among(60, bug, promises, faults);
+}
+
+fn assert_caught_among(seeds: u64, bug: Bug, promises: &[Promise], faults: impl Fn(Scenario) -> Scenario + Sync) {
+    let campaign = |bug| run_seeds(0..seeds, THREADS, |seed| faults(Scenario { bug, ..Scenario::plain(seed, 5, 5) }));
     let sound = campaign(None).failures;
     assert!(sound.is_empty(), "{sound:#?}");
     let failures = campaign(Some(bug)).failures;
@@ -16,7 +20,7 @@ fn assert_caught(bug: Bug, promises: &[Promise], faults: impl Fn(Scenario) -> Sc
 }
 
 fn midway(scenario: &Scenario) -> When {
-    When::At(4_000 + scenario.seed * 37)
+    When::At(4_000 + scenario.seed % 60 * 37)
 }
 
 fn strike(fault: Fault) -> impl Fn(Scenario) -> Scenario + Sync {
@@ -112,7 +116,8 @@ fn sending_directly_what_depends_on_new_outcomes_is_caught() {
 #[test]
 fn a_rescue_that_lacks_what_survivors_depend_on_is_caught() {
     assert_caught(Bug::NoHeard, &[Promise::Liveness], cut_power_to_a_copyset(false, DiskFate::Same));
-    // It takes a disk that has gone back by less than a roll call, which few runs have. Own copies shift those.
+    // It takes a disk that has gone back by less than a roll call, which one run in forty has.
+    assert_caught_among(200, Bug::NoWriteNumbers, &[Promise::Liveness], cut_power_to_a_copyset(true, DiskFate::Old));
     assert_caught(Bug::NoWriteNumbers, &[Promise::Liveness], |scenario| Scenario {
         small_disks: true,
         ..cut_power_to_a_copyset(true, DiskFate::Old)(scenario)

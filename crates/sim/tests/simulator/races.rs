@@ -326,3 +326,12 @@ fn without_a_launcher_a_job_runs_until_its_output_budget_is_used_up() {
         assert_eq!(has_paused, scenario.output_budget().is_some(), "seed {seed} took {} ms", outcome.duration);
     }
 }
+
+/// Nothing can be saved until a rank has replayed its determinants, and the messages for that wait for room in the logs.
+#[test]
+fn full_logs_do_not_wait_for_a_checkpoint_that_waits_for_a_replay() {
+    let tight = Scenario { sync_determinants: true, log_budget: 300, log_disk: Some(0), ..Scenario::blackout(55) };
+    for scenario in [tight, Scenario { small_disks: true, ..Scenario::random(10_389) }] {
+        assert_eq!(run(&scenario, false).violation, None);
+    }
+}
