@@ -10,3 +10,5 @@ what [H4](h4-draining-voters.md) left.
 **Tests.** `tests/bugs/histories/dead-link-holds-up-drain.sh`, and `leavers_take_turns_to_lead_…`.
 
 **Cost.** While no voter reaches such a seat, the lead changes every 3 s.
+
+**Attacked** by reading. The rule applies only while no seat that stays is alive to the leader, and changes no membership. Nothing was found.

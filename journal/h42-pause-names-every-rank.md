@@ -7,3 +7,5 @@
 **Fix.** Both name the ranks that have no disk in the pool, if there are any (`Job::name_lost_ranks`).
 
 **Test.** `tests/bugs/histories/pause-names-every-rank.py`. It also deletes the records of the rank's own machine, since [the job would go on from those](s11-last-checkpoint.md#the-restart).
+
+**Attacked** by reading. If every rank has a disk and some prove too old, all stranded ranks are still named.

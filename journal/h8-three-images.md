@@ -13,7 +13,7 @@ cancelled pulls have given up theirs and removed files are gone (`make_room` in 
 **Cost.** A checkpoint's transfer may wait for one write of the records, or a quarter of a second for a cancelled pull to notice.
 
 **Since [S11](s11-last-checkpoint.md#the-restart)** a machine also has up to two images of each of its own ranks, so a disk of a triple may have six files and not four. The first two tests
-now count by rank, and in all. A draft does not say whose it is, so it counts only in all.
+now count by rank, and in all. A draft does not say whose it is, so it counts only in all. So `three-images.py` leaves no room for own copies and allows four files, as it did, and `three-images-with-own-copies.sh` allows six.
 
 **What failed.** The change to the protocol alone left the test failing now and then. The cancelled drafts and the spares were found by reading.
 

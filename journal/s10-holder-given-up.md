@@ -32,3 +32,5 @@ Now no timing loses the job, and one in 40 halts it (`recovery/syncing-machine-i
 the rescue would need a new proof of it. That has not been built.
 
 **Attacked** with 600 simulated seeds in which the machine and one holder pause or restart, and the other is destroyed during the restore, half of them with a power cut. 22 lost the job ([S15](s15-log-on-one-disk.md)), and pass now.
+
+The two rules for jobs that sync were read against the way batches are acknowledged, and attacked with 1,900 seeds in which both holders pause or restart, and the machine is destroyed or fades within 400 ms of their loss, among other faults. None broke a promise.

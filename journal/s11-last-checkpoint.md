@@ -37,6 +37,10 @@ At first the copy's record was written after its parcels, which made a simulated
 **What is left.** There is no own copy on a disk without the room, and nothing says so; nor between a rank's arrival and that transfer. A damaged one is found only when it is read.
 `recovery/restart-without-room-for-own-copies.sh` shows the first.
 
+**Attacked** with 3,600 simulated seeds that destroy a holder, destroy or restart the other, and pause or restart the machine, also with an old disk or with the whole pool. Up to three more faults came before or during the rescue:
+drains, kills, damaged, full and stalled disks, and power cuts; some runs had archives, or a store that went back. 1,401 came to an `OwnCopies` entry, and none broke a promise.
+By reading: an own copy that is damaged unnoticed keeps its machine from taking a last checkpoint. No run has shown a job lost by that alone, since the simulator's damage also strikes what the disk holds for others.
+
 ## The last checkpoint
 
 **Not taken.** Taking the live process back would need every stream and fence to undo a loss.
