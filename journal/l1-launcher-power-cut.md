@@ -14,6 +14,7 @@ A launcher whose records are behind what the ranks have been told leaves with co
 
 **Tests.** `tests/bugs/power/launcher-power-cut-ends-job.py`, `launcher-power-cut-wrong-files.py`, `old-records-end-job.py`, and `random-cuts.py`.
 With `CUTS` set, the last made 214 cuts in 36 jobs (a third to the launcher alone, and a sixth each to two holders, a copyset and the pool, which had the same three machines, and to everything). All ended with the right bytes.
+With the lease and the undo log's checksums it made 200 more in 36 jobs, four at a time on four cores, and 75 in 15 jobs on a slightly earlier build. All of those had the right bytes too.
 
 **Cost.** On a named pool, each file call that waits for the launcher now waits for its disk too: one sync for a `stat` or a read, about three for an
 `open` that creates, and five for a rename. Writes and stdout still make nobody wait, but go no faster than the disk. Direct writes are synchronous, so
