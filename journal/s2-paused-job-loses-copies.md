@@ -26,3 +26,5 @@ exchange a job's frames with members, and keep copies on a disk that the pool ha
 The tutorial's run with faults took over 100 s on a busy host, and its test ran out of time. So `chaos` waits for repairs as it did, unless it is given `--overlap`.
 That was not the only cause: on cores that other tests shared, that run did not end in 110 s on dcc7773 either.
 So `make test` now runs the tutorial's test alone, with its limit and workload unchanged.
+
+Later, on busy hosts, the test was silent for 38 to 73 s of its 102, and 38 to 52 s on the build before. The run with faults took 12 to 50 s of that: each fault costs about 2 s, and a starved job meets more of them.
