@@ -17,4 +17,5 @@ meanwhile, so that a machine which must go after SIGTERM takes nothing with it b
 
 **Attacked** by reading only, which found nothing.
 
-`drain-and-short-cut.py` once could not tell, on a host with two tests on each core: the copies had moved before its cut. That still fails the suite, and its aim has not been mended.
+On a busy host `drain-and-short-cut.py` twice could not tell: the copies had moved before its cut. It now sets up a new pool after such a miss.
+Every job must still give the right bytes, and the script passes only once a cut has come in time.

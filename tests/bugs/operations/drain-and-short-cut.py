@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from rig import Missed, expected, main, need, note
+from rig import TooLate, expected, main, need, note
 
 STEPS = 800
 
@@ -28,7 +28,7 @@ def scenario(pool):
         pool.heal(name)
     if job.wait(50) == 0 and job.text() == expected(9, STEPS):
         if not any("waiting for a machine" in event["reason"] for event in job.events("paused")):
-            raise Missed("the copies had moved before the cut")
+            raise TooLate("the copies had moved before the cut")
         return True, "the job ended with the right bytes"
     note(drain.stderr.read().strip() if drain and drain.poll() is not None else "")
     codes = [pool.agents[name].poll() for name in three]
