@@ -10,6 +10,9 @@ if "--inside" in sys.argv:
 if os.geteuid() or not shutil.which("bindfs") or not Path("/dev/fuse").exists():
     print("skipped: this needs root and bindfs")
     sys.exit(77)
+if HERE.is_relative_to("/tmp") or HOLDFAST.is_relative_to("/tmp") or subprocess.run(["unshare", "--mount", "true"]).returncode:
+    print("skipped: this needs mount namespaces, and covers /tmp, so Holdfast must lie elsewhere")
+    sys.exit(77)
 with tempfile.TemporaryDirectory(dir="/var/tmp") as under:
     script = f'mount -t tmpfs empty /tmp && bindfs {under} /tmp || exit 77; TMPDIR={under} exec "$0" --inside'
     sys.exit(subprocess.run(["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", script, __file__]).returncode)

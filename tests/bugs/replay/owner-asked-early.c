@@ -19,7 +19,8 @@ int main(int argc, char **argv) {
   if (rank == 0) {
     pid_t first_process = getpid();
     int file = open("data", O_WRONLY | O_CREAT | O_APPEND, 0600);
-    fputs("opened\n", stderr);
+    /* A line of stderr would wait for the disks, and might come after the writes. */
+    prctl(PR_SET_NAME, "opened");
     sleep(1);
     if (write(file, bytes, sizeof bytes) < 0) return 9;
     if (gettid() != first_process) sleep(4);

@@ -15,9 +15,10 @@ STAYS = "stay" in sys.argv
 def test():
     with Pool(5, 1, "--log-budget", "256M") as pool:
         job = pool.run("-n", 3, "--checkpoint-every", "600s", pool.compile("owner-asked-early.c"))
-        wait_for("the file", lambda: "opened" in job.stderr() and all(map(job.place, range(3))))
+        name = lambda rank: Path(f"/proc/{job.place(rank)['pid']}/comm").read_text().strip()
+        wait_for("the file", lambda: all(map(job.place, range(3))) and name(0) == "opened")
         job.process.send_signal(signal.SIGSTOP)
-        wait_for("the news", lambda: Path(f"/proc/{job.place(2)['pid']}/comm").read_text() == "told\n")
+        wait_for("the news", lambda: name(2) == "told")
         job.kill_rank(1)
         pool.destroy(job.place(0)["machine"])
         job.process.send_signal(signal.SIGCONT)
