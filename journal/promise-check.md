@@ -57,13 +57,18 @@ Most kinds of fault struck once or twice, so this says little about rare timings
 
 ### Promises that are weaker than at dcc7773
 
+The words of [the list](../tests/PROMISES.md) are unchanged. This is where the system now keeps less of them than it did.
+
 | Promise | What changed | Since |
 | --- | --- | --- |
 | P31 | Where an origin fetches after `MPI_Win_start`, and a rank on the way polls or has threads, a wildcard or a lock, the order may depend on timing. It is recorded. | [M2](m2-fetch-after-start.md) |
 | P17 | Every wait is a determinant, so a job with no clocks and no wildcards can halt too. | [R1](r1-replay-out-of-turn.md) |
-| P22, P23 | A command that is written to through `popen` runs only at `pclose`, and ranks on different machines share `/dev/shm`. Each can give a wrong answer that it did not give before. | [M24](m24-filters-run-late.md), [M5](m5-wrong-files.md) |
+| P23 | Ranks on different machines share `/dev/shm`, and after `MPI_Comm_split_type` some temporary files that ranks mean to share are split. Each can give a wrong answer that it did not give before. | [M5](m5-wrong-files.md), [M47](m47-shared-name-with-a-zero.md) |
+| P25, P36 | In a replay of threads a clock may go back, and different threads' readings may lose their order. | [M76](m76-clock-goes-back-in-a-replay.md), [M77](m77-order-of-threads-clocks.md) |
+| P7 | A child that must run again may stop its job, also where repeating it did no harm. One that waits for its rank's end holds the job. Appending to a scratch file that is named by the rank on the node gives code 1. | [M12](m12-children.md), [M52](m52-child-awaits-its-rank.md), [M47](m47-shared-name-with-a-zero.md) |
+| P40 | A command that is open by `popen(…, "w")` is lost with its launcher, and the code is 1. | [M24](m24-filters-run-late.md) |
 | P45 | No set is archived while a file is open for writing that has lost its name, and has others only where the job may not write. | [L55](l55-lost-name-stops-archive.md) |
-| P50 | `check` says "cannot tell", where it said "safe", if the order of wildcard receives shows in the output. | [H10](h10-check-excuses-results.md) |
+| P50 | `check` says "cannot tell", where it said "safe", if the order of wildcard receives or of lines shows in the output, or if messages vary and the logs are too long for a whole replay. | [H10](h10-check-excuses-results.md) |
 
 ### Tests that changed
 
@@ -75,6 +80,25 @@ These were compared by reading, with their forms at dcc7773 and with the scripts
 - This check harmed each workload for 40 s in place of 60 s. It is 60 s again, and half that for the workloads above.
 - The scripts in `power`, and four about security, are skipped on a machine that lacks what they need.
 - The four `halt-*.sh` scripts are now in the simulator's `power_cuts.rs`, with the same timings and seeds. The simulator's checkers are as strict, or stricter.
+
+These changed later. Each was judged, by reading, by somebody who had not made the change.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `tmp-name-made-in-any-way.py` | Its case `appended` needs the right sum, and now code 1. | **Less strict,** and the old demand was right. It stays in `tmp-name-appended-fails.py`, as the open [M47](m47-shared-name-with-a-zero.md). |
+| `three-images.py`, `a_holder_keeps_two_images_…` | They count by rank, and allow six images with [own copies](s62-own-copies-beyond-the-total.md). | **Less strict in all,** as own copies require. The script still allows four for 70 s, but under a `--log-budget` that leaves no room for those. |
+| `pause-cuts-stdout.py` | It runs with `--sync-files never`, as when it showed R7. | As strict for R7. Only `cut-in-a-flood.py` has a flood under the default ([L18](l18-pipe-at-the-speed-of-syncs.md)). |
+| `local-restart-doubles-pipe.py` | The 4 KiB that `restart` names as in doubt may come twice. | The old one demanded what no launcher can know. |
+| `module-differs-between-machines.py` | A pause that names the module passes. | The old one could not pass with machines passed over. `like-machines-passed-over.py` guards against a needless pause. |
+| `drain-and-short-cut.py`, `killed-on-arrival.py`, `local-halt-ends-job.py` | A fault that has missed its moment is made again. | As strict. A miss gave no verdict before either, and the first fault that lands is judged. |
+| This check | It consents to a halt that waits for the disk which it has just emptied. | The old one was wrong, since P17 has the launcher stay. |
+| Three simulator scripts, and the planted `NoWriteNumbers` | They set `small_disks`. | That is their old situation. The same faults run with own copies too. |
+| `mixed_machines.rs` | Its tests of levels use `--any-processor`. | As strict. The default has tests of its own. |
+| `gnuplot-runs-too-late.py` | Removed. | `filter-runs-too-late.py` has the same program and limits. |
+| `attach-trusts-forged-records.py` | Its forged diary has a frame. | Stricter. The old one was never read. |
+| `restart-trusts-forged-undo-log.py` | It restarts in the forged job's directory. | As strict, since that favours the forger. |
+
+The other changes add cases or assertions, or take `Expected to fail.` away.
 
 ## dc71865
 

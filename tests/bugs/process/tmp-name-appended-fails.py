@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M5. Expected to fail.
+# Bug M47. Expected to fail.
 """A job must succeed whose ranks append to files that are named by the rank on the node, or to one with a 0 in its name."""
 import sys
 sys.dont_write_bytecode = True
