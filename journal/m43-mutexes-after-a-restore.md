@@ -14,4 +14,5 @@ on that id too, and `pthread_create` hands the kernel the cores of the rank's fi
 **Robust mutexes.** The kernel frees a dying thread's only if they have its real id. So a restored thread writes that into each on its list as it ends (`robust-mutex-stays-locked.py`).
 A destructor of thread-specific data that runs after this can no longer unlock one, and the next owner is told `EOWNERDEAD`.
 
-**Open.** The cores: `new-thread-lacks-its-core.py` is expected to fail, with a seccomp filter for the smaller machine. No fix has been tried. A second attempt without the binding would need a copy of attributes that glibc keeps opaque.
+**Cores.** If `pthread_create` gives `EINVAL`, it is tried again with a copy of the attributes that names no cores (`new-thread-lacks-its-core.py`, with a seccomp filter for the smaller machine).
+The thread then has its parent's cores. So has one that is bound to a core which no machine has, where glibc would give an error.

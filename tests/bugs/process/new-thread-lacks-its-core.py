@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M43. Expected to fail.
+# Bug M43.
 """A restored rank can start a thread that it binds to a core of its first machine, also where there is no such core."""
 import sys
 sys.dont_write_bytecode = True

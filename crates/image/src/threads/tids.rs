@@ -295,10 +295,58 @@ unsafe fn pthread_create(
     unsafe {
         let glibc = next!(c"pthread_create" as Function);
         let start = Box::into_raw(Box::new((Start { routine, argument }, names::name_next_child(routine as _))));
-        let result = glibc(thread, attributes, begin, start.cast());
+        let mut result = glibc(thread, attributes, begin, start.cast());
+        // The cores that the program knows are those of the rank's first machine, which this one may lack.
+        if result == libc::EINVAL && !attributes.is_null() {
+            result = with_any_core(attributes, |unbound| glibc(thread, unbound, begin, start.cast()));
+        }
         if result != 0 {
             drop(Box::from_raw(start));
         }
+        result
+    }
+}
+
+/// Calls `act` with a copy of `attributes` that names no cores. glibc keeps them opaque.
+///
+/// # Safety
+/// They must have been initialised.
+unsafe fn with_any_core(attributes: *const pthread_attr_t, act: impl FnOnce(*const pthread_attr_t) -> c_int) -> c_int {
+    type GetMask = Option<extern "C" fn(*const pthread_attr_t, *mut libc::sigset_t) -> c_int>;
+    type SetMask = Option<extern "C" fn(*mut pthread_attr_t, *const libc::sigset_t) -> c_int>;
+    unsafe extern "C" {
+        fn pthread_attr_getdetachstate(attributes: *const pthread_attr_t, state: *mut c_int) -> c_int;
+    }
+    // SAFETY: the caller's promise; all of these types may be zero, and each call is given places of its own types.
+    unsafe {
+        let (mut copy, mut number, mut size, mut stack, mut priority, mut mask) = std::mem::zeroed();
+        libc::pthread_attr_init(&raw mut copy);
+        pthread_attr_getdetachstate(attributes, &raw mut number);
+        libc::pthread_attr_setdetachstate(&raw mut copy, number);
+        libc::pthread_attr_getguardsize(attributes, &raw mut size);
+        libc::pthread_attr_setguardsize(&raw mut copy, size);
+        libc::pthread_attr_getstacksize(attributes, &raw mut size);
+        libc::pthread_attr_setstacksize(&raw mut copy, size);
+        libc::pthread_attr_getstack(attributes, &raw mut stack, &raw mut size);
+        // Without a stack of the program's own, its top is null.
+        if (stack as usize).wrapping_add(size) != 0 {
+            libc::pthread_attr_setstack(&raw mut copy, stack, size);
+        }
+        libc::pthread_attr_getinheritsched(attributes, &raw mut number);
+        if number == libc::PTHREAD_EXPLICIT_SCHED {
+            libc::pthread_attr_setinheritsched(&raw mut copy, number);
+            libc::pthread_attr_getschedpolicy(attributes, &raw mut number);
+            libc::pthread_attr_setschedpolicy(&raw mut copy, number);
+            libc::pthread_attr_getschedparam(attributes, &raw mut priority);
+            libc::pthread_attr_setschedparam(&raw mut copy, &raw const priority);
+        }
+        // From glibc 2.32.
+        let get = next!(c"pthread_attr_getsigmask_np" as GetMask);
+        if get.is_some_and(|get| get(attributes, &raw mut mask) == 0) {
+            next!(c"pthread_attr_setsigmask_np" as SetMask).map(|set| set(&raw mut copy, &raw const mask));
+        }
+        let result = act(&raw const copy);
+        libc::pthread_attr_destroy(&raw mut copy);
         result
     }
 }
