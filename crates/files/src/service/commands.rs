@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
@@ -17,6 +17,9 @@ use serde_bytes::ByteBuf;
 
 use super::disk;
 use crate::wire::{Answer, Variables};
+
+/// No more of a script is searched for the files that it appends to.
+const SCRIPT_MAX: u64 = 64 << 10;
 
 /// A rank, and its number for a filter.
 type FilterKey = (u32, u64);
@@ -47,8 +50,14 @@ pub(super) fn shell(command: &[u8], folder: &[u8], variables: &Variables) -> Com
     shell
 }
 
-/// The files that follow `>>` in a command, as far as that can be told without running it.
-pub(super) fn appended_to(command: &[u8], folder: &[u8], variables: &Variables) -> Vec<Vec<u8>> {
+/// The files that a command appends to, as far as that can be told without running it: those that follow `>>` or `tee -a` in it,
+/// or in a shell script that it runs, which `open` gives.
+pub(super) fn appended_to(
+    command: &[u8],
+    folder: &[u8],
+    variables: &Variables,
+    open: impl Fn(&[u8]) -> Option<File>,
+) -> Vec<Vec<u8>> {
     let value = |name: &str| match variables.iter().find(|(other, _)| other == name.as_bytes()) {
         Some((_, value)) => String::from_utf8(value.clone()?).ok(),
         None => std::env::var(name).ok(),
@@ -68,11 +77,52 @@ pub(super) fn appended_to(command: &[u8], folder: &[u8], variables: &Variables) 
         ("\"", rest) => expand(rest.split_once('"')?.0),
         _ => expand(rest.trim_start().split(|it: char| it.is_whitespace() || ";&|<>)".contains(it)).next()?),
     };
+    let path = |rest: &str| {
+        let name = name(rest).filter(|name| !name.is_empty())?;
+        Some(if name.starts_with('/') { name.into() } else { [folder, b"/", name.as_bytes()].concat() })
+    };
+    let script = |simple: &str| {
+        let mut words = simple.split_whitespace();
+        let first = words.next()?;
+        let is_given = is_shell(first) || matches!(first, "." | "source");
+        let word =
+            if is_given { words.find(|word| !word.starts_with('-'))? } else { first.contains('/').then_some(first)? };
+        let mut text = String::new();
+        open(&path(word)?)?.take(SCRIPT_MAX).read_to_string(&mut text).ok()?;
+        let interpreter = text.lines().next()?.strip_prefix("#!");
+        let is_script = is_given || interpreter.is_none_or(|line| line.split_whitespace().any(is_shell));
+        let lines = text.lines().filter(|line| is_script && !line.trim_start().starts_with('#'));
+        Some(Vec::from_iter(lines).join("\n"))
+    };
     let text = String::from_utf8_lossy(command);
-    let names = text.split(">>").skip(1).filter_map(name).filter(|name| !name.is_empty());
-    names
-        .map(|name| if name.starts_with('/') { name.into() } else { [folder, b"/", name.as_bytes()].concat() })
-        .collect()
+    let scripts = Vec::from_iter(simple_commands(&text).filter_map(script));
+    let in_scripts = || scripts.iter().flat_map(|script| simple_commands(script));
+    let redirected = [&*text].into_iter().chain(in_scripts()).flat_map(|text| text.split(">>").skip(1));
+    let copied = simple_commands(&text).chain(in_scripts()).flat_map(appended_by_tee);
+    // What a script writes anew and then adds to is right when it has run again.
+    let anew = Vec::from_iter(in_scripts().map(|simple| simple.replace(">>", " ")));
+    let anew = Vec::from_iter(anew.iter().flat_map(|simple| simple.split('>').skip(1)).filter_map(path));
+    redirected.chain(copied).filter_map(path).filter(|path| !anew.contains(path)).collect()
+}
+
+fn is_shell(word: &str) -> bool {
+    matches!(word.rsplit('/').next(), Some("sh" | "bash" | "dash" | "ksh" | "zsh" | "csh" | "tcsh"))
+}
+
+/// Those before the first change of folder, after which names mean other files.
+fn simple_commands(text: &str) -> impl Iterator<Item = &str> {
+    let stays = |simple: &&str| !simple.split([' ', '\t', '(']).any(|word| matches!(word, "cd" | "pushd"));
+    text.split([';', '&', '|', '\n']).take_while(stays)
+}
+
+fn appended_by_tee(simple: &str) -> Vec<&str> {
+    let words = simple.split_whitespace().take_while(|word| !word.contains(['<', '>', '#']));
+    let (options, names): (Vec<_>, Vec<_>) = words.partition(|word| word.starts_with('-'));
+    let appends = options.iter().any(|it| *it == "--append" || !it.starts_with("--") && it.contains('a'));
+    match names.split_first() {
+        Some((program, files)) if appends && program.rsplit('/').next() == Some("tee") => files.into(),
+        _ => Vec::new(),
+    }
 }
 
 impl Commands {
@@ -168,6 +218,20 @@ fn contents(file: &File) -> io::Result<ByteBuf> {
 #[test]
 fn the_files_that_a_command_appends_to_are_found() {
     let command = b"a >>log.$R; b >> \"/tmp/${R} x\" 2>>'$R' | c > d >> $(e) >>";
-    let found = appended_to(command, b"/job", &vec![(b"R".into(), Some(b"7".into()))]);
+    let found = appended_to(command, b"/job", &vec![(b"R".into(), Some(b"7".into()))], |_| None);
     assert_eq!(found, [&b"/job/log.7"[..], b"/tmp/7 x", b"/job/$R"]);
+}
+
+#[test]
+fn those_of_tee_and_of_scripts_are_found_until_the_folder_changes() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(
+        folder.path().join("shell"),
+        "#!/bin/sh\n# >> no\na > new; a >> new; a >> one\nb | tee -a two\ncd x\nc >> no\n",
+    )
+    .unwrap();
+    std::fs::write(folder.path().join("other"), "#!/usr/bin/python3\na >> no\n").unwrap();
+    let open = |path: &[u8]| File::open(folder.path().join(OsStr::from_bytes(path.strip_prefix(b"/job/")?))).ok();
+    let command = b"./shell 1; ./other | tee no | tee -a three 2>no; (cd x; tee -a no)";
+    assert_eq!(appended_to(command, b"/job", &Vec::new(), open), [&b"/job/one"[..], b"/job/three", b"/job/two"]);
 }

@@ -219,7 +219,7 @@ impl UndoLog {
                 Request::Run { command, folder, variables } | Request::OpenFilter { command, folder, variables, .. },
                 _,
             ) => {
-                for name in commands::appended_to(command, folder, variables) {
+                for name in commands::appended_to(command, folder, variables, |name| paths.readable(name)) {
                     match paths.writable(&name, true) {
                         Some(path) if path.is_file() => self.before_change(&path, 0..0)?,
                         Some(path) if path.parent().is_some_and(Path::is_dir) => {
