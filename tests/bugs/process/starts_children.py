@@ -158,6 +158,12 @@ def nameless_input():
         yield subprocess.run(["cat"], stdin=file, stdout=PIPE).stdout
 
 
+def large_nameless_input():
+    with tempfile.TemporaryFile(dir=".") as file:
+        file.write(bytes(17_000_000)), file.seek(0)
+        yield len(subprocess.run(["cat"], stdin=file, stdout=PIPE).stdout)
+
+
 def outlives():
     watch = 'touch watching; while test "$(cut -d " " -f 4 /proc/$$/stat)" = $PPID; do sleep 0.1; done'
     yield Popen(["sh", "-c", watch]).returncode

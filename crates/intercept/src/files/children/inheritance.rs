@@ -1,7 +1,8 @@
 //! The descriptors that a child starts with. It gets pipes in place of the rank's streams and of the job files that it may write.
 
+use holdfast_files::wire::Handle;
 use libc::{c_int, pid_t};
-use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
+use rustix::fs::{FileType, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom};
 use rustix::io::{Errno, Result};
 use rustix::pipe::{PipeFlags, pipe_with};
 use std::cell::RefCell;
@@ -23,6 +24,16 @@ pub(super) const RUNTIME: std::ops::RangeInclusive<RawFd> = 1000..=1005;
 const OWN_FROM: RawFd = 1010;
 /// Under `ulimit -n 1024` there is little room up there.
 const OWN_ELSE_FROM: RawFd = 500;
+/// Each start copies the files that have no name, whether or not the child will read them.
+const COPY_MAX: u64 = 16 << 20;
+
+/// Where a child's reads of a job file come from.
+pub(super) enum Input {
+    /// This machine's file of the launcher's name.
+    Named(Vec<u8>),
+    /// The contents of one that no longer has the name under which it was opened, or never had any.
+    Copied(Vec<u8>),
+}
 
 /// With its path, in case the rank closes it meanwhile.
 type JobFile = (Weak<RefCell<Description>>, Option<Vec<u8>>);
@@ -98,24 +109,42 @@ fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
     copy(OWN_FROM).or_else(|_| copy(OWN_ELSE_FROM))
 }
 
-/// The launcher's names of the job files that a child may read, by descriptor. It cannot also write them, so one that is
+/// The job files that a child may read, by descriptor. It cannot also write them, so one that is
 /// open for both counts only if it has bytes left to read.
-pub(super) fn with_input(files: &mut Files) -> BTreeMap<RawFd, Vec<u8>> {
-    let name = |files: &mut Files, number| {
+pub(super) fn with_input(files: &mut Files) -> BTreeMap<RawFd, Input> {
+    let input = |files: &mut Files, number| {
         let (flags, position) =
             files.descriptors.get(&number).map(|it| it.borrow()).map(|it| (it.flags, it.position))?;
         let (handle, path) = files.handle_of(number).zip(files.path_of(number))?;
         let is_input = flags & libc::O_ACCMODE == libc::O_RDONLY
             || flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR
                 && position? < files.client.status(handle).ok()?.size;
-        is_input.then(|| (number, files.launchers_name(&path)))
+        let name = is_input.then(|| files.launchers_name(&path))?;
+        Some((number, contents_if_nameless(files, handle, &name).map_or(Input::Named(name), Input::Copied)))
     };
     let numbers = Vec::from_iter(files.descriptors.keys().copied());
-    numbers.into_iter().filter_map(|number| name(files, number)).collect()
+    numbers.into_iter().filter_map(|number| input(files, number)).collect()
+}
+
+/// Its count of links does not tell, since the launcher gives it a name among its records.
+fn contents_if_nameless(files: &mut Files, handle: Handle, name: &[u8]) -> Option<Vec<u8>> {
+    let status = files.client.status(handle).ok().filter(|it| FileType::from_raw_mode(it.mode).is_file())?;
+    if files.client.status_at(name, true).is_ok_and(|named| named.id == status.id) {
+        return None;
+    }
+    if status.size > COPY_MAX {
+        let limit = COPY_MAX >> 20;
+        files.report(format!("has a file open that has no name and over {limit} MiB; its children cannot read that"));
+        return None;
+    }
+    let mut contents = vec![0; status.size as usize];
+    let length = files.client.read(handle, 0, &mut contents).ok()?;
+    contents.truncate(length);
+    Some(contents)
 }
 
 impl Inventory {
-    pub fn take(files: &Files, with_input: &BTreeMap<RawFd, Vec<u8>>, guard: Option<&Guard>) -> Inventory {
+    pub fn take(files: &Files, with_input: &BTreeMap<RawFd, Input>, guard: Option<&Guard>) -> Inventory {
         let mut all = Inventory::default();
         for (number, status, access) in open_descriptors() {
             match FileType::from_raw_mode(status.st_mode) {
@@ -131,9 +160,9 @@ impl Inventory {
             let (numbers, description) = (Vec::from_iter(duplicates.map(|(number, _)| *number)), shared.borrow());
             match with_input.get(&first) {
                 _ if numbers[0] != first => {}
-                Some(path) => all
+                Some(input) => all
                     .inputs
-                    .extend(open_input(path, description.position.unwrap_or(0), guard).map(|it| (it, numbers))),
+                    .extend(open_input(input, description.position.unwrap_or(0), guard).map(|it| (it, numbers))),
                 None if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {}
                 None => {
                     all.outputs.push(Destination { numbers, file: Some((Rc::downgrade(shared), files.path_of(first))) })
@@ -180,13 +209,26 @@ impl Inventory {
 }
 
 /// If this machine lacks the file, or has a later version, the child's reads fail.
-fn open_input(path: &[u8], position: u64, guard: Option<&Guard>) -> Result<OwnedFd> {
-    let file = rustix::fs::open(path, OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).and_then(|file| {
-        rustix::fs::seek(&file, SeekFrom::Start(position))?;
-        let status = rustix::fs::fstat(&file)?;
-        if guard.is_some_and(|guard| guard.finds_changed(&status)) { Err(Errno::STALE) } else { Ok(file) }
-    });
+fn open_input(input: &Input, position: u64, guard: Option<&Guard>) -> Result<OwnedFd> {
+    let file = match input {
+        Input::Named(path) => {
+            rustix::fs::open(&path[..], OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).and_then(|file| {
+                let status = rustix::fs::fstat(&file)?;
+                if guard.is_some_and(|guard| guard.finds_changed(&status)) { Err(Errno::STALE) } else { Ok(file) }
+            })
+        }
+        Input::Copied(contents) => sealed_copy(contents),
+    };
+    let file = file.and_then(|file| rustix::fs::seek(&file, SeekFrom::Start(position)).map(|_| file));
     set_aside(file.or_else(|_| rustix::fs::open(c"/dev/null", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()))?)
+}
+
+/// Writes to it fail, since they would not reach the job's file.
+fn sealed_copy(contents: &[u8]) -> Result<OwnedFd> {
+    let file = rustix::fs::memfd_create(c"input", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+    write_all(&file, contents)?;
+    rustix::fs::fcntl_add_seals(&file, SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK)?;
+    Ok(file)
 }
 
 /// What a child does before anything else.
