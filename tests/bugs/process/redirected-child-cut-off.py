@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M12. Expected to fail.
+# Bug M12.
 """A child that a rank leaves running must get to write its file, wherever its output goes. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -29,6 +29,9 @@ pub(crate) use monitor::after_snapshot;
 
 /// About five seconds.
 const PAUSES_UNSAID: u64 = 20_000;
+/// An exit looks at what is left running every 50 ms, until it has found that idle so often.
+const IDLE_LOOKS_MAX: u32 = 200;
+const WAITING: &str = "holdfast: a rank has ended, and waits for a child process that it has left running\n";
 
 #[derive(Default)]
 struct Children {
@@ -368,6 +371,10 @@ pub(super) fn note_request() {
     note_end();
 }
 
+fn say(text: &str) {
+    super::borrowed(2).and_then(|stderr| super::write_all(stderr, text.as_bytes())).ok();
+}
+
 /// Passes on what is left of the children's output. A rank that ends well waits, as `mpiexec` does, while any has its stdout or stderr.
 pub(super) fn finish(waits: bool) {
     if is_entered() {
@@ -388,8 +395,7 @@ pub(super) fn finish(waits: bool) {
         pauses += 1;
         // Not by a request, since timing decides this.
         if pauses == PAUSES_UNSAID {
-            let text = b"holdfast: a rank has ended, and waits for a child process that it has left running\n";
-            super::borrowed(2).and_then(|stderr| super::write_all(stderr, text)).ok();
+            say(WAITING);
         }
     };
     let monitors = Vec::from_iter(all.iter().flat_map(|child| &child.monitor).map(|monitor| monitor.pid));
@@ -400,8 +406,30 @@ pub(super) fn finish(waits: bool) {
         while waits && child.monitor.as_mut().is_some_and(Monitor::has_printers) {
             pause();
         }
-        child.pass_on_output();
     }
+    if waits && with_children(|children| children.starts > 0) {
+        await_redirected(&monitors);
+    }
+    all.iter_mut().for_each(Child::pass_on_output);
     // The monitors may still be on their stacks.
     std::mem::forget(all);
+}
+
+/// What has neither stream would outlive `mpiexec`, but ends with the rank's group. So the rank waits while it works, and not
+/// for long while it is idle, since it may be a daemon.
+fn await_redirected(monitors: &[pid_t]) {
+    let (mut looks, mut idle_looks, mut last_ticks) = (0u64, 0, 0);
+    while let Some((ticks, is_at_disk)) = starts::work_left_running(monitors) {
+        idle_looks += u32::from(std::mem::replace(&mut last_ticks, ticks) == ticks && !is_at_disk);
+        if idle_looks == IDLE_LOOKS_MAX {
+            return say("holdfast: a child process that a rank has left running is idle, and is killed now\n");
+        }
+        match looks {
+            0 => inheritance::close_channels(&with_children(|children| children.pipes.clone())),
+            100 => say(WAITING),
+            _ => {}
+        }
+        looks += 1;
+        let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 50_000_000 });
+    }
 }

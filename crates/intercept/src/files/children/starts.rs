@@ -97,6 +97,22 @@ pub(super) fn have_left_processes() -> bool {
     living.is_empty() || living.iter().any(|it| it.id != rank && it.parent != rank)
 }
 
+/// The processor time, in ticks, of what the rank has left running in its group besides these `monitors`, and whether any of
+/// that waits for a disk. None if there is nothing.
+pub(super) fn work_left_running(monitors: &[i32]) -> Option<(u64, bool)> {
+    /// After the name, in a line of `/proc/PID/stat`.
+    const USER_TIME: usize = 11;
+    let (_files, rank) = (enter_out_of_turn()?, getpid().as_raw_pid());
+    let left =
+        processes().filter(|it| it.group == rank && it.id != rank && !it.is_zombie && !monitors.contains(&it.id));
+    let work = |it: Process| {
+        let fields = || it.status.rsplit(')').next().unwrap_or_default().split_whitespace();
+        let ticks: u64 = fields().skip(USER_TIME).take(2).filter_map(|field| field.parse::<u64>().ok()).sum();
+        (ticks, fields().next() == Some("D"))
+    };
+    left.map(work).reduce(|sum, next| (sum.0 + next.0, sum.1 || next.1))
+}
+
 /// Whether a child other than these `monitors` has the rank's stdout or stderr for one of its own.
 pub(super) fn has_printing_child(monitors: &[i32]) -> bool {
     let pipes = |id: i32| {
