@@ -121,7 +121,8 @@ pub(crate) struct Tenant {
     /// The generation that this rank has a snapshot for, and whether that is at its holders.
     pledge: Option<(Generation, bool)>,
     moving: Option<Move>,
-    move_after: Millis,
+    /// The machine to which a move has last failed, and when that one may be tried again.
+    failed_move: Option<(MachineId, Millis)>,
     /// It has been saved since it was given another home, so its log is as short as it will get.
     saved_away: bool,
     parcels: u32,
@@ -158,7 +159,7 @@ impl Tenant {
             draft: None,
             pledge: None,
             moving: None,
-            move_after: 0,
+            failed_move: None,
             saved_away: false,
             parcels: 0,
             image_bytes: context.job.image_bytes,

@@ -85,7 +85,8 @@ impl Tenant {
         let leaving = context.members.live[&context.me].draining;
         let can_stop = matches!(self.life, Life::Running | Life::Exited { .. }) && (self.caught_up || leaving);
         let awaits_trim = around.in_generation && !leaving && !self.saved_away;
-        if !can_stop || sealing || context.now < self.move_after || awaits_trim {
+        let backs_off = self.failed_move.is_some_and(|(failed, until)| failed == to && context.now < until);
+        if !can_stop || sealing || backs_off || awaits_trim {
             return;
         }
         let ends = around.streams.log_ends(around.host, self.rank);
@@ -134,8 +135,8 @@ impl Tenant {
             _ => return,
         };
         if !done {
+            self.failed_move = Some((moving.to, now + RETRY));
             self.call_off_move(around);
-            self.move_after = now + RETRY;
             mark("a handover fails");
         }
     }

@@ -335,3 +335,16 @@ fn full_logs_do_not_wait_for_a_checkpoint_that_waits_for_a_replay() {
         assert_eq!(run(&scenario, false).violation, None);
     }
 }
+
+#[test]
+fn a_rank_that_an_unfit_machine_turns_away_goes_to_the_next_before_its_notice_is_over() {
+    let scenario = |seed: u64| {
+        let notice_is_over = When::After { mark: "a handover fails", count: 1, delay: 1_800 };
+        let scenario = Scenario { unfit: Some(2 + seed as usize % 3), ..Scenario::plain(seed, 5, 2) };
+        scenario.with(At(4_000), Drain(HostOf(0))).with(notice_is_over, Destroy(Marked))
+    };
+    let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks.contains_key("a handover fails"));
+    assert_eq!(campaign.marks.get("decree Testify"), None, "a rank was lost with its machine");
+}
