@@ -232,6 +232,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M77: a replay lost the order of different threads' clock readings](m77-order-of-threads-clocks.md)
 - [M78: with `OMP_CANCELLATION`, a `single` that the first thread waits for never runs](m78-single-with-cancellation.md)
 - [M79: a time does not replay if its function is also called a varying number of times](m79-shared-timer.md)
+- [M80: a clock goes back between a thread that is not recorded and one that is](m80-unrecorded-threads-clock.md)
+- [M81: a time that a replay had to raise stops the job if it is sent](m81-raised-time-is-sent.md)
 
 **Hangs and needless halts**
 

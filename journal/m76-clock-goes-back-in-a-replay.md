@@ -5,12 +5,15 @@ ended with code 0 and another count of steps back than MPICH's 0. That breaks P2
 
 **Cause.** The fix of [M8](m8-ordinary-python-and-timers.md). Added readings went on at the true rate, past the next recorded one.
 
-**Fix.** An added reading is held at the thread's next recorded one. A loop that waits for the clock would then never end, so a place in the program that has been held
-for a second and 16 readings is held no more (`rank/src/unnumbered.rs`). The test is `added-readings-go-back.py` in `tests/bugs/process`.
+**Fix.** A monotonic clock, and the time of day, never give less than they have given to any recorded thread of the process (`rank/src/unnumbered.rs`). That floor is part of an image.
+A thread's own processor clock has one too. Any such sequence could have been a first run's, and the replay check finds a raised value that is sent or printed.
 
-**Cost.** A loop on the clock that a replay adds stands still for a second, once for each such place. An interval between added readings may be 0.
+So that few are raised, an added reading is held at the next one that any thread has on record. A loop that waits for the clock would then never end, so a place in the program that has been
+held for a second and 16 readings is let go for the rest of that replay. Where a journal ended among readings that a replay then left out, a record says so: a later replay that was given them would pass the times that this one sent.
 
-**Open.** The clock still goes back after such a place has been let go (`long-wait-goes-back.py`, expected to fail). By the code it also may if the replay visits its places in
-another order, or if that clock's next recorded reading lies beyond the next two runs of readings between messages.
+**Tests.** `added-readings-go-back.py` and `long-wait-goes-back.py` in `tests/bugs/process`. The programs of `varying-readings-end-job.py` also outlived six kills at random moments in each of over 30 runs.
 
-**Rejected.** Never giving less than the last reading. The timer after a dynamic loop whose iterations spin for a millisecond would then differ from the first run's, which ends the job if it is sent.
+**Cost.** A loop on the clock that a replay adds stands still for a second, once for each such place. An interval between added or raised readings may be 0. A record takes one more byte.
+A raised time that is sent stops the job: [M81](m81-raised-time-is-sent.md).
+
+**Wrong guess.** A first fix only held readings, and the clock went back once a place was let go.

@@ -175,13 +175,22 @@ pub(crate) fn advance_to(clock: clockid_t, reading: i64) {
 pub(crate) fn read(clock: clockid_t) -> Result<i64> {
     let later: fn(_, f64) -> _ = |value, seconds| (i64::from_le_bytes(value) + (seconds * 1e9) as i64).to_le_bytes();
     let later = (clock == libc::CLOCK_REALTIME).then_some(later);
+    let is_own = clock == libc::CLOCK_THREAD_CPUTIME_ID;
+    let is_shared = clock == libc::CLOCK_REALTIME || !is_own && Source::Clock(clock).with_steady(|_| ()).is_some();
     let mut replayed = true;
-    let reading = i64::from_le_bytes(clock_reading(Clock { kind: Kind::Clock as u8, number: clock, later }, || {
+    let recorded = Clock { kind: Kind::Clock as u8, number: clock, is_shared, later };
+    let mut reading = i64::from_le_bytes(clock_reading(recorded, || {
         replayed = false;
         unrecorded(clock).unwrap_or_else(|error| -i64::from(error.raw_os_error())).to_le_bytes()
     }));
     if reading < 0 {
         return Err(Errno::from_raw_os_error(-reading as i32));
+    }
+    if is_own {
+        // A replay may visit the places that read it in another order.
+        thread_local!(static GIVEN: Cell<i64> = const { Cell::new(0) });
+        reading = reading.max(GIVEN.get());
+        GIVEN.set(reading);
     }
     if clock == libc::CLOCK_REALTIME {
         LATEST_TIME_OF_DAY.fetch_max(reading, SeqCst);
@@ -200,7 +209,7 @@ fn usage(who: c_int) -> rusage {
         // A replay may ask more or less often here, which only readings of clocks allow.
         let mut usage = LATEST.get().filter(|&(of, ..)| of == who).map_or(rusage::zeroed(), |(.., usage)| usage);
         usage.ru_utime = to_timeval((used - from_timeval(usage.ru_stime)).max(from_timeval(usage.ru_utime)));
-        let clock = Clock { kind: Kind::Usage as u8, number: who, later: None };
+        let clock = Clock { kind: Kind::Usage as u8, number: who, is_shared: false, later: None };
         let largest = clock_reading(clock, || real_usage(who).ru_maxrss.to_le_bytes());
         return rusage { ru_maxrss: i64::from_le_bytes(largest), ..usage };
     }

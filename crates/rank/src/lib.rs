@@ -59,8 +59,12 @@ pub const OWN_MAPPINGS: std::ops::Range<usize> =
 
 const FILES: Port = Port { peer: Rank::LAUNCHER.0, lane: Lane::Files };
 /// The clock of [`wall_time`].
-const WALL_TIME: Clock =
-    Clock { kind: 255, number: 0, later: Some(|value, seconds| (f64::from_le_bytes(value) + seconds).to_le_bytes()) };
+const WALL_TIME: Clock = Clock {
+    kind: 255,
+    number: 0,
+    is_shared: true,
+    later: Some(|value, seconds| (f64::from_le_bytes(value) + seconds).to_le_bytes()),
+};
 /// A library may lie elsewhere in a rank that has started again, but its code keeps its place within a page.
 const PAGE: usize = 4096;
 
@@ -73,7 +77,7 @@ pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
     if port.lane == Lane::Data {
         runtime.await_room();
     }
-    runtime.unnumbered.note_message();
+    runtime.note_message();
     runtime.send(port, envelope, payload);
 }
 
@@ -106,7 +110,7 @@ pub fn send_more(port: Port, payload: &[u8]) {
 pub fn next(port: Port) -> Envelope {
     let mut runtime = enter();
     let envelope = runtime.next(port);
-    runtime.unnumbered.note_message();
+    runtime.note_message();
     hooks::count_message();
     drop(runtime);
     hooks::after_receive();
@@ -220,7 +224,7 @@ pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
         hooks::run(|hooks| shares_work = (hooks.shares_work)());
         let place = stack::return_address() % PAGE + usize::from(shares_work) * PAGE;
         let call = Call::local();
-        if call.is_outermost() {
+        if call.is_outermost() || unnumbered::is_named() && turns::is_recorded().is_none() {
             return unnumbered::read_in_order(clock, place as u16, live);
         }
         return visit().read_clock_unnumbered(clock, place as u16, live);

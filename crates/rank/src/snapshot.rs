@@ -72,6 +72,7 @@ impl Runtime {
     }
 
     fn snapshot(&mut self) {
+        self.record_repetitions();
         hooks::run(|hooks| (hooks.before_snapshot)());
         let descriptors: Vec<_> =
             descriptors::ALL.into_iter().chain([descriptors::STAGED]).chain(self.direct.descriptors()).collect();

@@ -156,9 +156,14 @@ pub fn wait_for_room_among_threads(wanted: &dyn Fn(Port) -> bool, deliver: impl 
     }
 }
 
-/// Within an outermost [`Call`]: lets the other threads in until one announces a reading, or for a moment.
+/// Within an outermost [`Call`], lets the other threads in until one announces a reading, or for a moment. Where threads
+/// take no turns it only pauses.
 pub(crate) fn await_reading() {
-    THREAD.with(|thread| thread.sleep_on(&READINGS, futex::Timespec { tv_sec: 0, tv_nsec: 100_000_000 }));
+    if ALLOWED.load(Relaxed) {
+        THREAD.with(|thread| thread.sleep_on(&READINGS, futex::Timespec { tv_sec: 0, tv_nsec: 100_000_000 }));
+    } else {
+        let _ = rustix::thread::nanosleep(&futex::Timespec { tv_sec: 0, tv_nsec: 100_000 });
+    }
 }
 
 pub(crate) fn announce_reading() {

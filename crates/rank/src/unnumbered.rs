@@ -5,12 +5,14 @@
 //! since the last message. A replay is given the reading that was known in the same way, wherever in the journal it lies, and
 //! otherwise a new one. If that makes a difference to a message or to output, the replay check finds it.
 //!
-//! A new one is held at the thread's next recorded one, so that the clock does not go back there. Under
-//! `MPI_THREAD_MULTIPLE` a recorded one waits for those that other threads made before it, until one of them fails to come.
+//! A clock that threads share never gives less than it has given, whatever the journal says. So that this seldom changes a
+//! recorded reading, a new one is held at the next recorded one, and a recorded one waits for other threads' earlier ones.
+//! Once one of those has failed to come, a thread that does not communicate is held at them instead.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_void;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use holdfast_shm::{Cursor, OutcomeHeader};
@@ -24,13 +26,18 @@ use crate::turns;
 pub(crate) const UNNUMBERED: u8 = 253;
 /// Where a clock stands still in a tight loop, a record also stands for so many further readings, or until the next.
 const REPEATS: u16 = 4096;
-/// A thread that has been held for so many readings and seconds may be waiting for the clock, which must then go on.
-const HELD_READINGS: u32 = 16;
+/// In place of that count: the record is no reading, and only replaces earlier ones.
+const LEFT_OUT: u16 = u16::MAX;
+/// A thread that has been held for so many seconds may be waiting for the clock, which must then go on. No pause
+/// between two readings counts for more than the second number.
 const HELD_SECONDS: f64 = 1.0;
+const PAUSE_MAX: f64 = HELD_SECONDS / 16.0;
 /// A reading that another thread has not asked for after so many seconds may never be.
 const PATIENCE: f64 = 2.0;
 /// Below `MPI_THREAD_MULTIPLE`, the name of whichever thread last used MPI.
 const MPI_THREAD: u64 = 1;
+/// The name of the thread that a process begins with.
+const FIRST_THREAD: u64 = 0;
 
 /// An `i64`, or a positive `f64`, whose bits are in the same order.
 type Value = [u8; 8];
@@ -42,30 +49,45 @@ pub struct Clock {
     pub kind: u8,
     /// Which of that kind.
     pub number: i32,
+    /// All threads read this one clock, and it never goes back.
+    pub is_shared: bool,
     /// For a clock that goes on while the rank is lost: what it reads so many seconds after it read the value.
     pub later: Option<fn(Value, f64) -> Value>,
 }
 
-/// The clock's kind and number, and where it is read.
-type Site = (u8, i32, u16);
+/// The clock's kind and number, whether it is shared, and where it is read.
+type Site = (u8, i32, bool, u16);
+const FIRST_SITE: Site = (0, i32::MIN, false, 0);
 /// A thread, its count of messages, a site, and the count of readings there.
 type Key = (u64, u64, Site, u64);
 /// With the value, and how often it may be repeated.
 type Record = (Key, Value, u16);
+/// Readings that can be compared: a clock's kind and number, and the thread unless the clock is shared.
+type Series = (u8, i32, u64);
+/// The last value of each clock, and when it was given.
+type Latest = BTreeMap<(u8, i32), (Value, f64)>;
+
+fn series((thread, _, (kind, number, is_shared, _), _): Key) -> Series {
+    (kind, number, if is_shared { 0 } else { thread })
+}
 
 #[derive(Default)]
 pub(crate) struct Unnumbered {
     /// Readings from the journal that have not been asked for, and how far the journal has been searched for them.
-    unread: BTreeMap<Key, (Value, u16, u64)>,
+    unread: BTreeMap<Key, (Value, u16)>,
     searched: Option<Cursor>,
-    /// Their threads in the journal's order, by the last number of each.
-    order: BTreeMap<u64, u64>,
+    /// The same readings in the order of their values.
+    order: BTreeSet<(Series, i64, Key)>,
     /// This replay has given up that order.
     is_unordered: bool,
-    /// Where a thread seemed to wait for the clock, which is not held there again.
+    /// Where a thread seemed to wait for the clock, which this replay does not hold there again.
     awaited: BTreeSet<Site>,
     /// When this process was restored.
     restored_at: f64,
+    /// Of the shared clocks.
+    latest: Latest,
+    /// The last reading of each shared clock, if it was a repetition and so has no record.
+    repeated: BTreeMap<(u8, i32), Record>,
     /// Of the [`MPI_THREAD`].
     reader: Reader,
     messages: u64,
@@ -76,8 +98,8 @@ pub(crate) struct Unnumbered {
 struct Reader {
     messages: u64,
     sites: BTreeMap<Site, Run>,
-    /// The last value of each clock, and when it was given.
-    latest: BTreeMap<(u8, i32), (Value, f64)>,
+    /// Of the other clocks.
+    latest: Latest,
     made: u64,
 }
 
@@ -91,12 +113,13 @@ struct Run {
     was_repeated: bool,
     /// The process that read the value, by its [`Unnumbered::restored_at`]. None for a replayed one.
     read_by: Option<f64>,
-    /// How many have been held, and when the first was.
-    held: (u32, f64),
+    /// For how long the value has been held, and when it last was.
+    held: (f64, f64),
 }
 
 thread_local! {
     static MESSAGES: Cell<u64> = const { Cell::new(0) };
+    static HAS_COMMUNICATED: Cell<bool> = const { Cell::new(false) };
     static IS_NAMED: Cell<bool> = const { Cell::new(false) };
 }
 /// Holds each thread's [`Reader`]. The destructor of a `thread_local!` would allocate from the program's heap.
@@ -124,12 +147,14 @@ pub(crate) fn is_named() -> bool {
     IS_NAMED.get()
 }
 
-/// Within an outermost [`turns::Call`]. A replay's threads may wait here for each other.
+/// Within an outermost [`turns::Call`], or where threads take no turns. A replay's threads may wait here for each other.
 pub(crate) fn read_in_order(clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
-    let mut began = None;
-    while visit().is_reading_early(clock, place) {
+    let mut wait = None;
+    loop {
+        let Some(earlier) = visit().earlier_reading(clock, place) else { break };
         let now = seconds(ClockId::Monotonic);
-        if (0.0..PATIENCE).contains(&(now - *began.get_or_insert(now))) {
+        wait = wait.filter(|&(awaited, _)| awaited == earlier);
+        if (0.0..PATIENCE).contains(&(now - wait.get_or_insert((earlier, now)).1)) {
             visit().elapsed.excuse_stall();
             turns::await_reading();
         } else {
@@ -151,18 +176,19 @@ impl Unnumbered {
         let (key @ (thread, messages, site, _), value, repeats): Record =
             postcard::from_bytes(bytes).expect("`read_afresh` made it");
         self.forget(key..(thread, messages, site, u64::MAX));
-        let number = self.order.last_key_value().map_or(0, |(last, _)| last + 1);
-        self.order.insert(number, thread);
-        self.unread.insert(key, (value, repeats, number));
+        if repeats != LEFT_OUT {
+            self.order.insert((series(key), i64::from_le_bytes(value), key));
+            self.unread.insert(key, (value, repeats));
+        }
     }
 
     fn take(&mut self, key: Key) -> Option<(Value, u16)> {
-        let (value, repeats, number) = self.unread.remove(&key)?;
-        self.order.remove(&number);
+        let (value, repeats) = self.unread.remove(&key)?;
+        self.order.remove(&(series(key), i64::from_le_bytes(value), key));
         Some((value, repeats))
     }
 
-    fn forget(&mut self, keys: std::ops::Range<Key>) {
+    fn forget(&mut self, keys: Range<Key>) {
         while let Some((&key, _)) = self.unread.range(keys.clone()).next() {
             self.take(key);
         }
@@ -175,43 +201,54 @@ impl Unnumbered {
         }
     }
 
-    /// A reading that the thread is known to have made after its next message.
-    fn later(&self, (thread, messages, ..): Key) -> Option<Key> {
-        let first = self.unread.range((thread, messages + 1, (0, i32::MIN, 0), 0)..).next();
-        first.map(|(&key, _)| key).filter(|key| key.0 == thread)
+    /// Whether the thread has unread readings from this count of its messages on.
+    fn has_unread(&self, thread: u64, messages: u64) -> bool {
+        self.unread.range((thread, messages, FIRST_SITE, 0)..).next().is_some_and(|(key, _)| key.0 == thread)
     }
 
-    fn has_later(&self, key: Key) -> bool {
-        self.later(key).is_some()
+    /// Whether the thread is known to have made a reading after its next message.
+    fn has_later(&self, (thread, messages, ..): Key) -> bool {
+        self.has_unread(thread, messages + 1)
     }
 
-    /// The least value of this clock, from `floor` on, that the thread is due at any site up to those of `last`.
-    fn next_due(&self, (thread, messages, (kind, number, _), _): Key, last: Key, floor: i64) -> Option<i64> {
-        let first_from =
-            |from: Key| self.unread.range(from..).next().filter(|(key, _)| (key.0, key.1) <= (thread, last.1));
-        std::iter::successors(first_from((thread, messages, (0, i32::MIN, 0), 0)), |(key, _)| {
-            first_from((thread, key.1, key.2, u64::MAX))
-        })
-        .filter(|(key, _)| (key.2.0, key.2.1) == (kind, number))
-        .map(|(_, (value, ..))| i64::from_le_bytes(*value))
-        .filter(|&value| value >= floor)
-        .min()
+    /// The unread readings that can be compared with that of `key`, in order from the value `floor` on.
+    fn in_order(&self, key: Key, floor: i64) -> impl Iterator<Item = (i64, Key)> {
+        let from_floor = self.order.range((series(key), floor, (0, 0, FIRST_SITE, 0))..);
+        from_floor.take_while(move |(of, ..)| *of == series(key)).map(|&(_, value, key)| (value, key))
     }
 
     pub fn after_restore(&mut self) {
         (self.searched, self.is_unordered, self.restored_at) = (None, false, seconds(ClockId::Monotonic));
+        self.awaited.clear();
     }
+}
 
-    #[inline]
-    pub fn note_message(&mut self) {
-        self.messages += 1;
-        if holdfast_image::has_started_threads() {
-            MESSAGES.set(MESSAGES.get() + 1);
-        }
+impl Run {
+    /// Counts a reading that was held. True once the thread seems to wait for the clock.
+    fn note_held(&mut self, now: f64) -> bool {
+        self.held = (self.held.0 + (now - self.held.1).clamp(0.0, PAUSE_MAX), now);
+        self.held.0 > HELD_SECONDS
     }
 }
 
 impl Runtime {
+    #[inline]
+    pub fn note_message(&mut self) {
+        self.unnumbered.messages += 1;
+        if holdfast_image::has_started_threads() {
+            MESSAGES.set(MESSAGES.get() + 1);
+            HAS_COMMUNICATED.set(true);
+            self.record_repetitions();
+        }
+    }
+
+    /// Gives the last of each clock's repetitions a record, so that in a replay other threads wait for all of them.
+    pub fn record_repetitions(&mut self) {
+        while let Some((_, record)) = self.unnumbered.repeated.pop_first() {
+            self.append_reading(record);
+        }
+    }
+
     /// Gives `act` the caller's name, its count of messages, and what it has read.
     fn with_own_reader<T>(&mut self, act: impl FnOnce(&mut Self, u64, u64, &mut Reader) -> T) -> T {
         if turns::is_recorded().is_none() && !is_named() {
@@ -236,17 +273,32 @@ impl Runtime {
         if holdfast_image::has_started_threads() { self.with_own_reader(|_, _, _, reader| reader.made) } else { 0 }
     }
 
-    /// Whether another thread has yet to be given a reading that came before the caller's next.
-    fn is_reading_early(&mut self, clock: Clock, place: u16) -> bool {
+    /// A reading that another thread has yet to be given, and that came before the caller's next.
+    fn earlier_reading(&mut self, clock: Clock, place: u16) -> Option<i64> {
         self.with_own_reader(|runtime, thread, messages, reader| {
-            let site = (clock.kind, clock.number, place);
-            let made = reader.sites.get(&site).filter(|run| run.messages == messages).map_or(0, |run| run.made);
-            let key = (thread, messages, site, made);
-            runtime.search_journal(key);
-            let Unnumbered { unread, order, is_unordered, .. } = &runtime.unnumbered;
-            let is_behind_another = order.first_key_value().is_some_and(|(_, &first)| first != thread);
-            !is_unordered && is_behind_another && unread.contains_key(&key) && runtime.is_replay_at(key)
+            let site = (clock.kind, clock.number, clock.is_shared, place);
+            let run = reader.sites.get(&site).copied().filter(|run| run.messages == messages).unwrap_or_default();
+            let key = (thread, messages, site, run.made);
+            runtime.search_journal(|known| known.has_later(key));
+            let known = &runtime.unnumbered;
+            let own = match known.unread.get(&key) {
+                _ if known.is_unordered || !clock.is_shared => return None,
+                Some(&(value, _)) => i64::from_le_bytes(value),
+                None if run.repeats_left > 0 || known.has_unread(thread, messages) => return None,
+                // The journal ends before this reading.
+                None => i64::MAX,
+            };
+            let latest = known.latest.get(&(clock.kind, clock.number));
+            let floor = latest.map_or(i64::MIN, |&(value, _)| i64::from_le_bytes(value));
+            runtime.first_due(key, floor..own, |other| other != thread)
         })
+    }
+
+    /// The least of these values that a `wanted` thread may yet be given by the clock of `key`.
+    fn first_due(&mut self, key: Key, values: Range<i64>, wanted: impl Fn(u64) -> bool) -> Option<i64> {
+        let is_replay = self.has_more_to_replay() || self.may_be_repeating();
+        let mut unread = self.unnumbered.in_order(key, values.start).take_while(|&(value, _)| value < values.end);
+        unread.find(|&(_, key)| wanted(key.0) && (is_replay || self.unnumbered.has_later(key))).map(|(value, _)| value)
     }
 
     fn is_replay_at(&mut self, key: Key) -> bool {
@@ -255,79 +307,109 @@ impl Runtime {
 
     pub fn read_clock_unnumbered(&mut self, clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
         self.with_own_reader(|runtime, thread, messages, reader| {
-            if std::mem::replace(&mut reader.messages, messages) != messages {
-                runtime.unnumbered.forget((thread, 0, (0, i32::MIN, 0), 0)..(thread, messages, (0, i32::MIN, 0), 0));
+            if reader.messages != messages {
+                runtime.leave_out(thread, messages, reader);
             }
-            let (site, now) = ((clock.kind, clock.number, place), seconds(ClockId::Monotonic));
+            let (site, now) = ((clock.kind, clock.number, clock.is_shared, place), seconds(ClockId::Monotonic));
             let run = reader.sites.entry(site).or_default();
             if run.messages != messages {
                 *run = Run { messages, ..Run::default() };
             }
             let key = (thread, messages, site, run.made);
-            if !runtime.read_again(key, run) {
+            let latest = if clock.is_shared { &runtime.unnumbered.latest } else { &reader.latest };
+            let latest = latest.get(&(clock.kind, clock.number)).copied();
+            let last = latest.map_or(i64::MIN, |(value, _)| i64::from_le_bytes(value));
+            let floor = if clock.is_shared { last } else { i64::MIN };
+            let value = if runtime.read_again(key, run, floor) {
+                // A thread that takes more of a loop than at first runs ahead, into its readings of later steps.
+                let gives_way = !HAS_COMMUNICATED.get() && holdfast_image::thread_name() != FIRST_THREAD;
+                let recorded = i64::from_le_bytes(run.value);
+                let earlier = gives_way.then(|| runtime.first_due(key, last..recorded, |other| other != thread));
+                earlier.flatten().unwrap_or(recorded)
+            } else {
                 // A replay is behind the time. Were it told the true one, a time limit that held at first would be over.
-                let latest = reader.latest.get(&(clock.kind, clock.number));
-                let ceiling = runtime.ceiling(key, latest.map(|(value, _)| *value));
+                let (ceiling, previous) = (runtime.ceiling(key, last), run.value);
                 let latest = latest.filter(|_| runtime.has_more_to_replay());
                 let restored_at = runtime.unnumbered.restored_at;
-                let since = |at| (now - if (restored_at..=now).contains(at) { *at } else { restored_at }).max(0.0);
-                let behind = clock.later.zip(latest).map(|(later, (value, at))| later(*value, since(at)));
+                let since = |at| (now - if (restored_at..=now).contains(&at) { at } else { restored_at }).max(0.0);
+                let behind = clock.later.zip(latest).map(|(later, (value, at))| later(value, since(at)));
                 runtime.read_afresh(key, run, || {
-                    i64::from_le_bytes(behind.unwrap_or_else(live)).min(ceiling.unwrap_or(i64::MAX)).to_le_bytes()
+                    let value = i64::from_le_bytes(behind.unwrap_or_else(live));
+                    value.min(ceiling.unwrap_or(i64::MAX)).max(floor).to_le_bytes()
                 });
-                if ceiling == Some(i64::from_le_bytes(run.value)) {
-                    let (count, since) = if run.held.0 == 0 { (0, now) } else { run.held };
-                    run.held = (count.saturating_add(1), since);
-                    if count >= HELD_READINGS && !(0.0..HELD_SECONDS).contains(&(now - since)) {
-                        runtime.unnumbered.awaited.insert(site);
-                    }
+                if run.value != previous {
+                    run.held = (0.0, now);
+                } else if ceiling == Some(i64::from_le_bytes(run.value)) && run.note_held(now) {
+                    runtime.unnumbered.awaited.insert(site);
                 }
-            }
+                i64::from_le_bytes(run.value)
+            };
+            let value = value.max(floor).to_le_bytes();
             run.made += 1;
             reader.made += 1;
-            reader.latest.insert((clock.kind, clock.number), (run.value, now));
+            let latest = if clock.is_shared { &mut runtime.unnumbered.latest } else { &mut reader.latest };
+            latest.insert((clock.kind, clock.number), (value, now));
             let stream = thread ^ (u64::from(place) + 1) << 32;
-            runtime
-                .rerun
-                .as_mut()
-                .map_or(run.value, |rerun| rerun.in_place_of(clock.kind, clock.number, stream, run.value))
+            runtime.rerun.as_mut().map_or(value, |rerun| rerun.in_place_of(clock.kind, clock.number, stream, value))
         })
     }
 
+    /// Drops the readings that the thread did not ask for before its last message. Where the journal ended among them,
+    /// this process has gone on from an earlier time than theirs, so its successors must not be given them either.
+    fn leave_out(&mut self, thread: u64, messages: u64, reader: &mut Reader) {
+        let previous = std::mem::replace(&mut reader.messages, messages);
+        let passed = (thread, 0, FIRST_SITE, 0)..(thread, messages, FIRST_SITE, 0);
+        while let Some((&key @ (_, since, site, _), _)) = self.unnumbered.unread.range(passed.clone()).next() {
+            if since == previous && !self.unnumbered.has_later(key) {
+                let made = reader.sites.get(&site).filter(|run| run.messages == since).map_or(0, |run| run.made);
+                self.append_reading(((thread, since, site, made), Value::default(), LEFT_OUT));
+            }
+            self.unnumbered.forget(key..(thread, since, site, u64::MAX));
+        }
+    }
+
     /// Puts in `run` what an earlier process read here, if it is known to have.
-    fn read_again(&mut self, key: Key, run: &mut Run) -> bool {
-        self.search_journal(key);
+    fn read_again(&mut self, key: Key, run: &mut Run, floor: i64) -> bool {
+        self.search_journal(|known| known.has_later(key));
         // A thread that sends nothing may have left many. Once nothing can depend on those, they would only be out of date.
         if !self.is_replay_at(key) {
             self.unnumbered.forget(key..(key.0, key.1, key.2, u64::MAX));
             return false;
         }
+        let (thread, messages, site @ (kind, number, is_shared, _), _) = key;
         if let Some((value, repeats_left)) = self.unnumbered.take(key) {
+            self.unnumbered.repeated.remove(&(kind, number));
             *run = Run { value, repeats_left, was_repeated: false, read_by: None, ..*run };
         } else if run.repeats_left > 0 && run.read_by != Some(self.unnumbered.restored_at) {
+            // A repetition after the last record is this process's own, and must be kept in order like any new reading.
+            if is_shared && self.unnumbered.unread.range(key..(thread, messages, site, u64::MAX)).next().is_none() {
+                if i64::from_le_bytes(run.value) < floor {
+                    return false;
+                }
+                self.unnumbered.repeated.insert((kind, number), (key, run.value, run.repeats_left - 1));
+            }
             (run.repeats_left, run.was_repeated) = (run.repeats_left - 1, true);
         } else {
             return false;
         }
-        self.readings.forget(key.2.0, key.2.1);
+        self.readings.forget(kind, number);
         true
     }
 
     /// What a reading that a replay adds must not exceed.
-    fn ceiling(&mut self, key: Key, latest: Option<Value>) -> Option<i64> {
-        if !self.is_replay_at(key) || self.unnumbered.awaited.contains(&key.2) {
+    fn ceiling(&mut self, key: Key, last: i64) -> Option<i64> {
+        if self.unnumbered.awaited.contains(&key.2) {
             return None;
         }
-        let last = self.unnumbered.later(key).unwrap_or(key);
-        self.search_journal(last);
-        self.unnumbered.next_due(key, last, latest.map_or(i64::MIN, i64::from_le_bytes))
+        self.search_journal(|known| known.in_order(key, last).next().is_some());
+        self.first_due(key, last..i64::MAX, |_| true)
     }
 
-    /// Looks ahead until all of a thread's readings before its next message are known.
-    fn search_journal(&mut self, key: Key) {
+    /// Looks ahead for readings until `enough` are known.
+    fn search_journal(&mut self, enough: impl Fn(&Unnumbered) -> bool) {
         let (arena, replay, readings) = (&self.link.arena, self.link.ticket.replay, &mut self.unnumbered);
         let mut cursor = readings.searched.filter(|searched| searched.offset > replay.offset).unwrap_or(replay);
-        while cursor.available(arena) > 0 && !readings.has_later(key) {
+        while cursor.available(arena) > 0 && !enough(readings) {
             let header = OutcomeHeader::read(&mut cursor, arena);
             let bytes = cursor.read_to_vec(arena, header.length as usize);
             if header.kind == UNNUMBERED {
@@ -338,15 +420,26 @@ impl Runtime {
     }
 
     fn read_afresh(&mut self, key: Key, run: &mut Run, live: impl FnOnce() -> Value) {
-        let (value, stands_still) = self.tick(key.2.0, key.2.1, live);
+        let (thread, _, (kind, number, is_shared, _), _) = key;
+        if self.unnumbered.repeated.get(&(kind, number)).is_some_and(|(last, ..)| last.0 != thread) {
+            self.record_repetitions();
+        }
+        let (value, stands_still) = self.tick(kind, number, live);
         let is_repeat = stands_still && run.made > 0 && value == run.value;
         if is_repeat && run.repeats_left > 0 {
             (run.repeats_left, run.was_repeated) = (run.repeats_left - 1, true);
+            if is_shared {
+                self.unnumbered.repeated.insert((kind, number), (key, value, run.repeats_left));
+            }
             return;
         }
+        self.unnumbered.repeated.remove(&(kind, number));
         let repeats_left = if is_repeat || run.was_repeated { REPEATS } else { 0 };
         *run = Run { value, repeats_left, was_repeated: false, read_by: Some(self.unnumbered.restored_at), ..*run };
-        let record: Record = (key, value, repeats_left);
+        self.append_reading((key, value, repeats_left));
+    }
+
+    fn append_reading(&mut self, record: Record) {
         self.append(UNNUMBERED, postcard::to_slice(&record, &mut [0; 64]).expect("it has room"));
     }
 }

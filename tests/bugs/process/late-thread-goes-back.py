@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M77. Expected to fail.
+# Bug M77.
 """In a replay too, a thread must not read an earlier time than one that another thread has shown it, however late it is."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 /* A helper thread takes argv[2] milliseconds longer in a replay, which it tells by a time of day that is not recorded.
- * The first thread meanwhile does what argv[1] names. The program ends once there is a file named `enough`. */
+ * The first thread meanwhile does what argv[1] names, and with argv[3] sends its last time. The program ends once there is a file named `enough`. */
 #include <mpi.h>
 #include <pthread.h>
 #include <stdatomic.h>
@@ -7,12 +7,13 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/time.h>
+#include <time.h>
 #include <unistd.h>
 
 static _Atomic double latest;
 static atomic_int done, steps_back;
 static double began;
-static int delay, is_order;
+static int delay, is_order, is_unrecorded;
 
 static double time_of_day(void) {
     struct timeval now;
@@ -20,9 +21,15 @@ static double time_of_day(void) {
     return now.tv_sec + now.tv_usec / 1e6;
 }
 
+static double monotonic(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + now.tv_nsec / 1e9;
+}
+
 #define CHECK() \
     do { \
-        double before = latest, now = MPI_Wtime(); \
+        double before = latest, now = is_unrecorded ? monotonic() : MPI_Wtime(); \
         steps_back += now < before, latest = now; \
     } while (0)
 
@@ -30,22 +37,25 @@ __attribute__((noinline)) static double timer(void) { return MPI_Wtime() + 1; }
 
 static void *help(void *unused) {
     usleep(1000 * (time_of_day() - began > 1 ? delay : 20));
-    if (is_order) CHECK();
+    if (is_order || is_unrecorded) CHECK();
     done = 1;
     return unused;
 }
 
 int main(int argc, char **argv) {
     int rank, provided, all;
-    is_order = !strcmp(argv[1], "order"), delay = atoi(argv[2]);
+    is_order = !strcmp(argv[1], "order"), is_unrecorded = !strcmp(argv[1], "unrecorded"), delay = atoi(argv[2]);
     MPI_Init_thread(&argc, &argv, is_order ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &provided);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     began = time_of_day();
+    if (is_unrecorded) CHECK();
     pthread_t helper;
     pthread_create(&helper, NULL, help, NULL);
     double sent = 0;
     if (is_order) {
         usleep(200000);
+    } else if (is_unrecorded) {
+        while (!done) usleep(1000);
     } else if (!strcmp(argv[1], "wait")) {
         for (; !done; usleep(1000)) CHECK();
     } else {
@@ -54,6 +64,7 @@ int main(int argc, char **argv) {
     }
     CHECK();
     pthread_join(helper, NULL);
+    if (argc > 3) sent = latest;
     MPI_Allreduce(MPI_IN_PLACE, &sent, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
     for (int step = 0, go_on = 1; go_on; step++, usleep(10000)) {
         if (rank == 0 && step == 120) puts("ready"), fflush(stdout);

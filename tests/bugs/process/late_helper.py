@@ -2,9 +2,9 @@
 from harness import *
 
 
-def replay(folder, way, delay):
+def replay(folder, way, delay, *more):
     program = build(folder, "late_helper.c", "-pthread")
-    job = Job(fresh(folder, "run"), "-n", 2, "--machines", 3, "--checkpoint-every", "120s", program, way, delay)
+    job = Job(fresh(folder, "run"), "-n", 2, "--machines", 3, "--checkpoint-every", "120s", program, way, delay, *more)
     job.until("it is ready", lambda: "ready" in job.stdout)
     job.kill_rank(1)
     (job.cwd / "enough").touch()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M76. Expected to fail.
+# Bug M76.
 """A clock must not go back after a replay has waited seconds longer for another thread than the first run did."""
 import sys
 sys.dont_write_bytecode = True
