@@ -32,8 +32,12 @@ const LEFT_OUT: u16 = u16::MAX;
 /// between two readings counts for more than the second number.
 const HELD_SECONDS: f64 = 1.0;
 const PAUSE_MAX: f64 = HELD_SECONDS / 16.0;
-/// A reading that another thread has not asked for after so many seconds may never be.
+/// A reading that another thread has not asked for after so many seconds, beyond twice the time that first led up to it, may
+/// never be. The first at a place outside parallel regions is seldom left out.
 const PATIENCE: f64 = 2.0;
+const PATIENCE_FOR_A_FIRST: f64 = 30.0;
+/// No look for it counts for longer, since the whole process may have stood still.
+const LOOK_MAX: f64 = 0.2;
 /// Below `MPI_THREAD_MULTIPLE`, the name of whichever thread last used MPI.
 const MPI_THREAD: u64 = 1;
 /// The name of the thread that a process begins with.
@@ -53,6 +57,14 @@ pub struct Clock {
     pub is_shared: bool,
     /// For a clock that goes on while the rank is lost: what it reads so many seconds after it read the value.
     pub later: Option<fn(Value, f64) -> Value>,
+}
+
+impl Clock {
+    /// What it reads so many seconds after `value`. Shared clocks without [`Clock::later`] count nanoseconds.
+    fn after(self, value: i64, seconds: f64) -> i64 {
+        let later = self.later.map(|later| i64::from_le_bytes(later(value.to_le_bytes(), seconds)));
+        later.unwrap_or(value + (seconds * 1e9) as i64)
+    }
 }
 
 /// The clock's kind and number, whether it is shared, and where it is read.
@@ -84,8 +96,9 @@ pub(crate) struct Unnumbered {
     awaited: BTreeSet<Site>,
     /// When this process was restored.
     restored_at: f64,
-    /// Of the shared clocks.
+    /// Of the shared clocks, now and at the restore. The journal may show this process readings that its image has had.
     latest: Latest,
+    latest_at_restore: Latest,
     /// The last reading of each shared clock, if it was a repetition and so has no record.
     repeated: BTreeMap<(u8, i32), Record>,
     /// Of the [`MPI_THREAD`].
@@ -149,16 +162,21 @@ pub(crate) fn is_named() -> bool {
 
 /// Within an outermost [`turns::Call`], or where threads take no turns. A replay's threads may wait here for each other.
 pub(crate) fn read_in_order(clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
-    let mut wait = None;
+    let (mut awaited, mut waited) = (None, 0.0);
     loop {
-        let Some(earlier) = visit().earlier_reading(clock, place) else { break };
-        let now = seconds(ClockId::Monotonic);
-        wait = wait.filter(|&(awaited, _)| awaited == earlier);
-        if (0.0..PATIENCE).contains(&(now - wait.get_or_insert((earlier, now)).1)) {
+        let Some((floor, (earlier, key))) = visit().earlier_reading(clock, place) else { break };
+        if awaited.replace(key) != Some(key) {
+            waited = 0.0;
+        }
+        let is_first = key.3 == 0 && usize::from(key.2.3) < crate::PAGE;
+        let overdue = waited - if is_first { PATIENCE_FOR_A_FIRST } else { PATIENCE };
+        if overdue > 0.0 && (floor == i64::MIN || clock.after(floor, overdue / 2.0) > earlier) {
+            visit().unnumbered.is_unordered = true;
+        } else {
+            let began = seconds(ClockId::Monotonic);
             visit().elapsed.excuse_stall();
             turns::await_reading();
-        } else {
-            visit().unnumbered.is_unordered = true;
+            waited += (seconds(ClockId::Monotonic) - began).clamp(0.0, LOOK_MAX);
         }
     }
     let mut runtime = visit();
@@ -220,6 +238,7 @@ impl Unnumbered {
     pub fn after_restore(&mut self) {
         (self.searched, self.is_unordered, self.restored_at) = (None, false, seconds(ClockId::Monotonic));
         self.awaited.clear();
+        self.latest_at_restore = self.latest.clone();
     }
 }
 
@@ -273,8 +292,8 @@ impl Runtime {
         if holdfast_image::has_started_threads() { self.with_own_reader(|_, _, _, reader| reader.made) } else { 0 }
     }
 
-    /// A reading that another thread has yet to be given, and that came before the caller's next.
-    fn earlier_reading(&mut self, clock: Clock, place: u16) -> Option<i64> {
+    /// The clock's last value, and a reading that another thread has yet to be given and that came before the caller's next.
+    fn earlier_reading(&mut self, clock: Clock, place: u16) -> Option<(i64, (i64, Key))> {
         self.with_own_reader(|runtime, thread, messages, reader| {
             let site = (clock.kind, clock.number, clock.is_shared, place);
             let run = reader.sites.get(&site).copied().filter(|run| run.messages == messages).unwrap_or_default();
@@ -290,15 +309,17 @@ impl Runtime {
             };
             let latest = known.latest.get(&(clock.kind, clock.number));
             let floor = latest.map_or(i64::MIN, |&(value, _)| i64::from_le_bytes(value));
-            runtime.first_due(key, floor..own, |other| other != thread)
+            Some((floor, runtime.first_due(key, floor..own, |other| other != thread)?))
         })
     }
 
     /// The least of these values that a `wanted` thread may yet be given by the clock of `key`.
-    fn first_due(&mut self, key: Key, values: Range<i64>, wanted: impl Fn(u64) -> bool) -> Option<i64> {
+    fn first_due(&mut self, key: Key, values: Range<i64>, wanted: impl Fn(u64) -> bool) -> Option<(i64, Key)> {
         let is_replay = self.has_more_to_replay() || self.may_be_repeating();
-        let mut unread = self.unnumbered.in_order(key, values.start).take_while(|&(value, _)| value < values.end);
-        unread.find(|&(_, key)| wanted(key.0) && (is_replay || self.unnumbered.has_later(key))).map(|(value, _)| value)
+        let had = self.unnumbered.latest_at_restore.get(&(key.2.0, key.2.1));
+        let start = had.map_or(i64::MIN, |&(value, _)| i64::from_le_bytes(value) + 1).max(values.start);
+        let mut unread = self.unnumbered.in_order(key, start).take_while(|&(value, _)| value < values.end);
+        unread.find(|&(_, key)| wanted(key.0) && (is_replay || self.unnumbered.has_later(key)))
     }
 
     fn is_replay_at(&mut self, key: Key) -> bool {
@@ -325,7 +346,7 @@ impl Runtime {
                 let gives_way = !HAS_COMMUNICATED.get() && holdfast_image::thread_name() != FIRST_THREAD;
                 let recorded = i64::from_le_bytes(run.value);
                 let earlier = gives_way.then(|| runtime.first_due(key, last..recorded, |other| other != thread));
-                earlier.flatten().unwrap_or(recorded)
+                earlier.flatten().map_or(recorded, |(value, _)| value)
             } else {
                 // A replay is behind the time. Were it told the true one, a time limit that held at first would be over.
                 let (ceiling, previous) = (runtime.ceiling(key, last), run.value);
@@ -402,7 +423,7 @@ impl Runtime {
             return None;
         }
         self.search_journal(|known| known.in_order(key, last).next().is_some());
-        self.first_due(key, last..i64::MAX, |_| true)
+        self.first_due(key, last..i64::MAX, |_| true).map(|(value, _)| value)
     }
 
     /// Looks ahead for readings until `enough` are known.

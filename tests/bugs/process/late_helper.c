@@ -1,5 +1,5 @@
 /* A helper thread takes argv[2] milliseconds longer in a replay, which it tells by a time of day that is not recorded.
- * The first thread meanwhile does what argv[1] names, and with argv[3] sends its last time. The program ends once there is a file named `enough`. */
+ * The first thread meanwhile does what argv[1] names, and with argv[3] sends the last times. The program ends once there is a file named `enough`. */
 #include <mpi.h>
 #include <pthread.h>
 #include <stdatomic.h>
@@ -12,7 +12,7 @@
 
 static _Atomic double latest;
 static atomic_int done, steps_back;
-static double began;
+static double began, helpers_time;
 static int delay, is_order, is_unrecorded;
 
 static double time_of_day(void) {
@@ -38,6 +38,7 @@ __attribute__((noinline)) static double timer(void) { return MPI_Wtime() + 1; }
 static void *help(void *unused) {
     usleep(1000 * (time_of_day() - began > 1 ? delay : 20));
     if (is_order || is_unrecorded) CHECK();
+    helpers_time = is_order ? latest : 0;
     done = 1;
     return unused;
 }
@@ -64,7 +65,7 @@ int main(int argc, char **argv) {
     }
     CHECK();
     pthread_join(helper, NULL);
-    if (argc > 3) sent = latest;
+    if (argc > 3) sent = latest + helpers_time;
     MPI_Allreduce(MPI_IN_PLACE, &sent, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
     for (int step = 0, go_on = 1; go_on; step++, usleep(10000)) {
         if (rank == 0 && step == 120) puts("ready"), fflush(stdout);
