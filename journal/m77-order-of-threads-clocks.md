@@ -16,4 +16,7 @@ first run's reading, and saw the clock go back. The code was 0. That breaks P36,
 
 **Cost.** A replay of such a program whose readings vary stands still for 2 s, or seldom 30 s, once. A time that is sent after that may have been changed, which stops the job: [M81](m81-raised-time-is-sent.md).
 
+**Wrong guess.** A rank that moves in the middle of a replay has readings in its image that its new journal shows again. Found a second time after they were given, they were waited for in vain, and the job stopped
+in about one of fifteen moves of `history.py --workloads threads --only shut_down`. Such a process now searches all of its journal at once.
+
 **Limits.** Threads that are not recorded have no part in the floor: [M80](m80-unrecorded-threads-clock.md). Different clocks are not ordered against each other.

@@ -122,7 +122,7 @@ impl Runtime {
         (self.journal.offset, self.journal.paced) = (self.link.ticket.replay_at, Default::default());
         self.journal.early = 0;
         self.read_takeovers();
-        self.unnumbered.after_restore();
+        self.resume_readings();
         (self.ports.known_at_request, self.ports.sequel) = (None, 0..0);
         for end in self.ports.logs.all.iter_mut().chain(&mut self.ports.sources.all) {
             (end.cursor, end.connection) = (None, None);

@@ -234,12 +234,6 @@ impl Unnumbered {
         let from_floor = self.order.range((series(key), floor, (0, 0, FIRST_SITE, 0))..);
         from_floor.take_while(move |(of, ..)| *of == series(key)).map(|&(_, value, key)| (value, key))
     }
-
-    pub fn after_restore(&mut self) {
-        (self.searched, self.is_unordered, self.restored_at) = (None, false, seconds(ClockId::Monotonic));
-        self.awaited.clear();
-        self.latest_at_restore = self.latest.clone();
-    }
 }
 
 impl Run {
@@ -258,6 +252,17 @@ impl Runtime {
             MESSAGES.set(MESSAGES.get() + 1);
             HAS_COMMUNICATED.set(true);
             self.record_repetitions();
+        }
+    }
+
+    pub fn resume_readings(&mut self) {
+        let known = &mut self.unnumbered;
+        (known.searched, known.is_unordered, known.restored_at) = (None, false, seconds(ClockId::Monotonic));
+        known.awaited.clear();
+        known.latest_at_restore = known.latest.clone();
+        // The journal may show those of the image again. Found only after they were given, they would seem to be due once more.
+        if !known.unread.is_empty() {
+            self.search_journal(|_| false);
         }
     }
 
