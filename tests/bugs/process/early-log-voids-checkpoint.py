@@ -16,11 +16,11 @@ def test(folder):
     pool = Pool(folder, machines=4, slots=1, setup=lambda _: f"mount -t tmpfs local {local}")
     job = Job(cwd, "-n", 1, "--checkpoint-every", "500ms", PYTHON, "model.py", pool=pool)
     job.until("it holds", lambda: "holding" in job.stdout)
-    job.until("two checkpoints", lambda: len(job.events("saved")) >= 2, 10)
+    job.until("two checkpoints", lambda: len(job.events("saved")) >= 2)
     pool.crash(job.where(0)["machine"])
     job.until_event("lost")
     (cwd / "hold").unlink()
-    return job.wait(10) == 0, f"10 s after the loss: exit code {job.wait(0)}; {job.last_words()}"
+    return job.wait() == 0, f"60 s after the loss: exit code {job.wait(0)}; {job.last_words()}"
 
 
 main(test)

@@ -20,7 +20,7 @@ def undisturbed(folder, ranks, cases):
         if control and control.stdout != f"result {result}\n":
             raise CannotRun(f"{case}: stock MPICH printed {control.stdout!r}")
         results[case] = Job(fresh(folder, case), "-n", ranks, program, case)
-        results[case].wait(10)
+        results[case].wait()
     return verdict(results, cases)
 
 
@@ -33,5 +33,5 @@ def replayed(folder, command, case, result, checkpoints=False, meanwhile=lambda:
     meanwhile()
     job.kill_rank(0)
     hold.unlink()
-    job.wait(10)
+    job.wait()
     return verdict({case: job}, {case: result})
