@@ -202,6 +202,9 @@ impl FileService {
             return self.actions.push_back(Action::Failed(reason));
         }
         self.input.observe();
+        if let Some((log, request)) = self.files.undo_log.as_mut().zip(request.as_ref()) {
+            log.log_appends(rank, request);
+        }
         self.files.unsynced.is_anywhere |=
             request.is_some_and(|it| handover::is_unrepeatable(&it) || matches!(it, Request::CloseFilter { .. }));
         self.lasting_doubts.remove(&rank);

@@ -136,6 +136,7 @@ impl OpenFiles {
             },
             logged => logged,
         };
+        log.watch_appends(rank, request, &self.paths);
         self.undo_log = Some(log);
         logged.map_err(errno)
     }

@@ -41,6 +41,8 @@ pub struct DryRun {
     /// The bytes that each file has or would get back; and the name and size that it is to have.
     bytes: HashMap<FileId, Vec<Range<u64>>>,
     sizes: HashMap<FileId, (PathBuf, u64)>,
+    /// The size to which each file would have been cut.
+    cuts: HashMap<FileId, u64>,
     has_commands: bool,
 }
 
@@ -154,7 +156,13 @@ impl DryRun {
             }
             Record::Moved { .. } if found.is_none() && !self.is_gone(paths[1]) => self.miss(path),
             Record::Attributes(_, old) if found != Some(FileType::from_raw_mode(old.mode)) => self.miss(path),
-            Record::Attributes(_, old) => _ = self.file(path)?.map(|id| self.sizes.insert(id, (path.into(), old.size))),
+            Record::Attributes(_, old) => {
+                if let Some(id) = self.file(path)? {
+                    self.sizes.insert(id, (path.into(), old.size));
+                    self.cuts.insert(id, old.size);
+                }
+            }
+            &Record::Appended { from, to, .. } => self.cut_back(path, from, to)?,
             &Record::Contents { offset, length, at, checksum, .. } => {
                 let data = Place::of(&folder.join(DATA))?.open_plain(rustix::fs::OFlags::RDONLY)?;
                 if record::checksum(&data, at..at + length).ok() != Some(checksum) {
@@ -162,6 +170,17 @@ impl DryRun {
                 }
                 self.file(path)?.inspect(|id| self.bytes.entry(*id).or_default().push(offset..offset + length));
             }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn cut_back(&mut self, path: &Path, from: Option<u64>, to: u64) -> io::Result<()> {
+        let Some(id) = self.file(path)? else { return Ok(()) };
+        let size = self.cuts.get(&id).copied().unwrap_or(self.bytes[&id][0].end);
+        match from {
+            Some(from) if size <= to => _ = self.cuts.insert(id, from.min(size)),
+            None if size <= to => self.set(path, Entry::Absent),
             _ => {}
         }
         Ok(())

@@ -6,6 +6,7 @@
 //! A name that has come or gone is durable before the next request is logged, on whichever file system it is. So after a
 //! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
 
+mod appends;
 mod dry_run;
 mod gone;
 mod record;
@@ -57,6 +58,7 @@ pub struct UndoLog {
     /// The devices on which something has changed.
     file_systems: HashSet<u64>,
     needed: Needed,
+    watched: Vec<appends::Watched>,
 }
 
 /// A file whose attributes are logged, or need not be.
@@ -133,6 +135,7 @@ impl UndoLog {
             unsynced,
             file_systems,
             needed,
+            watched: Vec::new(),
         })
     }
 
@@ -215,19 +218,7 @@ impl UndoLog {
                 Some((from, to)) => self.before_rename(from, to, RenameFlags::from_bits_retain(flags), is_open),
                 None => Ok(()),
             },
-            (
-                Request::Run { command, folder, variables } | Request::OpenFilter { command, folder, variables, .. },
-                _,
-            ) => {
-                for name in commands::appended_to(command, folder, variables, |name| paths.readable(name)) {
-                    match paths.writable(&name, true) {
-                        Some(path) if path.is_file() => self.before_change(&path, 0..0)?,
-                        Some(path) if path.parent().is_some_and(Path::is_dir) => {
-                            self.before_open(path, OFlags::CREATE)?
-                        }
-                        _ => {}
-                    }
-                }
+            (Request::Run { command, .. } | Request::OpenFilter { command, .. }, _) => {
                 self.before_command(String::from_utf8_lossy(command).into())
             }
             (Request::Script(Cue::Exit { .. }), _) => self.before_command("the rest of a rank's script".into()),
@@ -366,6 +357,10 @@ impl UndoLog {
         self.write(&record)?;
         self.unsynced.extend(record.changed_folders().map(Path::to_owned));
         self.needed.add(&record);
+        // What a rank does to a file while a command runs could not be told from what that appends.
+        if !matches!(record, Record::Appended { .. }) {
+            self.watched.retain(|watched| !record.paths().iter().any(|path| watched.path.starts_with(path)));
+        }
         Ok(())
     }
 

@@ -44,6 +44,8 @@ pub(super) enum Record {
     Command(String),
     /// A file system was mounted here, in which later records change something.
     Mounted(OsString),
+    /// While a command ran, a file grew `from` a size, or from not being there, `to` another, by bytes that begin with `start`.
+    Appended { path: OsString, from: Option<u64>, to: u64, start: Vec<u8> },
 }
 
 impl Record {
@@ -58,6 +60,7 @@ impl Record {
             | Record::Link { path, .. }
             | Record::Folder { path, .. }
             | Record::Contents { path, .. }
+            | Record::Appended { path, .. }
             | Record::Mounted(path) => vec![path.as_ref()],
         }
     }

@@ -15,6 +15,7 @@ use holdfast_sandbox::{Access, Policy};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, renameat, symlinkat, unlinkat};
 use rustix::io::Errno;
 
+use super::appends::ends_with_appended;
 use super::record::{DATA, LENGTH, LOG, Record, cannot_restore, note_length};
 use super::{copy, disk};
 use crate::service::paths::{Place, is_the_launchers};
@@ -112,6 +113,14 @@ fn apply(folder: &Path, record: &Record, places: &[Place]) -> io::Result<()> {
             file.seek(SeekFrom::Start(*offset))?;
             let is_whole = io::copy(&mut data.take(*length), &mut file)? == *length;
             if is_whole { file.sync_data() } else { Err(io::Error::other("the undo log lacks its old contents")) }
+        }
+        Record::Appended { from, to, start, .. }
+            if found == Some(FileType::RegularFile)
+                && ends_with_appended(&place.path, from.unwrap_or(0), *to, start) =>
+        {
+            let Some(size) = from else { return remove(place) };
+            let file = open_to_restore(place)?;
+            file.set_len(*size).and_then(|()| file.sync_all())
         }
         _ => Ok(()),
     }
