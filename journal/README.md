@@ -151,6 +151,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L57: a job of one rank may never be saved](l57-lone-rank-never-saved.md)
 - [L70: writes were lost after an open file had exchanged its name](l70-exchanged-file.md)
 - [L71: `sync` and `syncfs` left out what the ranks had not written themselves](l71-syncfs-misses-other-files.md)
+- [L85: `restart` cut back and removed files that a command had only named](l85-restart-cuts-others-appends.md)
 
 **Security**
 
@@ -234,6 +235,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M79: a time does not replay if its function is also called a varying number of times](m79-shared-timer.md)
 - [M80: a clock goes back between a thread that is not recorded and one that is](m80-unrecorded-threads-clock.md)
 - [M81: a time that a replay had to raise stops the job if it is sent](m81-raised-time-is-sent.md)
+- [M85: a busy daemon that a rank had left held the job for ever](m85-busy-daemon-holds-job.md)
 
 **Hangs and needless halts**
 

@@ -9,4 +9,6 @@ Under a cloud's notice they would have been lost with it, and replayed.
 
 **Test.** `races::a_rank_that_an_unfit_machine_turns_away_goes_to_the_next_before_its_notice_is_over` fails without the fix.
 
-**Cost.** None. The pool still offers the rank to each unfit machine once.
+**Cost.** None. The pool still offers the rank to each unfit machine once. In the test that showed it, the drain now takes 0.85 s.
+
+**Attacked** by reading. Two failing machines make no tight loop: only a decree changes a rank's home, and an unfit machine stays passed over for 5 s at first, and twice as long after each refusal.

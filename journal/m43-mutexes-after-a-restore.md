@@ -16,3 +16,5 @@ A destructor of thread-specific data that runs after this can no longer unlock o
 
 **Cores.** If `pthread_create` gives `EINVAL`, it is tried again with a copy of the attributes that names no cores (`new-thread-lacks-its-core.py`, with a seccomp filter for the smaller machine).
 The thread then has its parent's cores. So has one that is bound to a core which no machine has, where glibc would give an error.
+
+**Attacked** by reading, for the cores. glibc has not run the thread's routine when it gives `EINVAL`, so the second attempt cannot run it twice. Nothing was found.

@@ -12,3 +12,5 @@ while its child does finds the child's lines after its own. If a handler of `SIG
 **Cost.** A fork does not show which descriptors the child will use, so each start copies every such file, Fortran's scratch files too. It also asks the launcher once or twice about each file that is open for reading.
 
 **Open.** For that reason a file of over 16 MiB is not copied, and a notice says so: `child-misses-large-nameless-input.py` is expected to fail. The order of writes is as it was.
+
+**Attacked** by reading. The copy is read by requests, so a replay gets the same bytes. A child that writes to it gets an error. Nothing was found.

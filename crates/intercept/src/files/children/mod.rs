@@ -31,6 +31,8 @@ pub(crate) use monitor::after_snapshot;
 const PAUSES_UNSAID: u64 = 20_000;
 /// An exit looks at what is left running every 50 ms, until it has found that idle so often.
 const IDLE_LOOKS_MAX: u32 = 200;
+/// However busy it is, since a daemon may never rest.
+const LOOKS_MAX: u32 = 600;
 const WAITING: &str = "holdfast: a rank has ended, and waits for a child process that it has left running\n";
 
 #[derive(Default)]
@@ -415,14 +417,17 @@ pub(super) fn finish(waits: bool) {
     std::mem::forget(all);
 }
 
-/// What has neither stream would outlive `mpiexec`, but ends with the rank's group. So the rank waits while it works, and not
-/// for long while it is idle, since it may be a daemon.
+/// What has neither stream would outlive `mpiexec`, but ends with the rank's group. So the rank waits while it works, but not
+/// for ever, and not for long while it is idle, since it may be a daemon.
 fn await_redirected(monitors: &[pid_t]) {
-    let (mut looks, mut idle_looks, mut last_ticks) = (0u64, 0, 0);
+    let (mut looks, mut idle_looks, mut last_ticks) = (0, 0, 0);
     while let Some((ticks, is_at_disk)) = starts::work_left_running(monitors) {
         idle_looks += u32::from(std::mem::replace(&mut last_ticks, ticks) == ticks && !is_at_disk);
         if idle_looks == IDLE_LOOKS_MAX {
             return say("holdfast: a child process that a rank has left running is idle, and is killed now\n");
+        }
+        if looks == LOOKS_MAX {
+            return say("holdfast: a child process that a rank has left running has not ended, and is killed now\n");
         }
         match looks {
             0 => inheritance::close_channels(&with_children(|children| children.pipes.clone())),
