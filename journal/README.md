@@ -236,6 +236,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M80: a clock goes back between a thread that is not recorded and one that is](m80-unrecorded-threads-clock.md)
 - [M81: a time that a replay had to raise stops the job if it is sent](m81-raised-time-is-sent.md)
 - [M85: a busy daemon that a rank had left held the job for ever](m85-busy-daemon-holds-job.md)
+- [M82: a thread that printed the time every few seconds stopped a replay](m82-sleeping-threads-clock.md)
 
 **Hangs and needless halts**
 

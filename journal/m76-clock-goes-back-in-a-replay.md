@@ -17,3 +17,6 @@ held for a second and 16 readings is let go for the rest of that replay. Where a
 A raised time that is sent stops the job: [M81](m81-raised-time-is-sent.md).
 
 **Wrong guess.** A first fix only held readings, and the clock went back once a place was let go.
+
+**Attacked.** Only by reading. A time of day that is set back was already held still, so the floor changes nothing there. On a machine with another uptime the monotonic clocks go on from the image's
+or the replayed reading, and an added one is held at the next on record.

@@ -20,3 +20,6 @@ first run's reading, and saw the clock go back. The code was 0. That breaks P36,
 in about one of fifteen moves of `history.py --workloads threads --only shut_down`. Such a process now searches all of its journal at once.
 
 **Limits.** Threads that are not recorded have no part in the floor: [M80](m80-unrecorded-threads-clock.md). Different clocks are not ordered against each other.
+
+**Attacked.** A thread that sleeps between its readings, beside one whose replay is fast, stopped the job: [M82](m82-sleeping-threads-clock.md). The readings that were found twice have no test of their own:
+that takes a restored rank with a journal, which a unit test cannot make.

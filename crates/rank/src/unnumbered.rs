@@ -36,7 +36,12 @@ const PAUSE_MAX: f64 = HELD_SECONDS / 16.0;
 /// never be. The first at a place outside parallel regions is seldom left out.
 const PATIENCE: f64 = 2.0;
 const PATIENCE_FOR_A_FIRST: f64 = 30.0;
-/// No look for it counts for longer, since the whole process may have stood still.
+/// A thread that sleeps between its readings sleeps as long in a replay, however fast the others are. That is waited for
+/// up to so many seconds.
+const PATIENCE_FOR_A_SLEEPER: f64 = 120.0;
+/// Threads come and go, so only so many of their last readings are kept.
+const GIVEN_MAX: usize = 4096;
+/// No look for a reading counts for longer, since the whole process may have stood still.
 const LOOK_MAX: f64 = 0.2;
 /// Below `MPI_THREAD_MULTIPLE`, the name of whichever thread last used MPI.
 const MPI_THREAD: u64 = 1;
@@ -99,6 +104,8 @@ pub(crate) struct Unnumbered {
     /// Of the shared clocks, now and at the restore. The journal may show this process readings that its image has had.
     latest: Latest,
     latest_at_restore: Latest,
+    /// What each thread was last given by a shared clock of that kind and number.
+    given: BTreeMap<(u64, u8, i32), i64>,
     /// The last reading of each shared clock, if it was a repetition and so has no record.
     repeated: BTreeMap<(u8, i32), Record>,
     /// Of the [`MPI_THREAD`].
@@ -170,7 +177,10 @@ pub(crate) fn read_in_order(clock: Clock, place: u16, live: impl FnOnce() -> Val
         }
         let is_first = key.3 == 0 && usize::from(key.2.3) < crate::PAGE;
         let overdue = waited - if is_first { PATIENCE_FOR_A_FIRST } else { PATIENCE };
-        if overdue > 0.0 && (floor == i64::MIN || clock.after(floor, overdue / 2.0) > earlier) {
+        let is_late = overdue > 0.0 && (floor == i64::MIN || clock.after(floor, overdue / 2.0) > earlier);
+        let previous = visit().unnumbered.given.get(&(key.0, clock.kind, clock.number)).copied();
+        let may_be_asleep = |previous| clock.after(previous, (waited - PATIENCE).max(0.0)) < earlier;
+        if is_late && !(waited < PATIENCE_FOR_A_SLEEPER && previous.is_some_and(may_be_asleep)) {
             visit().unnumbered.is_unordered = true;
         } else {
             let began = seconds(ClockId::Monotonic);
@@ -198,6 +208,13 @@ impl Unnumbered {
             self.order.insert((series(key), i64::from_le_bytes(value), key));
             self.unread.insert(key, (value, repeats));
         }
+    }
+
+    fn note_given(&mut self, to: (u64, u8, i32), value: Value) {
+        if self.given.len() == GIVEN_MAX {
+            self.given.clear();
+        }
+        self.given.insert(to, i64::from_le_bytes(value));
     }
 
     fn take(&mut self, key: Key) -> Option<(Value, u16)> {
@@ -375,6 +392,9 @@ impl Runtime {
             reader.made += 1;
             let latest = if clock.is_shared { &mut runtime.unnumbered.latest } else { &mut reader.latest };
             latest.insert((clock.kind, clock.number), (value, now));
+            if clock.is_shared {
+                runtime.unnumbered.note_given((thread, clock.kind, clock.number), value);
+            }
             let stream = thread ^ (u64::from(place) + 1) << 32;
             runtime.rerun.as_mut().map_or(value, |rerun| rerun.in_place_of(clock.kind, clock.number, stream, value))
         })
