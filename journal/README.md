@@ -66,6 +66,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Real machines](real-machines.md)
 - [Scale on one host](scale.md)
 - [A projection to 40 TB](projection.md)
+- [What the fixes cost an undisturbed job](cost-of-the-fixes.md)
 
 ## Bugs
 

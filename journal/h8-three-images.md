@@ -15,6 +15,9 @@ cancelled pulls have given up theirs and removed files are gone (`make_room` in 
 **Since [S11](s11-last-checkpoint.md#the-restart)** a machine also has up to two images of each of its own ranks, so a disk of a triple may have six files and not four. The first two tests
 now count by rank, and in all. A draft does not say whose it is, so it counts only in all. So `three-images.py` leaves no room for own copies and allows four files, as it did, and `three-images-with-own-copies.sh` allows six.
 
+The script that first showed this bug allows four files whatever the logs' budget, so it now reports the own copy as a fifth. The disk's total stays within its bound ([S62](s62-own-copies-beyond-the-total.md)).
+S11's fix is kept, since a lost job is worse.
+
 **What failed.** The change to the protocol alone left the test failing now and then. The cancelled drafts and the spares were found by reading.
 
 **Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.
