@@ -118,6 +118,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [S40: a file that was opened before joining ties a checkpoint to its machine](s40-early-file-voids-checkpoint.md)
 - [S61: full logs waited for a checkpoint that waited for a replay](s61-full-logs-and-a-replay.md)
 - [S62: own copies took more disk than is promised](s62-own-copies-beyond-the-total.md)
+- [S90: a rescue just after a rollback asks for outcomes that the rollback discarded](s90-halt-after-a-rollback.md)
 
 **The launcher and the archive lost output**
 
