@@ -150,7 +150,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)
 - [L55: no set was archived while an open file had lost its name and had another](l55-lost-name-stops-archive.md)
 - [L56: after `attach`, a rank that polls a pipe on its standard input hung](l56-polled-stdin-after-attach.md)
-- [L57: a job of one rank may never be saved](l57-lone-rank-never-saved.md)
+- [L57: a job of one rank was never saved](l57-lone-rank-never-saved.md)
 - [L70: writes were lost after an open file had exchanged its name](l70-exchanged-file.md)
 - [L71: `sync` and `syncfs` left out what the ranks had not written themselves](l71-syncfs-misses-other-files.md)
 - [L85: `restart` cut back and removed files that a command had only named](l85-restart-cuts-others-appends.md)

@@ -1,9 +1,11 @@
-# L57: a job of one rank may never be saved
+# L57: a job of one rank was never saved
 
-**How it shows.** A job of one rank sent to itself and reduced at each of 120 steps, under `--checkpoint-every 500ms`, and had no checkpoint. It then replays from its start after a loss, and has no set to restart from. Nothing says so.
+**How it showed.** A job of one rank sent to itself and reduced at each of 120 steps, under `--checkpoint-every 500ms`, and had no checkpoint. It then replayed from its start after a loss, and had no set to restart from.
 
-**Cause.** Snapshots are taken where the runtime sends, waits or polls. A message to oneself (`mpi/src/matching.rs`) and a collective of one rank never get there. Only a file call that waits for the launcher does.
+**Cause.** Snapshots are taken where the runtime sends, waits or polls. A message to oneself and a collective of one rank never got there.
 
-**Still open.** A safe point in those two places should do. It has not been tried.
+**Fix.** Both are safe points (`mpi/src/matching.rs`, `mpi/src/collective/mod.rs`).
 
-**Test.** `tests/bugs/process/lone-rank-never-saved.py` is expected to fail.
+**Test.** `tests/bugs/process/lone-rank-never-saved.py`, which also loses the rank once it is saved.
+
+**Cost.** Each such call looks at the rank's mail, as a send does.

@@ -316,6 +316,7 @@ impl Matcher {
     }
 
     fn arrive_from_self(&mut self, header: Header, payload: Vec<u8>) {
+        runtime::safe_point();
         assert!(self.tokens.admit(self.me, header.token), "a rank cannot recall what it has yet to send");
         let posted = self.take_posted(&header);
         self.place(header, payload, posted);

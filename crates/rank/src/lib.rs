@@ -81,6 +81,13 @@ pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
     runtime.send(port, envelope, payload);
 }
 
+/// Lets a snapshot be taken, for a call that would have sent or waited if another rank had a part in it.
+pub fn safe_point() {
+    if under_agent() {
+        enter().safe_point();
+    }
+}
+
 /// Runs `sends`, after which more are likely and then a wait. What they send to other machines may stay here until
 /// some rank waits or calls [`hurry`], or for a few milliseconds.
 #[inline]

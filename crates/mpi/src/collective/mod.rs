@@ -49,6 +49,7 @@ impl Round {
     }
 
     pub async fn run<T>(self, algorithm: impl AsyncFnOnce(&Round) -> T) -> Result<T> {
+        self.begin();
         let output = algorithm(&self).await;
         self.failure.take().map_or(Ok(output), Err)
     }
@@ -73,6 +74,13 @@ impl Round {
         self.remote().unwrap_or(self.local())
     }
 
+    /// A rank that is alone neither sends nor waits, and would never be saved.
+    fn begin(&self) {
+        if self.local.size() == 1 {
+            holdfast_rank::safe_point();
+        }
+    }
+
     fn note(&self, error: Option<Error>) {
         if error.is_some() {
             self.failure.set(self.failure.take().or(error));
@@ -94,6 +102,7 @@ impl<F: AsyncFn(&Round) + 'static> Algorithm for (Round, F) {
 
     async fn run(&self) -> Result {
         let (round, steps) = self;
+        round.begin();
         steps(round).await;
         round.failure.take().map_or(Ok(()), Err)
     }
