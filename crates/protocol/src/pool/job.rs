@@ -103,6 +103,8 @@ pub struct Job {
     pub(super) halt: Option<Halt>,
     /// The stamps whose outcomes revivals have discarded.
     pub(super) void: Vec<Range<Stamp>>,
+    /// Those of global rollbacks, which leave no survivor that has outcomes from within them.
+    pub(super) rolled_back: Vec<Range<Stamp>>,
 }
 
 impl Job {
@@ -150,6 +152,7 @@ impl Job {
             failure: None,
             halt: None,
             void: Vec::new(),
+            rolled_back: Vec::new(),
         }
     }
 

@@ -316,7 +316,7 @@ impl Job {
         let began = rescue.inventories.began;
         let accounts = || rescue.accounts.values();
         let heard_in = accounts().map(|account| account.departed_heard_in).max().unwrap_or(0);
-        let depended_on = accounts().map(|account| account.outcomes_below).max().unwrap_or(0).min(whole(began));
+        let depended_on = accounts().map(|account| account.outcomes_below).max().unwrap_or(0);
 
         // Journals from memory may depend on any outcome, so they fit only with others that lack nothing.
         let remembered = self.verdicts(members, Some(heard_in));
@@ -326,8 +326,8 @@ impl Job {
         rescue.lacks_copy = self.lacks_copy(&rescue, &ranks, members);
         let plans = [
             (remembered, others, whole(began), Some(Vec::new())),
-            (Vec::new(), ranks.clone(), depended_on, Some(Vec::new())),
-            (Vec::new(), ranks, untold.min(whole(began)), heard),
+            (Vec::new(), ranks.clone(), self.before_rollbacks(depended_on).min(whole(began)), Some(Vec::new())),
+            (Vec::new(), ranks, self.before_rollbacks(untold).min(whole(began)), heard),
         ];
         let plan = plans.into_iter().find_map(|(verdicts, ranks, need, heard)| {
             Some((self.prospect(&rescue, &ranks, members, need)?, verdicts, ranks, heard))

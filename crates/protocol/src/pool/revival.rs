@@ -203,6 +203,12 @@ impl Job {
         self.void.iter().filter(|void| void.contains(&settled)).map(|void| void.start).fold(settled, Stamp::min)
     }
 
+    /// What is left of a dependency on the outcomes below this stamp. Machines go on counting those that a global rollback
+    /// has discarded.
+    pub(super) fn before_rollbacks(&self, below: Stamp) -> Stamp {
+        self.rolled_back.iter().filter(|void| void.contains(&below)).map(|void| void.start).fold(below, Stamp::min)
+    }
+
     pub(super) fn sound_cut(&self, settled: Stamp) -> Stamp {
         if self.void.iter().any(|void| void.contains(&settled)) {
             mark("a revival follows another at once");
@@ -269,7 +275,9 @@ impl Job {
             revival.borrowing = borrowing;
             return false;
         }
-        self.restart_from(offers, self.sound_cut(cut)..first_stamp(began), members, view);
+        let void = self.sound_cut(cut)..first_stamp(began);
+        self.rolled_back.push(void.clone());
+        self.restart_from(offers, void, members, view);
         // As a pool goes down and comes back, homes are handed round at random. Start with neighbours together.
         if self.spec.protect != Protect::Global {
             self.posts.iter_mut().for_each(|post| post.home = None);
