@@ -60,6 +60,20 @@ impl Post {
         let has_run = (self.place, self.origin) != (Place::Waiting, Origin::Launch);
         Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run && !self.has_unused_last_checkpoint())
     }
+
+    fn is_due_for_repair(&self, members: &Members) -> bool {
+        let others = members.live.values().filter(|member| can_hold(member) && self.host() != Some(member.spec.id));
+        self.too_few_keepers(members)
+            .is_some_and(|keepers| others.take(COPIES).any(|it| !keepers.contains(&it.spec.id)))
+    }
+
+    /// Whether it waits for a machine with one replica of its log, and a repair is to make another.
+    pub(crate) fn awaits_second_replica(&self, members: &Members) -> bool {
+        let is_under_way = || self.live_holders(members).any(|holder| self.awaits_copy_at(holder.machine));
+        self.place == Place::Waiting
+            && self.sources(members).count() == 1
+            && (is_under_way() || self.is_due_for_repair(members))
+    }
 }
 
 impl Job {
@@ -81,15 +95,9 @@ impl Job {
 
     /// The first rank that runs nowhere, and should have a further holder which the pool could give it.
     pub(crate) fn first_to_repair(&self, members: &Members) -> Option<(Rank, Epoch)> {
-        let able = || members.live.values().filter(|member| can_hold(member));
-        let is_due = |post: &Post| {
-            let others = able().filter(|member| post.host() != Some(member.spec.id));
-            post.too_few_keepers(members)
-                .is_some_and(|keepers| others.take(COPIES).any(|it| !keepers.contains(&it.spec.id)))
-        };
         let (rank, post) = self.ranks_that_run_nowhere().find(|(rank, post)| {
             self.spec.protect != Protect::None
-                && (is_due(post) || !self.holders_without_checkpoint(*rank, members).is_empty())
+                && (post.is_due_for_repair(members) || !self.holders_without_checkpoint(*rank, members).is_empty())
         })?;
         Some((rank, post.epoch))
     }

@@ -205,3 +205,16 @@ fn to_the_pool_just_after_a_rescue_from_a_last_checkpoint() {
         scenario.with(At(5_000 + 37 * timing), Burst(faults)).with(after("a holder is queried", 1, 0), PowerCut(1_000))
     });
 }
+
+/// The same while the rank waits for a machine, before and just after its copies are repaired.
+#[test]
+fn to_the_pool_and_for_good_to_the_only_holder_of_a_rank_that_waits_for_a_machine() {
+    completes(40, "decree Revive", |timing| {
+        let mut scenario = Scenario { sync_determinants: timing % 2 == 1, calm_at: 40_000, ..plain(timing, 9, 9) };
+        (scenario.jobs[0].min_machines, scenario.jobs[0].program.clock_rate) = (8, 100);
+        let away = [HostOf(8), HolderOf(8, 0)].map(|target| Pause(target, 12_000));
+        let cut = vec![Destroy(HolderOf(8, 0)), PowerCut(1_000), Join];
+        let scenario = scenario.with(At(5_000 + 37 * timing), Burst(away.into()));
+        scenario.with(after("decree Stable", 1, 30 + 150 * timing), Burst(cut))
+    });
+}
