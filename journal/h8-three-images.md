@@ -18,6 +18,9 @@ now count by rank, and in all. A draft does not say whose it is, so it counts on
 The script that first showed this bug allows four files whatever the logs' budget, so it now reports the own copy as a fifth. The disk's total stays within its bound ([S62](s62-own-copies-beyond-the-total.md)).
 S11's fix is kept, since a lost job is worse.
 
+Both cannot hold while ranks are saved in generations. One entry commits all three ranks of a triple, and no disk knows beforehand whether it will be entered. For any one disk to be enough just
+before and just after it, each needs the old and the new image of all three: six files. Four would do only if ranks were saved one at a time, each with all the log that its receivers lack, which may be larger than the image.
+
 **What failed.** The change to the protocol alone left the test failing now and then. The cancelled drafts and the spares were found by reading.
 
 **Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.

@@ -34,8 +34,13 @@ Records have one more field, and there is one more kind of entry. The time that 
 **What failed.** Staying within four images. A commit needs the old and the new image of both held ranks, so the own copy would be gone during every checkpoint, and just after each `saved`.
 At first the copy's record was written after its parcels, which made a simulated job that does nothing but checkpoint (`--direct` seed 184) 5% slower, and miss its deadline.
 
-**What is left.** There is no own copy on a disk without the room, and nothing says so; nor between a rank's arrival and that transfer. A damaged one is found only when it is read.
-`recovery/restart-without-room-for-own-copies.sh` shows the first.
+**After an arrival** the copy was fetched only once the rank had caught up, was secure and had no snapshot. In a pause or a long replay that is never, and a restart 25 s later lost the job
+(`the_machine_restarts_long_after_…`). Now it waits 10 s at most, and then gives way to nothing, so a longer replay shares its network with one more transfer.
+Until it is there the rank is being repaired, and three more machines that fail within a repair leave no copy that could have been made.
+
+**What is left.** There is no own copy where the disk or `--log-disk` lacks the room (`recovery/restart-without-room-for-own-copies.sh`). The restart then ends the process, and the only two disks that had room are destroyed,
+so no fix is possible within [the disk's bound](s62-own-copies-beyond-the-total.md). The job now warns at its first checkpoint, and says what to free or to raise (`a_machine_without_the_room_says_so`); not if
+a holder is on the same file system, where a third copy would outlast nothing. A damaged own copy is found only when it is read.
 
 **Attacked** with 3,600 simulated seeds that destroy a holder, destroy or restart the other, and pause or restart the machine, also with an old disk or with the whole pool. Up to three more faults came before or during the rescue:
 drains, kills, damaged, full and stalled disks, and power cuts; some runs had archives, or a store that went back. 1,401 came to an `OwnCopies` entry, and none broke a promise.

@@ -11,5 +11,5 @@ and the pool lost power before it had started. With the slow holder back, the jo
 
 **Cost.** Such a rank has one copy until its log is stable.
 
-**What is left.** If both holders are destroyed, that same power cut loses the job, since no disk has what the last checkpoint depends on. That now takes a machine without room for
-[its own copy](s11-last-checkpoint.md#the-restart).
+**What is left.** If both holders are destroyed, that same power cut loses the job, since no disk has what the last checkpoint depends on. That takes a machine without room for
+[its own copy](s11-last-checkpoint.md#the-restart), and is then that bug and no other: the machine restarts while both holders are destroyed, a moment before the repair has made a copy that can be used.

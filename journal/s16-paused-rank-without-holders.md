@@ -16,4 +16,5 @@ a rank was lost for good, although three other machines had had room for its cop
 copy the last saved checkpoint from the machine's [own copy](s11-last-checkpoint.md#the-restart), as they would from a holder (`Tenant::can_repair`).
 `recovery/rank-loses-both-holders-while-another-is-stranded.sh` and two scripts in the simulator's `own_copies` test that.
 
-**What is left.** The same as of S11: a machine that has no own copy.
+**What is left.** A machine without room for own copies, of which the job has warned. Its live process could still be copied, but only as a [last checkpoint](s11-last-checkpoint.md), which may depend on
+the stranded rank's lost outcomes and must not be passed on. That has not been built.

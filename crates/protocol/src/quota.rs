@@ -69,6 +69,7 @@ pub(crate) struct Quota {
     retry_at: Option<Millis>,
     retries: u32,
     has_warned: bool,
+    has_warned_of_own: bool,
 }
 
 /// The agents that share this machine's file system, and what they need of it for the job's checkpoints.
@@ -169,6 +170,8 @@ impl Quota {
         self.plan_retry(context, &need, usable >= need.checkpoints && space.free >= space.refused.max(1), space.free);
         if usable < need.checkpoints + u64::from(on_disk == 0 && space.log_disk > 0) {
             self.warn(context, &need, usable, space.log_disk);
+        } else if !self.has_room_for_own && !self.has_warned_of_own && context.job.image_bytes > 0 {
+            self.warn_of_own_copies(context, &need, usable);
         }
     }
 
@@ -229,6 +232,29 @@ impl Quota {
             mebibytes(usable),
             mebibytes(need.checkpoints),
             mebibytes(need.sharers * log_disk),
+        );
+        context.tell_launcher(rank, context.post(rank).epoch, RankEvent::Warning(warning));
+    }
+
+    fn warn_of_own_copies(&mut self, context: &mut Context, need: &Need, usable: u64) {
+        let (me, live) = (context.me, &context.members.live);
+        // A copy on the holders' own file system would not outlast theirs.
+        let shares_disk = |it| it == me || live[&me].spec.volume != 0 && live[&it].spec.volume == live[&me].spec.volume;
+        let is_exposed = |rank: &&Rank| {
+            let post = context.post(**rank);
+            post.is_secure() && !post.sources(context.members).any(shares_disk)
+        };
+        let Some(&rank) = context.job.posts.hosted_by(me).iter().find(is_exposed) else { return };
+        self.has_warned_of_own = true;
+        let own = need.checkpoints / COPIES as u64;
+        let remedy = match (need.checkpoints + own + RESERVE).checked_sub(usable) {
+            Some(lacking @ 1..) => format!("free {} of its disk", mebibytes(lacking)),
+            _ => format!("run with a --log-disk of {} or more", mebibytes(2 * own / need.sharers)),
+        };
+        let warning = format!(
+            "its machine {} has no room for copies of its own ranks, so they are lost if it restarts just as both of their \
+             holders are destroyed; {remedy}",
+            context.members.name(me),
         );
         context.tell_launcher(rank, context.post(rank).epoch, RankEvent::Warning(warning));
     }

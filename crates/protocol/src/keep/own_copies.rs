@@ -29,6 +29,8 @@ pub(crate) struct Original<'a> {
     /// Its last saved checkpoint, and a holder to get that from if it is not here.
     pub base: &'a Manifest,
     pub source: Option<MachineId>,
+    /// That transfer gives way to no other any more.
+    pub is_overdue: bool,
     /// The image of its next checkpoint; and the manifest once that is being sealed, with its generation unless it goes alone.
     pub image: Option<Parcel>,
     pub sealing: Option<(&'a Manifest, Option<Generation>)>,
@@ -84,7 +86,7 @@ impl Keep {
     }
 
     fn follow_original(&mut self, context: &Context, storage: &mut dyn Storage, original: Original) {
-        let Original { rank, epoch, journal, base, source, image, sealing } = original;
+        let Original { rank, epoch, journal, base, source, is_overdue, image, sealing } = original;
         let copy = self.own_copies.entry(rank).or_default();
         if copy.epoch != Some(epoch) {
             let estate = Estate { journal: journal.clone(), ..Estate::default() };
@@ -114,7 +116,7 @@ impl Keep {
         copy.retry_at.take_if(|at| context.now >= *at);
         if copy.retry_at.is_none() {
             let is_pressed = sealing.is_some_and(|(_, generation)| generation.is_none());
-            let missing = source.into_iter().flat_map(|source| base.parcels().map(move |it| (it, source, false)));
+            let missing = source.into_iter().flat_map(|source| base.parcels().map(move |it| (it, source, is_overdue)));
             for (parcel, from, is_pressed) in next.into_iter().map(|it| (it, context.me, is_pressed)).chain(missing) {
                 if !self.stored.contains(&parcel) {
                     self.store(context, storage, parcel, from, is_pressed);

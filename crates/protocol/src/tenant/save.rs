@@ -19,6 +19,8 @@ use crate::pool::{COPIES, Holder, Protect};
 const REPAIR_TRIES: u32 = 4;
 /// The holders take turns of this length at supplying a machine's own copy, since one of theirs may be damaged.
 const SOURCE_TURN: Millis = 5_000;
+/// That copy waits no longer for the rank to be at rest, since a replay or a pause may last for hours.
+const OWN_COPY_WITHIN: Millis = 10_000;
 
 /// On what terms a draft is being sealed.
 pub(super) struct Packed {
@@ -46,17 +48,19 @@ impl Tenant {
             && (self.draft.as_ref().is_some_and(|draft| draft.packed.is_some()) || !self.can_repair(context, around))
     }
 
-    /// What this machine's own copy is to have. A holder is not asked for it while anything more pressing goes on.
+    /// What this machine's own copy is to have. At first no holder is asked for it while anything more pressing goes on.
     pub fn original(&self, context: &Context) -> Original<'_> {
         let (post, draft) = (context.post(self.rank), self.draft.as_ref());
         let is_at_rest = self.caught_up && draft.is_none() && post.is_secure() && self.destination(context).is_none();
+        let is_overdue = context.now >= self.saved_at + OWN_COPY_WITHIN;
         let turn = (self.rank.0 as usize + (context.now / SOURCE_TURN) as usize) % COPIES;
         Original {
             rank: self.rank,
             epoch: self.epoch,
             journal: &self.journal,
             base: &self.base,
-            source: post.sources(context.members).take(turn + 1).last().filter(|_| is_at_rest),
+            source: post.sources(context.members).take(turn + 1).last().filter(|_| is_at_rest || is_overdue),
+            is_overdue,
             image: draft.and_then(|draft| draft.image),
             sealing: draft.and_then(|draft| draft.packed.as_ref()).map(|packed| (&packed.manifest, packed.generation)),
         }

@@ -1,7 +1,7 @@
 //! Both holders of a rank are destroyed, and all that is left of it is on its own machine's disk.
 
 use holdfast_protocol::pool::Protect;
-use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Store, Target::*, When, When::At, run_seeds};
+use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Store, Target::*, When, When::At, run, run_seeds};
 
 use crate::THREADS;
 
@@ -115,4 +115,25 @@ fn while_a_job_that_goes_back_as_a_whole_is_suspended() {
             .with(At(15_000), Burst(vec![Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))]))
             .with(At(45_000), Destroy(HostOf(0)))
     });
+}
+
+/// It neither catches up nor is saved in the pause.
+#[test]
+fn the_machine_restarts_long_after_a_rank_was_restored_there_in_a_pause() {
+    completes(|timing| {
+        let scenario =
+            Scenario { store: Some(Store::Site), calm_at: 70_000, ..Scenario::plain(15 * timing + 3, 13, 12) };
+        scenario
+            .with(At(5_000 + 37 * timing), Burst(vec![Destroy(HostOf(RANK)), Suspend(50_000)]))
+            .with(At(30_000), reboot())
+    });
+}
+
+#[test]
+fn a_machine_without_the_room_says_so() {
+    let is_said = |small_disks| {
+        let trace = run(&Scenario { small_disks, ..plain(0) }, true).trace;
+        trace.iter().any(|line| line.contains("no room for copies of its own ranks"))
+    };
+    assert_eq!((is_said(true), is_said(false)), (true, false));
 }
