@@ -1,20 +1,25 @@
-# L40: `restart` repeats commands, and does not undo them
+# L40: `restart` repeated commands, and did not undo them
 
-**How it shows.** `system("printf 1 >> steps")` left `11` after a restart, whose code was 0. That breaks P26 and P45.
+**How it showed.** `system("printf 1 >> steps")` left `11` after a restart, whose code was 0. That breaks P26 and P45.
 
-**Cause.** The undo log sees requests, and not what a command does.
+**Cause.** The undo log saw requests, and not what a command does.
 
-**Fix, in part.** The launcher watches each file that follows `>>` or `tee -a` in a command's text (`files/src/service/commands.rs`). When the command ends, the undo log notes those that have grown.
-A restart cuts them back, unless they have grown since ([L85](l85-restart-cuts-others-appends.md)).
-The first 64 KiB of a shell script that the command names are searched too, up to the first `cd`, but not for files that the script also writes anew by `>`.
+**Fix.** A command of a job with an archive runs under a seccomp filter, which holds up each call that opens a file for writing, or makes, moves or removes a name (`files/src/service/system_calls.rs`).
+The launcher logs how that was, as for a rank (`undo/commands.rs`). Writes are not seen, so a file is saved whole, unless it is opened to append. A note made when the command ends
+spares a file that it has not written after all, and one that others have appended to since ([L85](l85-restart-cuts-others-appends.md)).
+Such calls fail once nobody listens. So the listener is a process of its own, which lasts as long as anything that the command has started (`supervisor.rs`).
 
-**Test.** `tests/bugs/process/restart-repeats-command.py`, `restart-repeats-hidden-append.py` and `restart-repeats-scripts-append.py`.
+A command that runs when a set is taken runs again from its start, so the new log inherits its appends. Where the log knows that it lacks some, `restart` stops before it changes anything, until `--force`:
+the command shares that file, began before the first set, appended without a launcher, or could not be supervised (before Linux 5.9, or under another supervisor).
 
-**Cost.** One more synced record for each such file and command.
+**Tests.** In `tests/bugs/process`: `restart-undoes-commands.py`, `restart-amid-command.py`, `daemon-outlives-archived-job.py` and the four `restart-repeats-*.py`.
 
-**Open.** Whatever else a command or a script changes, as when a program opens the file itself (`restart-repeats-programs-append.py`), and names that a script computes or that follow a `cd`.
-Also what is appended in the background, by a command that has not ended when the launcher is lost, or before another program's append. That would take a copy of all that it may change, or a trace of its system calls.
-Cutting back every file that a command names would ruin one that it edits in place.
-Cutting back what has grown while a command ran would cut the logs of other programs in that folder. A seccomp filter that reports appending opens would make them fail in whatever outlives the launcher.
+**Cost.** Only with `--archive`: a `fork` for each command, and two syncs or more for each name or file that it changes (a script that made 1,300 files took 4.5 s for 0.9). Once for each set, a copy of each old file that it opens for writing, even if it only reads.
+Its calls wait while the launcher is stopped. One of them may fail with `EINTR` if a handler without `SA_RESTART` runs just then, as on a network's file system. A command cannot install a seccomp listener of its own.
+A restart needs the folders in which commands have made files, as it does for ranks. The log's format changed.
 
-**Attacked** with appends in branches, strings and comments, and with other programs' logs, which found [L85](l85-restart-cuts-others-appends.md).
+**Open.** What a command did before the set at which it was running, other than appending (`restart-repeats-early-change.py`): ranks and other commands may have built on that, and
+putting sets off until no command runs would never archive a job whose ranks always run one. Also what it moves or rewrites after its launcher's end, what it writes through a descriptor from before
+the set if it is in the background, and the calls of 32-bit programs and of `io_uring`.
+
+**Tried before.** Searching a command's text and scripts for `>>` missed most writers, and caused L85. Comparing files around a command cannot tell its changes from those of other programs.

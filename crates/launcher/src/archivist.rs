@@ -96,6 +96,7 @@ impl Archivist {
         }
         let lock = legacy.lock.take().or_else(|| folder.lock());
         let mut archivist = Archivist { lock, folder, echoes, notes_end, seen: None, is_due: false, drafts };
+        files.expect_logs(archivist.folder.0.clone());
         // Before the first set there is nothing to go back to.
         if !archivist.folder.numbers().is_empty() {
             archivist.begin_log(files)?;

@@ -5,6 +5,7 @@
 //! owner            the job that last went on from here, and the output that its launchers have not had to print
 //! lock             held by that job's launcher
 //! last             the highest N, so that a lost log is missed
+//! unseen           the commands that have appended to files while they had no launcher
 //! N/checkpoint     the launcher's own part of set N
 //! N/log, ...       undoes the changes to files from then until the next N
 //! N/stdout         what was printed in that time
@@ -149,17 +150,19 @@ impl UndoFolder {
     }
 
     /// Fails unless [`Self::roll_back`] would give the files that `legacy` needs. Changes nothing.
-    pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<()> {
+    /// Returns a command whose changes would stay, if there is any.
+    pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<Option<String>> {
         let mut dry_run = DryRun::default();
         self.back_to(set).try_for_each(|number| dry_run.roll_back(&self.log(number), policy))?;
-        FileService::check_rollback(dry_run, &legacy.files)
+        let unseen = dry_run.unseen.pop();
+        FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen)
     }
 
     fn back_to(&self, set: u64) -> impl Iterator<Item = u64> {
         self.numbers().into_iter().rev().take_while(move |number| *number >= set)
     }
 
-    /// Returns the files to the moment of a set. Returns the commands that have run since, whose effects stay.
+    /// Returns the files to the moment of a set. Returns the commands that have run since.
     pub fn roll_back(&self, set: u64, policy: &Policy) -> io::Result<Vec<String>> {
         let mut commands = Vec::new();
         for number in self.back_to(set) {
@@ -172,6 +175,7 @@ impl UndoFolder {
                 }
             }
         }
+        UndoLog::forget_unseen(&self.log(set));
         Ok(commands)
     }
 

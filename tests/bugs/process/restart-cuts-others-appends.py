@@ -31,8 +31,8 @@ def test(folder):
             file.write("b")
     (cwd / "wait").unlink()
     again = subprocess.run([HOLDFAST, "restart", folder / "archive"], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
-    right = {"steps": "a1", "branch": "ab", "absent": "b", "string": "ab", "comment": "ab", "shared": "a1b", "moved": "a1"}
-    found = {name: (cwd / name).read_text() for name in right if (cwd / name).exists()}
+    right = {"steps": "a1", "branch": "ab", "absent": "b", "string": "ab", "comment": "ab", "shared": "a1b", "old": "a"}
+    found = {name: (cwd / name).read_text() for name in [*right, "moved"] if (cwd / name).exists()}
     return (again.returncode, found) == (0, right), f"`restart` exited with {again.returncode}, and the files have {found}"
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L40. Expected to fail.
+# Bug L40.
 """What a command has appended since the archived set must be there once after `restart`, even if a program opens the file itself."""
 import sys
 sys.dont_write_bytecode = True

@@ -46,7 +46,7 @@ pub struct Restart {
     sync_files: Syncing,
     #[command(flatten)]
     telling: Telling,
-    /// Go on although the old job's launcher still holds its lock; be sure that it will never run again
+    /// Go on although the old job's launcher still holds its lock (be sure that it will never run again), or a command's changes cannot be undone
     #[arg(long)]
     force: bool,
     /// Vouch that the program gives the same bits on another kind of processor than it has run on
@@ -93,9 +93,7 @@ impl Restart {
         let policy = confinement::policy(&grants, self.token.token_file.clone())?;
         let (set, mut legacy) =
             newest_sound_set(&archive, &folder, |set, index| self.check(&archive, set, index, &sight, &contact))?;
-        folder
-            .check_rollback(set, &legacy, &policy)
-            .context("nothing has changed; put this right, and restart again")?;
+        self.check_rollback(&folder, set, &legacy, &policy)?;
         archiving::read_files(&program, spec.submitter)?;
         legacy.lock = lock;
 
@@ -124,6 +122,17 @@ impl Restart {
         };
         let task = Task::Restart(spec, legacy);
         Ok((local, Launch { contact, annals: sight.annals(), task, policy, output, progress }))
+    }
+
+    fn check_rollback(&self, folder: &UndoFolder, set: u64, legacy: &Legacy, policy: &Policy) -> Result<()> {
+        let checked = folder.check_rollback(set, legacy, policy);
+        match checked.context("nothing has changed; put this right, and restart again")? {
+            Some(command) if !self.force => bail!(
+                "not all that `{command}` has done to files can be undone, and it may run again. Nothing has changed; \
+                 take back what it has appended or moved, or let that be, and pass --force"
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Shows the output of the `earlier` job that nobody has seen, and notes all that need not be printed again.
@@ -277,7 +286,7 @@ fn return_files(folder: &UndoFolder, set: u64, policy: &Policy) -> Result<()> {
             "".into()
         };
         say(format!(
-            "what these commands did after that moment is not undone, and they may run again: {}{more}",
+            "these commands ran after that moment, and may run again; only their changes to files are undone: {}{more}",
             named.join(", ")
         ));
     }

@@ -10,7 +10,9 @@ use holdfast_sandbox::{Policy, Sandbox};
 use rustix::io::Errno;
 
 use super::commands::{Commands, shell};
+use super::open_files::OpenFiles;
 use super::script::Script;
+use super::supervisor::{Event, Terms};
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{Answer, Reply, Request};
 
@@ -18,6 +20,10 @@ pub(super) struct Errands {
     wake: Arc<dyn Fn() + Send + Sync>,
     sender: Sender<(u32, Reply)>,
     finished: Receiver<(u32, Reply)>,
+    /// What commands do, by their numbers.
+    reporter: Sender<(u64, Event)>,
+    events: Receiver<(u64, Event)>,
+    last_command: u64,
     scripts: Waiting,
     commands: Arc<Commands>,
 }
@@ -49,13 +55,36 @@ impl Drop for Errands {
 
 impl Errands {
     pub fn new(policy: Policy, wake: impl Fn() + Send + Sync + 'static) -> Self {
-        let (sender, finished) = channel();
+        let ((sender, finished), (reporter, events)) = (channel(), channel());
         let commands = Arc::new(Commands::new(policy));
-        Self { wake: Arc::new(wake), sender, finished, scripts: Waiting::default(), commands }
+        Self {
+            wake: Arc::new(wake),
+            sender,
+            finished,
+            reporter,
+            events,
+            last_command: 0,
+            scripts: Waiting::default(),
+            commands,
+        }
     }
 
     pub fn poll_finished(&mut self) -> Option<(u32, Reply)> {
         self.finished.try_recv().ok()
+    }
+
+    pub fn poll_event(&mut self) -> Option<(u64, Event)> {
+        self.events.try_recv().ok()
+    }
+
+    /// Has the undo log learn what a new command changes. It `is_awaited` unless it is a filter.
+    fn supervise(&mut self, files: &mut OpenFiles, text: &[u8], is_awaited: bool) -> Option<Terms> {
+        self.last_command += 1;
+        let (id, sender, wake) = (self.last_command, self.reporter.clone(), self.wake.clone());
+        let report = Arc::new(move |event| sender.send((id, event)).into_iter().for_each(|()| wake()));
+        let mark = files.unlogged.begin_command(files.undo_log.as_mut(), id, text, is_awaited)?;
+        let mark = mark.inspect_err(|_| [Event::Unseen, Event::Ended].into_iter().for_each(&*report));
+        Some(Terms { report, mark: mark.ok()? })
     }
 
     /// A large file may take minutes.
@@ -64,16 +93,16 @@ impl Errands {
     }
 
     /// Runs a command; or starts, feeds or ends one that a rank writes to.
-    pub fn serve_command(&self, rank: u32, request: &Request) {
+    pub fn serve_command(&mut self, rank: u32, request: &Request, files: &mut OpenFiles) {
         let commands = self.commands.clone();
         match *request {
             Request::Run { command, folder, ref variables } => {
-                let shell = shell(command, folder, variables);
-                self.start(rank, move || commands.finish(commands.spawn(shell, Stdio::null())?));
+                let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, true));
+                self.start(rank, move || commands.finish(commands.spawn(shell, Stdio::null(), terms)?));
             }
             Request::OpenFilter { filter, command, folder, ref variables } => {
-                let shell = shell(command, folder, variables);
-                self.start(rank, move || commands.open_filter((rank, filter), shell).map(|()| Answer::Done));
+                let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, false));
+                self.start(rank, move || commands.open_filter((rank, filter), shell, terms).map(|()| Answer::Done));
             }
             Request::Feed { filter, bytes } => {
                 let bytes = bytes.to_vec();

@@ -113,15 +113,45 @@ impl FileService {
         self.files.paths.policy.hides_by_rule(&resolved(path))
     }
 
+    /// Follows commands from now on, since they may still run when the first log begins in `folder`.
+    pub fn expect_logs(&mut self, folder: PathBuf) {
+        self.files.unlogged.folder = Some(folder);
+    }
+
     /// Logs all changes from now on in `log`.
-    pub fn log_changes(&mut self, log: UndoLog) {
+    pub fn log_changes(&mut self, mut log: UndoLog) {
+        let inherited = log.inherit_commands(self.files.undo_log.take(), &mut self.files.unlogged);
         self.files.undo_log = Some(log);
+        self.abandon_log_unless(inherited);
         self.files.find_lost_names();
         // A command that is running goes on changing files.
         for (rank, stream) in &self.streams {
             let request = wire::first_frame(&stream.errand).and_then(|body| postcard::from_bytes(body).ok());
             request.into_iter().for_each(|request| _ = self.files.log_change(*rank, &request));
         }
+    }
+
+    /// Logs what commands are about to change, and lets them go on.
+    pub(super) fn follow_commands(&mut self) {
+        while let Some((id, event)) = self.errands.poll_event() {
+            let Some(mut log) = self.files.undo_log.take() else {
+                self.files.unlogged.follow_command(id, &event);
+                continue;
+            };
+            let logged = log.follow_command(id, &event, &self.files.paths, |id| self.files.has_writer(id));
+            self.files.undo_log = Some(log);
+            self.abandon_log_unless(logged);
+        }
+    }
+
+    fn abandon_log_unless(&mut self, logged: io::Result<()>) {
+        let Err(error) = logged else { return };
+        let loss = "the job cannot be restarted from its archive until the next set";
+        let text = format!("cannot log what a command changes ({error})");
+        self.actions.push_back(match self.files.undo_log.take().map_or(Ok(()), |log| log.abandon()) {
+            Ok(()) => Action::Notice(format!("{text}; {loss}")),
+            Err(_) => Action::Failed(text),
+        });
     }
 
     /// A snapshot to [`Self::restore`] once the log that has just been begun is rolled back, on any computer.

@@ -16,6 +16,8 @@ mod open_files;
 mod paths;
 mod reopening;
 mod script;
+mod supervisor;
+mod system_calls;
 mod undo;
 mod unsynced;
 
@@ -177,6 +179,7 @@ impl FileService {
 
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
+        self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
                 let (rank, reply) = self.errands.poll_finished()?;
@@ -202,9 +205,7 @@ impl FileService {
             return self.actions.push_back(Action::Failed(reason));
         }
         self.input.observe();
-        if let Some((log, request)) = self.files.undo_log.as_mut().zip(request.as_ref()) {
-            log.log_appends(rank, request);
-        }
+        self.follow_commands();
         self.files.unsynced.is_anywhere |=
             request.is_some_and(|it| handover::is_unrepeatable(&it) || matches!(it, Request::CloseFilter { .. }));
         self.lasting_doubts.remove(&rank);
@@ -372,7 +373,7 @@ impl FileService {
             }
             Request::Run { .. } | Request::OpenFilter { .. } | Request::Feed { .. } | Request::CloseFilter { .. } => {
                 self.hold_for_errand(rank, request);
-                self.errands.serve_command(rank, request);
+                self.errands.serve_command(rank, request, &mut self.files);
             }
             Request::Script(ref cue) => {
                 self.hold_for_errand(rank, request);

@@ -38,6 +38,7 @@ pub(super) struct OpenFiles {
     pub aliases: Aliases,
     pub locking: Locking,
     pub undo_log: Option<UndoLog>,
+    pub unlogged: super::undo::Unlogged,
     /// The folder of the launcher's records, if it keeps any; whether it syncs them; and what they lack.
     pub records: Option<PathBuf>,
     pub syncs: bool,
@@ -105,6 +106,7 @@ impl OpenFiles {
             aliases: Aliases::default(),
             locking: Locking::default(),
             undo_log: None,
+            unlogged: Default::default(),
             records: None,
             syncs: false,
             unrecorded: Unrecorded::default(),
@@ -122,10 +124,8 @@ impl OpenFiles {
         let opened = self.opened_by(rank, request).filter(|opened| opened.changeable);
         let name = || opened.map_or(Ok(Name::None), |opened| self.name_of(opened));
         let file = opened.map(|opened| (&opened.file, &name as _));
-        let users = |id| self.files.get(&self.aliases.id(id)).into_iter().flat_map(|usage| usage.users.values());
         let may_pass = |error| matches!(error, Errno::NOSPC | Errno::DQUOT) || is_outage(error);
-        let logged = match log.before(request, file, &self.paths, |id| users(id).any(|user| user.writable_handles > 0))
-        {
+        let logged = match log.before(request, file, &self.paths, |id| self.has_writer(id)) {
             Err(error) if !Errno::from_io_error(&error).is_some_and(may_pass) => match log.abandon() {
                 Ok(()) => {
                     let loss = "the job cannot be restarted from its archive until the next set";
@@ -136,9 +136,12 @@ impl OpenFiles {
             },
             logged => logged,
         };
-        log.watch_appends(rank, request, &self.paths);
         self.undo_log = Some(log);
         logged.map_err(errno)
+    }
+
+    pub fn has_writer(&self, id: FileId) -> bool {
+        self.files.get(&self.aliases.id(id)).is_some_and(|usage| usage.users.values().any(|it| it.writable_handles > 0))
     }
 
     pub fn handles_of(&self, id: FileId) -> impl Iterator<Item = &Opened> {

@@ -157,13 +157,6 @@ impl Paths {
         self.locate(path, follow).ok().map(|place| place.path).filter(|path| self.access(path) == Access::Write)
     }
 
-    /// The regular file at `path`, if the job may read it.
-    pub fn readable(&self, path: &[u8]) -> Option<File> {
-        let place = self.locate(path, true).ok().filter(|place| self.access(&place.path) >= Access::Read)?;
-        place.stat().ok().filter(|it| FileType::from_raw_mode(it.st_mode).is_file())?;
-        place.open_plain(OFlags::RDONLY).ok()
-    }
-
     fn locate(&self, path: &[u8], follow: bool) -> Result<Place> {
         let place = Place::find(path, follow).map_err(|error| {
             // Or a job could map out what is hidden by the errors that it gets.

@@ -14,9 +14,10 @@ use holdfast_sandbox::Policy;
 use rustix::fs::FileType;
 use rustix::io::Errno;
 
+use super::notes::{Note, noted_records};
 use super::record::{self, DATA, Record};
 use super::rollback::{kept_at, permit};
-use super::{check_unnamed, disk, gone};
+use super::{check_unnamed, commands, disk, gone};
 use crate::service::paths::Place;
 use crate::service::reopening::Closed;
 use crate::wire::FileId;
@@ -44,6 +45,8 @@ pub struct DryRun {
     /// The size to which each file would have been cut.
     cuts: HashMap<FileId, u64>,
     has_commands: bool,
+    /// The commands that have changed files in ways that would stay.
+    pub unseen: Vec<String>,
 }
 
 /// Takes out `top` and all below it, with their paths from there on.
@@ -61,10 +64,13 @@ impl DryRun {
     /// Goes back through the log in `folder`. Later logs come first.
     pub fn roll_back(&mut self, folder: &Path, policy: &Policy) -> io::Result<()> {
         self.gone.extend(gone::read(folder));
-        for (_, record) in Record::read_all(folder)?.iter().rev() {
+        let records = noted_records(folder)?;
+        self.unseen.extend(commands::unseen(folder, &records));
+        for (_, record, note) in records.iter().rev() {
+            let end = if let Some(Note::Appended { to, .. }) = note { *to } else { u64::MAX };
             self.has_commands |= matches!(record, Record::Command(_));
             let Some(path) = record.paths().first().copied() else { continue };
-            match self.apply(folder, record, policy) {
+            match self.apply(folder, record, end, policy) {
                 // The job may have taken away its own permission, which it would have back by now.
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::ACCESS) => {}
                 applied => applied.map_err(|error| record::cannot_restore(path, &error))?,
@@ -104,7 +110,8 @@ impl DryRun {
         Ok(())
     }
 
-    fn apply(&mut self, folder: &Path, record: &Record, policy: &Policy) -> io::Result<()> {
+    /// A command that has appended had left the file at the size `end`.
+    fn apply(&mut self, folder: &Path, record: &Record, end: u64, policy: &Policy) -> io::Result<()> {
         if let Record::Mounted(path) = record {
             let path = Path::new(path);
             let device = |path: &Path| path.metadata().map(|it| it.dev()).ok();
@@ -162,7 +169,7 @@ impl DryRun {
                     self.cuts.insert(id, old.size);
                 }
             }
-            &Record::Appended { from, to, .. } => self.cut_back(path, from, to)?,
+            &Record::Appending { from, .. } => self.cut_back(path, from, end)?,
             &Record::Contents { offset, length, at, checksum, .. } => {
                 let data = Place::of(&folder.join(DATA))?.open_plain(rustix::fs::OFlags::RDONLY)?;
                 if record::checksum(&data, at..at + length).ok() != Some(checksum) {

@@ -39,13 +39,17 @@ impl Needed {
             |found: Stat, size| FileType::from_raw_mode(found.st_mode).is_symlink() || (found.st_size as u64) < size;
         let gone =
             self.0.extract_if(|path, size| Place::look_at(path).is_ok_and(|it| it.is_none_or(|it| lacks(it, *size))));
-        let bytes: Vec<u8> = gone.flat_map(|(path, _)| [path.as_os_str().as_bytes(), &[0]].concat()).collect();
-        if bytes.is_empty() {
-            return Ok(());
-        }
-        let mut file = File::options().append(true).open(folder.join(GONE))?;
-        file.write_all(&bytes).and_then(|()| file.sync_data())
+        note(folder, gone.map(|(path, _)| path))
     }
+}
+
+pub(super) fn note(folder: &Path, paths: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
+    let bytes: Vec<u8> = paths.into_iter().flat_map(|path| [path.as_os_str().as_bytes(), &[0]].concat()).collect();
+    if bytes.is_empty() {
+        return Ok(());
+    }
+    let mut file = File::options().append(true).open(folder.join(GONE))?;
+    file.write_all(&bytes).and_then(|()| file.sync_data())
 }
 
 pub(super) fn read(folder: &Path) -> Vec<PathBuf> {

@@ -6,9 +6,10 @@
 //! A name that has come or gone is durable before the next request is logged, on whichever file system it is. So after a
 //! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
 
-mod appends;
+mod commands;
 mod dry_run;
 mod gone;
+mod notes;
 mod record;
 mod rollback;
 
@@ -21,12 +22,13 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, RenameFlags};
 
+use super::disk;
 use super::nameless::{Name, UNKNOWN_NAME};
 use super::paths::{Paths, Place};
 use super::unsynced::sync_path;
-use super::{commands, disk};
 use crate::wire::script::Cue;
 use crate::wire::{FileId, Request, Status, Target};
+pub(super) use commands::Unlogged;
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
 use record::{DATA, Digest, LENGTH, LOG, Record, note_length};
@@ -58,7 +60,8 @@ pub struct UndoLog {
     /// The devices on which something has changed.
     file_systems: HashSet<u64>,
     needed: Needed,
-    watched: Vec<appends::Watched>,
+    commands: HashMap<u64, commands::Supervised>,
+    unwritten: HashMap<FileId, commands::Unwritten>,
 }
 
 /// A file whose attributes are logged, or need not be.
@@ -116,7 +119,7 @@ impl UndoLog {
         let draft = folder.with_extension("new");
         fs::create_dir_all(&draft)?;
         let create = |name| File::options().read(true).write(true).create(true).truncate(true).open(draft.join(name));
-        let (log, data, _) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?);
+        let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
         let length = create(LENGTH)?;
         note_length(&length, 0)?;
         sync_folder(&draft)?;
@@ -135,7 +138,8 @@ impl UndoLog {
             unsynced,
             file_systems,
             needed,
-            watched: Vec::new(),
+            commands: HashMap::new(),
+            unwritten: HashMap::new(),
         })
     }
 
@@ -178,10 +182,7 @@ impl UndoLog {
         paths: &Paths,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
-        if let Some(created) = self.creating.take().as_deref().and_then(status) {
-            self.changed.insert(created.id, Changed { is_new: true, ..Changed::default() });
-        }
-        self.last_request = self.log.1;
+        self.begin_request();
         // What the job may not change is not looked at either.
         let named = |path, follow| paths.writable(path, follow);
         match (request, file) {
@@ -201,7 +202,9 @@ impl UndoLog {
             }
             (&Request::Open { path, flags, .. }, _) => {
                 let flags = OFlags::from_bits_retain(flags);
-                let path = flags.intersects(OFlags::CREATE | OFlags::TRUNC).then(|| named(path, true)).flatten();
+                let may_disturb = flags.intersects(OFlags::ACCMODE) && !self.commands.is_empty();
+                let path = (may_disturb || flags.intersects(OFlags::CREATE | OFlags::TRUNC)).then(|| named(path, true));
+                let path = path.flatten().inspect(|path| _ = self.disturb_appends(path));
                 path.map_or(Ok(()), |path| self.before_open(path, flags))
             }
             (
@@ -224,6 +227,13 @@ impl UndoLog {
             (Request::Script(Cue::Exit { .. }), _) => self.before_command("the rest of a rank's script".into()),
             _ => Ok(()),
         }
+    }
+
+    fn begin_request(&mut self) {
+        if let Some(created) = self.creating.take().as_deref().and_then(status) {
+            self.changed.insert(created.id, Changed { is_new: true, ..Changed::default() });
+        }
+        self.last_request = self.log.1;
     }
 
     /// Takes back the records of a rename that has failed. Once other changes follow, a rollback could not tell that it has.
@@ -254,6 +264,7 @@ impl UndoLog {
 
     fn before_change_to(&mut self, (file, name): (&File, FindName), range: Range<u64>) -> io::Result<()> {
         let status = disk::status(rustix::fs::fstat(file)?);
+        self.end_unwritten(status.id)?;
         if self.changed.get(&status.id).is_some_and(|known| known.unsaved(&range).next().is_none()) {
             return Ok(());
         }
@@ -268,6 +279,7 @@ impl UndoLog {
     /// Logs the attributes of `path`, and the old contents of `range`.
     fn before_change(&mut self, path: &Path, range: Range<u64>) -> io::Result<()> {
         let Some(status) = status(path) else { return Ok(()) };
+        self.end_unwritten(status.id)?;
         let is_file = FileType::from_raw_mode(status.mode).is_file();
         if !self.changed.contains_key(&status.id) && (is_file || status.is_folder()) {
             self.append(Record::Attributes(path.into(), status))?;
@@ -357,9 +369,8 @@ impl UndoLog {
         self.write(&record)?;
         self.unsynced.extend(record.changed_folders().map(Path::to_owned));
         self.needed.add(&record);
-        // What a rank does to a file while a command runs could not be told from what that appends.
-        if !matches!(record, Record::Appended { .. }) {
-            self.watched.retain(|watched| !record.paths().iter().any(|path| watched.path.starts_with(path)));
+        if !matches!(record, Record::Appending { .. } | Record::Mounted(_)) {
+            record.paths().into_iter().for_each(|path| _ = self.disturb_appends(path));
         }
         Ok(())
     }

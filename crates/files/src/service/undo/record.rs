@@ -40,19 +40,21 @@ pub(super) enum Record {
     Attributes(OsString, Status),
     /// The file had at `offset` what [`DATA`] has at `at`.
     Contents { path: OsString, offset: u64, length: u64, at: u64, checksum: u32 },
-    /// A command, whose effects are unknown.
+    /// A command began.
     Command(String),
     /// A file system was mounted here, in which later records change something.
     Mounted(OsString),
-    /// While a command ran, a file grew `from` a size, or from not being there, `to` another, by bytes that begin with `start`.
-    Appended { path: OsString, from: Option<u64>, to: u64, start: Vec<u8> },
+    /// A command opened a file of this size, or one that was not there, to append to it.
+    Appending { path: OsString, from: Option<u64> },
+    /// A command has changed files in ways that the log lacks.
+    Unseen(String),
 }
 
 impl Record {
     /// The names that it is about.
     pub fn paths(&self) -> Vec<&Path> {
         match self {
-            Record::Command(_) => Vec::new(),
+            Record::Command(_) | Record::Unseen(_) => Vec::new(),
             Record::Moved { from, to } => vec![from.as_ref(), to.as_ref()],
             Record::Absent(path)
             | Record::Attributes(path, _)
@@ -60,7 +62,7 @@ impl Record {
             | Record::Link { path, .. }
             | Record::Folder { path, .. }
             | Record::Contents { path, .. }
-            | Record::Appended { path, .. }
+            | Record::Appending { path, .. }
             | Record::Mounted(path) => vec![path.as_ref()],
         }
     }

@@ -15,27 +15,25 @@ use holdfast_sandbox::{Access, Policy};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, renameat, symlinkat, unlinkat};
 use rustix::io::Errno;
 
-use super::appends::ends_with_appended;
+use super::notes::{Note, ends_with_appended, noted_records};
 use super::record::{DATA, LENGTH, LOG, Record, cannot_restore, note_length};
 use super::{copy, disk};
 use crate::service::paths::{Place, is_the_launchers};
 
 /// Returns the job's files to when the log in `folder` was begun, and leaves it empty. Later logs must be rolled back
-/// first, and a [`super::DryRun`] of all before that. `unknown` is told of each command that has run meanwhile, whose
-/// effects stay.
-pub fn roll_back(folder: &Path, policy: &Policy, mut unknown: impl FnMut(String)) -> io::Result<()> {
+/// first, and a [`super::DryRun`] of all before that. `ran` is told of each command that has run meanwhile.
+pub fn roll_back(folder: &Path, policy: &Policy, mut ran: impl FnMut(String)) -> io::Result<()> {
     let log = Place::of(&folder.join(LOG))?.open_plain(OFlags::WRONLY)?;
     let length = Place::of(&folder.join(LENGTH))?.open_plain(OFlags::WRONLY)?;
-    for (offset, record) in Record::read_all(folder)?.into_iter().rev() {
+    for (offset, record, note) in noted_records(folder)?.into_iter().rev() {
         if let Record::Command(command) = &record {
-            unknown(command.clone());
+            ran(command.clone());
         }
         let paths = if matches!(record, Record::Mounted(_)) { Vec::new() } else { record.paths() };
         let applied = admit(&paths, &record, policy).and_then(|places| match &places[..] {
             [] => Ok(()),
-            places => {
-                apply(folder, &record, places).and_then(|()| Ok(places.iter().try_for_each(Place::sync_folder)?))
-            }
+            places => apply(folder, &record, note.as_ref(), places)
+                .and_then(|()| Ok(places.iter().try_for_each(Place::sync_folder)?)),
         });
         applied.map_err(|error| cannot_restore(paths[0], &error))?;
         note_length(&length, offset)?;
@@ -72,7 +70,7 @@ pub(super) fn kept_at(folder: &Path, name: &str) -> Result<Place, Errno> {
     Place::of(&folder.join(Path::new(name).file_name().ok_or(Errno::INVAL)?))
 }
 
-fn apply(folder: &Path, record: &Record, places: &[Place]) -> io::Result<()> {
+fn apply(folder: &Path, record: &Record, note: Option<&Note>, places: &[Place]) -> io::Result<()> {
     let kind = |place: &Place| match place.stat() {
         Err(Errno::NOENT) => Ok(None),
         found => found.map(|found| Some(FileType::from_raw_mode(found.st_mode))),
@@ -114,9 +112,8 @@ fn apply(folder: &Path, record: &Record, places: &[Place]) -> io::Result<()> {
             let is_whole = io::copy(&mut data.take(*length), &mut file)? == *length;
             if is_whole { file.sync_data() } else { Err(io::Error::other("the undo log lacks its old contents")) }
         }
-        Record::Appended { from, to, start, .. }
-            if found == Some(FileType::RegularFile)
-                && ends_with_appended(&place.path, from.unwrap_or(0), *to, start) =>
+        Record::Appending { from, .. }
+            if found == Some(FileType::RegularFile) && ends_with_appended(&place.path, from.unwrap_or(0), note) =>
         {
             let Some(size) = from else { return remove(place) };
             let file = open_to_restore(place)?;

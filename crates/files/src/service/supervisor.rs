@@ -1,0 +1,215 @@
+//! Holds up each system call by which a command may change a file, until the undo log has how that file was.
+//!
+//! A seccomp filter notifies a supervisor of those calls. They would fail once nobody listens, and a command may outlive its
+//! launcher. So the supervisor is a process of its own: it asks the launcher while there is one, and lasts as long as the command.
+
+#![expect(unsafe_code, reason = "no crate wraps these calls, and the supervisor is a `fork`")]
+
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
+
+use libc::{seccomp_notif, sock_filter};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
+use rustix::net::{
+    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+};
+use rustix::process::{self, Pid, WaitOptions};
+
+use super::system_calls::{self, Change};
+
+const RECEIVE: u32 = 0xc050_2100;
+const RESPOND: u32 = 0xc018_2101;
+const NOTIFICATION: usize = size_of::<seccomp_notif>();
+
+/// What a command does.
+pub(super) enum Event {
+    /// It waits until the sender is dropped.
+    Changes(Change, #[expect(dead_code, reason = "it is only dropped")] Sender<()>),
+    /// What it changes cannot be learnt.
+    Unseen,
+    /// Its rank gets its result, but it has left something running.
+    Returned,
+    /// None of its processes is left.
+    Ended,
+}
+
+/// What it takes to supervise a command.
+pub(super) struct Terms {
+    pub report: Arc<dyn Fn(Event) + Send + Sync>,
+    /// A file, and what to append to it if the command appends to any while it has no launcher.
+    pub mark: (File, Vec<u8>),
+}
+
+pub(super) struct Supervisor {
+    socket: OwnedFd,
+    group: Pid,
+    report: Arc<dyn Fn(Event) + Send + Sync>,
+}
+
+/// A command that has been started under a supervisor.
+pub(super) struct Supervised {
+    listener: OwnedFd,
+    report: Arc<dyn Fn(Event) + Send + Sync>,
+}
+
+impl Supervisor {
+    /// Starts one for `command`, which must be in its sandbox already.
+    pub fn start(command: &mut Command, Terms { report, mark }: Terms) -> io::Result<Supervisor> {
+        // It came with Linux 5.9, as did the news that a filter's last process has ended.
+        close_range(u32::MAX, u32::MAX)?;
+        let (socket, other) = net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        let (for_supervisor, mut filter) = (socket.try_clone()?, system_calls::filter());
+        // SAFETY: the child only makes system calls, and neither allocates nor locks.
+        let Some(pid) = Pid::from_raw(check(unsafe { libc::fork() }.into())?) else {
+            let code = i32::from(supervise(other.as_fd(), &mark).is_err());
+            // SAFETY: it runs none of the launcher's handlers.
+            unsafe { libc::_exit(code) }
+        };
+        let ended = retry_on_intr(|| process::waitpid(Some(pid), WaitOptions::empty()))?;
+        ended.filter(|(_, status)| status.exit_status() == Some(0)).ok_or(io::ErrorKind::OutOfMemory)?;
+        let enter = move || match install(&mut filter) {
+            Ok(listener) => [&other, &for_supervisor].into_iter().try_for_each(|to| send(to, listener.as_fd())),
+            Err(_) => Ok(()),
+        };
+        // SAFETY: the closure only makes system calls, and neither allocates nor locks.
+        unsafe { command.pre_exec(enter) };
+        Ok(Supervisor { socket, group: pid, report })
+    }
+
+    /// For when the `Command` has been spawned and dropped. None if it has no filter, as under another supervisor.
+    pub fn follow(self) -> Option<Supervised> {
+        let (listener, report) = (receive(self.socket.as_fd(), RecvFlags::DONTWAIT).ok(), self.report.clone());
+        let has_filter = listener.is_some();
+        let relay = move || {
+            if has_filter {
+                self.relay();
+            }
+            drop(self.socket);
+            retry_on_intr(|| process::waitpgid(self.group, WaitOptions::empty())).ok();
+        };
+        std::thread::Builder::new().spawn(relay).ok()?;
+        Some(Supervised { listener: listener?, report })
+    }
+
+    fn relay(&self) {
+        let mut bytes = [0; NOTIFICATION];
+        while retry_on_intr(|| rustix::io::read(&self.socket, &mut bytes)) == Ok(NOTIFICATION) {
+            // SAFETY: it consists of integers.
+            match Change::of(&unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) }) {
+                Ok(Some(change)) => {
+                    let (logged, wait) = channel();
+                    (self.report)(Event::Changes(change, logged));
+                    wait.recv().ok();
+                }
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => (self.report)(Event::Unseen),
+                // The call will fail, or its process is gone.
+                Ok(None) | Err(_) => {}
+            }
+            retry_on_intr(|| net::send(&self.socket, &[0], SendFlags::NOSIGNAL)).ok();
+        }
+        (self.report)(Event::Ended);
+    }
+}
+
+impl Supervised {
+    /// For when its first process has been reaped.
+    pub fn finish(self) {
+        let mut listener = [PollFd::new(&self.listener, PollFlags::empty())];
+        retry_on_intr(|| poll(&mut listener, Some(&Timespec::default()))).ok();
+        (self.report)(if listener[0].revents().contains(PollFlags::HUP) { Event::Ended } else { Event::Returned });
+    }
+}
+
+fn check(result: libc::c_long) -> io::Result<i32> {
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result as i32) }
+}
+
+fn close_range(first: u32, last: u32) -> io::Result<i32> {
+    // SAFETY: only the supervisor closes anything so, and it uses none of that again.
+    check(unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) })
+}
+
+/// Returns the filter's listener.
+fn install(filter: &mut [sock_filter]) -> io::Result<OwnedFd> {
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    let with = |more: libc::c_ulong| {
+        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW | more;
+        // SAFETY: the kernel only reads the program, whose length it is told.
+        check(unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const program) })
+    };
+    // From Linux 5.19, no signal interrupts a call that the supervisor has taken.
+    let listener = with(libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV).or_else(|_| with(0))?;
+    // SAFETY: the descriptor is new.
+    Ok(unsafe { std::os::fd::FromRawFd::from_raw_fd(listener) })
+}
+
+fn send(socket: &OwnedFd, descriptor: BorrowedFd) -> io::Result<()> {
+    let (mut space, descriptors) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [descriptor]);
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&descriptors));
+    Ok(net::sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL).map(drop)?)
+}
+
+fn receive(socket: BorrowedFd, flags: RecvFlags) -> io::Result<OwnedFd> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let (mut control, flags) = (RecvAncillaryBuffer::new(&mut space), flags | RecvFlags::CMSG_CLOEXEC);
+    retry_on_intr(|| net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, flags))?;
+    match control.drain().next() {
+        Some(RecvAncillaryMessage::ScmRights(mut all)) => all.next().ok_or(io::ErrorKind::NotFound.into()),
+        _ => Err(io::ErrorKind::NotFound.into()),
+    }
+}
+
+/// The supervisor's life. It is a copy of a process with threads, so it only makes system calls.
+fn supervise(launcher: BorrowedFd, (marks, mark): &(File, Vec<u8>)) -> io::Result<()> {
+    let mut all = MaybeUninit::uninit();
+    // SAFETY: the set is filled before it is read.
+    unsafe {
+        libc::sigfillset(all.as_mut_ptr());
+        libc::sigprocmask(libc::SIG_SETMASK, all.as_ptr(), std::ptr::null_mut());
+    }
+    process::setsid()?;
+    // A local pool takes the launcher's children that lead groups for ranks, and ends them. So a sibling goes on.
+    let as_sibling = (libc::CLONE_PARENT | libc::SIGCHLD) as usize;
+    // SAFETY: without `CLONE_VM` this is a `fork`.
+    if check(unsafe { libc::syscall(libc::SYS_clone, as_sibling, 0usize, 0usize, 0usize) })? > 0 {
+        return Ok(());
+    }
+    process::chdir(c"/").ok();
+    let (one, other) = (launcher.as_raw_fd() as u32, marks.as_raw_fd() as u32);
+    for (from, to) in [(0, one.min(other)), (one.min(other) + 1, one.max(other)), (one.max(other) + 1, u32::MAX)] {
+        (from < to).then(|| close_range(from, to - 1));
+    }
+    let (listener, mut mark) = (receive(launcher, RecvFlags::empty())?, Some(mark));
+    loop {
+        let mut watched = [PollFd::new(&listener, PollFlags::IN)];
+        if poll(&mut watched, None).is_ok() && watched[0].revents().contains(PollFlags::HUP) {
+            return Ok(());
+        }
+        let mut words = [0u64; NOTIFICATION / 8];
+        // SAFETY: the kernel writes one notification.
+        let mut take = || unsafe { libc::ioctl(listener.as_raw_fd(), RECEIVE as _, &raw mut words) } == 0;
+        if !watched[0].revents().contains(PollFlags::IN) || !take() {
+            continue;
+        }
+        // SAFETY: it consists of integers.
+        let call = unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) };
+        let sent = net::send(launcher, words.map(u64::to_ne_bytes).as_flattened(), SendFlags::NOSIGNAL);
+        let is_logged = sent.and_then(|_| retry_on_intr(|| rustix::io::read(launcher, &mut [0]))) == Ok(1);
+        if let Some(mark) = mark.take_if(|_| !is_logged && system_calls::appends(&call)) {
+            rustix::io::write(marks, mark).and_then(|_| rustix::fs::fdatasync(marks)).ok();
+        }
+        let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
+        let response = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
+        // SAFETY: the kernel reads one response.
+        unsafe { libc::ioctl(listener.as_raw_fd(), RESPOND as _, &raw const response) };
+    }
+}

@@ -1,0 +1,178 @@
+//! The system calls by which a command changes files: a seccomp filter that picks them, and what each is about to do.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::FileExt;
+
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_RET, BPF_W, c_long, seccomp_notif, sock_filter};
+use rustix::fs::OFlags;
+
+/// Offsets in `struct seccomp_data`.
+const NUMBER: u32 = 0;
+const ARCHITECTURE: u32 = 4;
+const ARGUMENTS: u32 = 16;
+
+const NATIVE: u32 = if cfg!(target_arch = "x86_64") { 0xc000_003e } else { 0xc000_00b7 };
+const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
+
+/// Paths are absolute.
+pub(super) enum Change {
+    Open(Vec<u8>, OFlags),
+    /// Of a folder, a link or a pipe.
+    Make(Vec<u8>),
+    Remove(Vec<u8>),
+    Rename(Vec<u8>, Vec<u8>, u32),
+    Truncate(Vec<u8>, u64),
+    SetMode(Vec<u8>),
+}
+
+/// Which of a call's arguments name a file.
+#[derive(Clone, Copy)]
+enum Name {
+    Path(usize),
+    /// A folder's descriptor, and then a path.
+    At(usize),
+    Descriptor(usize),
+}
+
+/// The numbers are those of the arguments with flags or a size.
+#[derive(Clone, Copy)]
+enum Call {
+    Open(Name, usize),
+    /// `openat2`, whose flags are in memory.
+    OpenHow,
+    #[cfg(target_arch = "x86_64")]
+    Create,
+    Make(Name),
+    Remove(Name),
+    Rename(Name, Name, Option<usize>),
+    Truncate(Name, usize),
+    SetMode(Name),
+}
+
+const CALLS: &[(c_long, Call)] = &[
+    (libc::SYS_openat, Call::Open(Name::At(0), 2)),
+    (libc::SYS_openat2, Call::OpenHow),
+    (libc::SYS_mkdirat, Call::Make(Name::At(0))),
+    (libc::SYS_mknodat, Call::Make(Name::At(0))),
+    (libc::SYS_symlinkat, Call::Make(Name::At(1))),
+    (libc::SYS_linkat, Call::Make(Name::At(2))),
+    (libc::SYS_unlinkat, Call::Remove(Name::At(0))),
+    (if cfg!(target_arch = "x86_64") { 264 } else { 38 }, Call::Rename(Name::At(0), Name::At(2), None)),
+    (libc::SYS_renameat2, Call::Rename(Name::At(0), Name::At(2), Some(4))),
+    (libc::SYS_truncate, Call::Truncate(Name::Path(0), 1)),
+    (libc::SYS_ftruncate, Call::Truncate(Name::Descriptor(0), 1)),
+    (libc::SYS_fchmodat, Call::SetMode(Name::At(0))),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_open, Call::Open(Name::Path(0), 1)),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_creat, Call::Create),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_mkdir, Call::Make(Name::Path(0))),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_symlink, Call::Make(Name::Path(1))),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_link, Call::Make(Name::Path(1))),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_unlink, Call::Remove(Name::Path(0))),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_rmdir, Call::Remove(Name::Path(0))),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_rename, Call::Rename(Name::Path(0), Name::Path(1), None)),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_chmod, Call::SetMode(Name::Path(0))),
+];
+
+/// Notifies of all those calls, but for opens that only read.
+pub(super) fn filter() -> Vec<sock_filter> {
+    let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
+    let load = |offset| step(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
+    // Skips `then` or `otherwise` steps.
+    let test = |kind, value, then, otherwise| step(BPF_JMP | kind | BPF_K, value, then, otherwise);
+    let [notify, allow] = [libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW].map(|it| step(BPF_RET, it, 0, 0));
+    let mut steps = vec![load(ARCHITECTURE), test(BPF_JEQ, NATIVE, 1, 0), allow, load(NUMBER)];
+    for &(number, call) in CALLS {
+        let then = match call {
+            Call::Open(_, at) => vec![load(ARGUMENTS + 8 * at as u32), test(BPF_JSET, WRITING, 0, 1), notify, allow],
+            _ => vec![notify],
+        };
+        steps.push(test(BPF_JEQ, number as u32, 0, then.len() as u8));
+        steps.extend(then);
+    }
+    steps.push(allow);
+    steps
+}
+
+fn call_of(notification: &seccomp_notif) -> Option<Call> {
+    CALLS.iter().find(|(number, _)| *number == notification.data.nr.into()).map(|(_, call)| *call)
+}
+
+/// Whether it opens a file to append to it. Makes no call, and allocates nothing.
+pub(super) fn appends(notification: &seccomp_notif) -> bool {
+    let flags = |at: usize| notification.data.args[at] as i32 & (libc::O_APPEND | libc::O_TRUNC);
+    matches!(call_of(notification), Some(Call::Open(_, at)) if flags(at) == libc::O_APPEND)
+}
+
+/// A thread that waits in a call.
+struct Caller {
+    folder: String,
+    memory: File,
+    arguments: [u64; 6],
+}
+
+impl Caller {
+    fn text(&self, argument: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; libc::PATH_MAX as usize];
+        let length = self.memory.read_at(&mut bytes, self.arguments[argument])?;
+        bytes.truncate(bytes[..length].iter().position(|byte| *byte == 0).ok_or(io::ErrorKind::InvalidInput)?);
+        Ok(bytes)
+    }
+
+    fn path(&self, name: Name) -> io::Result<Vec<u8>> {
+        let (descriptor, text) = match name {
+            Name::Path(at) => (libc::AT_FDCWD, self.text(at)?),
+            Name::At(at) => (self.arguments[at] as i32, self.text(at + 1)?),
+            Name::Descriptor(at) => (self.arguments[at] as i32, Vec::new()),
+        };
+        let link = if descriptor == libc::AT_FDCWD { "cwd".into() } else { format!("fd/{descriptor}") };
+        let mut path = Vec::new();
+        if !text.starts_with(b"/") {
+            path = fs::read_link(format!("{}/{link}", self.folder))?.into_os_string().into_vec();
+            path.extend((!text.is_empty() && path != b"/").then_some(b'/'));
+        }
+        path.extend(text);
+        // Names such as `/dev/stdout` would mean the launcher's own files.
+        let is_special = path.starts_with(b"/proc/") || path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/");
+        (path.starts_with(b"/") && !is_special).then_some(path).ok_or(io::ErrorKind::NotFound.into())
+    }
+}
+
+impl Change {
+    pub fn of(notification: &seccomp_notif) -> io::Result<Option<Change>> {
+        let (folder, arguments) = (format!("/proc/{}", notification.pid), notification.data.args);
+        let caller = Caller { memory: File::open(format!("{folder}/mem"))?, folder, arguments };
+        let open = |name, flags: u32| {
+            let change = |path| Change::Open(path, OFlags::from_bits_retain(flags));
+            caller.path(name).map(|path| (flags & WRITING != 0).then(|| change(path)))
+        };
+        let Some(call) = call_of(notification) else { return Ok(None) };
+        Ok(Some(match call {
+            Call::Open(name, at) => return open(name, arguments[at] as u32),
+            Call::OpenHow => {
+                let mut flags = [0; 8];
+                caller.memory.read_exact_at(&mut flags, arguments[2])?;
+                return open(Name::At(0), u64::from_ne_bytes(flags) as u32);
+            }
+            #[cfg(target_arch = "x86_64")]
+            Call::Create => return open(Name::Path(0), (libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC) as u32),
+            Call::Make(name) => Change::Make(caller.path(name)?),
+            Call::Remove(name) => Change::Remove(caller.path(name)?),
+            Call::Rename(from, to, flags) => {
+                Change::Rename(caller.path(from)?, caller.path(to)?, flags.map_or(0, |at| arguments[at] as u32))
+            }
+            Call::Truncate(name, at) => Change::Truncate(caller.path(name)?, arguments[at]),
+            Call::SetMode(name) => Change::SetMode(caller.path(name)?),
+        }))
+    }
+}

@@ -1,0 +1,317 @@
+//! Logs what commands change. Their writes are not seen, so a file that one opens for writing is saved whole, unless that
+//! is to append. Other programs may append there too, later, so it is noted where the command has left the file's end.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{OFlags, RenameFlags};
+
+use super::notes::{self, Note};
+use super::record::Record;
+use super::{UndoLog, gone, status};
+use crate::service::paths::Paths;
+use crate::service::supervisor::Event;
+use crate::service::system_calls::Change;
+use crate::wire::{FileId, Status};
+
+/// Beside the logs: the commands that have appended to a file while they had no launcher, each with a zero byte after it.
+const UNSEEN: &str = "unseen";
+
+/// A command that still has processes.
+pub(super) struct Supervised {
+    text: String,
+    /// A restart from a set that began now would run it again.
+    is_awaited: bool,
+    is_unseen: bool,
+    /// What it has emptied or removed, and so would again.
+    cleared: Vec<PathBuf>,
+    appends: HashMap<PathBuf, Append>,
+    /// The files in whose [`Unwritten`] it counts.
+    opened: HashMap<FileId, PathBuf>,
+}
+
+struct Append {
+    from: Option<u64>,
+    /// The offset of its record, if it needs one.
+    record: Option<u64>,
+    /// Nothing else of the job has changed the file meanwhile.
+    is_alone: bool,
+}
+
+/// A file that commands have opened for writing, as Fortran does with its inputs, and that is not known to be written.
+/// If it never is, a rollback must not take back what its user does to it.
+pub(super) struct Unwritten {
+    records: Range<u64>,
+    status: Status,
+    /// How many of them have not ended.
+    openers: usize,
+}
+
+/// The commands in the log in `folder` that have changed files in ways that it cannot undo.
+pub(super) fn unseen(folder: &Path, records: &[(u64, Record, Option<Note>)]) -> Vec<String> {
+    let marks = fs::read(folder.with_file_name(UNSEEN)).unwrap_or_default();
+    let is_marked = |text: &str| marks.split(|byte| *byte == 0).any(|it| !it.is_empty() && it == text.as_bytes());
+    Vec::from_iter(records.iter().filter_map(|(_, record, _)| match record {
+        Record::Command(text) if is_marked(text) => Some(text.clone()),
+        Record::Unseen(text) => Some(text.clone()),
+        _ => None,
+    }))
+}
+
+/// The commands that run while there is no log.
+#[derive(Default)]
+pub(in crate::service) struct Unlogged {
+    /// Where the logs lie, if the job has an archive.
+    pub folder: Option<PathBuf>,
+    commands: HashMap<u64, Supervised>,
+}
+
+impl Unlogged {
+    /// Returns where its supervisor is to note that the command has appended to a file without a launcher, and what.
+    pub fn begin_command(
+        &mut self,
+        log: Option<&mut UndoLog>,
+        id: u64,
+        text: &[u8],
+        is_awaited: bool,
+    ) -> Option<io::Result<(File, Vec<u8>)>> {
+        let (marks, text) = (self.folder.as_ref()?.join(UNSEEN), String::from_utf8_lossy(text).into_owned());
+        let (mark, (cleared, appends, opened)) = ([text.as_bytes(), &[0]].concat(), Default::default());
+        let command = Supervised { text, is_awaited, is_unseen: false, cleared, appends, opened };
+        log.map_or(&mut self.commands, |log| &mut log.commands).insert(id, command);
+        Some(File::options().append(true).create(true).open(marks).map(|marks| (marks, mark)))
+    }
+
+    /// Only learns whether it has appended to a file, which it would do again.
+    pub fn follow_command(&mut self, id: u64, event: &Event) {
+        let Some(command) = self.commands.get_mut(&id) else { return };
+        let path = |name: &[u8]| PathBuf::from(OsStr::from_bytes(name));
+        match event {
+            Event::Changes(Change::Open(name, flags), _) if flags.contains(OFlags::TRUNC) => command.clear(&path(name)),
+            Event::Changes(Change::Open(name, flags), _) if flags.contains(OFlags::APPEND) => {
+                command.note_append(path(name), Append { from: None, record: None, is_alone: false });
+            }
+            Event::Changes(Change::Remove(name), _) => command.clear(&path(name)),
+            Event::Changes(..) => {}
+            Event::Unseen => command.is_unseen = true,
+            Event::Returned => command.is_awaited = false,
+            Event::Ended => _ = self.commands.remove(&id),
+        }
+    }
+}
+
+impl UndoLog {
+    /// For when the files have been returned to a set, whose log is in `folder`.
+    pub fn forget_unseen(folder: &Path) {
+        fs::remove_file(folder.with_file_name(UNSEEN)).ok();
+    }
+
+    /// Fails if the log lacks a change, and does not say so.
+    pub(in crate::service) fn follow_command(
+        &mut self,
+        id: u64,
+        event: &Event,
+        paths: &Paths,
+        is_open: impl Fn(FileId) -> bool,
+    ) -> io::Result<()> {
+        let Some(mut command) = self.commands.remove(&id) else { return Ok(()) };
+        self.begin_request();
+        let is_seen = match event {
+            Event::Changes(change, _) => self.before_commands_change(&mut command, change, paths, is_open).is_ok(),
+            Event::Unseen => false,
+            Event::Returned => (command.is_awaited = false, true).1,
+            Event::Ended => return self.note_ends(command).or(Ok(())),
+        };
+        let noted = if is_seen { Ok(()) } else { self.note_unseen(&mut command) };
+        self.commands.insert(id, command);
+        noted
+    }
+
+    /// Takes over the commands that go on from the `last` log. Fails like [`Self::follow_command`].
+    pub(in crate::service) fn inherit_commands(
+        &mut self,
+        last: Option<UndoLog>,
+        unlogged: &mut Unlogged,
+    ) -> io::Result<()> {
+        unlogged.folder = self.folder.parent().map(Path::to_owned);
+        for (id, mut command) in last.into_iter().flat_map(|last| last.commands).chain(unlogged.commands.drain()) {
+            let (mut is_seen, is_awaited) = (!std::mem::take(&mut command.is_unseen), command.is_awaited);
+            command.opened.clear();
+            // It will run again from its start, so what it has appended before the set must go too.
+            command.appends.retain(|_, _| is_awaited);
+            for (path, append) in &mut command.appends {
+                append.record = append.is_alone.then(|| self.before_append(path, append.from)).transpose()?;
+                is_seen &= append.is_alone;
+            }
+            if !is_seen && is_awaited {
+                self.note_unseen(&mut command)?;
+            }
+            self.commands.insert(id, command);
+        }
+        Ok(())
+    }
+
+    /// Something is about to change `path` or what lies in it.
+    pub(super) fn disturb_appends(&mut self, path: &Path) -> bool {
+        let all = self.commands.values_mut().flat_map(|command| &mut command.appends);
+        all.filter(|(other, _)| other.starts_with(path)).map(|(_, append)| append.is_alone = false).count() > 0
+    }
+
+    fn note_unseen(&mut self, command: &mut Supervised) -> io::Result<()> {
+        let is_noted = std::mem::replace(&mut command.is_unseen, true);
+        if is_noted { Ok(()) } else { self.append(Record::Unseen(command.text.clone())) }
+    }
+
+    fn note_ends(&mut self, command: Supervised) -> io::Result<()> {
+        // What a rank has changed gets its old size back in any case.
+        let is_logged = |path: &Path| status(path).is_some_and(|it| self.changed.contains_key(&it.id));
+        let appends = command.appends.iter().filter(|(path, _)| !is_logged(path));
+        let mut notes =
+            Vec::from_iter(appends.filter_map(|(path, it)| it.record.zip(Note::of_end(path, it.from.unwrap_or(0)))));
+        for (id, path) in command.opened {
+            let Some(file) = self.unwritten.get_mut(&id) else { continue };
+            let traits = |it: Status| (it.id, it.size, it.modified, it.mode);
+            file.openers -= 1;
+            if status(&path).map(traits) != Some(traits(file.status)) {
+                self.unwritten.remove(&id);
+            } else if file.openers == 0 {
+                notes.push((file.records.start, Note::Unwritten { until: file.records.end }));
+            }
+        }
+        notes::write(&self.folder, &notes)
+    }
+
+    /// For before a file may be written.
+    pub(super) fn end_unwritten(&mut self, id: FileId) -> io::Result<Option<Unwritten>> {
+        if let Some(file) = self.unwritten.get(&id).filter(|file| file.openers == 0) {
+            notes::write(&self.folder, &[(file.records.start, Note::Written)])?;
+        }
+        Ok(self.unwritten.remove(&id))
+    }
+
+    /// Saves a file that a command may write anywhere.
+    fn before_update(&mut self, command: &mut Supervised, path: PathBuf, found: Status) -> io::Result<()> {
+        let (known, is_logged) = (self.end_unwritten(found.id)?, self.changed.contains_key(&found.id));
+        let start = self.log.1;
+        self.before_change(&path, 0..u64::MAX)?;
+        let first = || (!is_logged).then_some(Unwritten { records: start..self.log.1, status: found, openers: 0 });
+        if let Some(mut file) = known.or_else(first) {
+            file.status = if file.openers == 0 { found } else { file.status };
+            file.openers += usize::from(command.opened.insert(found.id, path).is_none());
+            self.unwritten.insert(found.id, file);
+        }
+        Ok(())
+    }
+
+    fn before_commands_open(
+        &mut self,
+        command: &mut Supervised,
+        path: PathBuf,
+        flags: OFlags,
+        is_open: impl Fn(FileId) -> bool,
+    ) -> io::Result<()> {
+        let found = status(&path);
+        let is_logged = found.is_some_and(|it| self.changed.contains_key(&it.id));
+        let may_change = match found {
+            Some(_) => {
+                path.is_file() && !flags.contains(OFlags::EXCL) && flags.intersects(OFlags::ACCMODE | OFlags::TRUNC)
+            }
+            None => flags.contains(OFlags::CREATE),
+        };
+        let appends = flags & (OFlags::APPEND | OFlags::TRUNC) == OFlags::APPEND;
+        if !may_change || appends && found.is_some() && command.appends.contains_key(&path) {
+            return Ok(());
+        }
+        let is_alone = !self.disturb_appends(&path) && !found.is_some_and(|it| is_open(it.id));
+        if appends {
+            found.map(|it| self.end_unwritten(it.id)).transpose()?;
+            let from = found.map(|it| it.size);
+            let record = (!is_logged).then(|| self.before_append(&path, from)).transpose()?;
+            command.note_append(path, Append { from, record, is_alone });
+            return Ok(());
+        }
+        // Another computer need not have a command's scratch files.
+        if found.is_some() && !is_logged && self.folder.ancestors().nth(2).is_some_and(|own| !path.starts_with(own)) {
+            gone::note(&self.folder, [path.clone()])?;
+        }
+        if let Some(found) = found.filter(|_| !flags.contains(OFlags::TRUNC)) {
+            return self.before_update(command, path, found);
+        }
+        command.clear(&path);
+        self.before_open(path, flags)
+    }
+
+    /// Returns the offset of its record.
+    fn before_append(&mut self, path: &Path, from: Option<u64>) -> io::Result<u64> {
+        let record = Record::Appending { path: path.into(), from };
+        let length = record.encode().len() as u64;
+        self.append(record).map(|()| self.log.1 - length)
+    }
+
+    fn before_commands_change(
+        &mut self,
+        command: &mut Supervised,
+        change: &Change,
+        paths: &Paths,
+        is_open: impl Fn(FileId) -> bool,
+    ) -> io::Result<()> {
+        let (name, follow) = match change {
+            Change::Open(name, flags) => (name, !flags.intersects(OFlags::NOFOLLOW | OFlags::EXCL)),
+            Change::Truncate(name, _) | Change::SetMode(name) => (name, true),
+            Change::Make(name) | Change::Remove(name) | Change::Rename(name, ..) => (name, false),
+        };
+        let Some(path) = paths.writable(name, follow) else { return Ok(()) };
+        match *change {
+            Change::Open(_, flags) => self.before_commands_open(command, path, flags, is_open),
+            Change::Make(_) if status(&path).is_none() => self.append(Record::Absent(path.into())),
+            Change::Make(_) => Ok(()),
+            Change::Remove(_) => {
+                command.clear(&path);
+                self.before_removal(&path, false, is_open)
+            }
+            Change::Rename(_, ref to, flags) => {
+                let flags = RenameFlags::from_bits_retain(flags);
+                let Some(to) = paths.writable(to, false).filter(|to| may_rename(&path, to, flags)) else {
+                    return Ok(());
+                };
+                command.clear(&path);
+                command.clear(&to);
+                self.before_rename(path, to, flags, is_open)
+            }
+            Change::Truncate(_, size) => self.before_change(&path, size..u64::MAX),
+            Change::SetMode(_) => self.before_change(&path, 0..0),
+        }
+    }
+}
+
+impl Supervised {
+    fn note_append(&mut self, path: PathBuf, append: Append) {
+        if !self.cleared.iter().any(|it| path.starts_with(it)) {
+            self.appends.insert(path, append);
+        }
+    }
+
+    fn clear(&mut self, path: &Path) {
+        self.appends.retain(|other, _| !other.starts_with(path));
+        if self.is_awaited && self.cleared.last().is_none_or(|last| last != path) {
+            self.cleared.push(path.into());
+        }
+    }
+}
+
+/// The result of a command's call is not seen, so the renames that `mv` tries in vain are not logged at all.
+fn may_rename(from: &Path, to: &Path, flags: RenameFlags) -> bool {
+    let device = |path: &Path| Some(path.parent()?.metadata().ok()?.dev());
+    let fits = |(moved, other): (Status, Status)| {
+        let is_empty = || fs::read_dir(to).is_ok_and(|mut it| it.next().is_none());
+        let is_replaceable = if other.is_folder() { moved.is_folder() && is_empty() } else { !moved.is_folder() };
+        flags.contains(RenameFlags::EXCHANGE) || flags.is_empty() && is_replaceable && moved.id != other.id
+    };
+    device(from) == device(to) && status(from).zip(status(to)).is_none_or(fits)
+}

@@ -1,0 +1,84 @@
+//! What is learnt of a command's records when it has ended. A rollback needs that before it has reached them and after it
+//! has cut off all later ones, so it is kept beside the log. Without its note, a record counts in full.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
+
+use super::record::Record;
+use crate::service::paths::Place;
+
+/// Postcard values, each with its checksum: the offset of a record, and a note that replaces any earlier one.
+pub(super) const NOTES: &str = "notes";
+/// So many bytes are compared, to tell a file from one that was written anew.
+const SAMPLE: u64 = 256;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) enum Note {
+    /// The size at which a command left a file, and the first bytes that it had appended.
+    Appended { to: u64, start: Vec<u8> },
+    /// The records up to this offset have saved a file that was opened for writing, but not written.
+    Unwritten { until: u64 },
+    /// It may have been, since.
+    Written,
+}
+
+impl Note {
+    /// Of what `path` has `from` there on.
+    pub fn of_end(path: &Path, from: u64) -> Option<Note> {
+        let file = Place::exactly(path).ok()?.open_plain(OFlags::RDONLY).ok()?;
+        let to = file.metadata().ok()?.len();
+        let mut start = vec![0; to.checked_sub(from)?.min(SAMPLE) as usize];
+        file.read_exact_at(&mut start, from).ok().map(|()| Note::Appended { to, start })
+    }
+}
+
+/// Whether all that a file has `from` there on came before the end of the command that has this `note`, or none.
+pub(super) fn ends_with_appended(path: &Path, from: u64, note: Option<&Note>) -> bool {
+    match (Note::of_end(path, from), note) {
+        (Some(Note::Appended { to: size, start: found }), Some(Note::Appended { to, start })) => {
+            size <= *to && start.starts_with(&found)
+        }
+        (found, _) => found.is_some(),
+    }
+}
+
+pub(super) fn write(folder: &Path, notes: &[(u64, Note)]) -> io::Result<()> {
+    if notes.is_empty() {
+        return Ok(());
+    }
+    let encode = |note| {
+        let body = postcard::to_allocvec(note).expect("plain data");
+        postcard::to_allocvec(&(crc32fast::hash(&body), body)).expect("plain data")
+    };
+    let mut file = File::options().append(true).open(folder.join(NOTES))?;
+    file.write_all(&Vec::from_iter(notes.iter().flat_map(encode))).and_then(|()| file.sync_data())
+}
+
+/// The records of the log in `folder` that are to be undone, each with its offset and its note.
+pub(super) fn noted_records(folder: &Path) -> io::Result<Vec<(u64, Record, Option<Note>)>> {
+    let (bytes, mut notes) = (fs::read(folder.join(NOTES)).unwrap_or_default(), HashMap::new());
+    let mut rest = &bytes[..];
+    while let Ok(((checksum, body), later)) = postcard::take_from_bytes::<(u32, &[u8])>(rest)
+        && let Some(note) = postcard::from_bytes::<(u64, Note)>(body).ok().filter(|_| crc32fast::hash(body) == checksum)
+    {
+        notes.extend([note]);
+        rest = later;
+    }
+    // What is lost may have said `Written`.
+    notes.retain(|_, note| rest.is_empty() || matches!(note, Note::Appended { .. }));
+    let mut skipped_until = 0;
+    let records = Record::read_all(folder)?.into_iter().filter_map(|(offset, record)| {
+        let note = notes.remove(&offset);
+        if let Some(Note::Unwritten { until }) = note {
+            skipped_until = until;
+        }
+        (offset >= skipped_until || matches!(record, Record::Mounted(_))).then_some((offset, record, note))
+    });
+    Ok(records.collect())
+}
