@@ -90,7 +90,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R14: replays counted as ended while only a silent launcher knew better](r14-silent-launcher.md)
 - [R40: a replay runs the rebuilt program of a script](r40-scripts-program-rebuilt.md)
 - [R41: file calls that bypass the launcher are not replayed](r41-calls-that-bypass-the-launcher.md)
-- [R42: threads that hold a lock across an MPI call cannot replay](r42-threads-and-a-lock.md)
+- [R42: threads that held a lock across an MPI call could not replay](r42-threads-and-a-lock.md)
 - [R43: `tmpfile` ends the job at a replay if `/tmp` has no `O_TMPFILE`](r43-tmpfile-fallback.md)
 - [R70: bytes on disk were checked once, and read again later](r70-block-checked-once.md)
 - [R71: a pause cut short the writes of children, to sockets and by `pwritev2`](r71-pause-cuts-other-writes.md)
@@ -239,6 +239,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M81: a time that a replay had to raise stops the job if it is sent](m81-raised-time-is-sent.md)
 - [M85: a busy daemon that a rank had left held the job for ever](m85-busy-daemon-holds-job.md)
 - [M82: a thread that printed the time every few seconds stopped a replay](m82-sleeping-threads-clock.md)
+- [M100: `MPI_Wtime` was not recorded after another thread's call](m100-timer-after-helper.md)
 
 **Hangs and needless halts**
 

@@ -21,7 +21,8 @@ Without the recorded order, `threads_replay_in_the_order_in_which_they_first_cal
 If threads hold a lock of their own across their calls, a replay may give that lock to the thread whose turn is later. Both then
 wait for ever. Recording the program's locks too would cure that, but only if every lock, condition variable and atomic were
 recorded: a part of them breaks programs whose races are harmless, such as a sum in a critical section of a dynamic loop.
-Work queues are the same case. So these stay races between threads, which the promises exclude. The job stops and names the rank.
+So only the times for which a lock is held across a call are ordered, and only for the usual locks ([R42](r42-threads-and-a-lock.md)).
+Other locks and work queues stay races between threads, which the promises exclude. The job stops and names the rank.
 
 The lower level would protect none of these programs, and would fail the others too.
 

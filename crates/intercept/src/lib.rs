@@ -28,6 +28,7 @@ mod stand_in;
 mod startup;
 mod system_calls;
 mod temporary_names;
+mod thread_locks;
 mod waits;
 mod wrappers;
 

@@ -1,8 +1,12 @@
 //! The program and its libraries, as the loader has mapped them.
 
 use libc::{Elf64_Phdr, dl_phdr_info};
+use rustix::mm::{MprotectFlags, mprotect};
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::ops::Range;
+
+const PAGE: usize = 4096;
+const DT_STRTAB: u64 = 5;
 
 /// Calls `test` with each object and its headers until it holds, and says whether it did.
 fn any_object(mut test: &mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) -> bool) -> bool {
@@ -56,23 +60,93 @@ pub(crate) fn paths() -> Vec<Vec<u8>> {
     paths
 }
 
+/// The tags and values of an object's dynamic section.
+fn dynamic_entries(object: &dl_phdr_info, headers: &[Elf64_Phdr]) -> Vec<[u64; 2]> {
+    let Some(dynamic) = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC) else { return Vec::new() };
+    let first = (object.dlpi_addr + dynamic.p_vaddr) as *const [u64; 2];
+    // SAFETY: the dynamic section is mapped, and ends with a zero tag.
+    (0..).map(|index| unsafe { first.add(index).read() }).take_while(|&[tag, _]| tag != 0).collect()
+}
+
+fn value_of(entries: &[[u64; 2]], tag: u64) -> Option<u64> {
+    entries.iter().find(|entry| entry[0] == tag).map(|entry| entry[1])
+}
+
+/// The loader has added the base already, unless the section is read-only.
+fn address_of(object: &dl_phdr_info, entries: &[[u64; 2]], tag: u64) -> Option<u64> {
+    value_of(entries, tag).map(|address| if address < object.dlpi_addr { address + object.dlpi_addr } else { address })
+}
+
 /// Whether any object asks for one of these libraries by name.
 pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
     const DT_NEEDED: u64 = 1;
-    const DT_STRTAB: u64 = 5;
     any_object(&mut |object, headers| {
-        let base = object.dlpi_addr;
-        let Some(dynamic) = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC) else { return false };
-        let first = (base + dynamic.p_vaddr) as *const [u64; 2];
-        // SAFETY: the dynamic section is mapped, and ends with a zero tag.
-        let entries = || (0..).map(|index| unsafe { first.add(index).read() }).take_while(|&[tag, _]| tag != 0);
-        let Some([_, strings]) = entries().find(|&[tag, _]| tag == DT_STRTAB) else { return false };
-        // The loader has added the base already, unless the section is read-only.
-        let strings = if strings < base { strings + base } else { strings };
+        let entries = dynamic_entries(object, headers);
+        let Some(strings) = address_of(object, &entries, DT_STRTAB) else { return false };
         // SAFETY: a needed library's name is an offset into the strings.
         let name = |offset| unsafe { CStr::from_ptr((strings + offset) as _) };
-        entries().any(|[tag, offset]| tag == DT_NEEDED && libraries.contains(&name(offset)))
+        entries.iter().any(|&[tag, offset]| tag == DT_NEEDED && libraries.contains(&name(offset)))
     })
+}
+
+/// An entry of an object's global offset table, for a symbol that it does not define.
+pub(crate) struct Import {
+    pub name: CString,
+    slot: usize,
+    is_read_only: bool,
+}
+
+impl Import {
+    /// Does nothing if the entry cannot be made writable.
+    ///
+    /// # Safety
+    /// The object must still be loaded, and `function` must do for what it imports.
+    pub unsafe fn rebind(&self, function: usize) {
+        // SAFETY: the page stays readable, and one store replaces the entry.
+        unsafe {
+            let protect = |flags| !self.is_read_only || mprotect((self.slot / PAGE * PAGE) as _, PAGE, flags).is_ok();
+            if protect(MprotectFlags::READ | MprotectFlags::WRITE) {
+                (self.slot as *mut usize).write_volatile(function);
+                protect(MprotectFlags::READ);
+            }
+        }
+    }
+}
+
+/// Those of each object, the program's first.
+pub(crate) fn imports() -> Vec<Vec<Import>> {
+    const DT_SYMTAB: u64 = 6;
+    /// `DT_JMPREL` and `DT_RELA`, with the tags of their sizes.
+    const TABLES: [[u64; 2]; 2] = [[23, 2], [7, 8]];
+    /// `R_X86_64_GLOB_DAT` and `R_X86_64_JUMP_SLOT`.
+    const KINDS: [u32; 2] = [6, 7];
+    let mut all = Vec::new();
+    any_object(&mut |object, headers| {
+        let (entries, base, mut imports) = (dynamic_entries(object, headers), object.dlpi_addr, Vec::new());
+        let address = |tag| address_of(object, &entries, tag);
+        let page = |offset: u64| (base + offset) as usize / PAGE;
+        let relro = headers.iter().find(|header| header.p_type == libc::PT_GNU_RELRO);
+        let read_only = relro.map_or(0..0, |header| page(header.p_vaddr)..page(header.p_vaddr + header.p_memsz));
+        for [table, size] in TABLES {
+            let found = (address(table), value_of(&entries, size), address(DT_SYMTAB), address(DT_STRTAB));
+            let (Some(table @ 1..), Some(size), Some(symbols), Some(strings)) = found else { continue };
+            // SAFETY: the tables are mapped. A relocation has an offset, a symbol's index with its kind, and an addend.
+            unsafe {
+                let relocations = std::slice::from_raw_parts(table as *const [u64; 3], size as usize / 24);
+                for &[offset, info, _] in relocations.iter().filter(|[_, info, _]| KINDS.contains(&(*info as u32))) {
+                    let symbol = (symbols as *const libc::Elf64_Sym).add((info >> 32) as usize).read();
+                    imports.extend((symbol.st_shndx == 0).then(|| Import {
+                        name: CStr::from_ptr((strings + u64::from(symbol.st_name)) as _).to_owned(),
+                        slot: (base + offset) as usize,
+                        is_read_only: read_only.contains(&page(offset)),
+                    }));
+                }
+            }
+        }
+        all.push(imports);
+        false
+    });
+    all
 }
 
 /// The folders in which the loader seeks a library for the program, in order.

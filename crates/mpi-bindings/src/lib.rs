@@ -116,7 +116,8 @@ fn entry_point(function: &ItemFn, name: &str, form: Form) -> Tokens {
         }
     };
     let guard = (!matches!(form, Form::Plain { anytime: true, .. })).then(|| quote!(crate::calls::require_running()?;));
-    let order = if matches!(form, Form::Plain { ordered: false, .. }) { quote!(local) } else { quote!(ordered) };
+    let is_local = matches!(form, Form::Plain { ordered: false, .. });
+    let order = if is_local { quote!(local) } else { quote!(communicating) };
 
     let symbols =
         if name.contains("MPI") { vec![name.into()] } else { vec![format!("MPI_{name}"), format!("PMPI_{name}")] };

@@ -25,6 +25,7 @@ pub const SIMILAR: i32 = 2;
 pub const UNEQUAL: i32 = 3;
 
 pub const THREAD_SINGLE: i32 = 0;
+pub const THREAD_SERIALIZED: i32 = 2;
 pub const THREAD_MULTIPLE: i32 = 3;
 
 pub const TAG_MAX: i32 = (1 << 30) - 1;

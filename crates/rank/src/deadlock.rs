@@ -92,7 +92,7 @@ impl Elapsed {
         if !stall.looked.is_older_than(LOOK_EVERY) {
             return false;
         }
-        let (before, others) = (std::mem::replace(&mut stall.looked, Reading::now()), other_threads(turns));
+        let (before, others) = (std::mem::replace(&mut stall.looked, Reading::now()), other_threads(&[turns]));
         stall.seconds += stall.looked.processor - before.processor;
         // A thread that waits for a core is not held against the replay.
         if !others.contains(&State::Runnable) {
@@ -112,21 +112,22 @@ enum State {
     Other,
 }
 
-/// Whether each other thread waits on `turns`, or on some futex with no time limit.
-pub(crate) fn all_others_wait(turns: &AtomicU32) -> bool {
+/// Whether each other thread waits on one of `turns`, or on some futex with no time limit.
+pub(crate) fn all_others_wait(turns: &[&AtomicU32]) -> bool {
     other_threads(turns).iter().all(|state| *state == State::Blocked)
 }
 
-fn other_threads(turns: &AtomicU32) -> Vec<State> {
+fn other_threads(turns: &[&AtomicU32]) -> Vec<State> {
     let open = |path: &str| rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok();
-    let (me, turns) = (rustix::thread::gettid().as_raw_nonzero().to_string(), format!("{turns:p}"));
+    let me = rustix::thread::gettid().as_raw_nonzero().to_string();
+    let is_for_turn = |address: &str| turns.iter().any(|futex| format!("{:p}", *futex) == address);
     let state = |thread: &str| {
         let mut text = [0; 256];
         let length = rustix::io::read(open(&format!("/proc/self/task/{thread}/syscall"))?, &mut text).ok()?;
         match str::from_utf8(&text[..length]).ok()?.split_whitespace().collect::<Vec<_>>()[..] {
             ["running"] => Some(State::Runnable),
             [call, address, _, _, timeout, ..] if call.parse() == Ok(libc::SYS_futex) => {
-                (address == turns || timeout == "0x0").then_some(State::Blocked)
+                (is_for_turn(address) || timeout == "0x0").then_some(State::Blocked)
             }
             _ => None,
         }

@@ -167,7 +167,7 @@ fn until<T>(mut attempt: impl FnMut(bool) -> Option<T>) -> T {
         let _ = futex::wait(&CHANGES, futex::Flags::PRIVATE, seen, Some(&PAUSE));
         WAITING.fetch_sub(1, SeqCst);
         (looks, found_stuck) = if CHANGES.load(SeqCst) == seen { (looks + 1, found_stuck) } else { (1, 0) };
-        if looks % LOOKS == 0 && deadlock::all_others_wait(&CHANGES) {
+        if looks % LOOKS == 0 && deadlock::all_others_wait(&[&CHANGES]) {
             found_stuck += 1;
         }
         if released != 0 {

@@ -31,6 +31,8 @@ pub struct Hooks {
     pub after_blocking: fn(usize),
     /// Whether the calling thread shares work with others, so that scheduling is likely to decide how often it reads a clock.
     pub shares_work: fn() -> bool,
+    /// Runs once several threads may use MPI, to have the program's locks taken by [`take_lock`](crate::take_lock).
+    pub watch_locks: fn(),
 }
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();

@@ -13,6 +13,7 @@ use crate::file_order::{self, FILE_CALL};
 use crate::installed::INSTALLED;
 use crate::keyed::KEYED;
 use crate::link::seconds;
+use crate::lock_order::LOCKED;
 use crate::runtime::Runtime;
 use crate::takeovers::{self, TAKEOVER};
 use crate::unnumbered::UNNUMBERED;
@@ -93,7 +94,7 @@ impl Runtime {
         loop {
             let (arena, mut replay) = (&self.link.arena, self.link.ticket.replay);
             let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
-            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED | TAKEOVER)
+            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED | TAKEOVER | LOCKED)
                 || header.index > self.journal.index
             {
                 return Some(header);
@@ -105,7 +106,7 @@ impl Runtime {
     /// Takes a record that has no index of its own off the journal, and keeps it for whoever may ask.
     #[cold]
     fn set_aside(&mut self, header: OutcomeHeader) {
-        if header.kind == INSTALLED {
+        if matches!(header.kind, INSTALLED | LOCKED) {
             self.take_record(&mut vec![0; header.length as usize]);
         } else if header.kind == FILE_CALL {
             let mut record = file_order::Record::default();

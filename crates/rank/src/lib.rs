@@ -14,6 +14,7 @@ mod installed;
 mod journal;
 mod keyed;
 mod link;
+mod lock_order;
 mod lull;
 mod polling;
 mod readings;
@@ -41,6 +42,7 @@ pub use hooks::{
 };
 pub use installed::note_installed;
 pub use keyed::{earlier_record, leave_record};
+pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};
 pub use snapshot::defer_snapshots;
 pub use takeovers::{Others, expect_takeovers, note_takeover, other_threads, take_over, was_taken_over};
@@ -193,7 +195,7 @@ pub fn choose(wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
     chosen
 }
 
-/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 248, is checked on replay.
+/// Runs `live` the first time, and returns the same bytes on replay. `kind`, from 1 to 240, is checked on replay.
 pub fn outcome<const N: usize>(kind: u8, live: impl FnOnce() -> [u8; N]) -> [u8; N] {
     let Some(mut runtime) = try_enter() else { return live() };
     let mut bytes = [0; N];
@@ -225,6 +227,7 @@ pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
 /// and in a loop of empty polls for a quarter of the wait so far. Once the program has threads, scheduling may decide how
 /// many readings it makes.
 pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
+    lock_order::before_reading(clock.kind == WALL_TIME.kind);
     if has_started_threads() && (recording() || unnumbered::is_named() && caller() == Caller::OtherThread) {
         // That tells the readings in a parallel region from those around it, also where all come through one function.
         let mut shares_work = false;

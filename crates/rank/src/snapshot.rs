@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::link::{Link, inherited, seconds};
 use crate::lull::Lull;
 use crate::runtime::{Runtime, exit};
-use crate::{heap, hooks};
+use crate::{heap, hooks, lock_order};
 use rustix::time::ClockId;
 
 static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
@@ -84,6 +84,7 @@ impl Runtime {
         let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {
             // The other threads stand still too, until the agent has noted where the output ends.
             let taken = |length| self.stand_still(length, seconds(ClockId::ThreadCPUTime) - began);
+            lock_order::set_captured(true);
             capture_then(inherited(descriptors::SNAPSHOT), &exclusions, heap::lock(), taken)
         });
         hooks::run(|hooks| (hooks.after_snapshot)(matches!(captured, Ok(Capture::Restored))));
@@ -92,6 +93,7 @@ impl Runtime {
             Ok(Capture::Restored) => self.rejoin(),
             Err(error) => self.link.note(&Note::CannotSnapshot(error.to_string())),
         }
+        lock_order::set_captured(false);
     }
 
     /// Any lock but that of the private heap may be held by a thread that is stopped.
@@ -122,6 +124,7 @@ impl Runtime {
         (self.journal.offset, self.journal.paced) = (self.link.ticket.replay_at, Default::default());
         self.journal.early = 0;
         self.read_takeovers();
+        self.read_lock_order();
         self.resume_readings();
         (self.ports.known_at_request, self.ports.sequel) = (None, 0..0);
         for end in self.ports.logs.all.iter_mut().chain(&mut self.ports.sources.all) {

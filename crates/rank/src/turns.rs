@@ -17,7 +17,7 @@ use holdfast_shm::Port;
 use rustix::thread::futex;
 
 use crate::runtime::{self, Entered, under_agent, visit};
-use crate::{deadlock, hooks};
+use crate::{deadlock, hooks, lock_order};
 
 /// A watch ends after this long, in case its thread has missed a wake-up.
 const WATCH: Duration = Duration::from_millis(100);
@@ -30,7 +30,7 @@ static LOCK: Mutex<()> = Mutex::new(());
 static CONTENDERS: AtomicU32 = AtomicU32::new(0);
 static CONTENDED_CALLS: AtomicU32 = AtomicU32::new(0);
 /// Counts the ends of turns. It is a futex.
-static CHANGES: AtomicU32 = AtomicU32::new(0);
+pub(crate) static CHANGES: AtomicU32 = AtomicU32::new(0);
 /// Counts replayed readings of clocks, and is one too. So many sleep on either.
 static READINGS: AtomicU32 = AtomicU32::new(0);
 static SLEEPERS: AtomicU32 = AtomicU32::new(0);
@@ -98,6 +98,14 @@ impl Call {
     #[inline]
     pub fn ordered() -> Call {
         if ALLOWED.load(Relaxed) { Call::in_turn() } else { Call { is_outermost: false } }
+    }
+
+    /// As [`Call::ordered`], where the program itself calls MPI, perhaps under a lock of its own.
+    #[inline]
+    pub fn communicating() -> Call {
+        let call = Call::ordered();
+        lock_order::note_call();
+        call
     }
 
     /// Never below `MPI_THREAD_MULTIPLE`.

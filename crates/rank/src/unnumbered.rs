@@ -46,7 +46,7 @@ const LOOK_MAX: f64 = 0.2;
 /// Below `MPI_THREAD_MULTIPLE`, the name of whichever thread last used MPI.
 const MPI_THREAD: u64 = 1;
 /// The name of the thread that a process begins with.
-const FIRST_THREAD: u64 = 0;
+pub(crate) const FIRST_THREAD: u64 = 0;
 
 /// An `i64`, or a positive `f64`, whose bits are in the same order.
 type Value = [u8; 8];

@@ -67,6 +67,9 @@ pub fn open(thread_level: i32) {
     if thread_level == abi::THREAD_MULTIPLE {
         runtime::allow_threads();
     }
+    if thread_level >= abi::THREAD_SERIALIZED {
+        runtime::watch_locks();
+    }
     USERS.fetch_add(1, Relaxed);
 }
 
