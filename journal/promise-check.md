@@ -134,6 +134,21 @@ These are all the runs that were made, and **every one held.** The seeds were fr
 
 Only 217dfcf has the fix of S11. Seed 509864 had lost the job without it, but a seed does not fix who the holders are, so that is weak evidence.
 
+## 324e3a3 and 4010706
+
+These are all the runs that were made, up to four at a time on four cores of a busy host. The seeds were fresh, but for 509864.
+
+| Commit | Run | Verdict |
+| --- | --- | --- |
+| 324e3a3 | `make promise-check`, whole, in two halves: 276586 and 398696 (124 faults, 377 restores). Three workloads with `--sync always`: 74230. | Held. 51 of 51 forgeries were noticed. |
+| 324e3a3 | `make independent-check`, whole: random 818816, aimed 232985, archives 541399, zones 27208, without outcomes 825505, halts 113790, consented 104825, disks 209175 and 556090, ledgers 798762, 509864 and 214935, feigned loans 984054 | Held. Three of eight loans did not come. |
+| 4010706 | Archives 373081, halts 773084 | Held |
+| 4010706 | Consented 507953 | **Broken: P7.** A short job ended with 134. |
+| 4010706 | `make promise-check` 236439 and 101081, disks 471721, ledgers 509864 | Stopped at that finding, with nothing broken until then |
+
+In that job a rank under a wrapper script was lost before its first checkpoint, replayed from its start, was saved, and was lost again. Each restore then
+panicked on reading its determinant log. Two kills at those moments show it without load. With no wrapper, or without the first kill, the job ends with 0.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
