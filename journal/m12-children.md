@@ -10,6 +10,7 @@ All with exit code 0. The scripts are in `tests/bugs/process`.
 | `subprocess.run(…, stdout=file)` wrote nothing. | The child had only the file's placeholder. | It gets a pipe, whose bytes the rank writes; and for reading, the machine's file. | `children-run-twice.py` |
 | `system("gzip f &")` was killed. | The job's end killed its commands. | As `mpiexec` does, the job waits while anything has the stdout or stderr of a command, script or rank. What commands have left besides is not killed. | `background-command-cut-off.py`, `redirected-background-cut-off.py` |
 | So was a rank's child with both streams redirected. | The rank's end killed its group. | The exit waits for the group, until that has used no processor or disk for 10 s in all, and for 30 s at most. | `redirected-child-cut-off.py` |
+| On a machine without the job's directory, a child's file was lost. | It lay in the agent's folder. | The rank looks there when it has no child left. If a file remains at its end, that is named and the code is 1 (`files/strays.rs`). | `childs-file-is-lost.py` |
 
 **The transcript** (`intercept/src/files/children`). From the start of a child until it has none left, a rank notes the results of its reads, writes, polls, signals and waits on them, and what they print.
 That becomes one record of the determinant log, which a replay looks up at the start (`rank/src/keyed.rs`). Its children then exit at once, and the calls get the old results. No snapshot falls in between, since a child bars those.
@@ -27,7 +28,7 @@ Some jobs now stop that used to repeat a child's writes, even where that did no 
 
 - A child that has appended when its rank is lost stops the job (`interrupted-child-ends-job.py`). Nothing tells its bytes from those of others. On another computer the same holds if it has yet to append, since its first run may still be alive.
 - A rank's child with both streams redirected is killed after 10 s of idleness or 30 s in all, with a line on stderr (`idle-child-cut-off.py`). Waiting longer would let a daemon hold the job for ever, a pool must be left clean, and a code other than 0 would fail every job that leaves a daemon.
-- Children use their machine's files, and the undo log knows nothing of them. Those that start before the rank joins, or within `forkpty` and `daemon`, are neither replayed nor guarded.
+- Children use their machine's files, and the undo log knows nothing of them. Those that start within `daemon`, or `forkpty` where there is no sandbox, are neither replayed nor guarded. For those before joining see [R41](r41-calls-that-bypass-the-launcher.md).
 - The guard does not see that a file is missing because the first run has removed it. Where Yama hides a grandchild's memory, it lets all its reads pass, and none of its writes.
 
 **Rejected.** Running all children at the launcher: they ask about their own machine and parent, share semaphores with it, and may be the job's real work.

@@ -4,14 +4,14 @@
 
 **Cause.** The mapping is filled once (`intercept/src/files/mapping.rs`).
 
-**Fix.** A shared mapping takes its rank's own writes at once, if the rank has the file open for writing when it maps it. If another rank has, the mapping is refreshed after each message
-until that rank has closed the file.
+**Fix.** A shared mapping takes its rank's own writes at once, and is refreshed after each message and command until it is unmapped. That a mapping is gone is a determinant, and is looked for after 1, 2, 4 and so on refreshes.
 
-**Cost.** Meanwhile each message that is received waits for the launcher, a change has the whole mapping read again, and the mapping takes a descriptor. A new field in a view.
+**Cost.** While a file that anybody may write is mapped, each message that is received waits for the launcher, a change has the whole mapping read again, and the mapping takes a descriptor. After 4096 such waits stderr
+says so, and that `chmod a-w` avoids them. A new field in a view.
 
-**Test.** `tests/bugs/process/mapping-misses-writes.py`.
+**Tests.** `mapping-misses-writes.py`, `mapping-misses-later-writer.py` and `restored-mapping-misses-writes.py` in `tests/bugs/process`.
 
-**Open.** A writer that opens the file later, or a command, is not followed (`tests/bugs/process/mapping-misses-later-writer.py`). Nor are ranks that order themselves by files.
-Watching every mapping would make each message of each program with a mapped input wait for the launcher; that would have to tell the rank instead.
+**Open.** Ranks that order themselves by files (`mapping-misses-unannounced-writer.py`). Only writers that have the file open already are followed if it is read-only, beyond 16 mappings, and for a thread without MPI,
+whose scheduling would decide the requests. The launcher cannot tell the rank instead: that might be computing, and the writer's next message would overtake the news.
 
 **Attacked** only by reading, which found nothing.

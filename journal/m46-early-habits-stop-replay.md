@@ -20,7 +20,8 @@ with `rmtree`. A module that it had just written could not be imported, even wit
 
 **Rejected.** Listing again after each miss: whether a name is missed depends on the time too.
 
-**Open.** A replay still stops if a varying name has no digit or is that of an older file, or if a child runs in only one of the two processes. It misses a file with a digit that another rank made early and that the first process found
+**Open.** The rest needs a replay from the start, and so a rank that was not [saved as it joined](r41-calls-that-bypass-the-launcher.md) (`early-store-stops-replay.py` passes since).
+That still stops if a varying name has no digit or is that of an older file, or if a child runs in only one of the two processes. It misses a file with a digit that another rank made early and that the first process found
 without polling. One that is told that a file is not there, and opens it for reading and writing, finds what is in it by now, so that SQLite cannot create its tables
-(`tests/bugs/process/early-store-stops-replay.py`, expected to fail). Emptying it would lose what the job has stored there since.
+(`tests/bugs/process/unsaved-store-stops-replay.sh`, expected to fail). Emptying it would lose what the job has stored there since.
 `python -m mpi4py` avoids all of it.

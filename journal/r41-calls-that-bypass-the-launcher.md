@@ -14,6 +14,15 @@ there, is not written again (`intercept/src/files/early.rs`). What is still open
 
 **Tests.** `tests/bugs/process/early-write-is-doubled.py` and `tests/bugs/process/scandirat-replays-newer-folder.py`.
 
-**Open.** Children before joining (`tests/bugs/process/early-command-is-doubled.py`), files that are opened for reading and writing, a rank that is lost before it has recorded anything, and calls without libc.
+**Second fix.** Children's writes were still repeated, and `os.system("rm -rf out")` removed the job's results. Now a process that has run before joining waits as it joins until a checkpoint of it is saved
+(`await_checkpoint` in `rank/src/snapshot.rs`). `MPI_Init` synchronises, so no replay begins at the start once the job has gone on. The rank is saved alone, since another may be slow to join; under `--protect global`, in a generation.
+For a loss before that, the replay and its children are refused an append to a file that was last written between the launch and the replay's start, and the job stops (`files/early/appends.rs`).
+
+**Its cost.** A checkpoint and a decree for each such rank: about 0.3 s for a small Python on a local pool. A job may stop needlessly if a rank is lost while it starts and others have appended to the same log.
+
+**Its tests.** `early-command-is-doubled.py`, `early-actions-are-repeated.py` and `lost-before-joining.py`. The older ones hold a socket, so that they still replay from the start.
+
+**Open.** A rank that is lost before that checkpoint, or cannot be saved, repeats its children's other changes (`unsaved-rank-repeats-actions.sh`). So does a wrapper that is the program's parent, which a restore would lose.
+A repeated append is missed if another process has just written the file, or the child has left the rank's group or environment. Calls without libc are not seen.
 
 **Attacked** with a write that only the first process makes, which stopped the replay ([M46](m46-early-habits-stop-replay.md)), and with `logging` and `tempfile`, which work.

@@ -5,14 +5,14 @@
 
 **Cause.** Such a descriptor is saved by its path alone.
 
-**Fix.** A file in the job's directory or a temporary folder that the process has opened only for writing becomes the job's as it joins (`intercept/src/files/outputs.rs`). Its name, and unless it is
+**Fix.** A file in the job's directory or a temporary folder that the process has opened only for writing, or has truncated or made, becomes the job's as it joins (`intercept/src/files/outputs.rs`). Its name, and unless it is
 appended to its contents, are recorded, since they may hold a time. So its later lines also reach the launcher, once.
 
-**Cost.** A determinant of up to 256 KiB for each such file.
+**Cost.** A determinant of up to 256 KiB for each such file. Like any job file, it cannot be mapped for writing afterwards.
 
-**Test.** `tests/bugs/process/early-log-voids-checkpoint.py`.
+**Tests.** `early-log-voids-checkpoint.py` and `early-store-voids-checkpoint.py` in `tests/bugs/process`.
 
-**Open.** A file that is longer, lies elsewhere, has a duplicate descriptor or is open for reading too, and so may be mapped or locked (`tests/bugs/process/early-store-voids-checkpoint.py`).
+**Open.** A file that is longer, lies elsewhere, has a duplicate descriptor, is mapped, or was opened to update what it had, which other ranks may be changing too (`tests/bugs/process/early-update-voids-checkpoint.sh`).
 Refusing the snapshot would leave such jobs without checkpoints also where all machines share the file.
 
 **Attacked** with a log that is named by the process id and a replay from the start, which works.

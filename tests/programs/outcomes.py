@@ -12,6 +12,9 @@ import uuid
 import zlib
 
 import numpy as np
+
+# As a module it joins late, and would be saved then, but it is meant to start again.
+bar = __spec__ and socket.socket(socket.AF_UNIX)
 from mpi4py import MPI
 
 world = MPI.COMM_WORLD

@@ -47,6 +47,8 @@ enum Kind {
     DirectWrite,
     Signal,
     EarlyOutputs,
+    AdoptedOutputs,
+    Unmapped,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 
 use holdfast_rank::stack::EntryPoint;
 
-use crate::kernel::hidden;
+use crate::kernel::{hidden, interpose};
 use crate::{files, from_program, loaded};
 
 /// Jumps to libc's, which takes its caller's search path from the return address.
@@ -41,6 +41,17 @@ static BEFORE_DLOPEN: EntryPoint = holdfast_rank::entry_point!(|name: *mut *cons
         hidden!("dlopen", EntryPoint) as usize
     }
 });
+
+interpose! {
+    // What it unloads must have been noted.
+    fn dlclose(library: *mut libc::c_void) -> libc::c_int = |real| {
+        if from_program() {
+            holdfast_rank::before_output();
+            holdfast_rank::note_loading();
+        }
+        real(library)
+    };
+}
 
 /// The folder of staged files that the loader searches, if it does.
 static SEARCHED: OnceLock<PathBuf> = OnceLock::new();

@@ -41,6 +41,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         after_snapshot: |restored| {
             files::direct::after_snapshot(restored);
             files::children::after_snapshot(restored);
+            files::strays::after_snapshot(restored);
             clocks::after_snapshot(restored);
         },
         before_send: files::settle,
@@ -70,6 +71,8 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
     redirect::install_for_writes();
     if wrappers::is_first_program() && redirect::install_early().is_ok() {
         files::early::start();
+    } else if files::early::appends::watch() && redirect::install_early().is_ok() {
+        files::early::start_checks();
     }
     // A rank's child has no ticket, and so nothing to tell it from the next.
     if let Some(launched) = holdfast_rank::launched().filter(|_| is_python || !early) {
@@ -118,8 +121,9 @@ static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usiz
 });
 
 fn after_attach(world: World) {
+    files::early::appends::conclude(world.rank);
     files::start(world.rank, SETTING.get().cloned());
-    wrappers::report();
+    let has_run_unjoined = wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.
     SETTING.get().inspect(|setting| files::installed::note_scripts_program(setting.is_kept));
     if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
@@ -134,6 +138,10 @@ fn after_attach(world: World) {
     early_files::report();
     // SAFETY: the handler does no more than a write to a file does.
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };
+    // What it has done so far is unrecorded, so it must not be done again once the job has gone on.
+    if has_run_unjoined {
+        holdfast_rank::await_checkpoint();
+    }
 }
 
 fn arguments() -> Vec<Vec<u8>> {

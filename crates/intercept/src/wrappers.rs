@@ -26,7 +26,7 @@ const ALL_KEPT_MAX: u64 = 2 << 30;
 /// This process is the one that [`first_wrapper`] names.
 static IS_FIRST: AtomicBool = AtomicBool::new(false);
 
-/// A file that holds the name of the first program of this rank that may have used files without joining.
+/// A file that holds the process id and the name of the first program of this rank that may have used files without joining.
 fn first_wrapper() -> PathBuf {
     holdfast_rank::scratch_dir().join("wrapper")
 }
@@ -43,7 +43,8 @@ pub(crate) fn meet() {
         hand_to_launcher();
     }
     let noted = rustix::fs::open(first_wrapper(), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR);
-    IS_FIRST.store(noted.and_then(|file| files::write_all(file, name.as_bytes())).is_ok(), Relaxed);
+    let line = format!("{} {name}", rustix::process::getpid().as_raw_pid());
+    IS_FIRST.store(noted.and_then(|file| files::write_all(file, line.as_bytes())).is_ok(), Relaxed);
 }
 
 /// Whether this process, after [`meet`], is the rank's first, and no script that is meant to use the machine's files.
@@ -52,11 +53,13 @@ pub(crate) fn is_first_program() -> bool {
     IS_FIRST.load(Relaxed) && !SHELLS.contains(&&*path.file_name().unwrap_or_default().to_string_lossy())
 }
 
-/// Tells the user, now that the program has attached, of what ran on this machine before.
-pub(crate) fn report() {
+/// Tells the user, now that the program has attached, of what ran on this machine before. True if that was this very
+/// process, so that a restore loses no wrapper.
+pub(crate) fn report() -> bool {
     // The file is this machine's.
     let suspended = files::enter();
-    let Ok(name) = std::fs::read_to_string(first_wrapper()) else { return };
+    let line = std::fs::read_to_string(first_wrapper()).unwrap_or_default();
+    let Some((pid, name)) = line.split_once(' ') else { return false };
     drop(suspended);
     if !IS_FIRST.load(Relaxed) {
         files::report(|| {
@@ -70,6 +73,7 @@ pub(crate) fn report() {
         // Of Python it is known whether it wrote any.
         files::report(|| format!("joined the job only in MPI_Init; files that {name} wrote before are not protected"));
     }
+    pid.parse() == Ok(rustix::process::getpid().as_raw_pid())
 }
 
 /// The setting that the script gave the program, if this process is what [`meet`] made of the shell.

@@ -132,6 +132,12 @@ pub trait Processes {
     }
     /// Lets a rank serve messages out of turn again; see [`Start::replays`].
     fn end_replay(&mut self, _rank: Rank) {}
+    /// Whether the rank waits for a checkpoint of itself, since it has done what a replay from its start could not repeat.
+    fn awaits_checkpoint(&self, _rank: Rank) -> bool {
+        false
+    }
+    /// Ends such a wait.
+    fn note_saved(&mut self, _rank: Rank) {}
     /// Stops or lets run all processes, present and future.
     fn freeze(&mut self, frozen: bool);
     /// Lets a rank run as far as the snapshot that it has been asked for, even while the others are frozen.

@@ -44,13 +44,13 @@ pub use installed::note_installed;
 pub use keyed::{earlier_record, leave_record};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};
-pub use snapshot::defer_snapshots;
+pub use snapshot::{await_checkpoint, defer_snapshots};
 pub use takeovers::{Others, expect_takeovers, note_takeover, other_threads, take_over, was_taken_over};
 pub use turns::{Call, allow_threads, among_threads, wait_among_threads, wait_for_room_among_threads};
 pub use unnumbered::Clock;
 
 use holdfast_protocol::Rank;
-use holdfast_shm::Note;
+use holdfast_shm::{Note, descriptors};
 use runtime::{enter, try_enter, visit};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -293,6 +293,15 @@ pub fn from_launcher(into: &mut [u8]) {
 /// A private folder on this machine. After a restore it is another, and empty.
 pub fn scratch_dir() -> PathBuf {
     link::read_ticket().map_or_else(std::env::temp_dir, |ticket| ticket.scratch)
+}
+
+/// [`scratch_dir`] and [`launched`], also for a child that has not inherited the rank's descriptors.
+pub fn scratch_dir_and_launch_of_group() -> Option<(PathBuf, f64)> {
+    use rustix::fs::{Mode, OFlags, open};
+    let leaders = || format!("/proc/{}/fd/{}", rustix::process::getpgrp().as_raw_pid(), descriptors::TICKET);
+    let ticket = link::read_ticket()
+        .or_else(|| link::ticket_in(open(leaders(), OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).ok()?))?;
+    Some((ticket.scratch, ticket.launched))
 }
 
 /// This machine's folder of the job's staged files. After a restore it may be another.

@@ -21,8 +21,12 @@ pub(crate) fn inherited(descriptor: RawFd) -> BorrowedFd<'static> {
 }
 
 pub(crate) fn read_ticket() -> Option<Ticket> {
+    ticket_in(inherited(descriptors::TICKET))
+}
+
+pub(crate) fn ticket_in(file: impl std::os::fd::AsFd) -> Option<Ticket> {
     let mut bytes = vec![0; 8192];
-    let length = rustix::io::pread(inherited(descriptors::TICKET), &mut bytes[..], 0).ok()?;
+    let length = rustix::io::pread(file, &mut bytes[..], 0).ok()?;
     Ticket::decode(&bytes[..length])
 }
 

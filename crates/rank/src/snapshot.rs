@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::link::{Link, inherited, seconds};
 use crate::lull::Lull;
-use crate::runtime::{Runtime, exit};
+use crate::runtime::{Runtime, enter, exit};
 use crate::{heap, hooks, lock_order};
 use rustix::time::ClockId;
 
@@ -16,6 +16,30 @@ static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
 /// Says whether snapshots must wait for now, on every thread.
 pub fn defer_snapshots(is_deferred: bool) {
     IS_DEFERRED.store(is_deferred, SeqCst);
+}
+
+/// Waits until a checkpoint of this process is saved, so that no replay will begin before here. It gives up if the process
+/// cannot be saved, or after a minute.
+pub fn await_checkpoint() {
+    /// The key of the record that a process has gone on without one. Its replay may not be saved before it has caught up.
+    const WENT_ON: u64 = 1;
+    const LOOK_EVERY: Duration = Duration::from_millis(5);
+    const LOOKS_MAX: u32 = 12_000;
+    if enter().link.ticket.journal.is_none() || crate::earlier_record(WENT_ON).is_some() {
+        return;
+    }
+    enter().link.berth().awaits_checkpoint.store(true, SeqCst);
+    for _ in 0..LOOKS_MAX {
+        let mut runtime = enter();
+        runtime.safe_point();
+        if !runtime.link.berth().awaits_checkpoint.load(SeqCst) {
+            break;
+        }
+        drop(runtime);
+        std::thread::sleep(LOOK_EVERY);
+    }
+    enter().link.berth().awaits_checkpoint.store(false, SeqCst);
+    crate::leave_record(WENT_ON, &[]);
 }
 
 impl Runtime {
@@ -91,7 +115,10 @@ impl Runtime {
         match captured {
             Ok(Capture::Taken { .. }) => {}
             Ok(Capture::Restored) => self.rejoin(),
-            Err(error) => self.link.note(&Note::CannotSnapshot(error.to_string())),
+            Err(error) => {
+                self.link.berth().awaits_checkpoint.store(false, SeqCst);
+                self.link.note(&Note::CannotSnapshot(error.to_string()));
+            }
         }
         lock_order::set_captured(false);
     }

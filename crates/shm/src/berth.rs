@@ -42,6 +42,8 @@ pub struct Berth {
     pub is_replaying: AtomicBool,
     /// It must serve no message out of turn, until the agent finds that no rank of the job replays.
     pub keeps_to_turn: AtomicBool,
+    /// It does not go on until a checkpoint of it is saved, when the agent clears this.
+    pub awaits_checkpoint: AtomicBool,
 }
 
 impl Berth {
@@ -53,6 +55,7 @@ impl Berth {
         self.choices.reset();
         self.waits.reset();
         self.is_polling.store(false, SeqCst);
+        self.awaits_checkpoint.store(false, SeqCst);
         self.is_replaying.store(replays, SeqCst);
         self.keeps_to_turn.store(replays, SeqCst);
     }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R41. Expected to fail.
+# Bug R41.
 """What Python's command appends to a file before it joins the job must be there once after a replay."""
 import sys
 sys.dont_write_bytecode = True

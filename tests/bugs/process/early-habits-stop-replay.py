@@ -45,7 +45,7 @@ def test(folder):
             (cwd / name).parent.mkdir(parents=True, exist_ok=True)
             (cwd / name).write_text(contents)
         job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "600s", PYTHON, "model.py",
-                  env={"PYTHONDONTWRITEBYTECODE": ""})
+                  env={"PYTHONDONTWRITEBYTECODE": "", "UNSAVED": "1"})
         wait_for("the job to hold", lambda: "holding" in job.stdout or job.process.poll() is not None)
         for name in (later := ["restart.new", "inputs/dump.001", "work1/result", "work1/more"]):
             (cwd / name).write_text("later")

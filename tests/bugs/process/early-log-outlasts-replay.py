@@ -12,7 +12,8 @@ PRINTED = "early\nholding\ntotal {}\n"
 CASES = {"written": (START.format("w") + "sys.stdout = log\n" + MODEL, 20),
          "appended": (START.format("a") + "sys.stdout = log\n" + MODEL, 20),
          "duplicated": (START.format("w") + "os.dup2(log.fileno(), 1)\n" + MODEL, 20),
-         "wrapper": (START.format("w") + "os.dup2(log.fileno(), 1); os.execv(sys.argv[1], sys.argv[1:])", 0)}
+         "wrapper": (START.format("w") + "import socket; (bar := socket.socket(socket.AF_UNIX)).set_inheritable(True)\n"
+                     "os.dup2(log.fileno(), 1); os.execv(sys.argv[1], sys.argv[1:])", 0)}
 
 
 def test(folder):
@@ -21,7 +22,7 @@ def test(folder):
         log = (cwd := fresh(folder, case)) / "log0"
         for name, contents in {"restart": "0", "hold": "", "model.py": text}.items():
             (cwd / name).write_text(contents)
-        job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "600s", PYTHON, "model.py", program)
+        job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "600s", PYTHON, "model.py", program, env={"UNSAVED": "1"})
         job.until("it holds", lambda: log.exists() and "holding" in log.read_text())
         job.kill_rank(0)
         (cwd / "hold").unlink()

@@ -6,13 +6,14 @@ sys.dont_write_bytecode = True
 from harness import *
 
 PYTHON = "/usr/bin/python3" if Path("/usr/bin/python3").exists() else sys.executable
-LOOK = """import glob, os, subprocess, sys
+LOOK = """import glob, os, socket, subprocess, sys
 found = len(glob.glob('restart*')) + 10 * os.path.exists('restart.new')
 own = 'rank' + os.environ['PMI_RANK']
 if os.path.exists(own + '.old'): os.remove(own + '.old')
 if not os.path.exists(own): os.mkdir(own); open(own + '/log', 'w').close()
 subprocess.run('true')
 found += int(open('restart').read())
+(bar := socket.socket(socket.AF_UNIX)).set_inheritable(True)
 print('found', found, flush=True)
 """
 WRAPPERS = {"exec": LOOK + "os.execv(sys.argv[1], [sys.argv[1], str(found)])",
@@ -26,7 +27,7 @@ def test(folder):
         cwd = fresh(folder, name)
         for file in ("restart", "hold", "rank1.old"):
             (cwd / file).write_text("100")
-        job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "600s", *command)
+        job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "600s", *command, env={"UNSAVED": "1"})
         job.until("it holds", lambda: "holding" in job.stdout)
         for file in ("restart", "restart.new", "rank1/log" if name in WRAPPERS else "log"):
             (cwd / file).write_text("5000")

@@ -12,7 +12,8 @@ def run(folder, name, kill):
     cwd = fresh(folder, name)
     for file in ("restart", "hold"):
         (cwd / file).write_text("0")
-    job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "600s", PYTHON, HERE / "reads_before_joining.py")
+    job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "600s", PYTHON, HERE / "reads_before_joining.py",
+              env={"UNSAVED": "1"})
     job.until("it holds", lambda: "holding" in job.stdout and (cwd / "restart").read_text() == "10")
     if kill:
         job.kill_rank(1)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M46. Expected to fail.
+# Bug M46.
 """A Python that makes a fresh database before it joins must replay from its start."""
 import sys
 sys.dont_write_bytecode = True

@@ -17,7 +17,7 @@ def test(folder):
     cwd = fresh(folder, "run")
     for name, text in {"restart": "0", "hold": "", "model.py": PROGRAM}.items():
         (cwd / name).write_text(text)
-    job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "600s", PYTHON, "model.py")
+    job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "600s", PYTHON, "model.py", env={"UNSAVED": "1"})
     job.until("it holds", lambda: "holding" in job.stdout and (cwd / "restart").read_text() == "10")
     # A changed input would stop the replay, which is M13.
     (cwd / "restart").write_text("0")

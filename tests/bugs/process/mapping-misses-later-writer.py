@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M40. Expected to fail.
+# Bug M40.
 """A shared mapping of a file shows what a rank that opened it later wrote before a barrier. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -51,6 +51,28 @@ static long later_writer(void) {
     return rank ? 0 : *table - '0';
 }
 
+static long flagged_writer(void) {
+    if (rank) close(make("table", "1"));
+    MPI_Barrier(MPI_COMM_WORLD);
+    const volatile char *table = rank ? NULL : mmap(NULL, 1, PROT_READ, MAP_SHARED, open("table", O_RDONLY), 0);
+    if (!rank) close(make("mapped", ""));
+    while (access(rank ? "mapped" : "written", F_OK)) usleep(1000);
+    if (rank) pwrite(open("table", O_WRONLY), "2", 1, 0), close(make("written", ""));
+    return rank ? 0 : *table - '0';
+}
+
+static long restored_mapping(void) {
+    if (rank) close(make("table", "1"));
+    MPI_Barrier(MPI_COMM_WORLD);
+    const volatile char *table = rank ? NULL : mmap(NULL, 1, PROT_READ, MAP_SHARED, open("table", O_RDONLY), 0);
+    hold();
+    long first = rank || system("printf 2 1<> table") ? 0 : *table - '0';
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank) pwrite(open("table", O_WRONLY), "3", 1, 0);
+    MPI_Barrier(MPI_COMM_WORLD);
+    return rank ? 0 : 10 * first + *table - '0';
+}
+
 static long unmasked(void) {
     struct stat status;
     umask(0), fstat(make("result", "public"), &status);
@@ -189,7 +211,8 @@ static const struct {
     long (*run)(void);
 } CASES[] = {
     {"mapping", mapping}, {"renamed-folder", renamed_folder}, {"reopened", reopened}, {"linked", linked}, {"rare", rare},
-    {"own-mapping", own_mapping}, {"later-writer", later_writer}, {"unmasked", unmasked},
+    {"own-mapping", own_mapping}, {"later-writer", later_writer}, {"restored-mapping", restored_mapping},
+    {"flagged-writer", flagged_writer}, {"unmasked", unmasked},
     {"masked", masked}, {"environment", environment}, {"child-input", child_input}, {"thread-file", thread_file},
     {"listing", listing}, {"inheriting", inheriting}, {"version", version}, {"command", command}, {"input", input},
     {"critical", critical}, {"scratch", scratch}, {"temporary", temporary},

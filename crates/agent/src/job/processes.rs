@@ -405,6 +405,15 @@ impl Processes for Job {
         process.berth.wake(made(&self.arena));
     }
 
+    fn awaits_checkpoint(&self, rank: Rank) -> bool {
+        self.processes.get(&rank).is_some_and(|it| made(&self.arena).berth(it.berth).awaits_checkpoint.load(SeqCst))
+    }
+
+    fn note_saved(&mut self, rank: Rank) {
+        let Some(process) = self.processes.get(&rank) else { return };
+        made(&self.arena).berth(process.berth).awaits_checkpoint.store(false, SeqCst);
+    }
+
     fn freeze(&mut self, frozen: bool) {
         self.frozen = frozen;
         self.processes.values().for_each(|process| process.freeze(frozen));

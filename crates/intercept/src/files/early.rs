@@ -3,7 +3,9 @@
 //! Nothing can be recorded yet, but the launcher's replies replay. So the process borrows the rank's streams for each call.
 //! It may be a wrapper, whose child or successor joins. So all that it gets is the kernel's: a file is a copy in memory.
 
+pub(crate) mod appends;
 mod folders;
+mod writes;
 
 use holdfast_files::client::{Client, Direct, Link};
 use holdfast_files::wire::{Answer, Entry, Grant, Request, Status};
@@ -22,9 +24,9 @@ use super::decode::Call;
 use super::names::{Name, NameOperation, put_link};
 use super::places::{Places, is_bytecode, is_within, tidy};
 use super::{borrowed, write_all};
-use crate::Kind;
 use crate::kernel::{self, Plain};
 use folders::{Folder, Listed};
+use writes::{has_written_outputs, is_output};
 
 /// A longer file is read on the machine.
 const COPIED_MAX: u64 = 256 << 20;
@@ -126,6 +128,15 @@ pub(crate) fn start() {
         listings: BTreeMap::new(),
     })));
     SERVED.store(rustix::thread::gettid().as_raw_nonzero().get(), Relaxed);
+    if EARLY.with_borrow_mut(|early| early.as_mut().is_some_and(|early| early.is_replay())) {
+        appends::mark_replay();
+        appends::watch();
+    }
+}
+
+/// For a later process of a replay: no thread is served, but its [`appends`] are checked.
+pub(crate) fn start_checks() {
+    SERVED.store(-1, Relaxed);
 }
 
 /// For a process that is about to join.
@@ -139,6 +150,12 @@ pub(crate) fn is_on() -> bool {
 
 /// The result of the call, unless it is the kernel's.
 pub(super) fn serve(call: Call) -> Option<Result<usize>> {
+    let opening =
+        if let Call::OnName(name, NameOperation::Open { flags, .. }) = call { Some((name, flags)) } else { None };
+    serve_thread(call).or_else(|| opening.and_then(|(name, flags)| appends::check(name, flags).err()).map(Err))
+}
+
+fn serve_thread(call: Call) -> Option<Result<usize>> {
     if SERVED.load(Relaxed) != rustix::thread::gettid().as_raw_nonzero().get() {
         return None;
     }
@@ -159,6 +176,7 @@ fn on_machine(name: Name) -> Result<rustix::fs::Stat> {
 }
 
 fn open_on_machine(name: Name, flags: c_int, mode: u32) -> Result<usize> {
+    appends::check(name, flags)?;
     let (flags, mode) = (OFlags::from_bits_retain(flags as u32), Mode::from_bits_retain(mode & 0o7777));
     Ok(rustix::fs::openat(folder_of(name)?, name.text, flags, mode)?.into_raw_fd() as usize)
 }
@@ -166,10 +184,6 @@ fn open_on_machine(name: Name, flags: c_int, mode: u32) -> Result<usize> {
 fn remove_on_machine(name: Name, is_folder: bool) -> Result<()> {
     let flags = if is_folder { rustix::fs::AtFlags::REMOVEDIR } else { rustix::fs::AtFlags::empty() };
     rustix::fs::unlinkat(folder_of(name)?, name.text, flags)
-}
-
-fn throwaway() -> Result<usize> {
-    memfd_create(c"repeated", MemfdFlags::CLOEXEC).map(|file| file.into_raw_fd() as usize)
 }
 
 /// Such a child may have made files on this machine.
@@ -199,11 +213,6 @@ fn ask_runtime<T>(ask: impl FnOnce(&Borrowed) -> Option<T>) -> Option<T> {
 /// Python reads a module's source or its bytecode, whichever is there; and the loader reads the machine's libraries.
 fn is_code(name: &[u8]) -> bool {
     is_bytecode(name) || [&b".py"[..], b".pyc", b".so"].iter().any(|end| name.ends_with(end))
-}
-
-/// Whether an earlier process has written all of its outputs that does not go through the launcher.
-fn has_written_outputs() -> bool {
-    ask_runtime(|runtime| runtime.first_outcome(Kind::EarlyOutputs as u8)) == Some(vec![1])
 }
 
 impl Early {
@@ -262,18 +271,20 @@ impl Early {
                     return Some(Err(Errno::NOENT));
                 }
                 self.remade.insert(name.clone());
-                if flags & libc::O_ACCMODE != libc::O_WRONLY || !has_written_outputs() {
+                if !is_output(flags) || !has_written_outputs() {
                     // All of it will be written again.
                     remove_on_machine(given, false).ok();
                 }
             }
         }
         if let NameOperation::Open { flags, mode } = operation
-            && flags & (libc::O_ACCMODE | libc::O_TMPFILE) == libc::O_WRONLY
+            && is_output(flags)
         {
             let temporary =
                 || Some(tidy(given.text)).filter(|it| given.text.starts_with(b"/") && self.places.is_workspace(it));
-            let name = name.or_else(temporary).filter(|name| !is_bytecode(name))?;
+            let is_shared_memory = |name| flags & libc::O_RDWR != 0 && self.places.is_in_memory(name);
+            let name = name.or_else(temporary)?;
+            (!is_bytecode(&name) && !is_shared_memory(&name)).then_some(())?;
             self.changed.insert(name.clone());
             return Some(self.open_output(given, name, flags, mode));
         }
@@ -388,41 +399,6 @@ impl Early {
             self.removed.insert(name);
         }
         Some(result.map(|()| 0))
-    }
-
-    /// Opens the machine's file, unless an earlier process has written it.
-    fn open_output(&mut self, given: Name, name: Vec<u8>, flags: c_int, mode: u32) -> Result<usize> {
-        let is_plain = on_machine(given).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
-        let opened = if is_plain && self.places.is_in_directory(&name) && has_written_outputs() {
-            throwaway()
-        } else {
-            let repeated = self.repeat_change(given, &name, &NameOperation::Open { flags, mode });
-            repeated.unwrap_or_else(|| open_on_machine(given, flags, mode))
-        }?;
-        super::outputs::note(opened as c_int, name, flags);
-        Ok(opened)
-    }
-
-    /// A replay is told what its first process found, and so goes on to make the changes that this has made already.
-    fn repeat_change(&self, given: Name, name: &[u8], operation: &NameOperation) -> Option<Result<usize>> {
-        let is_in = |names: &BTreeSet<Vec<u8>>| names.iter().any(|absent| is_within(name, absent));
-        let is_done = match *operation {
-            NameOperation::Rename { from, .. } => on_machine(from).is_err(),
-            _ => (is_in(&self.absent) || is_in(&self.unlisted)) && on_machine(given).is_ok(),
-        };
-        (is_done && self.is_replay == Some(true)).then_some(())?;
-        Some(match *operation {
-            NameOperation::Open { flags, .. }
-                if flags & libc::O_APPEND != 0 && (self.absent.contains(name) || self.looks.contains_key(name)) =>
-            {
-                throwaway()
-            }
-            // The same bytes again do no harm to what the job has added since.
-            NameOperation::Open { flags, mode } => {
-                open_on_machine(given, flags & !(libc::O_TRUNC | libc::O_EXCL), mode)
-            }
-            _ => Ok(0),
-        })
     }
 
     fn status(&mut self, path: &[u8], follow: bool) -> Result<Status> {

@@ -1,9 +1,9 @@
 //! Tells the runtime which installed files the program uses, so that no machine with others replays it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::sync::{LazyLock, Mutex};
+use std::sync::{LazyLock, Mutex, MutexGuard};
 
 use super::names::own_program;
 use super::places::{self, Place, Places};
@@ -17,6 +17,10 @@ const EARLY_MAX: usize = 1 << 14;
 
 /// What Python has opened before it attached.
 static EARLY: Mutex<BTreeSet<Vec<u8>>> = Mutex::new(BTreeSet::new());
+
+/// The libraries that need no record: those that the process joined with or `dlopen` has named, which a replay gets as they
+/// first were, and with a `false` the others, while they stay loaded.
+static SERVED: Mutex<BTreeMap<Vec<u8>, bool>> = Mutex::new(BTreeMap::new());
 
 static PLACES: LazyLock<Places> = LazyLock::new(|| {
     let variable = |name| std::env::var_os(name).unwrap_or_default();
@@ -57,6 +61,7 @@ pub(crate) fn note_early(path: &[u8]) {
 pub(crate) fn after_attach() {
     let early = EARLY.try_lock().map(|mut early| std::mem::take(&mut *early)).unwrap_or_default();
     early.iter().for_each(|path| note_opening(path));
+    loaded::paths().iter().for_each(|path| note_served(path));
 }
 
 /// Holdfast's own libraries and the agent's copies may lie elsewhere on each machine.
@@ -65,9 +70,24 @@ fn is_agents(path: &[u8]) -> bool {
     is_in(&loaded::own_folder()) || is_in(holdfast_rank::scratch_dir().as_os_str().as_bytes()) || is_staged(path)
 }
 
-/// The loader opens its files unseen.
+pub(super) fn note_served(path: &[u8]) {
+    SERVED.lock().expect("a panic aborts").insert(path.into(), true);
+}
+
+/// The loader opens its files unseen. So one of the job's that it has loaded for another library counts as installed.
 pub(crate) fn note_libraries() {
-    loaded::paths().iter().filter(|path| !is_agents(path)).for_each(|path| note_opening(path));
+    let paths = loaded::paths();
+    SERVED.try_lock().iter_mut().for_each(|all| all.retain(|path, is_served| *is_served || paths.contains(path)));
+    for path in paths.iter().filter(|path| !is_agents(path)) {
+        note_opening(path);
+        let is_new =
+            |mut all: MutexGuard<BTreeMap<_, _>>| !all.contains_key(path) && all.insert(path.clone(), false).is_none();
+        if path.contains(&b'/') && SERVED.try_lock().is_ok_and(is_new) {
+            let folder = if path.starts_with(b"/") { Ok(Default::default()) } else { rustix::process::getcwd([]) };
+            let path = places::tidy(&[folder.unwrap_or_default().as_bytes(), b"/", path].concat());
+            PLACES.is_workspace(&path).then(|| holdfast_rank::note_installed(&path));
+        }
+    }
 }
 
 /// What a script starts is in no fingerprint, wherever it lies.

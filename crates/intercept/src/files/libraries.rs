@@ -23,6 +23,7 @@ pub(crate) fn substitute(name: &[u8]) -> Option<CString> {
     let path = files.job_path(Name { folder: libc::AT_FDCWD, text: name, argument: 0 }).ok();
     let path = path.filter(|path| files.places.is_workspace(path))?;
     drop(files);
+    super::installed::note_served(name);
     files = enter()?;
     let (wanted, local) = (files.read_whole(&path), std::fs::read(OsStr::from_bytes(name)).ok());
     match wanted {

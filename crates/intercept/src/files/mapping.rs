@@ -1,5 +1,5 @@
-//! A mapping of one of the job's files is of a copy. A shared one follows the writes of the ranks that have the file open for
-//! writing when it is made: the own at once, and others' at the next message.
+//! A mapping of one of the job's files is of a copy. A shared one follows the writes to the file: the rank's own at once, and
+//! others' at the next message or command.
 //!
 //! The copy is a nameless file. Anonymous memory would turn to zeros when the program gives its pages back.
 
@@ -11,20 +11,27 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 use super::Files;
-use crate::kernel;
+use crate::{Kind, kernel};
 
 const PAGE: usize = 4096;
 const PIECE: u64 = 1 << 20;
 /// Above the descriptors that the program gets.
 const COPIES_FROM: c_int = 1012;
+/// Each watched mapping costs a wait after every message. Beyond so many, only those are watched whose file has a writer.
+const WATCHED_MAX: usize = 16;
+/// After so many such waits the user is told of them.
+const LOOKS_UNSAID: u64 = 4096;
 
 /// A shared mapping whose file may change.
 pub(super) struct Followed {
     id: FileId,
     range: Range<u64>,
     copy: OwnedFd,
-    /// While another rank writes the file, a handle to watch it by, and the count of changes that the copy has.
+    /// While others may write the file, a handle to watch it by, and the count of changes that the copy has.
     watched: Option<(Handle, u64)>,
+    /// It is watched even while no other rank has the file open for writing.
+    expects_writers: bool,
+    looks: u64,
 }
 
 /// As `mmap`, of what `read` gives. Also gives the copy.
@@ -69,27 +76,44 @@ pub(super) fn map_copy(
 
 impl Files {
     pub(super) fn follow_writes(&mut self, handle: Handle, path: &[u8], range: Range<u64>, copy: &OwnedFd) {
-        let (id, (_, has_writer)) = (self.client.id_of(handle), self.client.others_at(handle));
-        if !has_writer && !self.client.writes(id) {
+        let (id, (changes, has_writer)) = (self.client.id_of(handle), self.client.others_at(handle));
+        // On another thread, scheduling would decide after which message the looks begin.
+        let may_change = holdfast_rank::recording() && self.client.status(handle).is_ok_and(|it| it.mode & 0o222 != 0);
+        if !may_change && !has_writer && !self.client.writes(id) {
             return;
         }
         self.forget_unmapped();
+        let expects_writers = may_change && self.mappings.iter().filter(|it| it.expects_writers).count() < WATCHED_MAX;
+        if !expects_writers && !has_writer && !self.client.writes(id) {
+            return self.report(format!("has over {WATCHED_MAX} files mapped; the further ones miss later writes"));
+        }
         let Ok(copy) = rustix::io::fcntl_dupfd_cloexec(copy, COPIES_FROM) else {
             return self.report("has mappings that miss later writes to their files; raise `ulimit -n`".into());
         };
-        let (changes, path) = (self.client.others_at(handle).0, has_writer.then(|| self.launchers_name(path)));
-        let watched = path.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32, 0).ok());
+        let path = (has_writer || expects_writers).then(|| self.launchers_name(path));
+        let mut watched = path.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32, 0).ok());
+        // The name may be another file's by now.
+        watched.take_if(|it| self.client.id_of(*it) != id).into_iter().for_each(|other| self.client.close(other));
         watched.inspect(|_| holdfast_rank::arm_after_receive());
-        self.mappings.push(Followed { id, range, copy, watched: watched.map(|handle| (handle, changes)) });
+        let watched = watched.map(|handle| (handle, changes));
+        self.mappings.push(Followed { id, range, copy, watched, expects_writers, looks: 0 });
     }
 
+    /// That is recorded, since any thread may have unmapped them.
     fn forget_unmapped(&mut self) {
-        let maps = (!self.mappings.is_empty()).then(|| std::fs::read_to_string("/proc/self/maps").ok()).flatten();
-        let Some(maps) = maps else { return };
-        let copies = maps.lines().filter(|line| line.contains("/memfd:copy"));
+        if self.mappings.is_empty() {
+            return;
+        }
+        let maps = std::fs::read("/proc/self/maps").unwrap_or_default();
+        let maps = String::from_utf8_lossy(&maps);
+        let copies = maps.lines().filter(|line| line.contains("/memfd:"));
         let inodes: Vec<u64> = copies.filter_map(|line| line.split_whitespace().nth(4)?.parse().ok()).collect();
-        let is_gone = |it: &mut Followed| rustix::fs::fstat(&it.copy).is_ok_and(|it| !inodes.contains(&it.st_ino));
-        for (handle, _) in self.mappings.extract_if(.., is_gone).filter_map(|it| it.watched) {
+        let is_gone = |it: &Followed| {
+            !maps.is_empty() && rustix::fs::fstat(&it.copy).is_ok_and(|it| !inodes.contains(&it.st_ino))
+        };
+        let live = || self.mappings.iter().map(|it| is_gone(it).into()).collect();
+        let mut gone = holdfast_rank::outcome_bytes(Kind::Unmapped as u8, live).into_iter();
+        for (handle, _) in self.mappings.extract_if(.., |_| gone.next() == Some(1)).filter_map(|it| it.watched) {
             self.client.close(handle);
         }
     }
@@ -120,8 +144,20 @@ impl Files {
     }
 
     pub(super) fn refresh_mappings(&mut self) {
-        for Followed { range, copy, watched, .. } in &mut self.mappings {
+        let watched = || self.mappings.iter().filter(|it| it.watched.is_some());
+        if watched().any(|it| it.expects_writers && it.looks == LOOKS_UNSAID) {
+            self.report(
+                "asks after each message whether a file that it has mapped has changed, which is slow. If it never does, \
+                 make it read-only (chmod a-w)"
+                    .into(),
+            );
+        }
+        if self.mappings.iter().any(|it| it.watched.is_some() && (it.looks + 1).is_power_of_two()) {
+            self.forget_unmapped();
+        }
+        for Followed { range, copy, watched, expects_writers, looks, .. } in &mut self.mappings {
             let Some((handle, seen)) = *watched else { continue };
+            *looks += 1;
             let end = self.client.status(handle).map_or(0, |it| it.size).min(range.end);
             let (changes, has_writer) = self.client.others_at(handle);
             for offset in (range.start..end).step_by(PIECE as usize).filter(|_| changes != seen) {
@@ -129,8 +165,8 @@ impl Files {
                 let length = self.client.read(handle, offset, &mut piece).unwrap_or(0);
                 rustix::io::pwrite(&*copy, &piece[..length], offset - range.start).ok();
             }
-            *watched = has_writer.then_some((handle, changes));
-            if has_writer { holdfast_rank::arm_after_receive() } else { self.client.close(handle) }
+            *watched = (has_writer || *expects_writers).then_some((handle, changes));
+            if watched.is_some() { holdfast_rank::arm_after_receive() } else { self.client.close(handle) }
         }
     }
 }

@@ -24,6 +24,7 @@ mod renaming;
 mod scratch;
 mod script;
 mod shared_memory;
+pub(crate) mod strays;
 mod structures;
 mod walks;
 
@@ -115,6 +116,8 @@ pub(crate) struct Files {
     masks: Option<(u32, u32)>,
     mappings: Vec<mapping::Followed>,
     script: Option<script::Awaiting>,
+    /// The name of one of the [`strays`], if there was any when a child last ended.
+    stray: Vec<u8>,
 }
 
 struct Shared {
@@ -212,8 +215,10 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         masks: None,
         mappings: Vec::new(),
         script: None,
+        stray: Vec::new(),
     };
     files.adopt_outputs();
+    files.note_stray(strays::look(), true);
     files.review_inherited(rank == 0);
     setting.into_iter().for_each(|setting| files.take_on(setting));
     *lock().expect("nothing has used files yet").files = Some(files);
@@ -302,7 +307,7 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     children::finish(code == 0);
     let code = if !filters::close_all() && code == 0 { 1 } else { code };
     enter().map_or(code, |mut files| {
-        let code = if code == 0 && !files.finish_scratch() { 1 } else { code };
+        let code = if code == 0 && !(files.finish_scratch() && files.finish_strays()) { 1 } else { code };
         files.client.unlock_all();
         files.finish_script(code)
     })
@@ -349,6 +354,7 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
     let Files { client, folder, environment, .. } = &mut *files;
     let answer = client.request(&Request::Run { command, folder, variables: environment.changes() });
+    files.refresh_mappings();
     drop(files);
     Some(answer.map(print_output))
 }

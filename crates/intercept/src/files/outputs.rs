@@ -1,9 +1,10 @@
-//! Files that a process has opened only for writing before it joined, such as logs. Those that are still open then become the job's.
+//! Files that a process has opened only for writing, or made anew, before it joined, such as logs. Those that are still open then become the job's.
 
 use holdfast_files::wire::{frame, script};
 use libc::c_int;
 use rustix::fs::{FileType, Mode, OFlags};
 use rustix::io::Result;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
 
 use super::descriptors::Operation;
@@ -26,8 +27,22 @@ struct Opened {
 /// With their descriptors. Each may have been closed since.
 static OPENED: Mutex<Vec<(c_int, Opened)>> = Mutex::new(Vec::new());
 
-/// A descriptor with its path, flags and position, and unless it appends, the file's contents.
-type Output = (c_int, Vec<u8>, c_int, u64, Vec<u8>);
+/// A descriptor with its path, flags, mode and position, and unless it only appends, the file's contents.
+type Output = (c_int, Vec<u8>, c_int, u32, u64, Vec<u8>);
+
+pub(super) fn decode(recorded: &[u8]) -> Vec<Output> {
+    script::receive(recorded).unwrap_or_default()
+}
+
+fn only_appends(flags: c_int) -> bool {
+    flags & (libc::O_APPEND | libc::O_RDWR) == libc::O_APPEND
+}
+
+/// The stores to a mapping would go on reaching the machine's file.
+fn is_mapped(inode: u64) -> bool {
+    let (maps, inode) = (std::fs::read("/proc/self/maps").unwrap_or_default(), inode.to_string());
+    String::from_utf8_lossy(&maps).lines().any(|line| line.split_whitespace().nth(4) == Some(&inode))
+}
 
 fn id_of(descriptor: c_int) -> Option<(u64, u64)> {
     let status = borrowed(descriptor).and_then(rustix::fs::fstat).ok()?;
@@ -50,10 +65,11 @@ fn examine(descriptor: c_int, Opened { path, flags, id }: Opened) -> Option<Outp
     let now = rustix::fs::readlink(&name, []).ok()?.into_bytes();
     (last(&now) == last(&path) || now.starts_with(b"/memfd:")).then_some(())?;
     let file = borrowed(descriptor).ok()?;
-    let size = if flags & libc::O_APPEND == 0 { rustix::fs::fstat(file).ok()?.st_size as u64 } else { 0 };
+    let status = rustix::fs::fstat(file).ok().filter(|it| flags & libc::O_RDWR == 0 || !is_mapped(it.st_ino))?;
+    let size = if only_appends(flags) { 0 } else { status.st_size as u64 };
     let mut bytes = vec![0; (size <= RECORDED_MAX).then_some(size)? as usize];
     rustix::io::pread(rustix::fs::open(name, OFlags::CLOEXEC, Mode::empty()).ok()?, &mut bytes[..], 0).ok()?;
-    Some((descriptor, path, flags, rustix::fs::tell(file).ok()?, bytes))
+    Some((descriptor, path, flags, status.st_mode & 0o777, rustix::fs::tell(file).ok()?, bytes))
 }
 
 impl Files {
@@ -69,17 +85,25 @@ impl Files {
         // Tells a replay that it need write none of them on its machine.
         holdfast_rank::outcome(Kind::EarlyOutputs as u8, || [outputs.iter().all(Option::is_some).into()]);
         let found = || frame(&Vec::from_iter(outputs.into_iter().flatten()));
-        let recorded = holdfast_rank::outcome_bytes(Kind::MachineFile as u8, found);
-        for output in script::receive::<Vec<Output>>(&recorded[..]).unwrap_or_default() {
+        let recorded = holdfast_rank::outcome_bytes(Kind::AdoptedOutputs as u8, found);
+        for output in decode(&recorded) {
             // The folder may be the machine's alone.
             self.adopt(output).ok();
         }
     }
 
-    fn adopt(&mut self, (descriptor, path, flags, position, bytes): Output) -> Result<()> {
-        let flags = flags & if flags & libc::O_APPEND == 0 { !libc::O_EXCL } else { !(libc::O_EXCL | libc::O_TRUNC) }
-            | libc::O_CREAT;
-        let opened = self.at_launcher(&path, NameOperation::Open { flags, mode: 0o666 })? as c_int;
+    fn adopt(&mut self, (descriptor, path, flags, mode, position, bytes): Output) -> Result<()> {
+        let flags = match flags & !libc::O_EXCL | libc::O_CREAT {
+            flags if only_appends(flags) => flags & !libc::O_TRUNC,
+            flags if flags & libc::O_APPEND != 0 => flags | libc::O_TRUNC,
+            flags => flags,
+        };
+        let opened = self.at_launcher(&path, NameOperation::Open { flags, mode })? as c_int;
+        // In the agent's folder it would be taken for a lost file.
+        let local = rustix::fs::readlink(format!("/proc/self/fd/{descriptor}"), []).unwrap_or_default();
+        if local.as_bytes().starts_with(holdfast_rank::scratch_dir().join("").as_os_str().as_bytes()) {
+            rustix::fs::unlink(local).ok();
+        }
         self.operate(opened, Operation::Write { from: vec![&bytes], at: None, flags: 0 })?;
         self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
         if opened != descriptor {

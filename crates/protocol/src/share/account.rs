@@ -7,7 +7,7 @@ use crate::frame::Tally;
 use crate::hearsay::Rumour;
 use crate::host::JobHost;
 use crate::ids::*;
-use crate::pool::{Account, JobDecree, Origin};
+use crate::pool::{Account, JobDecree, Origin, Protect};
 use crate::schedule;
 use crate::tenant::Tenant;
 
@@ -109,6 +109,7 @@ impl Share {
         let is_asked = self.roll_call.call.wants_slacks;
         let slack = self.slack.with(context.job.posts.residents_of(context.me).len()).filter(|_| is_asked);
         let is_outgrown = self.is_outgrown(context, host);
+        let is_global = context.job.spec.protect == Protect::Global;
         let mut tally = Tally {
             outcomes_below: self.streams.depends.max(self.keep.outcomes_below()).max(self.gate.recorded_below),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
@@ -117,7 +118,8 @@ impl Share {
             wants_generation: is_outgrown
                 || self.journal_bytes() > schedule::JOURNALS_MAX
                 || gauges.log_bytes > schedule::log_limit(self.quota.capacity, log_floor, self.meter.sent_while_saving)
-                || self.quota.wants_generation(),
+                || self.quota.wants_generation()
+                || is_global && self.tenants.keys().any(|rank| host.awaits_checkpoint(*rank)),
             unreplayed: self.streams.failure.is_some(),
             computing: self.quota.is_computing,
             backlogged: self.quota.is_backlogged,

@@ -100,9 +100,10 @@ impl Tenant {
         // Going alone takes a decree, which every machine must hear, so the ranks of a large job wait longer.
         let grace = context.job.turn_at_ledger();
         // Nobody is said to have caught up until all have, which is never while losses come faster than replays end.
-        let overdue = interval > 0
-            && context.now >= self.saved_at + 2 * interval + 2_000 + grace
-            && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
+        let is_late = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 + grace;
+        let is_awaited = around.host.awaits_checkpoint(self.rank);
+        let overdue =
+            (is_late || is_awaited) && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
         let Some(draft) = &mut self.draft else {
             if ordered && !around.replaying || overdue && may_go_alone || exposed {
                 self.request_snapshot(context, around);
@@ -250,6 +251,7 @@ impl Tenant {
         around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
         (self.saved_at, self.saved_away) = (context.now, self.destination(context).is_some());
         around.saved = true;
+        around.host.note_saved(self.rank);
         holders.retain(|holder| *holder != context.me);
         if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
             let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());

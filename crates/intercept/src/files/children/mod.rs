@@ -334,6 +334,12 @@ fn end_transcript_if_last() {
     if observe(libc::SYS_exit, 0, || (Ok(has_real_children().into()), Vec::new())).0 != Ok(0) {
         return;
     }
+    let mut is_live = false;
+    let (_, stray) = observe(libc::SYS_getdents64, 0, || {
+        is_live = true;
+        (Ok(0), super::strays::look())
+    });
+    enter_out_of_turn().iter_mut().for_each(|files| files.note_stray(stray.clone(), is_live));
     let (stand_ins, pipes) = with_children(|children| {
         let stand_ins = children.transcript.as_mut().map(|it| std::mem::take(&mut it.stand_ins));
         (stand_ins.unwrap_or_default(), children.pipes.clone())
@@ -373,7 +379,7 @@ pub(super) fn note_request() {
     note_end();
 }
 
-fn say(text: &str) {
+pub(super) fn say(text: &str) {
     super::borrowed(2).and_then(|stderr| super::write_all(stderr, text.as_bytes())).ok();
 }
 

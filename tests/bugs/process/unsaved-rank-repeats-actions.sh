@@ -1,0 +1,3 @@
+#!/bin/sh
+# Bug R41. Expected to fail.
+UNSAVED=1 exec "$(dirname "$0")/early-actions-are-repeated.py"
