@@ -1,7 +1,7 @@
 //! Keeps a rank's place through an `exec`, for a shell that asks the launcher which program to become; and for a
 //! process that reads files before it joins.
 
-use holdfast_shm::{Bequest, OutcomeHeader, descriptors};
+use holdfast_shm::{Bequest, OutcomeHeader, Ticket, descriptors};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::FdFlags;
 use std::io::Write;
@@ -90,7 +90,8 @@ impl Drop for Borrowed {
 impl Runtime {
     fn bequeath(&self, has_joined: bool, luggage: Vec<u8>) {
         let bequest = Bequest {
-            ticket: self.link.ticket.clone(),
+            // The next process counts its place in the journal from the start, and needs what this one has set aside.
+            ticket: Ticket { replay: self.link.replay_start, ..self.link.ticket.clone() },
             logs: self.ports.logs.places(),
             sources: self.ports.sources.places(),
             snapshot_wanted: self.snapshot_wanted,

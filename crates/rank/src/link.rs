@@ -1,6 +1,6 @@
 //! The process's connection to its agent. It is all that a restore replaces.
 
-use holdfast_shm::{Arena, Attention, Bequest, Berth, Note, Spinning, Ticket, descriptors};
+use holdfast_shm::{Arena, Attention, Bequest, Berth, Cursor, Note, Spinning, Ticket, descriptors};
 use rustix::time::{ClockId, clock_gettime};
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
@@ -13,6 +13,8 @@ pub(crate) struct Link {
     pub arena: Arena,
     /// Its cursors move on as mail is read and notes are written.
     pub ticket: Ticket,
+    /// Where the records to replay begin.
+    pub replay_start: Cursor,
 }
 
 pub(crate) fn inherited(descriptor: RawFd) -> BorrowedFd<'static> {
@@ -42,7 +44,7 @@ impl Link {
         // SAFETY: the agent set these up for the arena, and an earlier link is forgotten rather than dropped.
         let [memory, spill, doorbell] = descriptors::ARENA.map(|raw| unsafe { OwnedFd::from_raw_fd(raw) });
         let arena = Arena::join(memory, spill, doorbell).map_err(|error| format!("cannot map the log: {error}"))?;
-        let mut link = Link { arena, ticket };
+        let mut link = Link { arena, replay_start: ticket.replay, ticket };
         let pid = rustix::process::getpid().as_raw_nonzero().get() as u32;
         if is_new && link.berth().pid.swap(pid, SeqCst) != 0 {
             return Err("this rank has already run an MPI program; start each with its own `holdfast run`".into());
@@ -64,7 +66,7 @@ impl Link {
     pub fn borrow(bequest: Option<&Bequest>) -> Option<Link> {
         let ticket = bequest.map(|bequest| bequest.ticket.clone()).or_else(read_ticket)?;
         let [memory, spill, doorbell] = descriptors::ARENA.map(|raw| inherited(raw).try_clone_to_owned().ok());
-        let link = Link { arena: Arena::join(memory?, spill?, doorbell?).ok()?, ticket };
+        let link = Link { arena: Arena::join(memory?, spill?, doorbell?).ok()?, replay_start: ticket.replay, ticket };
         (link.berth().pid.load(SeqCst) == 0).then_some(link)
     }
 

@@ -86,7 +86,7 @@ impl Ticket {
 /// Where a process had come to when it replaced its program.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Bequest {
-    /// With its cursors moved on.
+    /// With its cursors moved on, but for that of the replay.
     pub ticket: Ticket,
     /// Where it writes on each stream that it has opened.
     pub logs: Vec<(Port, Cursor)>,

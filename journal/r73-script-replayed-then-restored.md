@@ -1,0 +1,13 @@
+# R73: a checkpoint could not be restored after a script's program had replayed from its start
+
+**How it showed.** In [the promise check](promise-check.md), a rank under a wrapper script was killed before its first checkpoint, was saved, and was killed again. The restore
+crashed, and the job ended with code 134.
+
+**Cause.** The shell that joins the job on the program's behalf looks whether there is anything to replay, and so passed the records of installed files that
+[R40](r40-scripts-program-rebuilt.md) puts at the head of the journal. It left its cursor to the program, which counted its place from 0. The next checkpoint therefore named a place in the middle of a record.
+
+**Fix.** A process that leaves the rank to another leaves the whole journal too (`Runtime::bequeath`).
+
+**Test.** `tests/bugs/process/script-replayed-then-restored.py`.
+
+**Cost.** None.
