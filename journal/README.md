@@ -231,7 +231,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M54: Fortran's commands in the background were cut off, or stopped a replay](m54-fortran-background-commands.md)
 - [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)
 - [M72: `/proc/self/fd/N/name` did not lead into an open folder](m72-folder-by-its-descriptor.md)
-- [M75: a thread that polls until another is done cannot replay](m75-varying-polls.md)
+- [M75: a thread that polls until another is done could not replay](m75-varying-polls.md)
 - [M76: a clock went back after the readings that a replay had added](m76-clock-goes-back-in-a-replay.md)
 - [M77: a replay lost the order of different threads' clock readings](m77-order-of-threads-clocks.md)
 - [M78: with `OMP_CANCELLATION`, a `single` that the first thread waits for never runs](m78-single-with-cancellation.md)

@@ -12,7 +12,7 @@
 
 **Wrong guess:** that a count of vain polls tells a program that waits from one that does not. With 200 between two receives, the limit that doubled for each eight was none.
 
-**What remains.** A program that polls for seconds between two receives takes in 64 MiB for each (`long-polls-drain.py`, expected to fail). It cannot be told from one that waits for a message behind those, which it must find;
+**What remains.** A program that polls for seconds between two receives takes in 64 MiB for each (`long-polls-drain.py`, expected to fail). On stock MPICH, whose large sends wait for their receives, the same rank stays at 3 MiB. Such a program cannot be told from one that waits for a message behind those, which it must find;
 the cure would be to look past messages without taking them, beyond the sender's credit too. A collective waits for room with the library's lock, and one-sided and partitioned sends wait without serving, until the limit is raised.
 
 **Attacked** with the last two rows above, which failed; with a message behind 100 MiB; and with `MPI_Waitany`, `MPI_Testany` and `MPI_Request_get_status` beside a stream of eager sends.

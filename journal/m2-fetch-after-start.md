@@ -18,3 +18,6 @@ serving by arrival or after a delay would make the bits depend on timing.
 Take an origin that tests a receive from the later one until it succeeds, and another that gives up after *n* tests. The first needs the later origin served early, or the job hangs; the promise wants it served
 second for the other. The library sees the same *n* calls from both, so it must serve early after some number of them, and for a larger *n* timing decides whether they are all made by then. A delay would only make that rarer, and be paid in every
 epoch of the first program. Threads are the same case, since one that computes may or may not go on to make the call. For wildcards and locks, a search that waits until *every* possible sender is stuck would be exact. It has not been built.
+
+The standard leaves the order of different origins open, and on stock MPICH that program's first origin also drew ticket 1 when the second was punctual, and 0 when it was late. So the answer is a legal one.
+It stays a known issue because P31 promises more than MPI does.

@@ -1,11 +1,19 @@
-# M75: a thread that polls until another is done cannot replay
+# M75: a thread that polls until another is done could not replay
 
-**How it shows.** The main thread calls `MPI_Iprobe` until a helper has set a flag. After one lost rank the job stopped as "not deterministic".
+**How it showed.** The main thread calls `MPI_Iprobe` until a helper has set a flag. After one lost rank the job stopped as "not deterministic".
 
-**Cause.** Each poll is a choice with an index, also one that finds nothing. A replay that makes fewer comes to a wildcard or another outcome too early.
-One that makes more often gets through, since its polls then take the messages that its later waits took.
+**Cause.** Each poll is a choice with an index, also one that finds nothing. A replay that made fewer came to a wildcard or another outcome too early.
 
-**Open.** No fix has been tried. Empty polls would have to go without an index, as [clock readings](m8-ordinary-python-and-timers.md) do, and a poll that found
-something would have to be made even if the replay's loop ends before it.
+**Fix.** Once a program has threads, a record stands at either end of each run of polls (`rank/src/poll_runs.rs`). A poll that a replay adds finds nothing and takes no index. If the replay leaves a run early,
+it passes over the rest, and its next waits and polls first take the messages that those polls took. A program whose polls repeat is replayed poll for poll, as before.
 
-**Test.** `tests/bugs/process/varying-polls-end-job.py` is expected to fail.
+Whether a send is a choice depended on whether an operation was unfinished ([M16](m16-fairness-and-flow-control.md)), which the count of polls may decide. After the first such run every send is one.
+
+**Rejected.** Empty polls without an index. Other ranks and direct writes depend on a poll having found nothing, and only the count of choices tells the holders so.
+
+**Tests.** `varying-polls-end-job.py` and `polls-while-team-works.py` in `tests/bugs/process`.
+
+**Cost.** In a program with threads, two more records for each run of polls, and a choice for each send. A replay that has truly gone astray, and polls for a message that it did not poll for at first, is stopped only after ten minutes.
+The journal has two new kinds of record.
+
+**What remains.** Under `MPI_THREAD_MULTIPLE` each poll is a turn (`polls-among-turns.py`, expected to fail). Other threads would have to learn that one has left its loop, and need not come for its remaining turns. That has not been tried.

@@ -130,6 +130,7 @@ impl Runtime {
     /// The length of the next outcome, if it is to be replayed.
     #[inline]
     pub fn replayed(&mut self, kind: u8) -> Option<usize> {
+        self.end_polls();
         let header = self.next_record()?;
         if (header.index, header.kind) != (self.journal.index, kind) {
             self.diverged();
@@ -141,6 +142,12 @@ impl Runtime {
         self.take_record(into);
         self.journal.index += 1;
         self.notice_end_of_replay();
+    }
+
+    pub fn peek_record(&self, into: &mut [u8]) {
+        let mut replay = self.link.ticket.replay;
+        OutcomeHeader::read(&mut replay, &self.link.arena);
+        replay.read(&self.link.arena, into);
     }
 
     fn take_record(&mut self, into: &mut [u8]) {
@@ -208,6 +215,7 @@ impl Runtime {
 
     /// Whether the journal says that the next choice was made, and left no record.
     pub fn was_usual(&mut self) -> bool {
+        self.end_polls();
         self.journal.index < self.next_record().map_or(self.link.ticket.polled, |header| header.index)
     }
 
@@ -220,9 +228,7 @@ impl Runtime {
         if self.replayed(TURN)? != bytes.len() {
             self.diverged();
         }
-        let mut replay = self.link.ticket.replay;
-        OutcomeHeader::read(&mut replay, &self.link.arena);
-        replay.read(&self.link.arena, &mut bytes);
+        self.peek_record(&mut bytes);
         Some(Turn::decode(bytes))
     }
 
@@ -297,7 +303,8 @@ impl Runtime {
 
     #[inline]
     pub fn notice_end_of_replay(&mut self) {
-        if self.link.berth().is_replaying.load(Relaxed) && !self.journal.awaits_message && !self.has_more_to_replay() {
+        let awaits_message = self.journal.awaits_message || !self.poll_runs.owed.is_empty();
+        if self.link.berth().is_replaying.load(Relaxed) && !awaits_message && !self.has_more_to_replay() {
             self.link.berth().is_replaying.store(false, SeqCst);
         }
     }

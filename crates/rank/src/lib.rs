@@ -16,6 +16,7 @@ mod keyed;
 mod link;
 mod lock_order;
 mod lull;
+mod poll_runs;
 mod polling;
 mod readings;
 mod rerun;
@@ -167,7 +168,10 @@ fn among_visitors<T>(mut wait: impl FnMut(&mut runtime::Runtime) -> Option<T>) -
 #[inline]
 pub fn wait_for_room(has_posted: bool, posted: &dyn Fn(Port) -> bool) -> Option<Port> {
     let mut runtime = under_agent().then(enter)?;
-    (has_posted || runtime.ports.expects_requests).then(|| runtime.wait_for_room(posted)).flatten()
+    runtime.end_polls();
+    (has_posted || runtime.ports.expects_requests || runtime.poll_runs.has_had_any)
+        .then(|| runtime.wait_for_room(posted))
+        .flatten()
 }
 
 /// Says whether other ranks may at any time send requests on the `Ack` lane, for which [`wait_for`] must then watch.

@@ -15,6 +15,7 @@ use crate::journal::Journal;
 use crate::keyed::Keyed;
 use crate::link::Link;
 use crate::lull::Lull;
+use crate::poll_runs::PollRuns;
 use crate::polling::BusyWait;
 use crate::readings::Readings;
 use crate::rerun::Rerun;
@@ -46,6 +47,7 @@ pub(crate) struct Runtime {
     pub keyed: Keyed,
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
+    pub poll_runs: PollRuns,
     pub snapshot_wanted: bool,
     /// What the wanted snapshot waits for.
     pub lull: Option<Lull>,
@@ -335,6 +337,7 @@ impl Runtime {
             keyed: Keyed::default(),
             rerun: Rerun::from_environment(link.ticket.rank),
             busy_wait: BusyWait::default(),
+            poll_runs: PollRuns::default(),
             snapshot_wanted: false,
             lull: None,
             snapshots_barred: false,

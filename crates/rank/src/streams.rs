@@ -116,6 +116,8 @@ impl Runtime {
     #[inline]
     pub fn send(&mut self, port: Port, envelope: Envelope, payload: &[u8]) {
         self.end_busy_wait();
+        self.end_polls();
+        self.poll_runs.sent += 1;
         self.ports.synchronous |= envelope.token != 0 || port.lane == Lane::Ack;
         let index = self.ports.logs.index(port);
         let end = &mut self.ports.logs.all[index];
@@ -271,6 +273,10 @@ impl Runtime {
     #[inline]
     pub fn wait_for(&mut self, port: Port, posted: &dyn Fn(Port) -> bool, began: &mut Option<f64>) -> Option<Port> {
         self.safe_point();
+        self.end_polls();
+        if let Some(owed) = self.owed_port() {
+            return Some(owed);
+        }
         let source = self.ports.sources.index(port);
         loop {
             // The journal is asked again after each wait, since the process may have been restored during it.
@@ -320,6 +326,9 @@ impl Runtime {
 
     #[inline]
     pub fn wait_for_room(&mut self, posted: &dyn Fn(Port) -> bool) -> Option<Port> {
+        if let Some(owed) = self.owed_port() {
+            return Some(owed);
+        }
         let mut has_slept = false;
         loop {
             match self.past_choice() {
@@ -357,6 +366,12 @@ impl Runtime {
     /// With `block`, none means that no choice has been made yet, since another thread wants the runtime.
     pub fn choose(&mut self, wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
         self.safe_point();
+        if block {
+            self.end_polls();
+        }
+        if !self.poll_runs.owed.is_empty() || !block && !self.admit_poll() {
+            return self.owed_port();
+        }
         loop {
             match self.past_choice() {
                 Past::Chose(port) => return Some(port),

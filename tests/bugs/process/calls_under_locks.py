@@ -1,4 +1,4 @@
-"""What the scripts that run calls_under_locks.c share."""
+"""What the scripts that run calls_under_locks.c, or a program with its arguments and output, share."""
 from harness import *
 
 
@@ -15,7 +15,7 @@ def replay(folder, program, way, level, every):
         return f"{way}, {level}: exit code {job.wait(0)}, {job.last_words()}"
 
 
-def replay_all(folder, *cases):
-    program = build(folder, "calls_under_locks.c", "-fopenmp", "-pthread")
+def replay_all(folder, *cases, source="calls_under_locks.c"):
+    program = build(folder, source, "-fopenmp", "-pthread")
     wrong = [problem for case in cases if (problem := replay(folder, program, *case))]
     return not wrong, "; ".join(wrong) or "each outlived two losses"

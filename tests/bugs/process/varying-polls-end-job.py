@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M75. Expected to fail.
+# Bug M75.
 """A program whose main thread polls MPI until another thread is done must outlive a lost rank."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,0 +1,110 @@
+//! Polls of a program that has threads. One may poll until the others are done, so a replay may poll more or less often.
+//!
+//! Each poll keeps its index, and a record stands at either end of a *run*: the polls between two sends, waits or outcomes.
+//! A poll that a replay adds finds nothing and takes no index. Where it leaves a run early, the rest is passed over, and the
+//! messages that those polls took are owed to the next waits and polls. Under `MPI_THREAD_MULTIPLE` each poll is a turn instead.
+
+use std::collections::VecDeque;
+
+use holdfast_shm::{OutcomeHeader, Port};
+use rustix::time::ClockId;
+
+use crate::journal::Past;
+use crate::link::seconds;
+use crate::runtime::Runtime;
+use crate::turns;
+
+/// The kinds of those records. The first has the count of messages sent, since a send takes no index.
+const BEGINNING: u8 = 246;
+const END: u8 = 247;
+/// A replay that only adds polls for so many seconds is waiting for something that it did not wait for at first.
+const PATIENCE: f64 = 600.0;
+/// No pause between two counts for longer, since the whole process may have stood still.
+const PAUSE_MAX: f64 = 1.0;
+
+#[derive(Default)]
+pub(crate) struct PollRuns {
+    is_open: bool,
+    /// From then on the count of polls may decide whether an operation is unfinished, which must not decide what takes an index.
+    pub has_had_any: bool,
+    pub sent: u64,
+    pub owed: VecDeque<Port>,
+    /// The index at which polls were last added: for how long, and when.
+    added: (u64, f64, f64),
+}
+
+impl Runtime {
+    /// Before a poll. False for one that a replay adds.
+    #[inline]
+    pub fn admit_poll(&mut self) -> bool {
+        if !holdfast_image::has_started_threads() || turns::is_recorded().is_some() {
+            return true;
+        }
+        let is_admitted = match self.next_record() {
+            next if self.poll_runs.is_open => {
+                next.is_none_or(|next| (next.index, next.kind) != (self.journal.index, END))
+            }
+            None if self.journal.index >= self.link.ticket.polled => {
+                self.record(BEGINNING, &self.poll_runs.sent.to_le_bytes());
+                self.poll_runs.is_open = true;
+                true
+            }
+            _ => self.enter_recorded_run(),
+        };
+        if !is_admitted {
+            self.add_poll();
+        }
+        is_admitted
+    }
+
+    fn add_poll(&mut self) {
+        let ((index, waited, at), now) = (self.poll_runs.added, seconds(ClockId::Monotonic));
+        let waited = if index == self.journal.index { waited + (now - at).clamp(0.0, PAUSE_MAX) } else { 0.0 };
+        self.poll_runs.added = (self.journal.index, waited, now);
+        if waited > PATIENCE {
+            self.diverged();
+        }
+        rustix::thread::sched_yield();
+    }
+
+    fn enter_recorded_run(&mut self) -> bool {
+        let mut sent = [0; 8];
+        if self.next_record() == Some(OutcomeHeader { index: self.journal.index, kind: BEGINNING, length: 8 }) {
+            self.peek_record(&mut sent);
+            if u64::from_le_bytes(sent) <= self.poll_runs.sent {
+                self.read_replayed(&mut sent);
+                self.poll_runs.is_open = true;
+            }
+        }
+        self.poll_runs.is_open
+    }
+
+    /// Before a send, and before all that takes an index and is no poll.
+    #[inline]
+    pub fn end_polls(&mut self) {
+        if self.poll_runs.is_open || holdfast_image::has_started_threads() && self.enter_recorded_run() {
+            self.leave_run();
+        }
+    }
+
+    fn leave_run(&mut self) {
+        (self.poll_runs.is_open, self.poll_runs.has_had_any) = (false, true);
+        while let Some(next) = self.next_record() {
+            if next.index > self.journal.index {
+                self.journal.index = next.index;
+            } else if next.kind == END {
+                return self.read_replayed(&mut []);
+            } else if let Past::Chose(port) = self.past_choice() {
+                self.poll_runs.owed.push_back(port);
+            }
+        }
+        self.journal.index = self.journal.index.max(self.link.ticket.polled);
+        self.record(END, &[]);
+    }
+
+    /// The port of a message that one of the polls which were passed over has taken.
+    #[inline]
+    pub fn owed_port(&mut self) -> Option<Port> {
+        self.poll_runs.owed.pop_front().inspect(|_| self.journal.awaits_message = true)
+    }
+}
