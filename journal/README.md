@@ -241,6 +241,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M85: a busy daemon that a rank had left held the job for ever](m85-busy-daemon-holds-job.md)
 - [M82: a thread that printed the time every few seconds stopped a replay](m82-sleeping-threads-clock.md)
 - [M100: `MPI_Wtime` was not recorded after another thread's call](m100-timer-after-helper.md)
+- [M110: `MPI_Init_thread` hung if a thread had been started before](m110-thread-before-init.md)
 
 **Hangs and needless halts**
 

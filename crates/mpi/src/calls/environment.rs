@@ -87,6 +87,8 @@ fn start(thread_level: i32) -> Result {
     // script did before this call has been done.
     // SAFETY: stdout is a stream of libc's.
     unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IONBF, 0) };
+    // Threads were not allowed when this call began, so it has yet to take their lock.
+    let _call = runtime::Call::ordered();
     meet()
 }
 
