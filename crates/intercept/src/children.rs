@@ -1,12 +1,13 @@
 //! The calls that start commands and child processes, and those whose effects no replay can repeat or undo, which are named.
 
 use libc::{FILE, c_char, c_int, pid_t, posix_spawn_file_actions_t as Actions, posix_spawnattr_t as Attributes};
+use rustix::fs::FileType;
 use rustix::io::{Errno, Result};
 use std::ffi::CStr;
 
-use crate::files;
 use crate::files::children::{self, Way};
 use crate::kernel::{hidden, interpose, last_error, returned};
+use crate::{Kind, files};
 
 type Strings = *const *mut c_char;
 
@@ -55,7 +56,32 @@ unsafe fn spawning(name: *const c_char, pid: *mut pid_t, spawn: impl FnOnce(*mut
     }
 }
 
+/// Binds a socket by `real`. If it has a path, a replay finds the socket there that the first run has made.
+///
+/// # Safety
+/// As for `bind`.
+unsafe fn binding(address: *const libc::sockaddr, length: libc::socklen_t, real: impl Fn() -> c_int) -> c_int {
+    let attempt = || if real() == 0 { Ok(0) } else { Err(last_error()) };
+    let result = attempt();
+    if !holdfast_rank::recording() || address.is_null() || result == Err(Errno::FAULT) {
+        return returned(result) as c_int;
+    }
+    // SAFETY: the caller says so.
+    let path = match unsafe { std::slice::from_raw_parts(address.cast::<u8>(), length as usize) }.split_first_chunk() {
+        Some((family, path @ [1..=u8::MAX, ..])) if u16::from_ne_bytes(*family) == libc::AF_UNIX as u16 => path,
+        _ => return returned(result) as c_int,
+    };
+    let path = path.split(|&byte| byte == 0).next().unwrap_or_default();
+    let was_bound = holdfast_rank::outcome(Kind::Bound as u8, || [result.is_ok().into()]) == [1];
+    let is_socket = || rustix::fs::lstat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_socket());
+    let is_freed = was_bound && result == Err(Errno::ADDRINUSE) && is_socket() && rustix::fs::unlink(path).is_ok();
+    returned(if is_freed { attempt() } else { result }) as c_int
+}
+
 interpose! {
+    fn bind(socket: c_int, address: *const libc::sockaddr, length: libc::socklen_t) -> c_int =
+        |real| binding(address, length, || real(socket, address, length));
+
     fn fork() -> pid_t = |_| returned(fork_for(Way::Fork)) as pid_t;
 
     fn system(command: *const c_char) -> c_int = |real| {

@@ -49,6 +49,7 @@ enum Kind {
     EarlyOutputs,
     AdoptedOutputs,
     Unmapped,
+    Bound,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

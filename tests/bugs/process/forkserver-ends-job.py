@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M50. Expected to fail.
+# Bug M50.
 """A rank that has used Python's forkserver must replay."""
 import sys
 sys.dont_write_bytecode = True
