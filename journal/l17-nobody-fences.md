@@ -17,6 +17,10 @@ Nor does a launcher fence grants long after its lease, since the copy would take
 **Still open.** A rank's lease does not stop a process that stands still between its look at the clock and its write, and no lease stops a write that a frozen kernel has begun. That is one write, where nobody has fenced.
 The signal was not tried in ranks, where the program owns the handlers and the masks.
 
+**Why no fix closes it.** A writer checks its right, and then writes. It may stand still in between for any time, in its own code or in a kernel, so only the storage can refuse the write. Of a POSIX file system
+that can be asked only by moving the file from under the descriptor, which takes a running process that reaches the file. The open cases are just those that have none. Without direct writes the launcher would be that writer.
+A timer that has the kernel kill a rank whose write outlasts its lease would narrow this, and was not built: it would also kill ranks on a slow disk or after Ctrl-Z, which loses a job under `--protect none`, and after a crash nobody waits for the lease.
+
 **Tests.** In `tests/bugs/power`: `stale-writer-never-fenced.py`, `stopped-launcher-never-fenced.sh` and `stopped-launcher-goes-on.py`. `stale-writer-stops-before-write.py` is expected to fail.
 
 **Cost.** A long run of direct writes waits for the launcher every 4 s, and so pauses without one. Such a `cancel` takes 4 s. No files are served from 6 s after the last news of a majority; the job pauses at 8 s anyway.

@@ -21,5 +21,9 @@ A rank with such a handler, as any in Python, waits for its replicas at each fur
 **Open.** The kernel's locks end with the launcher's process (`lock-lapses-without-launcher.py`), and nothing of the job need be left on that computer to keep them. If the next launcher finds one taken, it says so and
 keeps that file's locks among ranks only. It does not refuse, since the holder is most likely a launcher that stands still.
 
+Where the launcher's computer is lost, no fix is possible: a local file system forgets all locks as it boots, a server gives up those of a lost client, and the job may have no other process that reaches the file.
+Where only the process is lost, another could keep its descriptors. That was not built. It would have to follow the pool to learn of the job's end, and without an answer either lapse, or block the user's next run for good.
+Nor does `attach` refuse a locked file that has changed meanwhile: the last launcher's uncommitted writes, direct writes and children's look the same, and HDF5 locks every file that it writes.
+
 **Attacked** by running two ranks that insert into one SQLite database, and that take turns on one HDF5 file. Both were right.
 The kernel's locks, `EDEADLK` and `EINTR` were attacked only by reading, which found nothing.
