@@ -201,7 +201,12 @@ fn a_dry_run_finds_lost_records_and_damaged_copies() {
         dry_run_of_copies(harm).unwrap_err()
     };
     assert_eq!(dry_run_of_copies(|_| ()), Ok(()));
-    for (prefix, contents) in [("log", ""), ("length", ""), ("kept-", "odd"), ("kept-", "ol"), ("unnamed-", "odd")] {
+    let lose_records = |log: &Path| {
+        let copy = fs::read(log.join("length")).unwrap();
+        fs::write(log.join("log"), "").and(fs::write(log.join("length"), &copy[..copy.len() - 1])).unwrap();
+    };
+    assert!(dry_run_of_copies(lose_records).unwrap_err().contains("damaged"));
+    for (prefix, contents) in [("length", ""), ("kept-", "odd"), ("kept-", "ol"), ("unnamed-", "odd")] {
         assert!(refusal(prefix, contents).contains("damaged"), "{prefix}");
     }
 }

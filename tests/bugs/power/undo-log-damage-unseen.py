@@ -3,14 +3,14 @@
 """One flipped bit in the length of an undo record passes for a torn end. `restart` ignores the rest, and ends with 0 and doubled lines.
 
 CONTROL=1 flips a bit in the record's body instead, which is found. With the argument "cut", the log loses all of its records.
-With "repair", a refusal is not enough."""
+With "repair", a refusal is not enough. With "kept", the bit is in the copy of a file that the job has replaced."""
 import os
 import sys
 import powercut as pc
 
 
 def test(lab):
-    job, archive = ["-n", "3", lab.compile("scribbler.c"), "120", "a"], lab.folder / "archive"
+    job, archive = ["-n", "3", lab.compile("scribbler.c"), "120", "ar" if "kept" in sys.argv else "a"], lab.folder / "archive"
     expected, _ = lab.undisturbed(*job)
     lab.start_pool(3, disks=False)
     lab.run("--checkpoint-every", "1s", "--archive", archive, *job)
@@ -20,6 +20,8 @@ def test(lab):
     logs = list(lab.job.glob(".holdfast-undo-*/*/log"))
     if lab.events("finished") or len(logs) != 1 or logs[0].stat().st_size < 100:
         raise pc.CannotRun("there is no undo log to damage")
+    if "kept" in sys.argv and not (logs := list(logs[0].parent.glob("kept-*"))):
+        raise pc.CannotRun("no file is kept")
     damaged = bytearray(logs[0].read_bytes())
     damaged[20 if os.environ.get("CONTROL") else 2] ^= 1
     logs[0].write_bytes(b"" if "cut" in sys.argv else damaged)

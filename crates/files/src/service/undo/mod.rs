@@ -31,7 +31,7 @@ use crate::wire::{FileId, Request, Status, Target};
 pub(super) use commands::Unlogged;
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
-use record::{DATA, Digest, LENGTH, LOG, Record, note_length};
+use record::{DATA, Digest, LENGTH, LOG, Record, note_length, note_record};
 pub use rollback::roll_back;
 
 /// The start of the name of a folder of undo logs. A job does not see those when it lists its directory.
@@ -380,7 +380,7 @@ impl UndoLog {
         let (bytes, (log, length)) = (record.encode(), &mut self.log);
         let end = *length + bytes.len() as u64;
         let written = log.write_all_at(&bytes, *length).and_then(|()| log.sync_data());
-        written.and_then(|()| note_length(&self.length, end)).inspect_err(|_| {
+        written.and_then(|()| note_record(&self.length, *length, &bytes)).inspect_err(|_| {
             note_length(&self.length, *length).ok();
             log.set_len(*length).ok();
         })?;

@@ -16,7 +16,7 @@ use crate::wire::Status;
 pub(super) const LOG: &str = "log";
 /// The old contents of files, one stretch after another.
 pub(super) const DATA: &str = "data";
-/// How far the log reaches at least, with a checksum. It grows after the log, and shrinks before it.
+/// How far the log reaches at least, with a checksum, and then a copy of it. It grows after the log, and shrinks before it.
 pub(super) const LENGTH: &str = "length";
 const HEADER: usize = 12;
 /// A disk writes this much whole or not at all.
@@ -81,18 +81,25 @@ impl Record {
 
     /// Those of the log in `folder`, each with its offset.
     pub fn read_all(folder: &Path) -> io::Result<Vec<(u64, Record)>> {
-        let (log, mut records, mut at) = (fs::read(folder.join(LOG))?, Vec::new(), 0);
+        let (log, length) = (fs::read(folder.join(LOG))?, fs::read(folder.join(LENGTH))?);
+        let noted = length.first_chunk().map(|it| u64::from_le_bytes(*it));
+        let found = noted.and_then(|noted| {
+            let copy = length.strip_prefix(&encode_length(noted)[..])?;
+            Record::decode_all(&log, noted).or_else(|| Record::decode_all(copy.get(..noted as usize)?, noted))
+        });
+        found.ok_or(io::Error::new(io::ErrorKind::InvalidData, "the undo log is damaged"))
+    }
+
+    /// None unless `log` is sound, and has at least the `noted` length.
+    fn decode_all(log: &[u8], noted: u64) -> Option<Vec<(u64, Record)>> {
+        let (mut records, mut at) = (Vec::new(), 0);
         while let Some((length, checksum)) = header(&log[at..]) {
             let body = log[at + HEADER..].get(..length).filter(|body| crc32fast::hash(body) == checksum);
             let Some(record) = body.and_then(|body| postcard::from_bytes(body).ok()) else { break };
             records.push((at as u64, record));
             at += HEADER + length;
         }
-        let length = fs::read(folder.join(LENGTH))?;
-        let noted = length.first_chunk().map(|it| u64::from_le_bytes(*it)).filter(|it| encode_length(*it) == length);
-        (is_torn(&log, at) && noted.is_some_and(|noted| noted <= at as u64))
-            .then_some(records)
-            .ok_or(io::Error::new(io::ErrorKind::InvalidData, "the undo log is damaged"))
+        (is_torn(log, at) && noted <= at as u64).then_some(records)
     }
 }
 
@@ -103,6 +110,12 @@ fn encode_length(length: u64) -> Vec<u8> {
 /// Replaces what the file [`LENGTH`] says, durably.
 pub(super) fn note_length(file: &File, length: u64) -> io::Result<()> {
     file.write_all_at(&encode_length(length), 0).and_then(|()| file.sync_data())
+}
+
+/// Likewise, for a log that has gained `record` at `offset`.
+pub(super) fn note_record(file: &File, offset: u64, record: &[u8]) -> io::Result<()> {
+    file.write_all_at(record, encode_length(0).len() as u64 + offset)?;
+    note_length(file, offset + record.len() as u64)
 }
 
 /// The size and checksum of a file that is kept whole beside a log.
@@ -161,12 +174,7 @@ mod tests {
 
     #[test]
     fn no_flipped_bit_passes_for_a_torn_end() {
-        let folder = tempfile::tempdir().unwrap();
-        fs::write(folder.path().join(LENGTH), encode_length(0)).unwrap();
-        let read = |log: &[u8]| {
-            fs::write(folder.path().join(LOG), log).unwrap();
-            Record::read_all(folder.path()).map(|records| records.len()).ok()
-        };
+        let read = |log: &[u8]| Record::decode_all(log, 0).map(|records| records.len());
         let [first, second] = ["/one", "/two"].map(|path| Record::Absent(path.into()).encode());
         let log = [&first[..], &second].concat();
         for bit in 0..8 * log.len() {
