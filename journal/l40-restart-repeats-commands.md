@@ -9,17 +9,16 @@ The launcher logs how that was, as for a rank (`undo/commands.rs`). Writes are n
 spares a file that it has not written after all, and one that others have appended to since ([L85](l85-restart-cuts-others-appends.md)).
 Such calls fail once nobody listens. So the listener is a process of its own, which lasts as long as anything that the command has started (`supervisor.rs`).
 
-A command that runs when a set is taken runs again from its start, so the new log inherits its appends. Where the log knows that it lacks some, `restart` stops before it changes anything, until `--force`:
+A command that runs when a set is taken runs again from its start, so the new log inherits its appends. What an earlier one has left in the background does not, so its changes stay. Where the log knows that it lacks some, `restart` stops before it changes anything, until `--force`:
 the command shares that file, began before the first set, appended without a launcher, or could not be supervised (before Linux 5.9, or under another supervisor).
 
-**Tests.** In `tests/bugs/process`: `restart-undoes-commands.py`, `restart-amid-command.py`, `daemon-outlives-archived-job.py` and the four `restart-repeats-*.py`.
+**Tests.** In `tests/bugs/process`: `restart-undoes-commands.py`, `restart-amid-command.py`, `restart-keeps-background-work.py`, `daemon-outlives-archived-job.py` and the four `restart-repeats-*.py`.
 
 **Cost.** Only with `--archive`: a `fork` for each command, and two syncs or more for each name or file that it changes (a script that made 1,300 files took 4.5 s for 0.9). Once for each set, a copy of each old file that it opens for writing, even if it only reads.
 Its calls wait while the launcher is stopped. One of them may fail with `EINTR` if a handler without `SA_RESTART` runs just then, as on a network's file system. A command cannot install a seccomp listener of its own.
 A restart needs the folders in which commands have made files, as it does for ranks. The log's format changed.
 
 **Open.** What a command did before the set at which it was running, other than appending (`restart-repeats-early-change.py`): ranks and other commands may have built on that, and
-putting sets off until no command runs would never archive a job whose ranks always run one. Also what it moves or rewrites after its launcher's end, what it writes through a descriptor from before
-the set if it is in the background, and the calls of 32-bit programs and of `io_uring`.
+putting sets off until no command runs would never archive a job whose ranks always run one. Also what it moves or rewrites after its launcher's end, and the calls of 32-bit programs and of `io_uring`.
 
 **Tried before.** Searching a command's text and scripts for `>>` missed most writers, and caused L85. Comparing files around a command cannot tell its changes from those of other programs.

@@ -141,15 +141,18 @@ impl UndoLog {
     ) -> io::Result<()> {
         unlogged.folder = self.folder.parent().map(Path::to_owned);
         for (id, mut command) in last.into_iter().flat_map(|last| last.commands).chain(unlogged.commands.drain()) {
-            let (mut is_seen, is_awaited) = (!std::mem::take(&mut command.is_unseen), command.is_awaited);
+            // What it has left running would not run again, so its work must stay.
+            if !command.is_awaited {
+                continue;
+            }
+            let mut is_seen = !std::mem::take(&mut command.is_unseen);
             command.opened.clear();
             // It will run again from its start, so what it has appended before the set must go too.
-            command.appends.retain(|_, _| is_awaited);
             for (path, append) in &mut command.appends {
                 append.record = append.is_alone.then(|| self.before_append(path, append.from)).transpose()?;
                 is_seen &= append.is_alone;
             }
-            if !is_seen && is_awaited {
+            if !is_seen {
                 self.note_unseen(&mut command)?;
             }
             self.commands.insert(id, command);
