@@ -50,6 +50,7 @@ enum Kind {
     AdoptedOutputs,
     Unmapped,
     Bound,
+    Exec,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

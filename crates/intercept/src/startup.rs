@@ -6,6 +6,7 @@
 
 use holdfast_files::wire::script::Setting;
 use holdfast_rank::{Hooks, World, stack};
+use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -13,11 +14,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crate::kernel::hidden;
 use crate::other_interfaces::{self, LAYERS};
 use crate::{
-    children, clocks, early_files, files, loaded, openmp, python, random, redirect, staged, stand_in, wrappers,
+    Kind, children, clocks, early_files, files, loaded, openmp, python, random, redirect, staged, stand_in, wrappers,
 };
 
 /// What a script at the launcher arranged for this program.
 static SETTING: OnceLock<Setting> = OnceLock::new();
+
+/// That of the program's first run in this process, if it has executed itself again.
+static FIRST_ENVIRONMENT: OnceLock<BTreeMap<Vec<u8>, Vec<u8>>> = OnceLock::new();
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -63,7 +67,8 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         }
         return;
     }
-    if wrappers::setting().is_some_and(|setting| SETTING.set(setting).is_ok()) || is_program() {
+    let is_again = files::exec::first_environment().is_some_and(|first| FIRST_ENVIRONMENT.set(first).is_ok());
+    if is_again || wrappers::setting().is_some_and(|setting| SETTING.set(setting).is_ok()) || is_program() {
         holdfast_rank::attach();
         return;
     }
@@ -121,8 +126,10 @@ static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usiz
 });
 
 fn after_attach(world: World) {
+    // In a replay, the first run reads ahead no further than this record.
+    FIRST_ENVIRONMENT.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
     files::early::appends::conclude(world.rank);
-    files::start(world.rank, SETTING.get().cloned());
+    files::start(world.rank, SETTING.get().cloned(), FIRST_ENVIRONMENT.get().cloned());
     let has_run_unjoined = wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.
     SETTING.get().inspect(|setting| files::installed::note_scripts_program(setting.is_kept));

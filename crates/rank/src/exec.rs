@@ -26,7 +26,19 @@ pub fn luggage() -> Option<Vec<u8>> {
 
 /// Leaves the streams, and `luggage`, to the next program of this process. No outcome may have been recorded.
 pub fn prepare_exec(luggage: Vec<u8>) {
-    enter().bequeath(true, luggage);
+    enter().bequeath(true, false, luggage);
+    pass_on_descriptors();
+}
+
+/// As [`prepare_exec`], with the place in the journal. The next program must begin by recording an outcome.
+pub fn prepare_exec_again(luggage: Vec<u8>) {
+    let mut runtime = enter();
+    runtime.record_repetitions();
+    runtime.bequeath(true, true, luggage);
+    pass_on_descriptors();
+}
+
+fn pass_on_descriptors() {
     let passed_on =
         descriptors::ALL.into_iter().try_for_each(|it| rustix::io::fcntl_setfd(inherited(it), FdFlags::empty()));
     passed_on.expect("the agent has given them");
@@ -83,15 +95,17 @@ impl Borrowed {
 
 impl Drop for Borrowed {
     fn drop(&mut self) {
-        self.0.bequeath(false, Vec::new());
+        self.0.bequeath(false, false, Vec::new());
     }
 }
 
 impl Runtime {
-    fn bequeath(&self, has_joined: bool, luggage: Vec<u8>) {
+    fn bequeath(&self, has_joined: bool, has_recorded: bool, luggage: Vec<u8>) {
+        let replay = if has_recorded { self.link.ticket.replay } else { self.link.replay_start };
         let bequest = Bequest {
-            // The next process counts its place in the journal from the start, and needs what this one has set aside.
-            ticket: Ticket { replay: self.link.replay_start, ..self.link.ticket.clone() },
+            // Otherwise the next process counts its place in the journal from the start, and needs what this one has set aside.
+            ticket: Ticket { replay, ..self.link.ticket.clone() },
+            journal: has_recorded.then_some((self.journal.index, self.journal.offset, self.journal.early)),
             logs: self.ports.logs.places(),
             sources: self.ports.sources.places(),
             snapshot_wanted: self.snapshot_wanted,
@@ -114,6 +128,9 @@ impl Runtime {
     pub fn inherit(&mut self, bequest: &Bequest) {
         self.ports.logs.resume(&bequest.logs);
         self.ports.sources.resume(&bequest.sources);
+        if let Some(place) = bequest.journal {
+            (self.journal.index, self.journal.offset, self.journal.early) = place;
+        }
         self.snapshot_wanted = bequest.snapshot_wanted;
     }
 }

@@ -29,7 +29,7 @@ mod turns;
 mod unnumbered;
 mod waiting;
 
-pub use exec::{Borrowed, luggage, prepare_exec};
+pub use exec::{Borrowed, luggage, prepare_exec, prepare_exec_again};
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
 pub use holdfast_image::{entry_point, has_started_threads, parent_name, stack, thread_name};

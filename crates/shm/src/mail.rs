@@ -92,6 +92,9 @@ pub struct Bequest {
     pub logs: Vec<(Port, Cursor)>,
     /// Where it reads on each.
     pub sources: Vec<(Port, Cursor)>,
+    /// If it has recorded or replayed: the next index, the bytes so far, and those recorded while some were still to replay.
+    /// Then the replay's cursor has moved on too.
+    pub journal: Option<(u64, Offset, u64)>,
     /// The agent has asked for one, and will not ask again.
     pub snapshot_wanted: bool,
     /// False if the streams have only been borrowed, and the berth is still free.

@@ -221,7 +221,8 @@ static const struct {
 int main(int argc, char **argv) {
     int provided;
     long result = 1;
-    if (!strcmp(argv[1], "again") && argc == 2) execl(argv[0], argv[0], "again", "now", NULL);
+    if (!strcmp(argv[1], "again-open")) make("kept", "");
+    if (!strncmp(argv[1], "again", 5) && argc == 2) execl(argv[0], argv[0], "again", "now", NULL);
     MPI_Init_thread(&argc, &argv, strcmp(argv[1], "critical") ? MPI_THREAD_FUNNELED : MPI_THREAD_MULTIPLE, &provided);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     for (size_t at = 0; at < sizeof CASES / sizeof *CASES; at++)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStringExt;
 
 /// The variables that a command has anyway, or must not have, as long as they keep these values.
-pub(super) struct Environment(BTreeMap<Vec<u8>, Vec<u8>>);
+pub(super) struct Environment(pub BTreeMap<Vec<u8>, Vec<u8>>);
 
 /// LLVM's OpenMP keeps an address and a time in a variable.
 fn variables() -> BTreeMap<Vec<u8>, Vec<u8>> {

@@ -118,6 +118,10 @@ impl Files {
         }
     }
 
+    pub(super) fn stop_following(&mut self) {
+        self.mappings.drain(..).filter_map(|it| it.watched).for_each(|(handle, _)| self.client.close(handle));
+    }
+
     /// For this rank's own write. Without an offset, the file's size has changed.
     pub(super) fn write_to_mappings(&mut self, handle: Handle, offset: Option<u64>, bytes: &[u8]) {
         if self.mappings.is_empty() {

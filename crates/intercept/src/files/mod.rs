@@ -9,6 +9,7 @@ mod descriptors;
 pub(crate) mod direct;
 pub(crate) mod early;
 mod environment;
+pub(crate) mod exec;
 pub(crate) mod filters;
 pub(crate) mod installed;
 pub(crate) mod libraries;
@@ -44,6 +45,7 @@ use crate::kernel::{self, Arguments};
 use crate::{Kind, random};
 use decode::Call;
 use descriptors::{Descriptors, Operation};
+use environment::Environment;
 use names::Verdict;
 use places::Places;
 
@@ -104,7 +106,7 @@ pub(crate) struct Files {
     reported: BTreeSet<String>,
     /// What the next temporary name is made from.
     name_seed: u64,
-    environment: environment::Environment,
+    environment: Environment,
     filters: filters::Filters,
     libraries: libraries::Copies,
     scratch: scratch::Scratch,
@@ -189,7 +191,7 @@ impl Drop for Entered {
     }
 }
 
-pub(crate) fn start(rank: u32, setting: Option<Setting>) {
+pub(crate) fn start(rank: u32, setting: Option<Setting>, first_environment: Option<BTreeMap<Vec<u8>, Vec<u8>>>) {
     let variable = |name| std::env::var_os(name).unwrap_or_default().as_bytes().to_vec();
     let launched_in = variable("HOLDFAST_DIR");
     let here = rustix::process::getcwd([]).map(std::ffi::CString::into_bytes).unwrap_or_default();
@@ -206,7 +208,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>) {
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
-        environment: environment::Environment::at_start(setting.is_some()),
+        environment: first_environment.map_or_else(|| Environment::at_start(setting.is_some()), Environment),
         filters: Default::default(),
         libraries: Default::default(),
         scratch: Default::default(),

@@ -77,6 +77,10 @@ fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
     result
 }
 
+pub(super) fn has_started() -> bool {
+    with_children(|children| children.starts > 0)
+}
+
 fn has_real_children() -> bool {
     use rustix::process::{WaitId, WaitIdOptions as Options, waitid};
     waitid(WaitId::All, Options::EXITED | Options::NOHANG | Options::NOWAIT).is_ok()
@@ -415,7 +419,7 @@ pub(super) fn finish(waits: bool) {
             pause();
         }
     }
-    if waits && with_children(|children| children.starts > 0) {
+    if waits && has_started() {
         await_redirected(&monitors);
     }
     all.iter_mut().for_each(Child::pass_on_output);
