@@ -7,5 +7,6 @@ Readings also change once a replay has given up the order among threads ([M77](m
 
 **Open.** Added readings that advance ever more slowly would save this program, but a loop that waits for the clock would then never end, and the runtime cannot tell the two apart.
 A thread that takes more iterations of a dynamic loop than at first, each of which spins for a millisecond, may need more time than lies before its next recorded reading.
+Such a loop, with the time around it reduced at each step, stopped the job in three of four runs. Only a recorded schedule would save it.
 
 **Test.** `tests/bugs/process/long-wait-ends-job.py` is expected to fail.
