@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use rustix::mount::{MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, mount_change, open_tree};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::thread::{Timespec, UnshareFlags, nanosleep, unshare_unsafe};
 
 use crate::listing::Listing;
 use crate::policy::Access;
@@ -70,15 +70,16 @@ impl Mounts {
         let null = rustix::fs::open(c"/dev/null", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         for mount in self.mounts.iter_mut().filter(|mount| mount.access > Access::Hidden) {
             let attributes = if mount.access == Access::Read { libc::MOUNT_ATTR_RDONLY } else { 0 };
-            mount.original = unless_gone(copy(CWD, &mount.path, attributes))?;
+            mount.original = unless_gone(copy(CWD, &mount.path, attributes), &mount.path)?;
         }
         if self.root < Access::Write {
             set_attributes(CWD, c"/", libc::AT_RECURSIVE, libc::MOUNT_ATTR_RDONLY)?;
         }
-        self.mounts.iter_mut().try_for_each(|mount| unless_gone(mount.attach(&null)).map(drop))?;
+        self.mounts.iter_mut().try_for_each(|mount| unless_gone(mount.attach(&null), &mount.path).map(drop))?;
         let mut covers =
             self.mounts.iter().filter(|it| it.access == Access::Hidden && it.is_folder || it.listing.is_some());
-        covers.try_for_each(|it| unless_gone(set_attributes(CWD, &it.path, 0, libc::MOUNT_ATTR_RDONLY)).map(drop))
+        let seal = |path| set_attributes(CWD, path, 0, libc::MOUNT_ATTR_RDONLY);
+        covers.try_for_each(|it| unless_gone(seal(&it.path), &it.path).map(drop))
     }
 
     fn unshare(&self) -> Result<()> {
@@ -129,9 +130,19 @@ impl Mount {
     }
 }
 
-/// Temporary files come and go between the plan and the mounts.
-fn unless_gone<T>(result: Result<T>) -> Result<Option<T>> {
-    result.map(Some).or_else(|error| if error == Errno::NOENT { Ok(None) } else { Err(error) })
+/// Temporary files come and go between the plan and the mounts. One that goes during a call takes its mounts with it, a
+/// moment before its name, and the kernel then calls the argument invalid.
+fn unless_gone<T>(result: Result<T>, path: &CStr) -> Result<Option<T>> {
+    const LOOKS: u32 = 100;
+    let is_gone = |_| {
+        let _ = nanosleep(&Timespec { tv_sec: 0, tv_nsec: 2_000_000 });
+        rustix::fs::lstat(path).err() == Some(Errno::NOENT)
+    };
+    match result {
+        Err(Errno::NOENT) => Ok(None),
+        Err(Errno::INVAL) if (0..LOOKS).any(is_gone) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 fn set_attributes(at: impl AsFd, path: &CStr, flags: i32, attr_set: u64) -> Result<()> {
@@ -141,5 +152,19 @@ fn set_attributes(at: impl AsFd, path: &CStr, flags: i32, attr_set: u64) -> Resu
     match unsafe { libc::syscall(libc::SYS_mount_setattr, at, path.as_ptr(), flags, &raw const attributes, size) } {
         0 => Ok(()),
         _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_invalid_argument_is_excused_only_if_the_path_has_gone() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, failed) = (text(folder.path()), Err::<(), _>(Errno::INVAL));
+        assert_eq!(unless_gone(failed, &path), Err(Errno::INVAL));
+        folder.close().unwrap();
+        assert_eq!(unless_gone(failed, &path), Ok(None));
     }
 }
