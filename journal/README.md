@@ -156,6 +156,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L70: writes were lost after an open file had exchanged its name](l70-exchanged-file.md)
 - [L71: `sync` and `syncfs` left out what the ranks had not written themselves](l71-syncfs-misses-other-files.md)
 - [L85: `restart` cut back and removed files that a command had only named](l85-restart-cuts-others-appends.md)
+- [L114: coordinators that a `rebuild` had replaced were not fenced while they had a job](l114-old-side-not-fenced.md)
 
 **Security**
 

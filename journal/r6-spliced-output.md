@@ -14,7 +14,7 @@ revival's void covers the stamp, which was checked before. Output that depends o
 **Cost.** The diary's format changed. Such a job cannot go on: it must be cancelled, and restarted from an archive or run again.
 No rollback of the output is possible, since stdout has been read.
 
-**Since then** a history whose job runs on with its launcher [does not give way](s5-copies-of-another-history.md) until that job has ended, so such a job now finishes (`rebuild-spares-the-running-side.py`).
+**Tried.** Letting that history run on until the job had ended left its coordinators [unfenced](l114-old-side-not-fenced.md).
 Once it has given way, or every disk has gone back, no `attach` can be right: a published line depends on a clock reading that the surviving history lacks, and whose place its ranks have filled with another.
 So no execution in that history begins with the output so far. Only the other history's copies could go on, which is what is left of S5.
 

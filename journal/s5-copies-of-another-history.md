@@ -29,11 +29,10 @@ is being resumed ignores an etcd with too few voters to be its own, and is not w
 **Cost.** The formats of records, surveys and the pool's state changed. A running job keeps 16 bytes for each muster. `set-aside/` takes room until the
 operator deletes it, also on a machine that was away for 1,000 jobs. Two histories that both have running jobs and seats stay apart until the operator stops one.
 
-**Second fix.** The copies need not be set aside where their history still works. A seat that serves, and has a job that is not paused and whose launcher is heard, puts off giving way
-to a later era (`Finding::Deferred`). The job ends there with the right output, and then the sides join. Only one side can have the job's launcher, and they exchange no packets meanwhile.
-The test is `rebuild-spares-the-running-side.py`. It costs a pool that stays in two for so long, up to 5 s more for old seats that wake, and a job on the rebuilt side that the user must cancel.
+**Tried.** A side whose job ran on with its launcher put off giving way until that job had ended. The job then ended with the right output, but the old coordinators were not fenced meanwhile,
+so that was undone ([L114](l114-old-side-not-fenced.md)).
 
-**What is left.** No command brings a copy back from `set-aside/`. If the superseded side ran the job on but has no launcher or no majority when the sides meet, and the other has no copy of some rank, the job waits for good.
+**What is left.** No command brings a copy back from `set-aside/`. If the superseded side ran the job on, and the other has no copy of some rank, the job waits for good.
 Cutting such a copy back to the fork was considered: its older checkpoint is gone by then, and its `settled` would vouch for outcomes that it never had.
 No rule can mix the two either. A checkpoint from after the fork has read messages that the surviving history's ranks may never send, and their senders have trimmed what an earlier one would need.
 Only all of the other side's copies together fit, with the output of that side's launcher. To use them is to restart the job from `set-aside/` as from an archive, which no command does yet.

@@ -175,9 +175,6 @@ impl Coordination {
                     self.scout.introduce(address, &machine.spec().address);
                 }
             }
-            Finding::Deferred(why) => {
-                self.complain(format!("{why}; this machine joins it once no job goes on here with its launcher"));
-            }
             Finding::Void(why) => {
                 self.complain(format!("{why}; it ends its ranks, keeps its copies, and joins as a newcomer"));
                 self.scout.add(address);

@@ -11,7 +11,7 @@ use crate::ids::{DiskId, Era, MachineId, Millis, View};
 use crate::lineage::Kinship;
 use crate::machine::{Machine, Standing};
 use crate::marks::mark;
-use crate::pool::{Decree, LauncherState};
+use crate::pool::Decree;
 use crate::survey::Survey;
 
 /// A machine restarts the seat on its disk after finding no living pool for this long. By then a living pool that it
@@ -50,8 +50,6 @@ pub enum Finding {
         why: String,
         fewer_seats: bool,
     },
-    /// The same as [`Finding::Void`], but a job must first end here.
-    Deferred(String),
     /// What this machine knows does not count, for this reason. It must [`Machine::start_over`].
     Void(String),
 }
@@ -171,10 +169,6 @@ impl Seating {
             return Finding::Nothing;
         }
         let why = match machine.handle_survey(&survey.lineage, survey.from, survey.decrees) {
-            Kinship::Supersedes if self.serving && has_attended_job(machine) => {
-                let why = format!("{name} is in era {} of the pool, which has replaced its coordinators", era.number);
-                return Finding::Deferred(why);
-            }
             Kinship::Supersedes => format!(
                 "{name} is in era {} of the pool, which replaced the coordinators that this machine followed",
                 era.number
@@ -311,12 +305,6 @@ fn patrol(machine: &Machine, random: u64) -> Option<MachineId> {
     let lost = |decree: &Decree| if let Decree::Lost(id) = decree { Some(*id) } else { None };
     let lost: Vec<_> = machine.excerpt(0).1.iter().rev().filter_map(lost).take(PATROL_LOST).collect();
     lost.get(random as usize % (2 * lost.len()).max(1)).copied()
-}
-
-/// Whether a job runs on in this history, and its launcher with it. Its output then fits no other, and only here are its copies current.
-fn has_attended_job(machine: &Machine) -> bool {
-    let pool = machine.pool();
-    pool.running().any(|(_, job)| job.launcher_state == LauncherState::Heard && job.pause(&pool.members).is_none())
 }
 
 fn seat_disks(machine: &Machine) -> Vec<DiskId> {

@@ -32,7 +32,8 @@ def scenario(pool):
     time.sleep(3)
     if first.code() is not None or not first.moves(10):
         raise Missed("the launcher's side does not run the job")
-    pool.heal_behind(first, far)
+    for name in far:
+        pool.heal(name)
     last, text = first, ""
     if first.wait(60) == 75:
         note(f"after {first.lines()} lines the launcher says:", first.said(1))

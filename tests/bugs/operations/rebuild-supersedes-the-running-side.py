@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Bug S5. Expected to fail.
-"""Two machines are cut off, and the user rebuilds there, while the other four run the job on. The cut heals while its launcher
-stands still. Every rank has copies on some disk, so the job must be able to go on."""
+"""Two machines are cut off, and the user rebuilds there, while the other four run the job on. The cut heals. Every rank has
+copies on some disk, so the job must be able to go on."""
 import sys
 import time
 
@@ -21,7 +21,8 @@ def scenario(pool):
     job.await_saved(6)
     if pool.ask_on(far[0], "rebuild").returncode != 0:
         raise Missed("the rebuilding was refused")
-    pool.heal_behind(job, far)
+    for name in far:
+        pool.heal(name)
     if job.wait(30) == 0:
         raise Missed("the job ended before the two sides met")
     text, job = job.text(), pool.attach("--go-back", "1")
