@@ -28,6 +28,8 @@ use super::system_calls::{self, Change};
 const RECEIVE: u32 = 0xc050_2100;
 const RESPOND: u32 = 0xc018_2101;
 const NOTIFICATION: usize = size_of::<seccomp_notif>();
+/// So many of a command's threads can wait in a call without a signal's interrupting it.
+const TAKEN_MAX: usize = 256;
 
 /// What a command does.
 pub(super) enum Event {
@@ -188,22 +190,17 @@ fn supervise(launcher: BorrowedFd, (marks, mark): &(File, Vec<u8>)) -> io::Resul
     for (from, to) in [(0, one.min(other)), (one.min(other) + 1, one.max(other)), (one.max(other) + 1, u32::MAX)] {
         (from < to).then(|| close_range(from, to - 1));
     }
-    let (listener, mut mark) = (receive(launcher, RecvFlags::empty())?, Some(mark));
-    loop {
-        let mut watched = [PollFd::new(&listener, PollFlags::IN)];
-        if poll(&mut watched, None).is_ok() && watched[0].revents().contains(PollFlags::HUP) {
-            return Ok(());
-        }
-        let mut words = [0u64; NOTIFICATION / 8];
-        // SAFETY: the kernel writes one notification.
-        let mut take = || unsafe { libc::ioctl(listener.as_raw_fd(), RECEIVE as _, &raw mut words) } == 0;
-        if !watched[0].revents().contains(PollFlags::IN) || !take() {
-            continue;
-        }
+    serve(receive(launcher, RecvFlags::empty())?, launcher, marks, mark);
+    Ok(())
+}
+
+/// Takes each call at once, since a signal would interrupt it until then, and asks the launcher about one after another.
+fn serve(listener: OwnedFd, launcher: BorrowedFd, marks: &File, mark: &[u8]) {
+    let (mut taken, mut waiting) = ([[0u64; NOTIFICATION / 8]; TAKEN_MAX], 0..0);
+    let (mut mark, mut is_asked) = (Some(mark), false);
+    let mut let_go = |words, is_logged: bool| {
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) };
-        let sent = net::send(launcher, words.map(u64::to_ne_bytes).as_flattened(), SendFlags::NOSIGNAL);
-        let is_logged = sent.and_then(|_| retry_on_intr(|| rustix::io::read(launcher, &mut [0]))) == Ok(1);
         if let Some(mark) = mark.take_if(|_| !is_logged && system_calls::appends(&call)) {
             rustix::io::write(marks, mark).and_then(|_| rustix::fs::fdatasync(marks)).ok();
         }
@@ -211,5 +208,31 @@ fn supervise(launcher: BorrowedFd, (marks, mark): &(File, Vec<u8>)) -> io::Resul
         let response = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
         // SAFETY: the kernel reads one response.
         unsafe { libc::ioctl(listener.as_raw_fd(), RESPOND as _, &raw const response) };
+    };
+    loop {
+        let wanted = if waiting.len() < TAKEN_MAX { PollFlags::IN } else { PollFlags::empty() };
+        let mut watched = [PollFd::new(&listener, wanted), PollFd::new(&launcher, PollFlags::IN)];
+        if poll(&mut watched[..=usize::from(is_asked)], None).is_ok() && watched[0].revents().contains(PollFlags::HUP) {
+            return;
+        }
+        let mut words = [0u64; NOTIFICATION / 8];
+        // SAFETY: the kernel writes one notification.
+        let mut take = || unsafe { libc::ioctl(listener.as_raw_fd(), RECEIVE as _, &raw mut words) } == 0;
+        if watched[0].revents().contains(PollFlags::IN) && take() {
+            taken[waiting.end % TAKEN_MAX] = words;
+            waiting.end += 1;
+        }
+        if !watched[1].revents().is_empty() {
+            let_go(taken[waiting.start % TAKEN_MAX], retry_on_intr(|| rustix::io::read(launcher, &mut [0])) == Ok(1));
+            (waiting.start, is_asked) = (waiting.start + 1, false);
+        }
+        while !is_asked && !waiting.is_empty() {
+            let words = taken[waiting.start % TAKEN_MAX];
+            is_asked = net::send(launcher, words.map(u64::to_ne_bytes).as_flattened(), SendFlags::NOSIGNAL).is_ok();
+            if !is_asked {
+                let_go(words, false);
+                waiting.start += 1;
+            }
+        }
     }
 }

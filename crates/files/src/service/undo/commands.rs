@@ -10,12 +10,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{OFlags, RenameFlags};
+use rustix::fs::{Access, OFlags, RenameFlags, access};
+use rustix::io::Errno;
 
 use super::notes::{self, Note};
-use super::record::Record;
+use super::record::{Digest, Record};
 use super::{UndoLog, gone, status};
-use crate::service::paths::Paths;
+use crate::service::paths::{Paths, Place};
 use crate::service::supervisor::Event;
 use crate::service::system_calls::Change;
 use crate::wire::{FileId, Status};
@@ -51,6 +52,13 @@ pub(super) struct Unwritten {
     status: Status,
     /// How many of them have not ended.
     openers: usize,
+    /// What it had when `touch` opened it, which sets only its time.
+    digest: Option<Digest>,
+    is_touched: bool,
+}
+
+fn digest(path: &Path) -> Option<Digest> {
+    Digest::of(&Place::exactly(path).ok()?).ok()
 }
 
 /// The commands in the log in `folder` that have changed files in ways that it cannot undo.
@@ -179,13 +187,19 @@ impl UndoLog {
             Vec::from_iter(appends.filter_map(|(path, it)| it.record.zip(Note::of_end(path, it.from.unwrap_or(0)))));
         for (id, path) in command.opened {
             let Some(file) = self.unwritten.get_mut(&id) else { continue };
-            let traits = |it: Status| (it.id, it.size, it.modified, it.mode);
-            file.openers -= 1;
-            if status(&path).map(traits) != Some(traits(file.status)) {
+            let traits = |it: &Status| (it.id, it.size, it.mode);
+            let has_contents = |now: &Status| {
+                now.modified == file.status.modified || file.digest.is_some_and(|it| digest(&path) == Some(it))
+            };
+            let Some(now) = status(&path).filter(|now| traits(now) == traits(&file.status) && has_contents(now)) else {
                 self.unwritten.remove(&id);
-            } else if file.openers == 0 {
-                notes.push((file.records.start, Note::Unwritten { until: file.records.end }));
-            }
+                continue;
+            };
+            file.openers -= 1;
+            file.is_touched |= now.modified != file.status.modified;
+            let (until, modified) = (file.records.end, now.modified);
+            let note = if file.is_touched { Note::Touched { until, modified } } else { Note::Unwritten { until } };
+            notes.extend((file.openers == 0).then_some((file.records.start, note)));
         }
         notes::write(&self.folder, &notes)
     }
@@ -199,13 +213,31 @@ impl UndoLog {
     }
 
     /// Saves a file that a command may write anywhere.
-    fn before_update(&mut self, command: &mut Supervised, path: PathBuf, found: Status) -> io::Result<()> {
+    fn before_update(
+        &mut self,
+        command: &mut Supervised,
+        path: PathBuf,
+        found: Status,
+        flags: OFlags,
+    ) -> io::Result<()> {
         let (known, is_logged) = (self.end_unwritten(found.id)?, self.changed.contains_key(&found.id));
         let start = self.log.1;
         self.before_change(&path, 0..u64::MAX)?;
-        let first = || (!is_logged).then_some(Unwritten { records: start..self.log.1, status: found, openers: 0 });
+        let first = || {
+            (!is_logged).then_some(Unwritten {
+                records: start..self.log.1,
+                status: found,
+                openers: 0,
+                digest: None,
+                is_touched: false,
+            })
+        };
         if let Some(mut file) = known.or_else(first) {
-            file.status = if file.openers == 0 { found } else { file.status };
+            if file.openers == 0 {
+                // Those are the flags of `touch`. To read all that is opened once more would cost too much.
+                file.digest = flags.contains(OFlags::NOCTTY | OFlags::NONBLOCK).then(|| digest(&path)).flatten();
+                file.status = found;
+            }
             file.openers += usize::from(command.opened.insert(found.id, path).is_none());
             self.unwritten.insert(found.id, file);
         }
@@ -222,6 +254,7 @@ impl UndoLog {
         let found = status(&path);
         let is_logged = found.is_some_and(|it| self.changed.contains_key(&it.id));
         let may_change = match found {
+            Some(_) if access(&path, Access::WRITE_OK) == Err(Errno::ACCESS) => false,
             Some(_) => {
                 path.is_file() && !flags.contains(OFlags::EXCL) && flags.intersects(OFlags::ACCMODE | OFlags::TRUNC)
             }
@@ -244,7 +277,7 @@ impl UndoLog {
             gone::note(&self.folder, [path.clone()])?;
         }
         if let Some(found) = found.filter(|_| !flags.contains(OFlags::TRUNC)) {
-            return self.before_update(command, path, found);
+            return self.before_update(command, path, found, flags);
         }
         command.clear(&path);
         self.before_open(path, flags)
@@ -288,7 +321,7 @@ impl UndoLog {
                 self.before_rename(path, to, flags, is_open)
             }
             Change::Truncate(_, size) => self.before_change(&path, size..u64::MAX),
-            Change::SetMode(_) => self.before_change(&path, 0..0),
+            Change::SetMode(_) => self.before_mode(&path),
         }
     }
 }

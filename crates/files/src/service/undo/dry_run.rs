@@ -66,7 +66,8 @@ impl DryRun {
         self.gone.extend(gone::read(folder));
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
-        for (_, record, note) in records.iter().rev() {
+        // A time alone is put back only where the file is still as the job left it.
+        for (_, record, note) in records.iter().rev().filter(|it| !matches!(it.2, Some(Note::Touched { .. }))) {
             let end = if let Some(Note::Appended { to, .. }) = note { *to } else { u64::MAX };
             self.has_commands |= matches!(record, Record::Command(_));
             let Some(path) = record.paths().first().copied() else { continue };

@@ -51,6 +51,8 @@ pub struct UndoLog {
     data: (File, u64),
     length: File,
     changed: HashMap<FileId, Changed>,
+    /// Those with a record of their mode alone.
+    modes: HashSet<FileId>,
     /// The file that the last request was to create.
     creating: Option<PathBuf>,
     /// Where the records of the last request begin.
@@ -133,6 +135,7 @@ impl UndoLog {
             data,
             length,
             changed,
+            modes: HashSet::new(),
             creating: None,
             last_request: 0,
             unsynced,
@@ -195,9 +198,10 @@ impl UndoLog {
             (Request::Resize { .. } | Request::SetMode { .. } | Request::SetTimes { .. }, Some(file)) => {
                 self.before_change_to(file, 0..0)
             }
-            (&Request::SetMode { target: Target::Path { path, follow }, .. }, _)
-            | (&Request::SetTimes { target: Target::Path { path, follow }, .. }, _) => {
-                let follow = follow || matches!(request, Request::SetMode { .. });
+            (&Request::SetMode { target: Target::Path { path, .. }, .. }, _) => {
+                named(path, true).map_or(Ok(()), |path| self.before_mode(&path))
+            }
+            (&Request::SetTimes { target: Target::Path { path, follow }, .. }, _) => {
                 named(path, follow).map_or(Ok(()), |path| self.before_change(&path, 0..0))
             }
             (&Request::Open { path, flags, .. }, _) => {
@@ -274,6 +278,16 @@ impl UndoLog {
             Name::None => Ok(()),
             Name::Unknown => Err(io::Error::other(UNKNOWN_NAME)),
         }
+    }
+
+    fn before_mode(&mut self, path: &Path) -> io::Result<()> {
+        let Some(status) = status(path) else { return Ok(()) };
+        let is_logged = self.changed.contains_key(&status.id) && !self.unwritten.contains_key(&status.id);
+        if !is_logged && !self.modes.contains(&status.id) {
+            self.append(Record::Mode(path.into(), status.mode))?;
+            self.modes.insert(status.id);
+        }
+        Ok(())
     }
 
     /// Logs the attributes of `path`, and the old contents of `range`.
@@ -369,7 +383,7 @@ impl UndoLog {
         self.write(&record)?;
         self.unsynced.extend(record.changed_folders().map(Path::to_owned));
         self.needed.add(&record);
-        if !matches!(record, Record::Appending { .. } | Record::Mounted(_)) {
+        if !matches!(record, Record::Appending { .. } | Record::Mode(..) | Record::Mounted(_)) {
             record.paths().into_iter().for_each(|path| _ = self.disturb_appends(path));
         }
         Ok(())

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::Record;
 use crate::service::paths::Place;
+use crate::wire::Timestamp;
 
 /// Postcard values, each with its checksum: the offset of a record, and a note that replaces any earlier one.
 pub(super) const NOTES: &str = "notes";
@@ -26,6 +27,8 @@ pub(super) enum Note {
     Unwritten { until: u64 },
     /// It may have been, since.
     Written,
+    /// Like `Unwritten`, but it got this time, which its record of attributes takes back.
+    Touched { until: u64, modified: Timestamp },
 }
 
 impl Note {
@@ -72,13 +75,18 @@ pub(super) fn noted_records(folder: &Path) -> io::Result<Vec<(u64, Record, Optio
     }
     // What is lost may have said `Written`.
     notes.retain(|_, note| rest.is_empty() || matches!(note, Note::Appended { .. }));
-    let mut skipped_until = 0;
+    let (mut skipped_until, mut touched) = (0, None);
     let records = Record::read_all(folder)?.into_iter().filter_map(|(offset, record)| {
         let note = notes.remove(&offset);
-        if let Some(Note::Unwritten { until }) = note {
-            skipped_until = until;
+        if let Some(Note::Unwritten { until } | Note::Touched { until, .. }) = note {
+            (skipped_until, touched) = (until, note.clone().filter(|it| matches!(it, Note::Touched { .. })));
         }
-        (offset >= skipped_until || matches!(record, Record::Mounted(_))).then_some((offset, record, note))
+        match record {
+            _ if offset >= skipped_until => Some((offset, record, note)),
+            Record::Mounted(_) => Some((offset, record, None)),
+            Record::Attributes(..) => Some((offset, record, Some(touched.take()?))),
+            _ => None,
+        }
     });
     Ok(records.collect())
 }

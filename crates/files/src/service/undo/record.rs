@@ -48,6 +48,8 @@ pub(super) enum Record {
     Appending { path: OsString, from: Option<u64> },
     /// A command has changed files in ways that the log lacks.
     Unseen(String),
+    /// A kind and mode. A change to that alone says nothing of the contents, which others may change.
+    Mode(OsString, u32),
 }
 
 impl Record {
@@ -58,6 +60,7 @@ impl Record {
             Record::Moved { from, to } => vec![from.as_ref(), to.as_ref()],
             Record::Absent(path)
             | Record::Attributes(path, _)
+            | Record::Mode(path, _)
             | Record::File { path, .. }
             | Record::Link { path, .. }
             | Record::Folder { path, .. }
@@ -69,7 +72,8 @@ impl Record {
 
     /// The folders in which its request makes or removes a name.
     pub fn changed_folders(&self) -> impl Iterator<Item = &Path> {
-        let keeps_names = matches!(self, Record::Attributes(..) | Record::Contents { .. } | Record::Mounted(_));
+        let keeps_names =
+            matches!(self, Record::Attributes(..) | Record::Mode(..) | Record::Contents { .. } | Record::Mounted(_));
         self.paths().into_iter().filter(move |_| !keeps_names).filter_map(Path::parent)
     }
 
@@ -119,7 +123,7 @@ pub(super) fn note_record(file: &File, offset: u64, record: &[u8]) -> io::Result
 }
 
 /// The size and checksum of a file that is kept whole beside a log.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Digest(u64, u32);
 
 impl Digest {

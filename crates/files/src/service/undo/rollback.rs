@@ -8,11 +8,11 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use holdfast_sandbox::{Access, Policy};
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, renameat, symlinkat, unlinkat};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, renameat, symlinkat, unlinkat, utimensat};
 use rustix::io::Errno;
 
 use super::notes::{Note, ends_with_appended, noted_records};
@@ -94,13 +94,22 @@ fn apply(folder: &Path, record: &Record, note: Option<&Note>, places: &[Place]) 
             open_to_restore(place)?.set_permissions(Permissions::from_mode(*mode))
         }
         Record::Moved { .. } if found.is_none() && kind(&places[1])?.is_some() => Ok(rename(&places[1], place)?),
+        Record::Mode(_, mode) if found == Some(FileType::from_raw_mode(*mode)) => restore_mode(place, *mode),
+        Record::Attributes(_, old) if let Some(Note::Touched { modified, .. }) = note => {
+            if place.stat().is_ok_and(|now| disk::status(now).modified == *modified) {
+                let times = disk::timestamps(old.accessed, old.modified);
+                utimensat(&place.folder, place.name(), &times, AtFlags::SYMLINK_NOFOLLOW).ok();
+                place.open_plain(OFlags::RDONLY).map_or(Ok(()), |file| file.sync_all())?;
+            }
+            Ok(())
+        }
         Record::Attributes(_, old) if found == Some(FileType::from_raw_mode(old.mode)) => {
             let file = open_to_restore(place)?;
             if file.metadata()?.is_file() && file.metadata()?.len() != old.size {
                 file.set_len(old.size)?;
             }
-            file.set_permissions(Permissions::from_mode(old.mode))?;
-            // Only its owner may set a file's times, and others may write to it.
+            // Only its owner may set a file's mode and times, and others may write to it.
+            file.set_permissions(Permissions::from_mode(old.mode)).or_else(unless_owners_right)?;
             rustix::fs::futimens(&file, &disk::timestamps(old.accessed, old.modified)).ok();
             file.sync_all()
         }
@@ -129,6 +138,23 @@ fn remove(place: &Place) -> io::Result<()> {
 
 fn rename(from: &Place, to: &Place) -> Result<(), Errno> {
     renameat(&from.folder, from.name(), &to.folder, to.name())
+}
+
+/// If its user may not change a mode, neither could the job.
+fn unless_owners_right(error: io::Error) -> io::Result<()> {
+    if Errno::from_io_error(&error) == Some(Errno::PERM) { Ok(()) } else { Err(error) }
+}
+
+/// Does not open the file for writing, since it may be a program that runs.
+fn restore_mode(place: &Place, mode: u32) -> io::Result<()> {
+    let found = File::from(place.open(OFlags::PATH, Mode::empty())?);
+    let now = found.metadata()?;
+    if now.mode() == mode || !now.is_file() && !now.is_dir() {
+        return Ok(());
+    }
+    let name = format!("/proc/self/fd/{}", found.as_raw_fd());
+    fs::set_permissions(name, Permissions::from_mode(mode)).or_else(unless_owners_right)?;
+    place.open_plain(OFlags::RDONLY).map_or(Ok(()), |file| file.sync_all())
 }
 
 /// The job may have taken away its own permission. The file's first record puts the mode right.
