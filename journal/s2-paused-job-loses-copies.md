@@ -13,14 +13,10 @@ copy is from a ready holder: only then is the journal known to be whole.
 
 **Tests.** `operations/paused-job-loses-copies.py`, also with `stranded`; four scripts in the simulator's `pauses`.
 
-**Cost.** Two decrees and two frames are new. Nothing is repaired while the coordinators have no majority, since nobody can be named a holder.
+**Cost.** Two decrees and two frames are new.
 
 **Attacked** with about 1,000 simulated pauses of five kinds, with losses, power cuts and damage aimed at the repairs and rescues. None gave a wrong result, and single losses 15 s apart lost no job.
-One showed [S16](s16-paused-rank-without-holders.md). `operations/no-majority-repairs-nothing.py` shows what is left.
-
-**Without a majority** a rank now has three copies to lose and not two, with its [own machine's](s11-last-checkpoint.md#the-restart). Repair itself is not impossible there, and has not been built. Nobody can be named a holder, but a copy
-need not be: an own copy is not either, and is offered and judged afterwards. What stands in the way is that the replacements cannot join. Machines that have not joined would have to find out by themselves which holders are dead,
-exchange a job's frames with members, and keep copies on a disk that the pool has never seen, which `review_copies` sets aside.
+One showed [S16](s16-paused-rank-without-holders.md).
 
 **Tried and undone: `chaos` that strikes during repairs,** as long as a copy is left. A machine that a repair needs is given up 2 s later, and half the faults then met one.
 The tutorial's run with faults took over 100 s on a busy host, and its test ran out of time. So `chaos` waits for repairs as it did, unless it is given `--overlap`.
@@ -28,3 +24,29 @@ That was not the only cause: on cores that other tests shared, that run did not 
 So `make test` now runs the tutorial's test alone, with its limit and workload unchanged.
 
 Later, on busy hosts, the test was silent for 38 to 73 s of its 102, and 38 to 52 s on the build before. The run with faults took 12 to 50 s of that: each fault costs about 2 s, and a starved job meets more of them.
+
+## Without a majority
+
+Nobody can be named a holder then, and replacements cannot join. So three losses, however far apart, still lost a rank.
+
+**Fix.** Hinted handoff (`keep/hints.rs`). A machine that has had no news of a majority for 4 s tells its neighbours, and those with the same ranks, which copies it has and how many more it could take.
+So does one that cannot join, if its disk has nothing of the job. A member whose job has paused, and who hears of no other copy of a rank, hands its own to one of them, members first.
+
+A hint needs no proof of its own. It is what the sender's disk had, with the log cut where it is settled, and is offered and judged as an [own copy](s11-last-checkpoint.md#the-restart) is. So a wrong guess that a machine is dead
+costs only disk. It is deleted once a later checkpoint is saved. A disk that the pool has never seen is not set aside if it has only hints, and those are of the job's history.
+
+**What failed** at first, in the simulator:
+
+- A hint had only the saved checkpoint. The commit that had waited all through the outage was entered when the majority returned, and made it old. It now has the provisional one too.
+- The machine with a hint was made a new holder of that rank, and the pool does not count a holder that is not ready. Now any holder offers a saved checkpoint that the pool has not heard of, once the rank is stranded.
+- A machine that had only stood still took part as soon as it woke, and had then heard of nobody. Only the time that it is awake counts now.
+
+**Tests.** `operations/no-majority-repairs-nothing.py`; `members_replace_lost_copies_without_a_majority` and `machines_that_cannot_join_replace_lost_copies` in the simulator.
+
+**Cost.** Two frames and a field in records. Without a majority each machine sends about 35 small frames a second. A member may keep a third machine's copies until the next checkpoint, as in any repair; a newcomer those of three.
+A hint lacks the determinants that were not yet settled, so a job that is rescued from one may halt for `--go-back`.
+
+**Attacked** with 4,000 drawn seeds, over which were laid an outage of the coordinators, three losses, pauses or restarts in one copyset, newcomers, and power cuts during the handoff. 1,889 came to a hint, and none of those broke a promise.
+
+**What is left.** Only members hand copies on. A machine that has yet to join has no address that others know, and one that has restarted has a disk that no current log has reviewed.
+So once no running member has a rank, its copies are not replaced any more (`recovery/newcomers-pass-no-hints-on.sh`).

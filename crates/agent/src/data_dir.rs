@@ -199,6 +199,7 @@ mod tests {
             rank: Rank(rank),
             own: None,
             is_own_copy: false,
+            is_hint: false,
             journal: None,
             checkpoints: None,
             settled: 7,

@@ -6,11 +6,13 @@ use std::collections::VecDeque;
 
 use crate::event::{Activity, Event, Progress};
 use crate::hearsay::Rumour;
+use crate::host::Checkpoints;
 use crate::ids::*;
 use crate::journal::{Journal, Piece};
 use crate::lineage::Lineage;
 use crate::manifest::{Manifest, Parcel};
 use crate::pool::{Decree, Ending};
+use crate::provenance::Provenance;
 use crate::slack::Slacks;
 use crate::write_numbers::Writes;
 
@@ -98,6 +100,10 @@ pub enum JobFrame {
     QueryReplica { rank: Rank, epoch: Epoch },
     /// The answer.
     Replica { rank: Rank, epoch: Epoch, replica: Box<Replica> },
+    /// While there is no majority: the sender has copies of these ranks, and could take so many more.
+    Stock { ranks: Vec<Rank>, room: u32 },
+    /// To such a machine, from one that has heard of no other copy.
+    Hint(Box<Hint>),
     /// Down the tree.
     Call(Call),
     /// Up the tree, to the call of this number.
@@ -341,4 +347,16 @@ pub struct Replica {
     pub relied_on: Stamp,
     /// The rank could start from this, with all of its outcomes.
     pub is_whole: bool,
+}
+
+/// A rank's checkpoints, and its journal as far as that is settled.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hint {
+    pub rank: Rank,
+    pub checkpoints: Checkpoints,
+    pub journal: Journal,
+    /// As in a [`Claim`](crate::pool::Claim).
+    pub settled: Stamp,
+    pub relied_on: Stamp,
+    pub provenance: Provenance,
 }

@@ -225,6 +225,8 @@ pub struct Record {
     pub own: Option<(Epoch, Writes)>,
     /// The rank ran here, and this is the copy of its checkpoint and log that the pool does not count.
     pub is_own_copy: bool,
+    /// It is such a copy, but was handed to this machine while there was no majority.
+    pub is_hint: bool,
     /// What the records so far lack of it.
     pub journal: Option<Piece>,
     /// None if they have not changed.

@@ -23,9 +23,9 @@ const PROBABLE_DEADLOCK_AFTER: Millis = 15_000;
 /// So many generations are waited for first. The snapshots of the first may be older than the wait.
 const TRIES: u32 = 2;
 /// A holder has a rank's last checkpoint until the next is saved.
-const GENERATIONS: u64 = 2;
+pub(crate) const GENERATIONS: u64 = 2;
 /// Logs leave this much of the disk, or an eighth of what they could have, to records and coordinators.
-const RESERVE: u64 = 256 << 20;
+pub(crate) const RESERVE: u64 = 256 << 20;
 /// What checkpoints need is reckoned from the largest image, and may be far too much. So a disk that has room for one
 /// image is tried after this long in any case, and twice as late each time.
 const RETRY_ANYWAY: Millis = 600_000;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S2. Expected to fail.
+# Bug S2.
 """Three of the five coordinators are off. Meanwhile the machines of the other copyset go one at a time, each replaced at
 once. When the coordinators are back, the job must go on."""
 import sys

@@ -75,6 +75,10 @@ impl Keep {
         }
     }
 
+    pub(super) fn is_coming(&self, parcel: Parcel) -> bool {
+        self.storing.contains(&parcel) || self.deferred.contains_key(&parcel)
+    }
+
     fn has_obsolete_parcel(&self, rank: Rank) -> bool {
         let first = Parcel { rank, ..Parcel::default() };
         let parcels = [&self.stored, &self.storing].map(|all| all.range(first..).take_while(|it| it.rank == rank));

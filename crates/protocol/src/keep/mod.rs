@@ -2,6 +2,7 @@
 
 mod deposit;
 mod fetching;
+mod hints;
 mod histories;
 mod last_checkpoint;
 mod message_cache;
@@ -25,6 +26,8 @@ use crate::pool::{Holder, Job, Origin, Post, Testimony};
 use crate::provenance::Provenance;
 use crate::write_numbers::Writes;
 use fetching::Deferred;
+use hints::Handoff;
+pub(crate) use hints::SILENCE;
 use histories::Source;
 pub(crate) use own_copies::Original;
 use own_copies::OwnCopy;
@@ -60,6 +63,8 @@ struct Estate {
     offered: Option<Parcel>,
     seal: Option<Seal>,
     repair: Option<Repair>,
+    /// Since when the rank has needed it, while the pool does not count it.
+    needed_since: Option<Millis>,
     /// How much of the journal is on disk, and the `settled` that is.
     written: Option<(Mark, Stamp)>,
     /// The `settled` that the disk has at least, whatever comes of the writes under way.
@@ -110,6 +115,7 @@ pub(crate) struct Keep {
     /// Of ranks that run or ran here, and that it does not hold; and when the disk may have room for those again.
     own_copies: BTreeMap<Rank, OwnCopy>,
     own_room_at: Millis,
+    handoff: Handoff,
     /// Of ranks that ran here, until the pool has heard of them.
     last_checkpoints: BTreeMap<Rank, Manifest>,
     /// The writes that those depend on.
@@ -387,13 +393,17 @@ impl Keep {
         self.offer_own_copies(context);
         self.apply_seals();
         self.advance_repairs(context);
+        self.write_changes(context.now, storage);
+        self.answer_seals(context);
+        self.tidy_parcels(context, storage);
+    }
+
+    fn write_changes(&mut self, now: Millis, storage: &mut dyn Storage) {
         // One rewrite at a time, so that seals which come together share it.
-        let may_write = self.answered >= self.replacing && self.failed_at.is_none_or(|at| context.now >= at + 1_000);
+        let may_write = self.answered >= self.replacing && self.failed_at.is_none_or(|at| now >= at + 1_000);
         if self.reshaped && may_write {
             self.persist(storage);
         }
-        self.answer_seals(context);
-        self.tidy_parcels(context, storage);
     }
 
     fn apply_seals(&mut self) {

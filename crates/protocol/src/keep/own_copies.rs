@@ -47,10 +47,16 @@ pub(super) struct OwnCopy {
     ticket: u64,
     /// Set while it waits to fetch again. No seal waits for it meanwhile.
     retry_at: Option<Millis>,
-    needed_since: Option<Millis>,
+    /// The rank did not run here: its copy was handed off (`hints.rs`), by this machine unless that was before a restart.
+    pub is_hint: bool,
+    pub handed_by: Option<MachineId>,
 }
 
 impl OwnCopy {
+    pub fn hint(estate: Estate, from: MachineId) -> OwnCopy {
+        OwnCopy { estate, is_hint: true, handed_by: Some(from), ..OwnCopy::default() }
+    }
+
     pub fn parcels(&self) -> impl Iterator<Item = Parcel> + '_ {
         self.estate.parcels().chain(self.next.iter().copied())
     }
@@ -79,6 +85,9 @@ impl Keep {
             let post = context.post(*rank);
             if !copy.estate.following {
                 (copy.epoch, copy.next) = (None, Vec::new());
+            }
+            if copy.is_hint {
+                return copy.estate.checkpoints.usable.generation >= context.job.saved_generation(*rank);
             }
             post.host().is_none_or(|host| host == context.me) || post.is_idle() || !post.is_secure()
         });
@@ -149,7 +158,7 @@ impl Keep {
     }
 
     /// The checkpoint of an own copy that a restore could use, if any.
-    fn own_checkpoint(&self, context: &Context, rank: Rank) -> Option<&Manifest> {
+    pub(super) fn own_checkpoint(&self, context: &Context, rank: Rank) -> Option<&Manifest> {
         let Estate { checkpoints, journal, settled, relied_on, .. } = &self.own_copies.get(&rank)?.estate;
         let alone = checkpoints.provisional.iter().filter(|(of, _)| *of == ALONE).map(|(_, manifest)| manifest);
         alone.chain([&checkpoints.usable]).find(|manifest| {
@@ -163,16 +172,21 @@ impl Keep {
         self.own_checkpoint(context, rank).is_some()
     }
 
+    /// So is a copy offered that a new holder has, as from a hint, and that the pool has not heard of.
     pub(super) fn offer_own_copies(&mut self, context: &mut Context) {
         let wait = if context.job.spec.wait_for_copies.is_some() { 0 } else { OFFER_AFTER };
-        let mut ranks = Vec::new();
-        for (&rank, copy) in &mut self.own_copies {
-            let is_needed = context.job.needs_another_copy(rank, context.members);
-            copy.needed_since = is_needed.then(|| copy.needed_since.unwrap_or(context.now));
-            let is_due = copy.needed_since.is_some_and(|since| context.now >= since + wait);
+        let (job, members, mut ranks) = (context.job, context.members, Vec::new());
+        let own = self.own_copies.iter_mut().map(|(rank, copy)| (rank, &mut copy.estate));
+        for (&rank, estate) in own.chain(&mut self.estates) {
+            let is_needed = job.needs_another_copy(rank, members) && !context.post(rank).counts_on(context.me, members);
+            estate.needed_since = is_needed.then(|| estate.needed_since.unwrap_or(context.now));
+            let is_due = estate.needed_since.is_some_and(|since| context.now >= since + wait);
             ranks.extend(is_due.then(|| (rank, context.post(rank).epoch)));
         }
-        ranks.retain(|(rank, _)| self.has_own_copy(context, *rank));
+        ranks.retain(|(rank, _)| {
+            let claim = self.claim(*rank);
+            self.has_own_copy(context, *rank) || claim.settled > 0 && job.has_saved_checkpoint(&claim)
+        });
         if !ranks.is_empty() {
             context.propose(JobDecree::OwnCopies { holder: context.me, ranks });
         }

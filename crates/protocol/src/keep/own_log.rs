@@ -60,6 +60,7 @@ impl OwnLog {
             rank,
             own: Some(own),
             is_own_copy: false,
+            is_hint: false,
             journal,
             checkpoints: None,
             settled: self.settled,

@@ -23,7 +23,11 @@ impl Keep {
                 continue;
             }
             let estate = match record.is_own_copy {
-                true => &mut keep.own_copies.entry(record.rank).or_default().estate,
+                true => {
+                    let copy = keep.own_copies.entry(record.rank).or_default();
+                    copy.is_hint = record.is_hint;
+                    &mut copy.estate
+                }
                 false => keep.estates.entry(record.rank).or_default(),
             };
             record.journal.into_iter().for_each(|piece| estate.journal.extend(piece));
@@ -38,9 +42,9 @@ impl Keep {
         let replace = std::mem::take(&mut self.reshaped) || self.appends >= APPENDS;
         self.tidy &= !replace;
         let (mut records, first) = (Vec::new(), if replace { 0 } else { self.lines });
-        let held = self.estates.iter_mut().map(|(rank, estate)| (*rank, estate, false));
-        let own = self.own_copies.iter_mut().map(|(rank, copy)| (*rank, &mut copy.estate, true));
-        for (rank, estate, is_own_copy) in held.chain(own) {
+        let held = self.estates.iter_mut().map(|(rank, estate)| (*rank, estate, false, false));
+        let own = self.own_copies.iter_mut().map(|(rank, copy)| (*rank, &mut copy.estate, true, copy.is_hint));
+        for (rank, estate, is_own_copy, is_hint) in held.chain(own) {
             estate.durable = estate.durable.min(estate.settled);
             let written = estate.written.replace((estate.journal.tip(), estate.settled)).filter(|_| !replace);
             let journal = estate.journal.piece_after(written.map(|(tip, _)| tip));
@@ -51,6 +55,7 @@ impl Keep {
                     rank,
                     own: None,
                     is_own_copy,
+                    is_hint,
                     journal,
                     checkpoints,
                     settled: estate.settled,

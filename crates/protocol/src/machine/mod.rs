@@ -2,6 +2,7 @@
 
 mod corruption;
 mod departure;
+mod handoff;
 mod membership;
 mod retention;
 mod stalls;
@@ -72,6 +73,8 @@ pub struct Machine {
     unrepaired_since: BTreeMap<(JobId, (Rank, Epoch)), Millis>,
     /// When it last had no seat, or one that served, or no news of a majority that does without it.
     seat_was_sound_at: Millis,
+    /// The first and the last tick of the time that it has been awake without news of a majority.
+    adrift: Option<(Millis, Millis)>,
     disk_full_since: Option<Millis>,
     /// When the disk was last taken to be full, and how long it is then left alone.
     disk_retry: Option<(Millis, Millis)>,
@@ -101,6 +104,7 @@ impl Machine {
             counting_since: BTreeMap::new(),
             unrepaired_since: BTreeMap::new(),
             seat_was_sound_at: now,
+            adrift: None,
             disk_full_since: None,
             disk_retry: None,
         }
@@ -303,7 +307,7 @@ impl Machine {
     /// A packet from another node. One from a machine that has departed is dropped.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
         // A machine that keeps asking to join has not heard that it has, and may be deaf.
-        if !matches!(packet.frame, Frame::Propose(Decree::Join(_))) {
+        if !matches!(packet.frame, Frame::Propose(Decree::Join(_)) | Frame::Job(_, JobFrame::Stock { .. })) {
             self.detector.heard(&mut self.node, from);
         }
         match packet.frame {
@@ -373,6 +377,9 @@ impl Machine {
         let ticking = now >= self.next_tick;
         if ticking || self.shaken {
             self.tend_membership(now, host);
+        }
+        if ticking {
+            self.tend_handoff(now, host);
         }
         if ticking {
             self.next_tick = now + self.detector.tick_every();

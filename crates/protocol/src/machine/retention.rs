@@ -16,7 +16,10 @@ impl Machine {
             if job.is_some_and(|job| job.ending.is_some()) {
                 return true;
             }
-            let job = job.filter(|_| pool.members.has_seen_disk(disk) && !share.keep.has_lost_records());
+            share.keep.note_joined();
+            // Hints are taken by machines that cannot join yet.
+            let is_expected = pool.members.has_seen_disk(disk) || share.keep.has_only_hints();
+            let job = job.filter(|_| is_expected && !share.keep.has_lost_records());
             if job.map_or(!share.keep.is_empty(), |job| share.keep.forget_other_histories(job)) {
                 host.set_aside(*id);
             }
@@ -108,6 +111,7 @@ mod tests {
             rank,
             own: None,
             is_own_copy: false,
+            is_hint: false,
             journal: None,
             checkpoints: None,
             settled: 1,

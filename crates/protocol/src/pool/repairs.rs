@@ -40,6 +40,13 @@ impl Post {
         self.holders.iter().filter(|it| self.has_copy(it)).filter_map(|it| members.heir_to_disk(it.machine)).collect()
     }
 
+    /// Whether `machine` is one of them, and its copy is no last checkpoint.
+    pub(crate) fn can_be_copied_from(&self, machine: MachineId, members: &Members) -> bool {
+        self.disks_with_copy(members).contains(&machine)
+            && !self.unsound.contains(&machine)
+            && !self.has_unused_last_checkpoint()
+    }
+
     /// Whether `holder` is to copy it from those.
     pub(crate) fn awaits_copy_at(&self, holder: MachineId) -> bool {
         self.runs_nowhere() && self.repairs.contains(&Repair { holder, is_done: false })

@@ -69,6 +69,13 @@ pub(super) fn witnesses<'a>(post: &'a Post, members: &'a Members) -> impl Iterat
     ready.chain(post.former_holders.iter().copied()).filter_map(|holder| members.heir_to_disk(holder))
 }
 
+impl Post {
+    /// Whether `machine` is one of those.
+    pub(crate) fn counts_on(&self, machine: MachineId, members: &Members) -> bool {
+        witnesses(self, members).any(|witness| witness == machine)
+    }
+}
+
 fn has_disk(post: &Post, members: &Members) -> bool {
     witnesses(post, members).any(|witness| !post.unsound.contains(&witness))
 }
@@ -121,7 +128,7 @@ impl Job {
     pub(super) fn count_own_copies(&mut self, holder: MachineId, ranks: &[(Rank, Epoch)], members: &Members) {
         for &(rank, epoch) in ranks.iter().filter(|_| members.is_live(holder)) {
             let post = self.posts.get_mut(rank.0 as usize).filter(|post| post.epoch == epoch);
-            let post = post.filter(|post| post.host().is_none() && !post.is_on_disk_of(holder, members));
+            let post = post.filter(|post| post.host().is_none() && !post.counts_on(holder, members));
             post.into_iter().for_each(|post| post.former_holders.push(holder));
         }
     }

@@ -45,13 +45,8 @@ impl Share {
                 }
             }
             JobFrame::Outcomes { batch, stamp, recipients, warning, pieces } => {
-                self.keep.handle_outcomes(
-                    context,
-                    from,
-                    Testimony { batch, recipients, warning, received_as: context.me },
-                    stamp,
-                    pieces,
-                );
+                let testimony = Testimony { batch, recipients, warning, received_as: context.me };
+                self.keep.handle_outcomes(context, from, testimony, stamp, pieces);
             }
             JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
             JobFrame::Rumours(rumours) => self.grapevine.handle_rumours(context, from, &rumours),
@@ -67,6 +62,8 @@ impl Share {
             JobFrame::Replica { rank, epoch, replica } => {
                 self.keep.handle_replica(context, host, (rank, epoch, from), *replica)
             }
+            JobFrame::Stock { ranks, room } => self.keep.handle_stock(context.now, from, ranks, room),
+            JobFrame::Hint(hint) => self.keep.handle_hint(context, host, from, *hint),
             JobFrame::Call(call) => self.roll_call.handle_call(context, call),
             JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),
             JobFrame::Hurry => self.roll_call.hurry(context),

@@ -100,3 +100,27 @@ fn a_rank_that_loses_both_holders_in_a_pause_is_saved_again() {
         scenario.with(At(at + 20_000), Destroy(HostOf(0))).with(At(at + 25_000), Burst(vec![Join; 3]))
     });
 }
+
+fn without_majority(seed: u64, machines: usize) -> Scenario {
+    let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, machines, machines as u32) };
+    scenario.jobs[0].program.rounds = 150;
+    scenario.with(At(4_000 + 37 * seed), StoreOutage(70_000))
+}
+
+#[test]
+fn members_replace_lost_copies_without_a_majority() {
+    let campaign = completes(|seed| {
+        let victims = [HostOf(8), HolderOf(8, 0), HolderOf(8, 1)].into_iter().zip((10_000..).step_by(15_000));
+        victims.fold(without_majority(seed, 9), |scenario, (victim, at)| scenario.with(At(at), Destroy(victim)))
+    });
+    assert!(campaign.marks.contains_key("decree OwnCopies"));
+}
+
+/// No member is left, and in the end the newcomers lose power too.
+#[test]
+fn machines_that_cannot_join_replace_lost_copies() {
+    completes(|seed| {
+        let scenario = lose_in_turn(without_majority(seed, 3), 2, 10_000);
+        if seed % 2 == 0 { scenario } else { scenario.with(At(55_000), PowerCut(1_000)) }
+    });
+}
