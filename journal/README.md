@@ -97,6 +97,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R72: a job that came before its machines had no kind of processor](r72-job-without-a-kind.md)
 - [R73: a checkpoint could not be restored after a script's program had replayed from its start](r73-script-replayed-then-restored.md)
 - [R110: a job could fail to start just as another pool of the computer was removed](r110-start-fails-as-a-pool-ends.md)
+- [R111: a time that is read after a varying number of polls may not replay](r111-time-after-varying-polls.md)
 
 **Saved checkpoints were deleted or abandoned**
 

@@ -11,3 +11,6 @@ crashed, and the job ended with code 134.
 **Test.** `tests/bugs/process/script-replayed-then-restored.py`.
 
 **Cost.** None.
+
+**Attacked** with some 600 random sequences of three to six faults, on programs in C, C++, Fortran and Python, with and without scripts: kills before, after and during checkpoints and replays, lost machines, drains, `suspend`, `attach` and `restart`.
+No restore failed and no answer was wrong. They found [R110](r110-start-fails-as-a-pool-ends.md) and [R111](r111-time-after-varying-polls.md).

@@ -120,7 +120,9 @@ pub fn send_more(port: Port, payload: &[u8]) {
 pub fn next(port: Port) -> Envelope {
     let mut runtime = enter();
     let envelope = runtime.next(port);
-    runtime.note_message();
+    if !std::mem::take(&mut runtime.poll_runs.is_counted) {
+        runtime.note_message();
+    }
     hooks::count_message();
     drop(runtime);
     hooks::after_receive();

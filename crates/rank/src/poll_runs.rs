@@ -29,6 +29,8 @@ pub(crate) struct PollRuns {
     pub has_had_any: bool,
     pub sent: u64,
     pub owed: VecDeque<Port>,
+    /// The next message is one of those, which were counted for the clocks where the first run had taken them.
+    pub is_counted: bool,
     /// The index at which polls were last added: for how long, and when.
     added: (u64, f64, f64),
 }
@@ -96,6 +98,7 @@ impl Runtime {
                 return self.read_replayed(&mut []);
             } else if let Past::Chose(port) = self.past_choice() {
                 self.poll_runs.owed.push_back(port);
+                self.note_message();
             }
         }
         self.journal.index = self.journal.index.max(self.link.ticket.polled);
@@ -105,6 +108,9 @@ impl Runtime {
     /// The port of a message that one of the polls which were passed over has taken.
     #[inline]
     pub fn owed_port(&mut self) -> Option<Port> {
-        self.poll_runs.owed.pop_front().inspect(|_| self.journal.awaits_message = true)
+        self.poll_runs
+            .owed
+            .pop_front()
+            .inspect(|_| (self.journal.awaits_message, self.poll_runs.is_counted) = (true, true))
     }
 }
