@@ -249,6 +249,10 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M82: a thread that printed the time every few seconds stopped a replay](m82-sleeping-threads-clock.md)
 - [M100: `MPI_Wtime` was not recorded after another thread's call](m100-timer-after-helper.md)
 - [M110: `MPI_Init_thread` hung if a thread had been started before](m110-thread-before-init.md)
+- [M130: under `--protect global`, late ranks waited a minute for a checkpoint that could not come](m130-global-wait-in-vain.md)
+- [M131: a file that is made before joining cannot be mapped for writing afterwards](m131-early-file-cannot-be-mapped.md)
+- [M132: a restored rank read its own later updates of a file that it had opened before joining](m132-early-store-updated-twice.md)
+- [M133: a job that has mapped an input stands still without a launcher](m133-mapped-input-needs-launcher.md)
 
 **Hangs and needless halts**
 

@@ -26,3 +26,5 @@ For a loss before that, the replay and its children are refused an append to a f
 A repeated append is missed if another process has just written the file, or the child has left the rank's group or environment. Calls without libc are not seen.
 
 **Attacked** with a write that only the first process makes, which stopped the replay ([M46](m46-early-habits-stop-replay.md)), and with `logging` and `tempfile`, which work.
+The second fix was attacked with each `--protect` on one to three machines, 48 ranks, staggered starts, `holdfast check`, and a kill, crash, drain or launcher's kill during the wait. That found
+[M130](m130-global-wait-in-vain.md) and [M132](m132-early-store-updated-twice.md). Also, a short job now pauses where too few disks have room, as a long one always has.

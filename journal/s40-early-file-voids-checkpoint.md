@@ -16,3 +16,4 @@ appended to its contents, are recorded, since they may hold a time. So its later
 Refusing the snapshot would leave such jobs without checkpoints also where all machines share the file.
 
 **Attacked** with a log that is named by the process id and a replay from the start, which works.
+So do new HDF5, zip and temporary files that are open across a restore. A later mapping does not: see [M131](m131-early-file-cannot-be-mapped.md).

@@ -129,7 +129,7 @@ fn after_attach(world: World) {
     // In a replay, the first run reads ahead no further than this record.
     FIRST_ENVIRONMENT.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
     files::early::appends::conclude(world.rank);
-    files::start(world.rank, SETTING.get().cloned(), FIRST_ENVIRONMENT.get().cloned());
+    let updates_machine_file = files::start(world.rank, SETTING.get().cloned(), FIRST_ENVIRONMENT.get().cloned());
     let has_run_unjoined = wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.
     SETTING.get().inspect(|setting| files::installed::note_scripts_program(setting.is_kept));
@@ -147,7 +147,8 @@ fn after_attach(world: World) {
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };
     // What it has done so far is unrecorded, so it must not be done again once the job has gone on.
     if has_run_unjoined {
-        holdfast_rank::await_checkpoint();
+        // But a restored process would read its own later updates, whereas a replay may make that file anew.
+        holdfast_rank::await_checkpoint(!updates_machine_file);
     }
 }
 

@@ -263,6 +263,8 @@ pub struct Call {
     pub computing: bool,
     /// Likewise: full logs may be waiting for a rank that computes, or for a recovery.
     pub backlogged: bool,
+    /// Likewise: a rank has failed to take a snapshot, and has none for a generation.
+    pub unsavable: bool,
     /// What the last round found going on.
     pub activity: Activity,
     /// Each machine is to say how idle it has been.
@@ -286,6 +288,8 @@ pub struct Tally {
     pub unreplicated: bool,
     /// A rank has no snapshot for the ordered generation.
     pub unpledged: bool,
+    /// And has failed to take one.
+    pub unsavable: bool,
     /// A rank's checkpoint of that generation is not at its holders yet.
     pub unsealed: bool,
     /// A log is filling, or a snapshot is left over from a generation that a loss broke off.
@@ -320,6 +324,7 @@ impl Tally {
         self.insecure |= other.insecure;
         self.unreplicated |= other.unreplicated;
         self.unpledged |= other.unpledged;
+        self.unsavable |= other.unsavable;
         self.unsealed |= other.unsealed;
         self.wants_generation |= other.wants_generation;
         self.computing |= other.computing;

@@ -136,8 +136,7 @@ pub trait Processes {
     fn awaits_checkpoint(&self, _rank: Rank) -> bool {
         false
     }
-    /// Ends such a wait.
-    fn note_saved(&mut self, _rank: Rank) {}
+    fn end_wait_for_checkpoint(&mut self, _rank: Rank) {}
     /// Stops or lets run all processes, present and future.
     fn freeze(&mut self, frozen: bool);
     /// Lets a rank run as far as the snapshot that it has been asked for, even while the others are frozen.

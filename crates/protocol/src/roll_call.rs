@@ -281,6 +281,7 @@ impl RollCall {
             // A rank that waits to be saved will be, unless a replay must end first. That may itself wait for the logs.
             computing: tally.computing || tally.unsettled || tally.insecure && !tally.replaying && !tally.unreplayed,
             backlogged: tally.backlogged || tally.unsettled || tally.insecure,
+            unsavable: tally.unsavable,
             activity: tally.progress.activity,
             wants_slacks,
         };

@@ -19,8 +19,8 @@ pub fn defer_snapshots(is_deferred: bool) {
 }
 
 /// Waits until a checkpoint of this process is saved, so that no replay will begin before here. It gives up if the process
-/// cannot be saved, or after a minute.
-pub fn await_checkpoint() {
+/// cannot be saved, or after a minute; and at once unless one `is_wanted`.
+pub fn await_checkpoint(is_wanted: bool) {
     /// The key of the record that a process has gone on without one. Its replay may not be saved before it has caught up.
     const WENT_ON: u64 = 1;
     const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -28,7 +28,7 @@ pub fn await_checkpoint() {
     if enter().link.ticket.journal.is_none() || crate::earlier_record(WENT_ON).is_some() {
         return;
     }
-    enter().link.berth().awaits_checkpoint.store(true, SeqCst);
+    enter().link.berth().awaits_checkpoint.store(is_wanted, SeqCst);
     for _ in 0..LOOKS_MAX {
         let mut runtime = enter();
         runtime.safe_point();

@@ -409,7 +409,7 @@ impl Processes for Job {
         self.processes.get(&rank).is_some_and(|it| made(&self.arena).berth(it.berth).awaits_checkpoint.load(SeqCst))
     }
 
-    fn note_saved(&mut self, rank: Rank) {
+    fn end_wait_for_checkpoint(&mut self, rank: Rank) {
         let Some(process) = self.processes.get(&rank) else { return };
         made(&self.arena).berth(process.berth).awaits_checkpoint.store(false, SeqCst);
     }

@@ -143,11 +143,13 @@ fn unsigned(offset: i64) -> Result<u64> {
 
 impl Files {
     /// Takes over standard input if it `is_input` of the job, and names the files that were opened too early for us.
-    pub(super) fn review_inherited(&mut self, is_input: bool) {
+    /// True if one of those is open for both reading and writing.
+    pub(super) fn review_inherited(&mut self, is_input: bool) -> bool {
         let null = rustix::fs::makedev(1, 3);
         if is_input && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == null) {
             self.bind(0, Description::new(Backing::Input(VecDeque::new()), libc::O_RDONLY)).ok();
         }
+        let mut updates_any = false;
         // Programs open few files before MPI_Init, and the lowest numbers are given out first.
         for descriptor in (0..32).filter_map(|number| borrowed(number).ok()) {
             let Ok(flags) = rustix::fs::fcntl_getfl(descriptor) else { continue };
@@ -155,6 +157,7 @@ impl Files {
                 |stat: rustix::fs::Stat| FileType::from_raw_mode(stat.st_mode).is_file() && stat.st_nlink > 0;
             if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && rustix::fs::fstat(descriptor).is_ok_and(is_named_file)
             {
+                updates_any |= flags.contains(OFlags::RDWR);
                 let link = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
                 let path = std::fs::read_link(link).unwrap_or_default();
                 self.report(format!(
@@ -164,6 +167,7 @@ impl Files {
                 ));
             }
         }
+        updates_any
     }
 
     /// Gives `backing` a descriptor.

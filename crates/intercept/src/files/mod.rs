@@ -191,7 +191,12 @@ impl Drop for Entered {
     }
 }
 
-pub(crate) fn start(rank: u32, setting: Option<Setting>, first_environment: Option<BTreeMap<Vec<u8>, Vec<u8>>>) {
+/// True if the process has a file of its machine's open for both reading and writing.
+pub(crate) fn start(
+    rank: u32,
+    setting: Option<Setting>,
+    first_environment: Option<BTreeMap<Vec<u8>, Vec<u8>>>,
+) -> bool {
     let variable = |name| std::env::var_os(name).unwrap_or_default().as_bytes().to_vec();
     let launched_in = variable("HOLDFAST_DIR");
     let here = rustix::process::getcwd([]).map(std::ffi::CString::into_bytes).unwrap_or_default();
@@ -221,9 +226,10 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, first_environment: Opti
     };
     files.adopt_outputs();
     files.note_stray(strays::look(), true);
-    files.review_inherited(rank == 0);
+    let updates_machine_file = files.review_inherited(rank == 0);
     setting.into_iter().for_each(|setting| files.take_on(setting));
     *lock().expect("nothing has used files yet").files = Some(files);
+    updates_machine_file
 }
 
 /// Carries out any system call, and those on the job's files at the launcher.

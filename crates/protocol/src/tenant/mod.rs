@@ -467,6 +467,7 @@ impl Tenant {
             unsettled: starting || self.has_crashed() || self.moving.is_some(),
             insecure: !post.is_secure() && !self.needs_generation(context, around),
             unpledged: pledge.is_none(),
+            unsavable: pledge.is_none() && self.warned.is_some(),
             unsealed: pledge.is_none_or(|(_, kept)| !kept),
             wants_generation: self.needs_generation(context, around)
                 || self.needs_trim(context, around)

@@ -101,6 +101,10 @@ impl Tenant {
         let grace = context.job.turn_at_ledger();
         // Nobody is said to have caught up until all have, which is never while losses come faster than replays end.
         let is_late = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 + grace;
+        if !may_go_alone && around.call.unsavable {
+            // No generation can be saved, so a rank that awaits one would wait in vain.
+            around.host.end_wait_for_checkpoint(self.rank);
+        }
         let is_awaited = around.host.awaits_checkpoint(self.rank);
         let overdue =
             (is_late || is_awaited) && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
@@ -251,7 +255,7 @@ impl Tenant {
         around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
         (self.saved_at, self.saved_away) = (context.now, self.destination(context).is_some());
         around.saved = true;
-        around.host.note_saved(self.rank);
+        around.host.end_wait_for_checkpoint(self.rank);
         holders.retain(|holder| *holder != context.me);
         if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
             let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());
