@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/thread-before-init-hangs.py`.
 
 **Cost.** None.
+
+**Attacked** with a thread or a pool of processes from before `MPI_Init`, under both kinds of protection, and by reading, which found nothing.

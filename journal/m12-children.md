@@ -36,3 +36,4 @@ Some jobs now stop that used to repeat a child's writes, even where that did no 
 **Attacked** by running a program that drives its filter step by step, which the first fix broke: [M24](m24-filters-run-late.md).
 Also by 24 small Python programs, each compared with MPICH after a replay from the start, and by seven kills and a drain of two ranks that start three children at each step, with a checkpoint each second.
 Timeouts, `poll`, `asyncio`, threads, pools without files, imports that start children, 50 MB of output and the two ranks were right. The rest is [M51](m51-unrecorded-children.md), [M52](m52-child-awaits-its-rank.md) and [M53](m53-child-and-open-files.md).
+The naming of lost files was tried with listings, logs, HDF5 and temporary files from before joining, on machines without the job's directory. Only a file that was truly lost was named.

@@ -11,3 +11,5 @@
 **Limits.** The server and its workers run again, as [other children without a transcript](m51-unrecorded-children.md) do, and bar checkpoints while they live. The socket's folder must be on the rank's machine.
 
 **Test.** `tests/bugs/process/forkserver-ends-job.py`.
+
+**Attacked** by killing a rank that had used a pool of `forkserver` or of `spawn`. Both replay.
