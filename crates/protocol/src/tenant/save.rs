@@ -101,11 +101,7 @@ impl Tenant {
         let grace = context.job.turn_at_ledger();
         // Nobody is said to have caught up until all have, which is never while losses come faster than replays end.
         let is_late = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 + grace;
-        if !may_go_alone && around.call.unsavable {
-            // No generation can be saved, so a rank that awaits one would wait in vain.
-            around.host.end_wait_for_checkpoint(self.rank);
-        }
-        let is_awaited = around.host.awaits_checkpoint(self.rank);
+        let is_awaited = self.review_wait(context, around);
         let overdue =
             (is_late || is_awaited) && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
         let Some(draft) = &mut self.draft else {
@@ -151,6 +147,14 @@ impl Tenant {
             self.pack(context, around, Some(order.generation));
         }
         self.seal_draft(context, around);
+    }
+
+    /// Whether the rank waits for a checkpoint. The wait is ended if that takes a generation, and none can be saved.
+    fn review_wait(&self, context: &Context, around: &mut Surroundings) -> bool {
+        if context.job.spec.protect == Protect::Global && around.call.unsavable {
+            around.host.end_wait_for_checkpoint(self.rank);
+        }
+        around.host.awaits_checkpoint(self.rank)
     }
 
     /// A pause may last for days, and the process of an exposed rank is all that there is of it. No snapshot could be saved
