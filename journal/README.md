@@ -186,7 +186,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X19: a job could read the data folder of another pool's agent on its computer](x19-other-pools-data-folder.md)
 - [X20: a link that one job left had the next one granted `~/.ssh`](x20-planted-links-in-options.md)
 - [X21: a machine could take back a job's `--hide`](x21-data-folder-undoes-hide.md)
-- [X40: a job in the home folder can make a login file](x40-login-file-in-home.md)
+- [X40: a job in the home folder could make a login file](x40-login-file-in-home.md)
 - [X41: a private file that appears later is not hidden from a running rank](x41-later-private-file.md)
 - [X42: the stack's canary followed from the time of the launch](x42-canary-from-launch-time.md)
 - [X65: an agent without slots gave other machines what its user had hidden](x65-head-agent-ignores-hide.md)

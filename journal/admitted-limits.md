@@ -47,7 +47,7 @@ and each was reproduced. Many have been fixed since: the [known issues](../READM
 | 53 | What `restart` repeats or cannot undo | Stdout is narrowed: L11. **Open** for commands: L40. A swap of folders is said, and the restart refused. See also L42 |
 | 54 | Eager sends, the order of sums, shared windows | No bug: MPI allows them |
 | 55 | A hostile archive | Narrowed by X5; **open**: X15 |
-| 56 | Keys, the environment, `.bash_login`, the network | Keys are fixed: X6. Ranks need the environment and commands the network. **Open**: X40 |
+| 56 | Keys, the environment, `.bash_login`, the network | Keys are fixed: X6. Ranks need the environment and commands the network. The login file is fixed: X40 |
 | 57 | Later private files; other data folders; old kernels | **Open**: X41, X19. A kernel's lack is said |
 | 58 | `--plain-bulk`, `--metrics`, a site's etcd | No bug: each is the user's choice. X7 bounds the port |
 | 59 | The canary and Python's seeds | Children are fixed: X14. **Open**: X42 |

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use crate::policy::{Access, Grants, OWN_PREFIX, Policy, entries, resolved, unless_absent};
 use crate::private_files::is_closed;
+use crate::process::Support;
 
 /// How the folder of a local pool begins, which holds that pool's secret.
 pub const LOCAL_POOL_PREFIX: &str = "holdfast-pool-";
@@ -102,9 +103,32 @@ impl Policy {
         Ok(policy)
     }
 
-    /// A warning if the job may write in a home folder itself, where the kernel cannot refuse a new name.
+    /// The home folders in which the job may write, but for those in which anybody may.
+    pub fn writable_homes(&self) -> impl Iterator<Item = &Path> {
+        let is_temporary = |home: &Path| TEMPORARY.iter().any(|folder| resolved(folder.as_ref()) == home);
+        self.homes.iter().map(PathBuf::as_path).filter(move |it| self.access(it) == Access::Write && !is_temporary(it))
+    }
+
+    /// Whether a sandbox may lack the right to make `path`. Landlock cannot except a name, such as `.bash_login`, from a
+    /// folder. So that right is withheld in a writable home folder and in those round it, whose rights it would inherit.
+    pub fn withholds_making(&self, path: &Path) -> bool {
+        self.writable_homes().any(|home| self.writable().any(|it| home.starts_with(it) && path.starts_with(it)))
+    }
+
+    /// A warning if the job may write in a home folder itself, where its sandboxes are refused new names.
+    pub fn guarded_home(&self) -> Option<String> {
+        let home = self.writable_homes().next().filter(|_| Support::here().is_ok_and(|it| it.landlock))?;
+        Some(format!(
+            "the job may write in {}, where its commands are refused new hidden files, and its ranks' children any new \
+             file outside the present subfolders; give it a directory of its own",
+            home.display()
+        ))
+    }
+
+    /// A warning if the job may write in a home folder itself, and the kernel cannot refuse a new name there.
     pub fn exposed_home(&self) -> Option<String> {
-        let home = self.homes.iter().find(|home| self.access(home) == Access::Write)?;
+        let home =
+            self.homes.iter().find(|home| self.access(home) == Access::Write && self.guarded_home().is_none())?;
         Some(format!(
             "the job may write in {}, so its commands can make hidden files there that a shell would run; give it a \
              directory of its own",

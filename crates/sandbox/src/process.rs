@@ -154,9 +154,10 @@ impl Sandbox {
                 listings.extend(Listing::of(home, policy)?.map(|listing| (home.clone(), listing)));
             }
         }
+        let homes = Vec::from_iter(policy.writable_homes());
         Ok(Sandbox {
             mounts: support.mounts.then(|| Mounts::plan(&rules, listings)),
-            ruleset: if support.landlock { ruleset::build(&rules, support.mounts, scopes)? } else { None },
+            ruleset: if support.landlock { ruleset::build(&rules, &homes, support.mounts, scopes)? } else { None },
             folder: CString::new(folder.as_os_str().as_bytes())?,
         })
     }

@@ -17,8 +17,10 @@ const LATEST: ABI = ABI::V9;
 const NAME_SERVICES: [&str; 4] = ["/run/nscd", "/run/systemd/resolve", "/run/systemd/userdb", "/var/lib/sss/pipes"];
 
 /// None if the kernel has no Landlock. Unless hidden paths are `covered` by mounts, the rules go round them.
+/// Nothing can be made directly in the `homes`.
 pub(crate) fn build(
     rules: &BTreeMap<PathBuf, Access>,
+    homes: &[&Path],
     covered: bool,
     scopes: BitFlags<Scope>,
 ) -> io::Result<Option<OwnedFd>> {
@@ -38,7 +40,7 @@ pub(crate) fn build(
                 {
                     rights.remove(AccessFs::ResolveUnix);
                 }
-                allowed.push((path.clone(), rights));
+                allow_around_homes(path, rights, homes, rules, &mut allowed);
             }
         }
     }
@@ -52,6 +54,25 @@ pub(crate) fn build(
         ruleset = ruleset.add_rule(PathBeneath::new(file, rights)).map_err(io::Error::other)?;
     }
     Ok(ruleset.into())
+}
+
+fn allow_around_homes(
+    path: &Path,
+    rights: BitFlags<AccessFs>,
+    homes: &[&Path],
+    rules: &BTreeMap<PathBuf, Access>,
+    all: &mut Vec<(PathBuf, BitFlags<AccessFs>)>,
+) {
+    use AccessFs::{MakeDir, MakeFifo, MakeReg, MakeSock, MakeSym};
+    if !homes.iter().any(|home| home.starts_with(path)) {
+        return all.push((path.into(), rights));
+    }
+    all.push((path.into(), rights & !(MakeDir | MakeFifo | MakeReg | MakeSock | MakeSym)));
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    let folders = entries.filter(|entry| entry.file_type().is_ok_and(|it| it.is_dir())).map(|entry| entry.path());
+    for folder in folders.filter(|folder| !rules.contains_key(folder)) {
+        allow_around_homes(&folder, rights, homes, rules, all);
+    }
 }
 
 fn allow_around_hidden(path: &Path, rules: &BTreeMap<PathBuf, Access>, all: &mut Vec<(PathBuf, BitFlags<AccessFs>)>) {

@@ -8,7 +8,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use holdfast_sandbox::{Groups, Policy, Sandbox};
 use rustix::fs::{FlockOperation, MemfdFlags, flock, memfd_create};
@@ -59,15 +59,27 @@ impl Commands {
         let output = [unnamed_file()?, unnamed_file()?];
         shell.stdin(input).stdout(held(&output[0])?).stderr(held(&output[1])?);
         let report = terms.as_ref().map(|terms| terms.report.clone());
-        let supervisor = terms.and_then(|terms| Supervisor::start(&mut shell, terms).ok());
-        let child = self.groups.spawn(&mut shell);
-        drop(shell);
-        let supervised = supervisor.and_then(Supervisor::follow);
+        let (child, supervised) = self.spawn_supervised(shell, terms);
         if let Some(report) = report.filter(|_| supervised.is_none()) {
             child.iter().for_each(|_| report(Event::Unseen));
             report(Event::Ended);
         }
         Ok(Running { child: child?, output, supervised })
+    }
+
+    /// Starts `command`, which is in its sandbox. It has a supervisor if there are `terms`, or if it needs names made.
+    pub fn spawn_supervised(
+        &self,
+        mut command: Command,
+        terms: Option<Terms>,
+    ) -> (io::Result<Child>, Option<Supervised>) {
+        let making = self.policy.writable_homes().next().map(|_| self.policy.clone());
+        let unlogged = || Some(Terms { report: Arc::new(drop), mark: (unnamed_file().ok()?, Vec::new()) });
+        let terms = terms.or_else(|| making.as_ref().and_then(|_| unlogged()));
+        let supervisor = terms.and_then(|terms| Supervisor::start(&mut command, terms).ok());
+        let child = self.groups.spawn(&mut command);
+        drop(command);
+        (child, supervisor.and_then(|it| it.follow(making)))
     }
 
     /// Ends its input, and waits for it.

@@ -126,7 +126,7 @@ impl Errands {
         self.start(rank, move || {
             let mut command = command?;
             Sandbox::surround(&mut command, &commands.policy)?;
-            let (script, progress) = Script::start(command, rank == 0, commands.groups.clone())?;
+            let (script, progress) = Script::start(command, rank == 0, &commands)?;
             Ok(scripts.put_back(rank, script, progress, &commands))
         });
     }

@@ -11,6 +11,7 @@ mod input;
 mod kernel_locks;
 mod locking;
 mod locks;
+mod making;
 mod nameless;
 mod open_files;
 mod paths;
@@ -116,12 +117,13 @@ impl FileService {
         let mut limit = getrlimit(Resource::Nofile);
         limit.current = limit.maximum;
         setrlimit(Resource::Nofile, limit).ok();
+        let actions = policy.guarded_home().map(Action::Notice).into_iter().collect();
         Self {
             streams: HashMap::new(),
             files: OpenFiles::new(policy.clone()),
             errands: Errands::new(policy, wake),
             input: Input::new(),
-            actions: VecDeque::new(),
+            actions,
             notices: HashSet::new(),
             now: 0,
             witness: None,

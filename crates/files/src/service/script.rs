@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{self, Pid, PidfdFlags};
 
+use super::commands::Commands;
 use super::disk;
 use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reached, SOCKET_VARIABLE, Setting};
 use crate::wire::{FileId, frame};
@@ -32,13 +33,15 @@ pub(super) struct Script {
 
 impl Script {
     /// Runs `command` until it starts the MPI program or ends. Only the script that `has_input` reads the launcher's.
-    pub fn start(mut command: Command, has_input: bool, groups: Groups) -> io::Result<(Script, Progress)> {
+    pub fn start(mut command: Command, has_input: bool, commands: &Commands) -> io::Result<(Script, Progress)> {
         let mut name = [0; 8];
         rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
         let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
         command.env(SOCKET_VARIABLE, name).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = groups.spawn(command.stdin(if has_input { Stdio::inherit() } else { Stdio::null() }))?;
+        command.stdin(if has_input { Stdio::inherit() } else { Stdio::null() });
+        let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
+        let (mut child, groups) = (commands.spawn_supervised(command, None).0?, commands.groups.clone());
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
         let mut streams = vec![id_at_launcher(0)];
         for pipe in pipes.iter().flatten() {
@@ -46,7 +49,6 @@ impl Script {
             streams.push(Some(disk::status(rustix::fs::fstat(pipe)?).id));
         }
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
-        let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
         let mut script =
             Script { child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
         let reached = script.await_program(listener, &streams)?;

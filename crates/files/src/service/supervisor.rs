@@ -14,6 +14,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 
+use holdfast_sandbox::Policy;
 use libc::{seccomp_notif, sock_filter};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
@@ -23,6 +24,7 @@ use rustix::net::{
 };
 use rustix::process::{self, Pid, WaitOptions};
 
+use super::making::Maker;
 use super::system_calls::{self, Change};
 
 const RECEIVE: u32 = 0xc050_2100;
@@ -87,12 +89,14 @@ impl Supervisor {
     }
 
     /// For when the `Command` has been spawned and dropped. None if it has no filter, as under another supervisor.
-    pub fn follow(self) -> Option<Supervised> {
+    /// The names that its sandbox withholds are made by the policy for `making`.
+    pub fn follow(self, making: Option<Policy>) -> Option<Supervised> {
         let (listener, report) = (receive(self.socket.as_fd(), RecvFlags::DONTWAIT).ok(), self.report.clone());
         let has_filter = listener.is_some();
+        let maker = making.and_then(|policy| Some(Maker::new(policy, listener.as_ref()?.try_clone().ok()?)));
         let relay = move || {
             if has_filter {
-                self.relay();
+                self.relay(maker);
             }
             drop(self.socket);
             retry_on_intr(|| process::waitpgid(self.group, WaitOptions::empty())).ok();
@@ -101,11 +105,12 @@ impl Supervisor {
         Some(Supervised { listener: listener?, report })
     }
 
-    fn relay(&self) {
+    fn relay(&self, mut maker: Option<Maker>) {
         let mut bytes = [0; NOTIFICATION];
         while retry_on_intr(|| rustix::io::read(&self.socket, &mut bytes)) == Ok(NOTIFICATION) {
             // SAFETY: it consists of integers.
-            match Change::of(&unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) }) {
+            let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
+            match Change::of(&call) {
                 Ok(Some(change)) => {
                     let (logged, wait) = channel();
                     (self.report)(Event::Changes(change, logged));
@@ -115,6 +120,8 @@ impl Supervisor {
                 // The call will fail, or its process is gone.
                 Ok(None) | Err(_) => {}
             }
+            // The supervisor's own response then comes too late, and fails.
+            maker.iter_mut().for_each(|maker| maker.answer(&call));
             retry_on_intr(|| net::send(&self.socket, &[0], SendFlags::NOSIGNAL)).ok();
         }
         (self.report)(Event::Ended);

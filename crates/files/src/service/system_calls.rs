@@ -27,6 +27,16 @@ pub(super) enum Change {
     SetMode(Vec<u8>),
 }
 
+/// What a call would put under a name, with the mode or the flags that it has for that.
+pub(super) enum Entry {
+    File(OFlags, u32),
+    Folder(u32),
+    Node(u32),
+    Symlink(Vec<u8>),
+    Link { to: Vec<u8>, follow: bool },
+    Renamed(Vec<u8>, u32),
+}
+
 /// Which of a call's arguments name a file.
 #[derive(Clone, Copy)]
 enum Name {
@@ -122,6 +132,11 @@ struct Caller {
 }
 
 impl Caller {
+    fn of(notification: &seccomp_notif) -> io::Result<Caller> {
+        let (folder, arguments) = (format!("/proc/{}", notification.pid), notification.data.args);
+        Ok(Caller { memory: File::open(format!("{folder}/mem"))?, folder, arguments })
+    }
+
     fn text(&self, argument: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; libc::PATH_MAX as usize];
         let length = self.memory.read_at(&mut bytes, self.arguments[argument])?;
@@ -150,8 +165,7 @@ impl Caller {
 
 impl Change {
     pub fn of(notification: &seccomp_notif) -> io::Result<Option<Change>> {
-        let (folder, arguments) = (format!("/proc/{}", notification.pid), notification.data.args);
-        let caller = Caller { memory: File::open(format!("{folder}/mem"))?, folder, arguments };
+        let (caller, arguments) = (Caller::of(notification)?, notification.data.args);
         let open = |name, flags: u32| {
             let change = |path| Change::Open(path, OFlags::from_bits_retain(flags));
             caller.path(name).map(|path| (flags & WRITING != 0).then(|| change(path)))
@@ -174,5 +188,42 @@ impl Change {
             Call::Truncate(name, at) => Change::Truncate(caller.path(name)?, arguments[at]),
             Call::SetMode(name) => Change::SetMode(caller.path(name)?),
         }))
+    }
+}
+
+impl Entry {
+    /// With its path. None if the call makes no name.
+    pub fn of(notification: &seccomp_notif) -> Option<(Vec<u8>, Entry)> {
+        let (caller, word) = (Caller::of(notification).ok()?, |at: usize| notification.data.args[at] as u32);
+        let path = |name| caller.path(name).ok();
+        let file = |flags, mode| {
+            (flags & libc::O_CREAT as u32 != 0).then(|| Entry::File(OFlags::from_bits_retain(flags), mode))
+        };
+        let (name, entry) = match call_of(notification)? {
+            Call::Open(name, at) => (name, file(word(at), word(at + 1))?),
+            Call::OpenHow => {
+                let mut how = [[0; 8]; 3];
+                caller.memory.read_exact_at(how.as_flattened_mut(), caller.arguments[2]).ok()?;
+                let [flags, mode, resolve] = how.map(u64::from_ne_bytes);
+                (Name::At(0), file(flags as u32, mode as u32).filter(|_| resolve == 0)?)
+            }
+            #[cfg(target_arch = "x86_64")]
+            Call::Create => (Name::Path(0), file((libc::O_WRONLY | libc::O_CREAT) as u32, word(1))?),
+            Call::Rename(from, to, flags) => (to, Entry::Renamed(path(from)?, flags.map_or(0, word))),
+            Call::Make(name) => match (name, c_long::from(notification.data.nr)) {
+                (_, libc::SYS_mkdirat) => (name, Entry::Folder(word(2))),
+                (_, libc::SYS_mknodat) => (name, Entry::Node(word(2))),
+                (_, libc::SYS_linkat) => {
+                    let follow = word(4) & libc::AT_SYMLINK_FOLLOW as u32 != 0;
+                    (name, Entry::Link { to: path(Name::At(0))?, follow })
+                }
+                #[cfg(target_arch = "x86_64")]
+                (_, libc::SYS_link) => (name, Entry::Link { to: path(Name::Path(0))?, follow: false }),
+                (Name::Path(0), _) => (name, Entry::Folder(word(1))),
+                _ => (name, Entry::Symlink(caller.text(0).ok()?)),
+            },
+            Call::Remove(_) | Call::Truncate(..) | Call::SetMode(_) => return None,
+        };
+        Some((path(name)?, entry))
     }
 }

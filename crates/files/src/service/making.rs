@@ -1,0 +1,109 @@
+//! Makes names for the scripts and commands of a job that may write in a home folder, where their sandbox lets them make none.
+//!
+//! The launcher carries out the call itself, from its own copy of the arguments and with the checks of a file request. So
+//! a command gains nothing by changing them meanwhile. Any other call is left to the kernel, and so to the sandbox.
+
+#![expect(unsafe_code, reason = "no crate wraps these calls")]
+
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use holdfast_sandbox::Policy;
+use libc::seccomp_notif;
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, RenameFlags};
+use rustix::io::{Errno, Result};
+
+use super::paths::{Paths, Use, errno};
+use super::system_calls::Entry;
+
+const RESPOND: u32 = 0xc018_2101;
+const ADD_DESCRIPTOR: u32 = 0x4018_2103;
+
+pub(super) struct Maker {
+    paths: Paths,
+    listener: OwnedFd,
+}
+
+impl Maker {
+    pub fn new(policy: Policy, listener: OwnedFd) -> Maker {
+        Maker { paths: Paths { policy, refusal: None }, listener }
+    }
+
+    /// Answers the `call` if it is one to carry out. The thread is left with the caller's umask.
+    pub fn answer(&mut self, call: &seccomp_notif) {
+        let Some(result) = self.make(call) else { return };
+        let (val, error) = result.map_or_else(|error| (0, -error.raw_os_error()), |value| (value.into(), 0));
+        let response = libc::seccomp_notif_resp { id: call.id, val, error, flags: 0 };
+        // SAFETY: the kernel reads one response.
+        unsafe { libc::ioctl(self.listener.as_raw_fd(), RESPOND as _, &raw const response) };
+    }
+
+    fn make(&mut self, call: &seccomp_notif) -> Option<Result<i32>> {
+        let (path, entry) = Entry::of(call)?;
+        let (follow, usage) = match entry {
+            Entry::File(flags, _) => (!flags.intersects(OFlags::NOFOLLOW | OFlags::EXCL), Use::Write),
+            Entry::Folder(_) => (false, Use::Write),
+            _ => (false, Use::Replace),
+        };
+        let place = self.paths.admit(&path, follow, usage).ok()?;
+        let source = match &entry {
+            Entry::Link { to, follow } => Some(self.paths.admit(to, *follow, Use::Replace).ok()?),
+            Entry::Renamed(from, _) => Some(self.paths.admit(from, false, Use::Replace).ok()?),
+            _ => None,
+        };
+        source.iter().chain([&place]).find(|it| self.paths.policy.withholds_making(&it.path))?;
+        let (folder, name, mask) = (&place.folder, place.name(), adopt_umask(call.pid)?);
+        let masked = |mode| Mode::from_raw_mode(mode) - mask;
+        let is_folder =
+            || source.as_ref().and_then(|it| it.stat().ok()).map(|it| FileType::from_raw_mode(it.st_mode).is_dir());
+        if path.ends_with(b"/") && !matches!(entry, Entry::Folder(_)) && is_folder() != Some(true) {
+            return None;
+        }
+        let done = match (entry, source) {
+            (Entry::File(flags, mode), _) if !flags.intersects(OFlags::PATH | OFlags::DIRECTORY) => {
+                // The caller itself opens a file that is there.
+                return match place.open(flags | OFlags::EXCL, masked(mode)) {
+                    Err(Errno::EXIST) => None,
+                    made => Some(made.and_then(|file| self.hand_over(call, &file, flags))),
+                };
+            }
+            (Entry::Folder(mode), _) => fs::mkdirat(folder, name, masked(mode)),
+            (Entry::Node(mode), _) if matches!(mode & libc::S_IFMT, libc::S_IFIFO | libc::S_IFREG) => {
+                fs::mknodat(folder, name, FileType::from_raw_mode(mode), masked(mode), 0)
+            }
+            (Entry::Symlink(text), _) => fs::symlinkat(text, folder, name),
+            (Entry::Link { .. }, Some(to)) => fs::linkat(&to.folder, to.name(), folder, name, AtFlags::empty()),
+            (Entry::Renamed(_, flags), Some(from)) if flags & libc::RENAME_WHITEOUT == 0 => {
+                fs::renameat_with(&from.folder, from.name(), folder, name, RenameFlags::from_bits_retain(flags))
+            }
+            _ => return None,
+        };
+        Some(done.map(|()| 0))
+    }
+
+    /// Returns the number that `file` has in the caller.
+    fn hand_over(&self, call: &seccomp_notif, file: &OwnedFd, flags: OFlags) -> Result<i32> {
+        let (srcfd, newfd_flags) = (file.as_raw_fd() as u32, (flags & OFlags::CLOEXEC).bits());
+        let request = libc::seccomp_notif_addfd { id: call.id, flags: 0, srcfd, newfd: 0, newfd_flags };
+        rustix::io::retry_on_intr(|| {
+            // SAFETY: the kernel reads one request.
+            match unsafe { libc::ioctl(self.listener.as_raw_fd(), ADD_DESCRIPTOR as _, &raw const request) } {
+                ..0 => Err(errno(std::io::Error::last_os_error())),
+                number => Ok(number),
+            }
+        })
+    }
+}
+
+/// Gives this thread the umask of another. Returns what is left to take off a mode, where a thread cannot have its own.
+fn adopt_umask(thread: u32) -> Option<Mode> {
+    let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let digits = status.lines().find_map(|line| line.strip_prefix("Umask:"))?;
+    let mask = Mode::from_raw_mode(u32::from_str_radix(digits.trim(), 8).ok()?);
+    // SAFETY: the flag leaves the table of descriptors shared.
+    if unsafe { libc::unshare(libc::CLONE_FS) } != 0 {
+        return Some(mask);
+    }
+    rustix::process::umask(mask);
+    Some(Mode::empty())
+}
