@@ -11,3 +11,6 @@ That the job met this race is inferred: its message does not name the call.
 **Test.** A unit test there, which is given the error. 200 real sandboxes, each with 100 folders that were being removed, did not meet the race.
 
 **Cost.** A true `EINVAL` is reported 0.2 s later.
+
+**Attacked.** The same message came once more with that fix, at a load of 90. Real sandboxes show that `EINVAL` if the folder is made again, and a slow removal may outlast the 0.2 s.
+From the call that makes a cover read-only it can only mean that the cover has gone, so it is now excused there at once. Such a folder is as open as any that is made after the sandbox. Names that are removed and made again every 20 ms still failed one start in 125, probably in `move_mount`.

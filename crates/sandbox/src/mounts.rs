@@ -78,8 +78,7 @@ impl Mounts {
         self.mounts.iter_mut().try_for_each(|mount| unless_gone(mount.attach(&null), &mount.path).map(drop))?;
         let mut covers =
             self.mounts.iter().filter(|it| it.access == Access::Hidden && it.is_folder || it.listing.is_some());
-        let seal = |path| set_attributes(CWD, path, 0, libc::MOUNT_ATTR_RDONLY);
-        covers.try_for_each(|it| unless_gone(seal(&it.path), &it.path).map(drop))
+        covers.try_for_each(|it| seal(&it.path))
     }
 
     fn unshare(&self) -> Result<()> {
@@ -130,6 +129,14 @@ impl Mount {
     }
 }
 
+/// Makes a cover read-only. There is none if its folder has been removed, even if the name is still there, or is again.
+fn seal(path: &CStr) -> Result<()> {
+    match set_attributes(CWD, path, 0, libc::MOUNT_ATTR_RDONLY) {
+        Err(Errno::NOENT | Errno::INVAL) => Ok(()),
+        sealed => sealed,
+    }
+}
+
 /// Temporary files come and go between the plan and the mounts. One that goes during a call takes its mounts with it, a
 /// moment before its name, and the kernel then calls the argument invalid.
 fn unless_gone<T>(result: Result<T>, path: &CStr) -> Result<Option<T>> {
@@ -158,6 +165,13 @@ fn set_attributes(at: impl AsFd, path: &CStr, flags: i32, attr_set: u64) -> Resu
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_that_has_lost_its_cover_needs_no_seal() {
+        let folder = tempfile::tempdir().unwrap();
+        // All but root are refused before the path is looked at.
+        assert_ne!(seal(&text(folder.path())), Err(Errno::INVAL));
+    }
 
     #[test]
     fn an_invalid_argument_is_excused_only_if_the_path_has_gone() {
