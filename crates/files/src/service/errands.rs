@@ -1,6 +1,6 @@
 //! Requests that may take any time, and so get a thread: reading standard input, `fsync`, and running a command or a script.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -24,6 +24,10 @@ pub(super) struct Errands {
     reporter: Sender<(u64, Event)>,
     events: Receiver<(u64, Event)>,
     last_command: u64,
+    /// By rank, the command that it waits for, and the news of its end. That counts only with the reply, since a restart from a
+    /// set that is taken in between runs the command again.
+    awaited: HashMap<u32, (u64, Vec<Event>)>,
+    due: VecDeque<(u64, Event)>,
     scripts: Waiting,
     commands: Arc<Commands>,
 }
@@ -64,17 +68,29 @@ impl Errands {
             reporter,
             events,
             last_command: 0,
+            awaited: HashMap::new(),
+            due: VecDeque::new(),
             scripts: Waiting::default(),
             commands,
         }
     }
 
     pub fn poll_finished(&mut self) -> Option<(u32, Reply)> {
-        self.finished.try_recv().ok()
+        let (rank, reply) = self.finished.try_recv().ok()?;
+        if let Some((id, ends)) = self.awaited.remove(&rank) {
+            self.due.extend(ends.into_iter().map(|event| (id, event)));
+        }
+        Some((rank, reply))
     }
 
     pub fn poll_event(&mut self) -> Option<(u64, Event)> {
-        self.events.try_recv().ok()
+        loop {
+            let (id, event) = self.due.pop_front().or_else(|| self.events.try_recv().ok())?;
+            match self.awaited.values_mut().find(|(awaited, _)| *awaited == id) {
+                Some((_, ends)) if matches!(event, Event::Returned | Event::Ended) => ends.push(event),
+                _ => return Some((id, event)),
+            }
+        }
     }
 
     /// Has the undo log learn what a new command changes. It `is_awaited` unless it is a filter.
@@ -98,6 +114,7 @@ impl Errands {
         match *request {
             Request::Run { command, folder, ref variables } => {
                 let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, true));
+                self.awaited.insert(rank, (self.last_command, Vec::new()));
                 self.start(rank, move || commands.finish(commands.spawn(shell, Stdio::null(), terms)?));
             }
             Request::OpenFilter { filter, command, folder, ref variables } => {
