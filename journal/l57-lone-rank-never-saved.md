@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/lone-rank-never-saved.py`, which also loses the rank once it is saved.
 
 **Cost.** Each such call looks at the rank's mail, as a send does.
+
+**Attacked** with threads that reduce, duplicate and send on `MPI_COMM_SELF` under a mutex, through snapshots and five kills. It held.

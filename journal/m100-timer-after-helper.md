@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/timer-after-helper.py`.
 
 **Cost.** Those readings are determinants.
+
+**Attacked** with a first thread that reduces `MPI_Wtime` after each of the programs that attacked R42. Only its polls did harm ([R111](r111-time-after-varying-polls.md)).

@@ -17,3 +17,5 @@ Whether a send is a choice depended on whether an operation was unfinished ([M16
 The journal has two new kinds of record.
 
 **What remains.** Under `MPI_THREAD_MULTIPLE` each poll is a turn (`polls-among-turns.py`, expected to fail). Other threads would have to learn that one has left its loop, and need not come for its remaining turns. That has not been tried.
+
+**Attacked** with polls of synchronous sends and collectives, beside windows, and beside threads that use files or clocks. A time that is read straight after the polls does not replay: [R111](r111-time-after-varying-polls.md).

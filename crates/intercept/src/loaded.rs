@@ -37,6 +37,19 @@ pub(crate) fn segment_around(address: usize) -> Option<Range<usize>> {
     found
 }
 
+/// The program's last segment, which has its writable data.
+pub(crate) fn programs_data() -> Range<usize> {
+    let mut data = 0..0;
+    any_object(&mut |object, headers| {
+        if let Some(last) = headers.iter().rfind(|header| header.p_type == libc::PT_LOAD) {
+            let start = (object.dlpi_addr + last.p_vaddr) as usize;
+            data = start..start + last.p_memsz as usize;
+        }
+        true
+    });
+    data
+}
+
 /// The path by which a library with this file name was loaded.
 pub(crate) fn path_of(name: &[u8]) -> Option<CString> {
     let mut found = None;

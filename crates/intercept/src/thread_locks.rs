@@ -6,9 +6,14 @@
 use holdfast_rank::entry_point;
 use holdfast_rank::stack::EntryPoint;
 use std::ffi::CStr;
+use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use crate::{loaded, python};
+
+/// Where the program's own static variables lie.
+static STATICS: OnceLock<Range<usize>> = OnceLock::new();
 
 /// None has more arguments, and all take only integers and pointers.
 type Function = unsafe extern "C" fn(usize, usize, usize) -> i32;
@@ -41,7 +46,8 @@ impl Pair {
         };
         // SAFETY: only a lock that has just been taken is released.
         let release = || _ = unsafe { self.call(1, arguments) };
-        holdfast_rank::take_lock(self.lock.map_or(0, |at| arguments[at]), acquire, release);
+        let lock = self.lock.map_or(0, |at| arguments[at]);
+        holdfast_rank::take_lock(lock, STATICS.get().is_some_and(|statics| statics.contains(&lock)), acquire, release);
         result
     }
 
@@ -81,6 +87,7 @@ pub(crate) fn install() {
         pair!(c"omp_set_nest_lock", c"omp_unset_nest_lock", Some(0), false),
         pair!(c"omp_set_nest_lock_", c"omp_unset_nest_lock_", Some(0), false),
     ];
+    STATICS.get_or_init(loaded::programs_data);
     let is_mpi = |name: &CStr| name.to_bytes().get(..4).is_some_and(|start| start.eq_ignore_ascii_case(b"MPI_"));
     for (index, imports) in loaded::imports().iter().enumerate() {
         let is_program = index == 0 && !python::is_found();

@@ -38,8 +38,8 @@ static IS_REPLAY: AtomicBool = AtomicBool::new(false);
 /// The threads of a restored process run before it has read its journal.
 static IS_CAPTURED: AtomicBool = AtomicBool::new(false);
 static SECTIONS: AtomicU64 = AtomicU64::new(0);
-/// A bit for each place at which a section has taken its lock.
-static SITES: [AtomicU64; PAGE / 64] = [const { AtomicU64::new(0) }; PAGE / 64];
+/// A bit for each half of each section's [`Site`].
+static SITES: [AtomicU64; 2 * PAGE / 64] = [const { AtomicU64::new(0) }; 2 * PAGE / 64];
 /// Counts a replay's sections. It is a futex.
 static CHANGES: AtomicU32 = AtomicU32::new(0);
 /// Taken after the runtime, and mostly without it, since a thread may stay in that for long.
@@ -47,10 +47,13 @@ static ORDER: Mutex<Order> = Mutex::new(Order::new());
 
 /// A thread, how many sections it has had, and how often it has passed without a call since.
 type Key = (u64, u64, u64);
+/// Where in its page the code lies that takes a lock. Unoptimised C++ takes all at one place, so the other half tells the
+/// program's static locks apart, from [`PAGE`] up. The addresses of others may differ in a replay.
+type Site = [u16; 2];
 
 #[derive(Clone, Copy)]
 struct Taken {
-    site: u16,
+    site: Site,
     /// How many sections had begun.
     after: u64,
     is_section: bool,
@@ -71,7 +74,7 @@ struct Order {
 struct Thread {
     /// The outermost lock that it has taken since its last call: where, and how many times over.
     lock: usize,
-    site: u16,
+    site: Site,
     depth: u32,
     sections: u64,
     passes: u64,
@@ -93,12 +96,14 @@ fn order() -> MutexGuard<'static, Order> {
     ORDER.lock().expect("a panic ends the process")
 }
 
-fn is_known(site: u16) -> bool {
-    SITES[usize::from(site) / 64].load(Relaxed) >> (site % 64) & 1 == 1
+fn is_known(site: Site) -> bool {
+    site.into_iter().all(|bit| SITES[usize::from(bit) / 64].load(Relaxed) >> (bit % 64) & 1 == 1)
 }
 
-fn learn(site: u16) {
-    SITES[usize::from(site) / 64].fetch_or(1 << (site % 64), Relaxed);
+fn learn(site: Site) {
+    for bit in site {
+        SITES[usize::from(bit) / 64].fetch_or(1 << (bit % 64), Relaxed);
+    }
 }
 
 impl Thread {
@@ -112,7 +117,7 @@ impl Order {
         Order { holder: None, passes: Vec::new(), recorded: BTreeMap::new(), changes: BTreeSet::new(), exceptions: 0 }
     }
 
-    fn wait(&self, key @ (thread, sections, _): Key, site: u16) -> Option<Wait> {
+    fn wait(&self, key @ (thread, sections, _): Key, site: Site) -> Option<Wait> {
         let begun = SECTIONS.load(SeqCst);
         let latest = self.recorded.range((thread, sections, 0)..=key).next_back();
         if latest.is_some_and(|(_, taken)| taken.site == site && taken.after > begun) {
@@ -177,8 +182,9 @@ pub fn watch_locks() {
 }
 
 /// Takes the program's `lock` by `acquire`, which says whether it has succeeded.
-pub fn take_lock(lock: usize, mut acquire: impl FnMut() -> bool, release: impl Fn()) {
-    let (thread, site) = (THREAD.get(), (stack::return_address() % PAGE) as u16);
+pub fn take_lock(lock: usize, is_static: bool, mut acquire: impl FnMut() -> bool, release: impl Fn()) {
+    let which = if is_static { (lock % PAGE) | 1 } else { 0 };
+    let (thread, site) = (THREAD.get(), [(stack::return_address() % PAGE) as u16, (PAGE + which) as u16]);
     if thread.depth > 0 || !matches!(caller(), Caller::MpiThread | Caller::OtherThread) {
         if acquire() && thread.depth > 0 && thread.lock == lock {
             THREAD.set(Thread { depth: thread.depth + 1, ..thread });
@@ -193,18 +199,19 @@ pub fn take_lock(lock: usize, mut acquire: impl FnMut() -> bool, release: impl F
         }
         release();
         while IS_CAPTURED.load(SeqCst) {
-            std::thread::sleep(Duration::from_millis(1));
+            // Libc's sleep is a cancellation point and may set `errno`, unlike the function that this stands in for.
+            let _ = rustix::thread::nanosleep(&futex::Timespec { tv_sec: 0, tv_nsec: 1_000_000 });
         }
         is_excepted = !await_place(thread, site);
     }
 }
 
-fn wait_at(thread: Thread, site: u16) -> Option<Wait> {
+fn wait_at(thread: Thread, site: Site) -> Option<Wait> {
     (IS_REPLAY.load(SeqCst) && is_known(site)).then(|| order().wait(thread.key(), site)).flatten()
 }
 
 /// False if the thread must go out of its turn, since all others are blocked.
-fn await_place(thread: Thread, site: u16) -> bool {
+fn await_place(thread: Thread, site: Site) -> bool {
     let pause = PAUSE + PAUSE * u32::from(thread_name() as u8) / 256;
     let timeout = futex::Timespec { tv_sec: 0, tv_nsec: pause.subsec_nanos().into() };
     let (mut progress, mut waited, mut found_stuck) = (0, Duration::ZERO, 0);
