@@ -100,6 +100,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R111: a time that is read after a varying number of polls may not replay](r111-time-after-varying-polls.md)
 - [R112: `restart` doubled the appends of a command that had just ended](r112-command-ends-as-a-set-is-taken.md)
 - [R113: a restart gives what it makes again another inode number](r113-restart-changes-inodes.md)
+- [R114: a replay that had polled less often hung at its next file call](r114-file-call-after-fewer-polls.md)
 
 **Saved checkpoints were deleted or abandoned**
 

@@ -14,4 +14,4 @@ crashed, and the job ended with code 134.
 
 **Attacked** with some 750 random sequences of three to six faults, on programs in C, C++, Fortran and Python, with and without scripts: kills before, after and during checkpoints and replays, lost machines, drains, `suspend`, `attach` and `restart`.
 No restore failed. They found [R110](r110-start-fails-as-a-pool-ends.md), [R111](r111-time-after-varying-polls.md), [R112](r112-command-ends-as-a-set-is-taken.md) and [R113](r113-restart-changes-inodes.md).
-One job with threads and polls stood nearly still for 40 s during a drain, with checkpoints that took 13 and 16 s. The cause is not known.
+One hung: [R114](r114-file-call-after-fewer-polls.md).

@@ -111,6 +111,11 @@ impl Runtime {
         let needs_record = is_change || number < self.file_order.recorded_until || source != 0 && call.is_write;
         let is_early = is_replay || !self.file_order.passed.is_empty() || (is_change && self.may_be_repeating());
         if !insist && known.map_or(needs_record && is_early, |(action, _)| action != call.action) {
+            // This call would have a record, had an earlier process made it.
+            let (passed, ahead) = (&self.file_order.passed, self.file_order.ahead.iter());
+            if source == 0 && is_replay && ahead.chain([passed]).all(|calls| calls.range(number..).next().is_none()) {
+                self.skip_polls();
+            }
             return false;
         }
         self.file_order.note(known.map_or(source, |(_, source)| source));

@@ -273,7 +273,7 @@ impl Runtime {
     }
 
     #[inline]
-    fn publish_choices(&mut self) {
+    pub fn publish_choices(&mut self) {
         self.journal.published = self.journal.index;
         self.link.berth().choices.publish(&self.link.arena, self.journal.index);
     }

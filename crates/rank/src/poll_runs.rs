@@ -89,20 +89,38 @@ impl Runtime {
         }
     }
 
+    /// For a thread that has come to what no earlier process has done, and must wait for the end of the replay. A run in which
+    /// the journal ends stays open, as it would in a first run.
+    pub fn skip_polls(&mut self) {
+        if (self.poll_runs.is_open || self.enter_recorded_run()) && self.pass_over_polls() {
+            (self.poll_runs.is_open, self.poll_runs.has_had_any) = (false, true);
+        }
+        self.publish_choices();
+        self.notice_end_of_replay();
+    }
+
     fn leave_run(&mut self) {
         (self.poll_runs.is_open, self.poll_runs.has_had_any) = (false, true);
+        if !self.pass_over_polls() {
+            self.record(END, &[]);
+        }
+    }
+
+    /// False if the journal ends within the run.
+    fn pass_over_polls(&mut self) -> bool {
         while let Some(next) = self.next_record() {
             if next.index > self.journal.index {
                 self.journal.index = next.index;
             } else if next.kind == END {
-                return self.read_replayed(&mut []);
+                self.read_replayed(&mut []);
+                return true;
             } else if let Past::Chose(port) = self.past_choice() {
                 self.poll_runs.owed.push_back(port);
                 self.note_message();
             }
         }
         self.journal.index = self.journal.index.max(self.link.ticket.polled);
-        self.record(END, &[]);
+        false
     }
 
     /// The port of a message that one of the polls which were passed over has taken.
