@@ -15,6 +15,10 @@ A long log that arrives with a rank [is unpacked onto the disk](log-on-disk.md#l
 and so could fall ever further behind a fast writer. It now checks 8 MiB of a stream in a turn. Until it is done the stream is not shared, nothing new of that rank leaves through the agent, and the rank counts as replaying.
 The script then held in both of two runs under such a load. It has since held in nine more, three of them at a load of over 100 on 32 cores, and is an ordinary test.
 
-**What remains.** The journal of a rank that cannot be checkpointed still grows, and is still handled at once: as it is encoded (`wire/src/transport.rs`), put together and decoded, and
-copied twice for the start (`share/arrivals.rs`, `agent/src/job/processes.rs`). Each of those would have to go in steps, or to a thread.
-`tests/bugs/replay/journal-without-checkpoint.py` is expected to fail: an agent stood still for 1.5 s, and a healthy machine was given up.
+**A rank that cannot be checkpointed** has a journal that only grows. With 1.1 GB an agent stood still for 1.6 s, and a healthy machine was given up.
+The bytes of a journal over 256 KiB now go ahead of its packet in frames of their own (`wire/src/transport.rs`), which changes the wire format. The sender
+does not copy them, and the receiver does as they come. The start copies them once, not twice. The test is `long_journals_go_ahead_of_their_packet_…`.
+`tests/bugs/replay/journal-without-checkpoint.py` then held in its one run, with a longest standstill of 0.6 s.
+
+**What remains.** The rank's new machine still writes the whole journal to the replay tape in one turn (`tape_of` in `agent/src/job/processes.rs`), and
+a journal that goes to disk is still encoded at once. So a longer journal, or a slower machine, can still show the bug, and the script stays marked as expected to fail.

@@ -32,6 +32,22 @@ impl Packet {
             _ => None,
         }
     }
+
+    /// Visits the journals that this carries, always in the same order. They may be too long to copy in one turn.
+    pub fn visit_journals(&mut self, mut visit: impl FnMut(&mut Journal)) {
+        let Frame::Job(_, frame) = &mut self.frame else { return };
+        match frame {
+            JobFrame::Outcomes { pieces, .. } => {
+                pieces.iter_mut().for_each(|(.., Piece::Whole(journal) | Piece::More(journal))| visit(journal))
+            }
+            JobFrame::Lend { journal, .. } => visit(journal),
+            JobFrame::Hint(hint) => visit(&mut hint.journal),
+            JobFrame::Replica { replica, .. } => visit(&mut replica.journal),
+            JobFrame::FromHost { frame: HostFrame::Handover(handover), .. } => visit(&mut handover.journal),
+            JobFrame::ToHost { frame: Reply::Estate(Some(estate)), .. } => visit(&mut estate.1),
+            _ => {}
+        }
+    }
 }
 
 /// Only `Job` frames need the receiver to have caught up with the sender's view.

@@ -97,8 +97,8 @@ pub struct Start<'a> {
     pub manifest: &'a Manifest,
     /// What was fetched before that, if anything: the first part of the same logs.
     pub earlier: Option<&'a Manifest>,
-    /// The outcomes after the manifest's.
-    pub replay: &'a [u8],
+    /// The outcomes after the manifest's, in pieces.
+    pub replay: &'a [&'a [u8]],
     /// As [`Mark::polled`](crate::journal::Mark::polled).
     pub polled: u64,
     /// The rank has run before, so its receive buffers may hold what it has yet to cause again. It must then serve no

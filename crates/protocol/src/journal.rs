@@ -76,7 +76,17 @@ impl Journal {
 
     /// The outcomes from an offset that it [`covers`](Journal::covers).
     pub fn bytes_from(&self, offset: Offset) -> Vec<u8> {
-        self.bytes.slices((offset - self.start) as usize).collect::<Vec<_>>().concat()
+        self.slices_from(offset).concat()
+    }
+
+    /// The same without a copy.
+    pub fn slices_from(&self, offset: Offset) -> Vec<&[u8]> {
+        self.bytes.slices((offset - self.start) as usize).collect()
+    }
+
+    /// For a transport that carries them apart from the rest, and puts them back.
+    pub fn bytes_mut(&mut self) -> &mut Rope {
+        &mut self.bytes
     }
 
     fn suffix(&self, start: Offset, marks: Vec<Mark>) -> Journal {

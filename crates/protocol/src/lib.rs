@@ -40,7 +40,7 @@ mod node;
 mod provenance;
 mod quota;
 mod roll_call;
-mod rope;
+pub mod rope;
 mod schedule;
 mod share;
 mod soundings;

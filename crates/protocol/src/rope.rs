@@ -3,6 +3,7 @@
 //! A rank that records without pause makes a log of hundreds of megabytes. Copying that keeps the event loop from
 //! answering pings for long enough that the machine is declared failed (journal/detection.md).
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::Arc;
 
@@ -10,25 +11,40 @@ const CHUNK: usize = 64 << 10;
 
 /// Clones share their chunks until one of them writes.
 #[derive(Clone, Default)]
-pub(crate) struct Rope {
+pub struct Rope {
     /// All but the last are [`CHUNK`] bytes long.
     chunks: Vec<Arc<Vec<u8>>>,
     /// The bytes at the start of the first chunk that have been cut off.
     skipped: usize,
 }
 
+struct Shared(Arc<Vec<u8>>);
+
+impl AsRef<[u8]> for Shared {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 impl Rope {
-    pub fn len(&self) -> usize {
+    /// All of it in pieces, without a copy.
+    pub fn into_pieces(self) -> impl Iterator<Item = Bytes> {
+        let mut skip = self.skipped;
+        self.chunks.into_iter().map(move |chunk| Bytes::from_owner(Shared(chunk)).slice(std::mem::take(&mut skip)..))
+    }
+
+    pub(crate) fn len(&self) -> usize {
         self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK + last.len()) - self.skipped
     }
 
     /// The bytes from `offset` on, in pieces.
-    pub fn slices(&self, offset: usize) -> impl Iterator<Item = &[u8]> {
+    pub(crate) fn slices(&self, offset: usize) -> impl Iterator<Item = &[u8]> {
         let at = self.skipped + offset;
         let mut skip = at % CHUNK;
         self.chunks[at / CHUNK..].iter().map(move |chunk| &chunk[std::mem::take(&mut skip)..])
     }
 
+    /// Appends a copy of `bytes`.
     pub fn extend(&mut self, mut bytes: &[u8]) {
         while !bytes.is_empty() {
             if self.chunks.last().is_none_or(|last| last.len() == CHUNK) {
@@ -41,7 +57,7 @@ impl Rope {
         }
     }
 
-    pub fn truncate(&mut self, length: usize) {
+    pub(crate) fn truncate(&mut self, length: usize) {
         if length < self.len() {
             let end = self.skipped + length;
             self.chunks.truncate(end / CHUNK + 1);
@@ -50,7 +66,7 @@ impl Rope {
     }
 
     /// The bytes from `offset` on. A few are copied, so that the next write here need not copy a whole chunk.
-    pub fn suffix(&self, offset: usize) -> Rope {
+    pub(crate) fn suffix(&self, offset: usize) -> Rope {
         let at = self.skipped + offset;
         if self.len() - offset < CHUNK {
             return self.slices(offset).collect();

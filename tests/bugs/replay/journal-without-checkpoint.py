@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug H9. Expected to fail.
-"""A rank that cannot be checkpointed is restored with 1.1 GB of determinants. Its holders stand still to send them, and are given up in turn.
+"""A rank that cannot be checkpointed is restored with 1.1 GB of determinants. An agent may stand still to copy them, and be given up in turn.
 
 It takes about two minutes, and needs 10 GB of memory and 6 GB of disk.
 """

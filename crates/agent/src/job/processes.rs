@@ -41,10 +41,10 @@ fn received(to: Rank, port: Port) -> Stream {
     Stream { from: Rank(port.peer), to, lane: port.lane }
 }
 
-fn tape_of(arena: &Arena, bytes: &[u8]) -> Cursor {
+fn tape_of(arena: &Arena, pieces: &[&[u8]]) -> Cursor {
     let head = Cursor::new_tape(arena, 0);
     let mut writer = head;
-    writer.write(arena, bytes, Pressure::Spill);
+    pieces.iter().for_each(|piece| writer.write(arena, piece, Pressure::Spill));
     writer.publish(arena);
     head
 }
@@ -82,7 +82,7 @@ impl Job {
             mail: Channel::new(&arena),
             notes: Channel::new(&arena),
             journal: Cursor::new_tape(&arena, 0),
-            journal_end: start.manifest.journal + start.replay.len() as u64,
+            journal_end: start.manifest.journal + start.replay.iter().map(|piece| piece.len() as u64).sum::<u64>(),
             replay: tape_of(&arena, start.replay),
             connections: Default::default(),
             sockets_channel: sockets_channel.into(),
