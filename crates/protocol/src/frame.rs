@@ -116,8 +116,9 @@ pub enum JobFrame {
     QueryReplica { rank: Rank, epoch: Epoch },
     /// The answer.
     Replica { rank: Rank, epoch: Epoch, replica: Box<Replica> },
-    /// While there is no majority: the sender has copies of these ranks, and could take so many more.
-    Stock { ranks: Vec<Rank>, room: u32 },
+    /// While there is no majority: the sender has copies of these ranks, and could take so many more. With each rank
+    /// comes how much of its log that copy has and knows to have been relied on.
+    Stock { ranks: Vec<(Rank, Stamp)>, room: u32 },
     /// To such a machine, from one that has heard of no other copy.
     Hint(Box<Hint>),
     /// Down the tree.

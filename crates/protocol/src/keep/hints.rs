@@ -2,7 +2,8 @@
 //!
 //! Each machine then tells some others which ranks it has, and how many more it could take. So does one that cannot join. Whoever
 //! hears of no other copy of a rank hands its own to such a machine. That keeps it as a *hint*, which is treated like an own copy
-//! (`own_copies.rs`): the pool counts it only once the rank is stranded. It is deleted when a later checkpoint is saved.
+//! (`own_copies.rs`): the pool counts it only once the rank is stranded. It is deleted when a later checkpoint is saved, or
+//! when another machine has outcomes of the rank that were relied on and that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -108,6 +109,13 @@ impl Keep {
             peers.extend(post.disks_with_copy(context.members).into_iter().chain(post.host()));
         }
         peers.extend(self.own_copies.values().filter_map(|copy| copy.handed_by));
+        // Some of those may have a stale hint.
+        let shares_rank = |stock: &Stock| stock.ranks.iter().any(|rank| ranks.contains(rank));
+        peers.extend(self.handoff.stocks.iter().filter(|(_, stock)| shares_rank(stock)).map(|(id, _)| *id));
+        let ranks = Vec::from_iter(ranks.into_iter().map(|rank| {
+            let estate = self.estates.get(&rank).unwrap_or_else(|| &self.own_copies[&rank].estate);
+            (rank, estate.relied_on.min(estate.settled))
+        }));
         let room = self.room_for_hints(context, host);
         for peer in peers.into_iter().filter(|peer| *peer != me) {
             context.send(peer, JobFrame::Stock { ranks: ranks.clone(), room });
@@ -128,14 +136,15 @@ impl Keep {
             && context.job.has_saved_checkpoint(&self.claim(rank))
     }
 
-    /// A member takes a third machine's copies, as in any repair. Others take as many as a member has with its own.
+    /// One of the job's machines takes a third machine's copies, as in any repair. A spare or a newcomer has none yet, and
+    /// takes as many as such a machine has with its own.
     fn room_for_hints(&self, context: &Context, host: &dyn JobHost) -> u32 {
         if context.now < self.own_room_at || !self.can_write() || context.members.has_full_disk(context.me) {
             return 0;
         }
         let job = context.job;
         let each = u64::from(job.spec.size).div_ceil(job.roster.len().max(1) as u64);
-        let most = if context.members.is_live(context.me) { each } else { (COPIES as u64 + 1) * each };
+        let most = if job.roster.contains(&context.me) { each } else { (COPIES as u64 + 1) * each };
         let taken = self.own_copies.values().filter(|copy| copy.is_hint).count() as u64;
         let fit = host.space().free.saturating_sub(RESERVE) / (GENERATIONS * job.image_bytes).max(1);
         most.saturating_sub(taken).min(fit) as u32
@@ -157,7 +166,14 @@ impl Keep {
         journal.covers(manifest.journal).then_some(Hint { rank, checkpoints, journal, settled, relied_on, provenance })
     }
 
-    pub fn handle_stock(&mut self, now: Millis, from: MachineId, ranks: Vec<Rank>, room: u32) {
+    pub fn handle_stock(&mut self, now: Millis, from: MachineId, ranks: Vec<(Rank, Stamp)>, room: u32) {
+        // A hint from an earlier outage would pass for a copy, and take the room of one, though no restore could use it.
+        for (rank, relied_on) in &ranks {
+            if self.own_copies.get(rank).is_some_and(|copy| copy.is_hint && copy.estate.settled < *relied_on) {
+                self.reshaped |= self.own_copies.remove(rank).is_some();
+            }
+        }
+        let ranks = ranks.into_iter().map(|(rank, _)| rank).collect();
         self.handoff.stocks.retain(|_, stock| now < stock.heard_at + SILENCE);
         self.handoff.stocks.insert(from, Stock { heard_at: now, ranks, room });
     }

@@ -124,3 +124,28 @@ fn machines_that_cannot_join_replace_lost_copies() {
         if seed % 2 == 0 { scenario } else { scenario.with(At(55_000), PowerCut(1_000)) }
     });
 }
+
+/// No checkpoint comes between the two outages, so the first one's hints have the saved checkpoint, but too little of the log.
+#[test]
+fn hints_from_an_earlier_outage_are_not_taken_for_copies() {
+    completes(|seed| {
+        // Spares take hints too, and hear no roll call.
+        let machines = 9 + seed as usize % 2 * 3;
+        let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, machines, 9) };
+        (scenario.jobs[0].program.rounds, scenario.jobs[0].checkpoint_every) = (150, Some(600_000));
+        let away = Burst(vec![Pause(HostOf(8), 14_000), Pause(HolderOf(8, 0), 14_000)]);
+        let first = scenario.with(At(4_000), StoreOutage(22_000)).with(At(8_000), away);
+        let victims = [HostOf(8), HolderOf(8, 0), HolderOf(8, 1)].into_iter().zip((41_000..).step_by(15_000));
+        let second = first.with(At(35_000 + 37 * seed), StoreOutage(55_000));
+        victims.fold(second, |scenario, (victim, at)| scenario.with(At(at), Destroy(victim)))
+    });
+}
+
+#[test]
+fn a_spare_takes_the_copies_of_three_machines_without_a_majority() {
+    completes(|seed| {
+        let victims = [HostOf(2), HolderOf(2, 0), HolderOf(2, 1)].into_iter().zip((10_000..).step_by(15_000));
+        let scenario = Scenario { machines: 4, ..without_majority(seed, 3) };
+        victims.fold(scenario, |scenario, (victim, at)| scenario.with(At(at), Destroy(victim)))
+    });
+}
