@@ -52,3 +52,5 @@ By reading: an own copy that is damaged unnoticed keeps its machine from taking 
 
 **Attacked** with 600 simulated seeds, 433 of which came to a last checkpoint, with up to two more faults aimed at it. None gave wrong bytes. Four lost the job in a power cut
 just after the rescue: two by [S14](s14-unused-last-checkpoint.md), which is fixed, and two by what is left of it.
+
+The earlier transfer and the warning were attacked by reading, and by the 5,000 seeds of [S2](s2-paused-job-loses-copies.md#without-a-majority), a third of which came to an `OwnCopies` entry. Nothing was found in them.

@@ -21,3 +21,5 @@ Where the pool has no machine for a second replica they do not: a job whose mini
 
 **Seeds.** With this fix and that of [S14](s14-unused-last-checkpoint.md), all of the suite's random seeds passed, before later changes to joining. Of the 1,200 aimed seeds only the 26 that had failed were
 run again, and no campaign of fresh seeds was run. `--direct` seed 184 ends after 385 of its 400 s: with a log of 300 bytes it takes a checkpoint for each step, and never stalls.
+
+**Attacked** by reading, and by the 5,000 seeds of [S2](s2-paused-job-loses-copies.md#without-a-majority), in almost half of which all ranks went back. They did not aim at this fix, and found nothing in it.

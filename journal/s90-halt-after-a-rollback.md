@@ -22,3 +22,5 @@ whose only copy missed it finds no survivor that has run.
 **Test.** `recovery/holder-loses-power-during-a-rollback.sh`: 2 of its 400 timings failed.
 
 **Cost.** One more field in a job's state.
+
+**Attacked** by reading, and by the 5,000 seeds of [S2](s2-paused-job-loses-copies.md#without-a-majority), in almost half of which all ranks went back. They did not aim at this fix, and found nothing in it.
