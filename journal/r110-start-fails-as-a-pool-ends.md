@@ -13,4 +13,7 @@ That the job met this race is inferred: its message does not name the call.
 **Cost.** A true `EINVAL` is reported 0.2 s later.
 
 **Attacked.** The same message came once more with that fix, at a load of 90. Real sandboxes show that `EINVAL` if the folder is made again, and a slow removal may outlast the 0.2 s.
-From the call that makes a cover read-only it can only mean that the cover has gone, so it is now excused there at once. Such a folder is as open as any that is made after the sandbox. Names that are removed and made again every 20 ms still failed one start in 125, probably in `move_mount`.
+Excusing it in the call that makes a cover read-only left one failed start in 125, and left a folder uncovered that was renamed away and back meanwhile.
+
+**Second fix.** The remaining call was `move_mount`: a folder that was away at the plan passed for a file, and got a file's cover. Now the other kind is tried then, up to 8 times in turn. A folder that has no cover to make read-only gets a new one.
+Two unit tests with real mounts fail without that. 2,161 sandboxes, whose 20 folders were removed and made again every 0, 2 or 20 ms, all started. A folder that stays under another name is still not covered there.

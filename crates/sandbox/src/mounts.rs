@@ -108,10 +108,6 @@ fn copy(at: impl AsFd, path: &CStr, attributes: u64) -> Result<OwnedFd> {
 
 impl Mount {
     fn attach(&mut self, null: &OwnedFd) -> Result<()> {
-        if self.access == Access::Hidden && !self.is_folder {
-            // A device on such a mount cannot be opened, even by root.
-            self.original = Some(copy(null, c"", libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NODEV)?);
-        }
         for path in &self.missing {
             // If one cannot be made, the mount fails.
             let _ = match self.is_folder || *path != self.path {
@@ -124,15 +120,42 @@ impl Mount {
                 rustix::mount::move_mount(&original, c"", CWD, &self.path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
                 self.listing.iter().try_for_each(|listing| listing.cover(&original, &self.path))
             }
-            None => rustix::mount::mount(c"hidden", &self.path, c"tmpfs", MountFlags::empty(), c"mode=100"),
+            None => self.cover(null),
         }
+    }
+
+    /// Hides whatever has the name now. A folder that was away at the plan passed for a file, so both are tried in turn.
+    fn cover(&mut self, null: &OwnedFd) -> Result<()> {
+        const TRIES: u32 = 8;
+        for _ in 0..TRIES {
+            let covered = if self.is_folder {
+                cover_folder(&self.path, MountFlags::empty())
+            } else {
+                cover_file(&self.path, null)
+            };
+            match covered {
+                Err(Errno::INVAL | Errno::NOTDIR) => self.is_folder = !self.is_folder,
+                covered => return covered,
+            }
+        }
+        Err(Errno::INVAL)
     }
 }
 
-/// Makes a cover read-only. There is none if its folder has been removed, even if the name is still there, or is again.
+fn cover_folder(path: &CStr, flags: MountFlags) -> Result<()> {
+    rustix::mount::mount(c"hidden", path, c"tmpfs", flags, c"mode=100")
+}
+
+fn cover_file(path: &CStr, null: &OwnedFd) -> Result<()> {
+    // A device on such a mount cannot be opened, even by root.
+    let cover = copy(null, c"", libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NODEV)?;
+    rustix::mount::move_mount(&cover, c"", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
+}
+
+/// Makes a cover read-only. A folder that has none was away for a while, or has been made again, and gets one now.
 fn seal(path: &CStr) -> Result<()> {
     match set_attributes(CWD, path, 0, libc::MOUNT_ATTR_RDONLY) {
-        Err(Errno::NOENT | Errno::INVAL) => Ok(()),
+        Err(Errno::NOENT | Errno::INVAL) => unless_gone(cover_folder(path, MountFlags::RDONLY), path).map(drop),
         sealed => sealed,
     }
 }
@@ -164,13 +187,41 @@ fn set_attributes(at: impl AsFd, path: &CStr, flags: i32, attr_set: u64) -> Resu
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::process::CommandExt;
+    use std::process::Command;
+
     use super::*;
+    use crate::Support;
+
+    fn hiding(paths: &[PathBuf]) -> Mounts {
+        let rules = paths.iter().map(|path| (path.clone(), Access::Hidden)).chain([("/".into(), Access::Write)]);
+        Mounts::plan(&rules.collect(), BTreeMap::new())
+    }
+
+    /// Whether `script` succeeds in a process that has done `step`. It gets `path`.
+    fn holds_after(mut step: impl FnMut() -> Result<()> + Send + Sync + 'static, script: &str, path: &Path) -> bool {
+        let mut shell = Command::new("/bin/sh");
+        // SAFETY: the steps only make system calls.
+        unsafe { shell.args(["-c", script]).arg(path).pre_exec(move || Ok(step()?)) };
+        !Support::here().unwrap().mounts || shell.status().unwrap().success()
+    }
 
     #[test]
-    fn a_folder_that_has_lost_its_cover_needs_no_seal() {
+    fn a_folder_that_was_away_at_the_plan_is_covered() {
         let folder = tempfile::tempdir().unwrap();
-        // All but root are refused before the path is looked at.
-        assert_ne!(seal(&text(folder.path())), Err(Errno::INVAL));
+        let path = folder.path().join("data");
+        let mut mounts = hiding(std::slice::from_ref(&path));
+        std::fs::create_dir_all(path.join("secret")).unwrap();
+        assert!(holds_after(move || mounts.enter(), "! test -e $0/secret && ! test -w $0", &path));
+    }
+
+    #[test]
+    fn a_folder_that_is_back_without_its_cover_gets_another() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::create_dir(folder.path().join("secret")).unwrap();
+        let (mut mounts, path) = (hiding(&[]), text(folder.path()));
+        let step = move || mounts.enter().and_then(|()| seal(&path));
+        assert!(holds_after(step, "! test -e $0/secret && ! test -w $0", folder.path()));
     }
 
     #[test]
