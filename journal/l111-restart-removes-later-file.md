@@ -1,9 +1,14 @@
-# L111: `restart` removes a file that others have made under a name which the job failed to make
+# L111: `restart` removed a file that others had made under a name which the job had left free
 
-**How it shows.** A command's `ln missing out` fails, and the user makes `out` after the job has stopped. `restart` removes it.
+**How it showed.** A command's `ln missing out` failed, and the user made `out` after the job had stopped. `restart` removed it. So it did after a rank's failed call, and if the job had made `out` and then removed or renamed it.
 
-**Cause.** The undo log notes that a name is free before the call, and does not learn a command's result.
+**Cause.** The undo log notes that a name is free before the call, and a rollback removed whatever had that name.
 
-**Open.** A look at the name when the command ends would not do: the job may have made it and moved it away, and the rollback then needs that record. No fix has been tried.
+**Fix.** After a rank's request, and when a command has ended, the launcher looks at the names that it used. If one was free before and is free again, a note cancels its records and those of all in it (`files/src/service/undo/made.rs`).
+A new file that is renamed is logged as made under its second name, so that the first can be cancelled too.
 
-**Test.** `tests/bugs/process/restart-removes-later-file.sh` is expected to fail.
+**Tests.** `tests/bugs/process/restart-removes-later-file.sh` for commands, and `a_name_that_the_job_has_left_free_is_left_to_others` in `files/tests/undo_log.rs` for ranks.
+
+**Cost.** Only with `--archive`: one more sync for each new name that a rank removes or renames, and for a command that does. The launcher keeps the new names of a log in memory. The notes have a new kind.
+
+**Open.** [L120](l120-restart-and-names-not-seen-free.md).

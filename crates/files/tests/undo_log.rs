@@ -83,6 +83,33 @@ fn a_checkpoint_is_refused_while_an_open_file_has_only_an_unknown_name() {
     }
 }
 
+#[test]
+fn a_name_that_the_job_has_left_free_is_left_to_others() {
+    // Of `c`: a failed link; a file, a link and a folder that are removed again; and a file that is moved away.
+    let cases: [&[_]; 5] = [
+        &[(15, 1, 2)],
+        &[(0, 2, 0), (11, 2, 2)],
+        &[(14, 2, 0), (11, 2, 2)],
+        &[(10, 2, 0), (16, 2, 0), (0, 5, 0), (11, 5, 2), (11, 2, 0)],
+        &[(0, 2, 0), (12, 2, 0)],
+    ];
+    for steps in cases {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (work, log) = (root.path().join("work"), root.path().join("log"));
+        fs::create_dir(&work).and_then(|()| fs::write(work.join("a"), "old")).unwrap();
+        let mut service = service_in(&work);
+        service.log_changes(UndoLog::create(&log, &[]).unwrap());
+        let (checkpoint, mut expected) = (service.checkpoint().unwrap(), tree(&work));
+        (1..).zip(steps).for_each(|(serial, step)| carry_out(&mut service, &work, serial, *step));
+        drop(service);
+        fs::write(work.join("c"), "the user's").unwrap();
+        expected.extend(tree(&work).remove_entry(&work.join("c")));
+        assert_eq!(dry_run(std::slice::from_ref(&log), &checkpoint), Ok(()));
+        roll_back(&log, &Policy::uniform(Access::Write), |_| ()).unwrap();
+        assert_eq!(tree(&work), expected, "{steps:?}");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 150, failure_persistence: None, ..ProptestConfig::default() })]
 

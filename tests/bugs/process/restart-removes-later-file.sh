@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug L111. Expected to fail.
+# Bug L111.
 exec "$(dirname "$0")/restart-keeps-users-edits.py" failed

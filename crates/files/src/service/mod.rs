@@ -388,6 +388,7 @@ impl FileService {
                 let outcome = logged.and_then(|()| {
                     self.finish_request(rank, request).unwrap_or_else(|| self.files.carry_out(rank, request))
                 });
+                self.files.undo_log.iter_mut().for_each(UndoLog::after_request);
                 match (self.files.take_notice(), request) {
                     (Some(text), &Request::Open { path, flags, .. }) if opens_for(flags, OFlags::RDWR) => {
                         self.stream(rank).refused = Some((path.into(), text));

@@ -1,7 +1,7 @@
 //! Logs what commands change. Their writes are not seen, so a file that one opens for writing is saved whole, unless that
 //! is to append. Other programs may append there too, later, so it is noted where the command has left the file's end.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
@@ -35,6 +35,8 @@ pub(super) struct Supervised {
     appends: HashMap<PathBuf, Append>,
     /// The files in whose [`Unwritten`] it counts.
     opened: HashMap<FileId, PathBuf>,
+    /// The names that its calls were to make, change or remove.
+    named: BTreeSet<PathBuf>,
 }
 
 struct Append {
@@ -90,8 +92,8 @@ impl Unlogged {
         is_awaited: bool,
     ) -> Option<io::Result<(File, Vec<u8>)>> {
         let (marks, text) = (self.folder.as_ref()?.join(UNSEEN), String::from_utf8_lossy(text).into_owned());
-        let (mark, (cleared, appends, opened)) = ([text.as_bytes(), &[0]].concat(), Default::default());
-        let command = Supervised { text, is_awaited, is_unseen: false, cleared, appends, opened };
+        let (mark, (cleared, appends, opened, named)) = ([text.as_bytes(), &[0]].concat(), Default::default());
+        let command = Supervised { text, is_awaited, is_unseen: false, cleared, appends, opened, named };
         log.map_or(&mut self.commands, |log| &mut log.commands).insert(id, command);
         Some(File::options().append(true).create(true).open(marks).map(|marks| (marks, mark)))
     }
@@ -136,6 +138,7 @@ impl UndoLog {
             Event::Returned => (command.is_awaited = false, true).1,
             Event::Ended => return self.note_ends(command).or(Ok(())),
         };
+        command.named.extend(self.named.drain(..));
         let noted = if is_seen { Ok(()) } else { self.note_unseen(&mut command) };
         self.commands.insert(id, command);
         noted
@@ -155,6 +158,7 @@ impl UndoLog {
             }
             let mut is_seen = !std::mem::take(&mut command.is_unseen);
             command.opened.clear();
+            command.named = command.appends.keys().cloned().collect();
             // It will run again from its start, so what it has appended before the set must go too.
             for (path, append) in &mut command.appends {
                 append.record = append.is_alone.then(|| self.before_append(path, append.from)).transpose()?;
@@ -201,7 +205,8 @@ impl UndoLog {
             let note = if file.is_touched { Note::Touched { until, modified } } else { Note::Unwritten { until } };
             notes.extend((file.openers == 0).then_some((file.records.start, note)));
         }
-        notes::write(&self.folder, &notes)
+        notes::write(&self.folder, &notes)?;
+        self.cancel_free(command.named)
     }
 
     /// For before a file may be written.
@@ -327,6 +332,11 @@ impl UndoLog {
 }
 
 impl Supervised {
+    /// Whether it has used `path`, or a name in it.
+    pub fn has_named(&self, path: &Path) -> bool {
+        self.named.range(path.to_owned()..).next().is_some_and(|it| it.starts_with(path))
+    }
+
     fn note_append(&mut self, path: PathBuf, append: Append) {
         if !self.cleared.iter().any(|it| path.starts_with(it)) {
             self.appends.insert(path, append);

@@ -50,7 +50,7 @@ pub struct DryRun {
 }
 
 /// Takes out `top` and all below it, with their paths from there on.
-fn take_tree<T>(map: &mut BTreeMap<PathBuf, T>, top: &Path) -> Vec<(PathBuf, T)> {
+pub(super) fn take_tree<T>(map: &mut BTreeMap<PathBuf, T>, top: &Path) -> Vec<(PathBuf, T)> {
     let paths = Vec::from_iter(map.range(top.to_owned()..).map(|it| it.0.clone()).take_while(|it| it.starts_with(top)));
     paths.into_iter().filter_map(|path| Some((path.strip_prefix(top).ok()?.into(), map.remove(&path)?))).collect()
 }

@@ -9,6 +9,7 @@
 mod commands;
 mod dry_run;
 mod gone;
+mod made;
 mod notes;
 mod record;
 mod rollback;
@@ -62,6 +63,9 @@ pub struct UndoLog {
     /// The devices on which something has changed.
     file_systems: HashSet<u64>,
     needed: Needed,
+    made: made::Made,
+    /// The names that the last request was to make or remove.
+    named: Vec<PathBuf>,
     commands: HashMap<u64, commands::Supervised>,
     unwritten: HashMap<FileId, commands::Unwritten>,
 }
@@ -141,6 +145,8 @@ impl UndoLog {
             unsynced,
             file_systems,
             needed,
+            made: Default::default(),
+            named: Vec::new(),
             commands: HashMap::new(),
             unwritten: HashMap::new(),
         })
@@ -238,6 +244,13 @@ impl UndoLog {
             self.changed.insert(created.id, Changed { is_new: true, ..Changed::default() });
         }
         self.last_request = self.log.1;
+        self.named.clear();
+    }
+
+    /// For when a rank's request has been carried out, or has failed. If this fails, its records count in full.
+    pub(super) fn after_request(&mut self) {
+        let named = std::mem::take(&mut self.named);
+        self.cancel_free(named).ok();
     }
 
     /// Takes back the records of a rename that has failed. Once other changes follow, a rollback could not tell that it has.
@@ -247,6 +260,7 @@ impl UndoLog {
             // Or a power cut could leave the next record mixed with these, which is damage.
             self.log.0.sync_data().ok();
             self.log.1 = self.last_request;
+            self.made.retract(self.last_request);
             // The note of a mount may have been among them.
             self.file_systems.retain(|device| self.folder.metadata().is_ok_and(|own| own.dev() == *device));
         }
@@ -320,6 +334,7 @@ impl UndoLog {
     /// A file that `is_swapped` gets another name for this one.
     fn before_removal(&mut self, path: &Path, is_swapped: bool, is_open: impl Fn(FileId) -> bool) -> io::Result<()> {
         let Some(status) = status(path) else { return Ok(()) };
+        self.named.push(path.into());
         let record = match FileType::from_raw_mode(status.mode) {
             FileType::Directory => Record::Folder { path: path.into(), mode: status.mode },
             FileType::Symlink => Record::Link { path: path.into(), text: fs::read_link(path)?.into() },
@@ -363,14 +378,28 @@ impl UndoLog {
             });
         }
         self.before_removal(&to, false, is_open)?;
+        // A new file need not go back only to be removed, and so its first name is left to others.
+        let is_new = self.made.has(&from) && self.changed.get(&moved.id).is_some_and(|it| it.is_new);
+        if is_new && FileType::from_raw_mode(moved.mode).is_file() && status(&to).is_none_or(|it| it.id != moved.id) {
+            self.append(Record::Absent(to.into()))?;
+            self.disturb_appends(&from);
+            self.unsynced.extend(from.parent().map(Path::to_owned));
+            self.named.push(from);
+            return Ok(());
+        }
         self.append(Record::Moved { from: from.into(), to: (&to).into() })
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        self.unsynced.iter().try_for_each(|folder| sync_path(folder))?;
+        self.unsynced.clear();
+        Ok(())
     }
 
     /// Adds a record, after what must come before it.
     fn append(&mut self, record: Record) -> io::Result<()> {
         if self.log.1 == self.last_request {
-            self.unsynced.iter().try_for_each(|folder| sync_path(folder))?;
-            self.unsynced.clear();
+            self.sync_names()?;
         }
         let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
         if let Some(folder) = record.paths().first().and_then(|path| path.parent())
@@ -380,7 +409,10 @@ impl UndoLog {
             self.write(&Record::Mounted(top.unwrap_or(folder).into()))?;
             self.file_systems.insert(new);
         }
+        let offset = self.log.1;
         self.write(&record)?;
+        self.made.add(offset, &record);
+        self.named.extend(record.paths().into_iter().map(Path::to_owned));
         self.unsynced.extend(record.changed_folders().map(Path::to_owned));
         self.needed.add(&record);
         if !matches!(record, Record::Appending { .. } | Record::Mode(..) | Record::Mounted(_)) {

@@ -1,4 +1,4 @@
-//! What is learnt of a command's records when it has ended. A rollback needs that before it has reached them and after it
+//! What is learnt of records when their request or command has ended. A rollback needs that before it has reached them and after it
 //! has cut off all later ones, so it is kept beside the log. Without its note, a record counts in full.
 
 use std::collections::HashMap;
@@ -29,6 +29,8 @@ pub(super) enum Note {
     Written,
     /// Like `Unwritten`, but it got this time, which its record of attributes takes back.
     Touched { until: u64, modified: Timestamp },
+    /// It is about a name that was free before and is free again. No later note replaces this one.
+    Cancelled,
 }
 
 impl Note {
@@ -70,11 +72,13 @@ pub(super) fn noted_records(folder: &Path) -> io::Result<Vec<(u64, Record, Optio
     while let Ok(((checksum, body), later)) = postcard::take_from_bytes::<(u32, &[u8])>(rest)
         && let Some(note) = postcard::from_bytes::<(u64, Note)>(body).ok().filter(|_| crc32fast::hash(body) == checksum)
     {
-        notes.extend([note]);
+        if notes.get(&note.0) != Some(&Note::Cancelled) {
+            notes.extend([note]);
+        }
         rest = later;
     }
     // What is lost may have said `Written`.
-    notes.retain(|_, note| rest.is_empty() || matches!(note, Note::Appended { .. }));
+    notes.retain(|_, note| rest.is_empty() || matches!(note, Note::Appended { .. } | Note::Cancelled));
     let (mut skipped_until, mut touched) = (0, None);
     let records = Record::read_all(folder)?.into_iter().filter_map(|(offset, record)| {
         let note = notes.remove(&offset);
@@ -82,6 +86,7 @@ pub(super) fn noted_records(folder: &Path) -> io::Result<Vec<(u64, Record, Optio
             (skipped_until, touched) = (until, note.clone().filter(|it| matches!(it, Note::Touched { .. })));
         }
         match record {
+            _ if note == Some(Note::Cancelled) => None,
             _ if offset >= skipped_until => Some((offset, record, note)),
             Record::Mounted(_) => Some((offset, record, None)),
             Record::Attributes(..) => Some((offset, record, Some(touched.take()?))),
