@@ -260,6 +260,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M133: a job that has mapped an input stands still without a launcher](m133-mapped-input-needs-launcher.md)
 - [M120: a cancelled thread ended in `pthread_mutex_lock` at a snapshot](m120-lock-is-cancellation-point.md)
 - [M122: in unoptimised C++, a replay took every mutex for the one around MPI](m122-two-locks-at-one-place.md)
+- [M150: a replay stood still at a mutex that was no longer held across calls](m150-lock-without-call.md)
+- [M151: a replay may stand still for 30 s at a lock that is taken without a call](m151-unrecorded-passes.md)
 
 **Hangs and needless halts**
 

@@ -9,6 +9,7 @@ A program that needed no order stood still for 30 s in each replay, if its first
 
 **Test.** `tests/bugs/process/two-locks-at-one-place.py`.
 
-**Cost.** Up to two more bytes in each record. Locks on the heap, on a stack or in a library are still known by the code alone, since their addresses may differ in a replay. That remains part of R42.
+**Cost.** Up to two more bytes in each record. Locks on the heap, on a stack or in a library are still known by the code alone, since their addresses may differ in a replay. That remains part of R42
+(`heap-locks-at-one-place.py`, expected to fail).
 
-So does the wait of 30 s in a replay, where the very mutex of earlier calls is later taken by the same code without any, and some thread wakes on a timer.
+Where the very mutex of the calls is also taken without any, see [M150](m150-lock-without-call.md).

@@ -24,4 +24,5 @@ A replay that gives the order up has stood still for about a second, or for 30 s
 A wait on a condition variable is not seen, so several consumers of one queue in unoptimised C++, where all mutexes are taken at one place, failed in one of four runs.
 
 **Attacked** with five kills in each job: recursive, error-checking and robust mutexes, an allocator in the program, condition variables, cancellation, `fork`, signal handlers, locks held at a snapshot,
-C++ at `-O0` and `-O2`, Fortran's I/O under `critical`, and Python's threads. That found [M120](m120-lock-is-cancellation-point.md) and [M122](m122-two-locks-at-one-place.md), which remains for mutexes that are not static.
+C++ at `-O0` and `-O2`, Fortran's I/O under `critical`, and Python's threads. That found [M120](m120-lock-is-cancellation-point.md) and [M122](m122-two-locks-at-one-place.md), which remains for mutexes that are not static
+(`heap-locks-at-one-place.py`, expected to fail), and [M150](m150-lock-without-call.md).

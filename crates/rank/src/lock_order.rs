@@ -3,6 +3,7 @@
 //! Only *sections* are ordered: the times for which a thread holds a lock and communicates. They are counted, and one leaves
 //! a record if the last was another thread's. A replay keeps a thread from the lock until the sections before its own have begun.
 //! The code of a section may also pass without a call, as when it finds a queue empty, and must then not come sooner either.
+//! A thread waits for the end of the replay once its records have run out, so passes are recorded by the next call of any kind.
 //!
 //! Nothing here decides a result, which the replay check still judges. So a wait that may be in vain is given up.
 
@@ -27,9 +28,11 @@ const PAUSE: Duration = Duration::from_millis(25);
 /// One that goes against its own record counts for more.
 const PATIENCE: Duration = Duration::from_secs(30);
 const EXCEPTIONS_MAX: u32 = 64;
-/// A thread's first passes are recorded even if no section came between, and so many of all threads' between two sections.
+/// A thread's first passes are recorded even if no section came between, and so many of all threads' between two calls.
 const PASSES_IN_A_ROW: u64 = 8;
 const PASSES_MAX: usize = 4096;
+/// So many calls in a row record passes without any message between them. A loop of polls would else fill the journal.
+const IDLE_CALLS_MAX: u64 = 64;
 
 static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 /// Whether two threads have had sections. Until then nobody waits.
@@ -37,6 +40,8 @@ static IS_SHARED: AtomicBool = AtomicBool::new(false);
 static IS_REPLAY: AtomicBool = AtomicBool::new(false);
 /// The threads of a restored process run before it has read its journal.
 static IS_CAPTURED: AtomicBool = AtomicBool::new(false);
+/// Whether there are passes to record.
+static HAS_PASSES: AtomicBool = AtomicBool::new(false);
 static SECTIONS: AtomicU64 = AtomicU64::new(0);
 /// A bit for each half of each section's [`Site`].
 static SITES: [AtomicU64; 2 * PAGE / 64] = [const { AtomicU64::new(0) }; 2 * PAGE / 64];
@@ -62,8 +67,11 @@ struct Taken {
 struct Order {
     /// Whose the last section was.
     holder: Option<u64>,
-    /// Passes without a call, which are recorded with the next section.
+    /// Passes without a call, which are recorded with the next call. Of each thread's others only the last is.
     passes: Vec<(Key, Taken)>,
+    last_passes: BTreeMap<u64, (Key, Taken)>,
+    /// The rank's count of messages at the last call that found passes, and how many have found it so.
+    idle_calls: (u64, u64),
     /// What the journal has, and the numbers of its sections.
     recorded: BTreeMap<Key, Taken>,
     changes: BTreeSet<u64>,
@@ -114,7 +122,20 @@ impl Thread {
 
 impl Order {
     const fn new() -> Order {
-        Order { holder: None, passes: Vec::new(), recorded: BTreeMap::new(), changes: BTreeSet::new(), exceptions: 0 }
+        Order {
+            holder: None,
+            passes: Vec::new(),
+            last_passes: BTreeMap::new(),
+            idle_calls: (0, 0),
+            recorded: BTreeMap::new(),
+            changes: BTreeSet::new(),
+            exceptions: 0,
+        }
+    }
+
+    /// Whether the journal has the thread come so far.
+    fn reaches(&self, key @ (thread, ..): Key) -> bool {
+        self.recorded.range(key..=(thread, u64::MAX, u64::MAX)).next().is_some()
     }
 
     fn wait(&self, key @ (thread, sections, _): Key, site: Site) -> Option<Wait> {
@@ -123,9 +144,17 @@ impl Order {
         if latest.is_some_and(|(_, taken)| taken.site == site && taken.after > begun) {
             return Some(Wait::Recorded);
         }
-        let has_record = self.recorded.range(key..=(thread, u64::MAX, u64::MAX)).next().is_some();
         let goes_on = self.holder == Some(thread) && !self.changes.contains(&begun);
-        (!has_record && !goes_on).then_some(Wait::Unrecorded)
+        (!self.reaches(key) && !goes_on).then_some(Wait::Unrecorded)
+    }
+
+    fn record_passes(&mut self, runtime: &mut Runtime) {
+        HAS_PASSES.store(false, SeqCst);
+        let (passes, last) = (std::mem::take(&mut self.passes), std::mem::take(&mut self.last_passes));
+        let passes = passes.into_iter().filter(|(key, _)| !self.recorded.contains_key(key));
+        for (key, taken) in passes.chain(last.into_values().filter(|(key, _)| !self.reaches(*key))) {
+            runtime.append_taken(key, taken);
+        }
     }
 
     /// The last holder's further sections have no records, so only the roll call can tell that they have been repeated.
@@ -255,21 +284,45 @@ pub fn leave_lock(lock: usize) {
     if thread.depth == 0 && is_known(thread.site) {
         let after = SECTIONS.load(SeqCst);
         let is_news = std::mem::replace(&mut thread.passed_after, after) != after || thread.passes < PASSES_IN_A_ROW;
-        if is_news && IS_SHARED.load(SeqCst) && under_agent() {
-            let passes = &mut order().passes;
-            let pass = (thread.key(), Taken { site: thread.site, after, is_section: false });
-            passes.extend((passes.len() < PASSES_MAX).then_some(pass));
+        if IS_SHARED.load(SeqCst) && under_agent() {
+            let (mut order, key) = (order(), thread.key());
+            let pass = (key, Taken { site: thread.site, after, is_section: false });
+            if is_news && order.passes.len() < PASSES_MAX {
+                order.passes.push(pass);
+            } else if order.last_passes.len() < PASSES_MAX {
+                order.last_passes.insert(key.0, pass);
+            }
+            HAS_PASSES.store(true, SeqCst);
         }
         thread.passes += 1;
     }
     THREAD.set(thread);
 }
 
-/// At the start of each MPI call that communicates, once it has its turn.
+/// At the start of each MPI call that communicates. The passes go into the journal first, since a replay must repeat the turn.
+#[inline]
+pub(crate) fn before_turn() {
+    if HAS_PASSES.load(SeqCst) && under_agent() {
+        call_after_passes();
+    }
+}
+
+/// Once that call has its turn.
 #[inline]
 pub(crate) fn note_call() {
     if IS_WATCHED.load(Relaxed) && THREAD.get().depth > 0 && has_started_threads() && under_agent() {
         begin_section();
+    }
+}
+
+#[cold]
+fn call_after_passes() {
+    let mut runtime = visit();
+    let (mut order, messages) = (order(), runtime.unnumbered.messages);
+    let calls = if order.idle_calls.0 == messages { order.idle_calls.1 + 1 } else { 1 };
+    order.idle_calls = (messages, calls);
+    if calls <= IDLE_CALLS_MAX {
+        order.record_passes(&mut runtime);
     }
 }
 
@@ -283,10 +336,9 @@ fn begin_section() {
     let after = SECTIONS.fetch_add(1, SeqCst);
     let last = order.holder.replace(key.0);
     let change = (last != Some(key.0)).then_some((key, Taken { site: thread.site, after, is_section: true }));
-    for (key, taken) in std::mem::take(&mut order.passes).into_iter().chain(change) {
-        if !order.recorded.contains_key(&key) {
-            runtime.append_taken(key, taken);
-        }
+    order.record_passes(&mut runtime);
+    if let Some((key, taken)) = change.filter(|(key, _)| !order.recorded.contains_key(key)) {
+        runtime.append_taken(key, taken);
     }
     if last.is_some() && change.is_some() {
         IS_SHARED.store(true, SeqCst);

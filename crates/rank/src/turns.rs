@@ -103,6 +103,7 @@ impl Call {
     /// As [`Call::ordered`], where the program itself calls MPI, perhaps under a lock of its own.
     #[inline]
     pub fn communicating() -> Call {
+        lock_order::before_turn();
         let call = Call::ordered();
         lock_order::note_call();
         call

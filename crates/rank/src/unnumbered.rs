@@ -110,7 +110,7 @@ pub(crate) struct Unnumbered {
     repeated: BTreeMap<(u8, i32), Record>,
     /// Of the [`MPI_THREAD`].
     reader: Reader,
-    messages: u64,
+    pub messages: u64,
 }
 
 /// What one thread has read.

@@ -26,10 +26,10 @@ static void *lock_until_the_end(void *) {
     return &wrong;
 }
 
-static void send_among_other_locks() {
+static void send_among_other_locks(std::mutex &for_mpi, std::mutex &for_sum) {
     std::thread threads[THREADS];
     for (int first = 0; first < THREADS; first++)
-        threads[first] = std::thread([first] {
+        threads[first] = std::thread([&, first] {
             for (int item = first; item < ITEMS; item += THREADS) {
                 work();
                 for (int left = __builtin_ia32_rdtsc() / 64 % 20; left > 0; left--) lock(for_sum), for_sum.unlock();
@@ -45,11 +45,13 @@ int main(int argc, char **argv) {
     std::string way = argv[1], level = argv[2];
     int provided;
     pthread_t cancelled;
+    std::mutex *on_heap = new std::mutex[2];
     MPI_Init_thread(&argc, &argv, level == "multiple" ? MPI_THREAD_MULTIPLE : MPI_THREAD_SERIALIZED, &provided);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     if (way == "cancel") pthread_create(&cancelled, nullptr, lock_until_the_end, nullptr), pthread_cancel(cancelled);
     for (int step = 0, go_on = 1; go_on; step++) {
-        way == "locks" ? send_among_other_locks() : work();
+        if (way == "heap") send_among_other_locks(on_heap[0], on_heap[1]);
+        else way == "locks" ? send_among_other_locks(for_mpi, for_sum) : work();
         MPI_Barrier(MPI_COMM_WORLD);
         if (rank == 0 && step % 10 == 0) printf("step %d\n", step), go_on = access("enough", F_OK) != 0;
         MPI_Bcast(&go_on, 1, MPI_INT, 0, MPI_COMM_WORLD);
