@@ -22,3 +22,6 @@ does not copy them, and the receiver does as they come. The start copies them on
 
 **What remains.** The rank's new machine still writes the whole journal to the replay tape in one turn (`tape_of` in `agent/src/job/processes.rs`), and
 a journal that goes to disk is still encoded at once. So a longer journal, or a slower machine, can still show the bug, and the script stays marked as expected to fail.
+
+**Attacked** with transfers that lack their first or last frames, which found [X114](x114-cut-transfer-of-a-journal.md). As before, nothing bounds what is kept of an unfinished packet.
+But only a peer with the pool's secret can send one, and it is freed when that peer is forgotten.

@@ -18,4 +18,8 @@ A tool that writes a hidden draft at the top of the home folder, as `rsync` does
 **Rejected.** Placeholders to mount over would litter the home folder and cover only known names. Removing new hidden files afterwards cannot tell the job's
 from the user's, and comes too late for a login in between.
 
-A hidden file that the user makes or replaces while a process of the job runs is [X41](x41-later-private-file.md).
+A hidden file that the user makes or replaces while a process of the job runs is [X111](x111-later-hidden-file-in-home.md).
+
+**Attacked** as root and without privileges: links, renames and exchanges of hidden and covered files, devices, paths through `/proc`, and races on the caller's memory and on links.
+None got through, and a setuid mode gives no more than `chmod` does. Jobs elsewhere are as before with `HOME` unset, empty, missing, `/` or `/tmp`.
+That found [X112](x112-temporary-folder-as-home.md) and [X113](x113-call-of-a-killed-command.md). What a rank's children are refused is [X110](x110-children-in-home.md).

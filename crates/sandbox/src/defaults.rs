@@ -103,9 +103,12 @@ impl Policy {
         Ok(policy)
     }
 
-    /// The home folders in which the job may write, but for those in which anybody may.
+    /// The home folders in which the job may write, but for temporary folders that stand in for one.
     pub fn writable_homes(&self) -> impl Iterator<Item = &Path> {
-        let is_temporary = |home: &Path| TEMPORARY.iter().any(|folder| resolved(folder.as_ref()) == home);
+        let is_temporary = |home: &Path| {
+            TEMPORARY.iter().any(|folder| resolved(folder.as_ref()) == home)
+                || resolved(&std::env::temp_dir()) == home && account_home().as_deref() != Some(home)
+        };
         self.homes.iter().map(PathBuf::as_path).filter(move |it| self.access(it) == Access::Write && !is_temporary(it))
     }
 
@@ -193,6 +196,13 @@ fn is_private_device(device: &DirEntry) -> bool {
 
 /// `$HOME` and the account's own home folder, which is where `ssh` looks.
 fn homes() -> Vec<PathBuf> {
+    let mut homes: Vec<_> =
+        std::env::home_dir().map(|home| resolved(&home)).into_iter().chain(account_home()).collect();
+    homes.dedup();
+    homes
+}
+
+fn account_home() -> Option<PathBuf> {
     let (mut entry, mut text) = (std::mem::MaybeUninit::uninit(), [0; 4096]);
     let mut found = std::ptr::null_mut();
     // SAFETY: each pointer is to room of the stated size. If `found` is set it is `entry`, whose strings are in `text`.
@@ -200,9 +210,7 @@ fn homes() -> Vec<PathBuf> {
         libc::getpwuid_r(libc::geteuid(), entry.as_mut_ptr(), text.as_mut_ptr(), text.len(), &mut found);
         found.as_ref().map(|found| PathBuf::from(OsStr::from_bytes(CStr::from_ptr(found.pw_dir).to_bytes())))
     };
-    let mut homes: Vec<_> = std::env::home_dir().into_iter().chain(account).map(|home| resolved(&home)).collect();
-    homes.dedup();
-    homes
+    account.map(|home| resolved(&home))
 }
 
 /// What must be readable, wherever it is installed, for `program` to run in `environment`. A link that an earlier job

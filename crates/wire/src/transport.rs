@@ -18,12 +18,17 @@ const MORE: u8 = 1;
 /// receiver does as they come. Each starts with [`JOURNAL`] and the journal's number in the packet.
 const INLINE_MAX: u64 = 256 << 10;
 const JOURNAL: u8 = 2;
+/// In place of [`LAST`] for such a packet, and followed by the number of bytes that went ahead. Frames are lost or repeated
+/// when one end forgets the other, and a journal with other bytes must not pass for the one that was sent.
+const AFTER_JOURNALS: u8 = 3;
 
 /// What has come of a packet before its last frame.
 #[derive(Default)]
 struct Partial {
     bytes: Vec<u8>,
     journals: BTreeMap<u32, Rope>,
+    /// Their length in all.
+    ahead: u64,
 }
 
 /// What has come in.
@@ -63,10 +68,12 @@ impl Transport {
         if let Some(address) = address.filter(|_| self.addressed.insert(to)) {
             self.links.set_address(to.0, address);
         }
-        detach_journals(&mut packet, |start, piece| self.links.send_joined(to.0, start, piece));
+        let last = detach_journals(&mut packet, |start, piece| self.links.send_joined(to.0, start, piece));
         let payload = packet.payload().map(std::mem::take).unwrap_or_default();
         let mut room = [LAST; 256];
-        if let Ok(length) = postcard::to_slice(&packet, &mut room[1..]).map(|bytes| bytes.len()) {
+        if last.is_none()
+            && let Ok(length) = postcard::to_slice(&packet, &mut room[1..]).map(|bytes| bytes.len())
+        {
             return self.links.send_joined(to.0, &room[..=length], payload);
         }
         let mut bytes = encode(&packet);
@@ -75,7 +82,7 @@ impl Transport {
         while bytes.len() > PART {
             self.links.send_joined(to.0, &[MORE], bytes.split_to(PART));
         }
-        self.links.send_joined(to.0, &[LAST], bytes);
+        self.links.send_joined(to.0, last.as_deref().unwrap_or(&[LAST]), bytes);
     }
 
     /// Drops the link to a node, with all that is queued on it.
@@ -107,16 +114,19 @@ impl Transport {
     }
 }
 
-/// Has `send` carry the bytes of the long journals, as the start and the rest of each frame.
-fn detach_journals(packet: &mut Packet, mut send: impl FnMut(&[u8], Bytes)) {
-    let mut number = 0u32;
+/// Has `send` carry the bytes of the long journals, as the start and the rest of each frame. If there are any, returns
+/// the start of the packet's last frame.
+fn detach_journals(packet: &mut Packet, mut send: impl FnMut(&[u8], Bytes)) -> Option<Vec<u8>> {
+    let (mut number, mut ahead) = (0u32, 0);
     packet.visit_journals(|journal| {
         if journal.end() - journal.start() > INLINE_MAX {
+            ahead += journal.end() - journal.start();
             let start = [&[JOURNAL], &number.to_le_bytes()[..]].concat();
             std::mem::take(journal.bytes_mut()).into_pieces().for_each(|piece| send(&start, piece));
         }
         number += 1;
     });
+    (ahead > 0).then(|| [&[AFTER_JOURNALS], &ahead.to_le_bytes()[..]].concat())
 }
 
 fn assemble(partial: &mut HashMap<MachineId, Partial>, peer: MachineId, mut frame: Bytes) -> Option<Incoming> {
@@ -125,12 +135,20 @@ fn assemble(partial: &mut HashMap<MachineId, Partial>, peer: MachineId, mut fram
         return None;
     } else if frame[0] == JOURNAL {
         let (number, piece) = frame[1..].split_first_chunk()?;
-        partial.entry(peer).or_default().journals.entry(u32::from_le_bytes(*number)).or_default().extend(piece);
+        let Partial { journals, ahead, .. } = partial.entry(peer).or_default();
+        journals.entry(u32::from_le_bytes(*number)).or_default().extend(piece);
+        *ahead += piece.len() as u64;
         return None;
     }
-    let (mut start, Partial { bytes: earlier, mut journals }) = (1, partial.remove(&peer).unwrap_or_default());
+    let (mut start, Partial { bytes: earlier, mut journals, ahead }) = (1, partial.remove(&peer).unwrap_or_default());
+    if frame[0] == AFTER_JOURNALS {
+        frame[1..].first_chunk().filter(|sent| **sent == ahead.to_le_bytes())?;
+        start += size_of_val(&ahead);
+    } else {
+        journals.clear();
+    }
     if !earlier.is_empty() {
-        (frame, start) = ([&earlier, &frame[1..]].concat().into(), 0);
+        (frame, start) = ([&earlier, &frame[start..]].concat().into(), 0);
     }
     let (mut packet, rest) = postcard::take_from_bytes::<Packet>(&frame[start..]).ok()?;
     if let Some(payload) = packet.payload() {
@@ -152,22 +170,44 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn long_journals_go_ahead_of_their_packet_and_are_put_back() {
-        let piece = |(rank, length): (u32, usize)| {
+    fn outcomes(lengths: &[usize]) -> Packet {
+        let piece = |(rank, length): (u32, &usize)| {
             let mut journal = Journal::default();
-            journal.record(1, &Vec::from_iter((0..length).map(|at| (at % 251) as u8)), 0);
+            journal.record(1, &Vec::from_iter((0..*length).map(|at| (at % 251) as u8)), 0);
             journal.trim(u64::from(rank), 0);
             (Rank(rank), Epoch::default(), Piece::Whole(journal))
         };
-        let pieces = (0..).zip([10, 3 << 20, 1000, 1 << 20]).map(piece).collect();
+        let pieces = (0..).zip(lengths).map(piece).collect();
         let frame = JobFrame::Outcomes { batch: 1, stamp: 1, recipients: Vec::new(), warning: false, pieces };
-        let whole = Packet { era: Default::default(), view: Default::default(), frame: Frame::Job(JobId(1), frame) };
-        let (mut rest, mut partial) = (whole.clone(), HashMap::new());
-        let mut receive =
-            |start: &[u8], rest: &[u8]| assemble(&mut partial, MachineId(1), [start, rest].concat().into());
-        detach_journals(&mut rest, |start, piece| assert!(receive(start, &piece).is_none()));
-        assert!(encode(&rest).len() < 2000);
-        assert!(matches!(receive(&[LAST], &encode(&rest)), Some(Incoming::Packet(_, it)) if it == whole));
+        Packet { era: Default::default(), view: Default::default(), frame: Frame::Job(JobId(1), frame) }
+    }
+
+    fn frames(mut packet: Packet) -> Vec<Bytes> {
+        let mut frames = Vec::new();
+        let last = detach_journals(&mut packet, |start, piece| frames.push([start, &piece].concat().into()));
+        frames.push([last.unwrap_or(vec![LAST]), encode(&packet)].concat().into());
+        frames
+    }
+
+    fn received(frames: &[Bytes]) -> Vec<Packet> {
+        let mut partial = HashMap::new();
+        let incoming = frames.iter().filter_map(|frame| assemble(&mut partial, MachineId(1), frame.clone()));
+        incoming.map(|it| if let Incoming::Packet(_, packet) = it { packet } else { panic!("no packet") }).collect()
+    }
+
+    #[test]
+    fn long_journals_go_ahead_of_their_packet_and_are_put_back() {
+        let whole = outcomes(&[10, 3 << 20, 1000, 1 << 20]);
+        let frames = frames(whole.clone());
+        assert!(frames.last().unwrap().len() < 2000);
+        assert!(received(&frames) == [whole]);
+    }
+
+    #[test]
+    fn a_transfer_that_is_cut_gives_no_packet_a_wrong_journal() {
+        let (long, short) = (frames(outcomes(&[1 << 20])), outcomes(&[10]));
+        assert!(received(&long[3..]).is_empty() && received(&long[long.len() - 1..]).is_empty());
+        assert!(received(&[&long[..3], &long].concat()).is_empty());
+        assert!(received(&[&long[..3], &frames(short.clone())].concat()) == [short]);
     }
 }

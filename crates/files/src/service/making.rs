@@ -16,6 +16,7 @@ use super::paths::{Paths, Use, errno};
 use super::system_calls::Entry;
 
 const RESPOND: u32 = 0xc018_2101;
+const IS_WAITING: u32 = 0x4008_2102;
 const ADD_DESCRIPTOR: u32 = 0x4018_2103;
 
 pub(super) struct Maker {
@@ -37,8 +38,15 @@ impl Maker {
         unsafe { libc::ioctl(self.listener.as_raw_fd(), RESPOND as _, &raw const response) };
     }
 
+    /// None if the caller has been killed, since what was read may then be of another process that has got its id.
+    fn entry(&self, call: &seccomp_notif) -> Option<(Vec<u8>, Entry)> {
+        // SAFETY: the kernel reads one id.
+        let is_waiting = || unsafe { libc::ioctl(self.listener.as_raw_fd(), IS_WAITING as _, &raw const call.id) } == 0;
+        Entry::of(call).filter(|_| is_waiting())
+    }
+
     fn make(&mut self, call: &seccomp_notif) -> Option<Result<i32>> {
-        let (path, entry) = Entry::of(call)?;
+        let (path, entry) = self.entry(call)?;
         let (follow, usage) = match entry {
             Entry::File(flags, _) => (!flags.intersects(OFlags::NOFOLLOW | OFlags::EXCL), Use::Write),
             Entry::Folder(_) => (false, Use::Write),
@@ -106,4 +114,20 @@ fn adopt_umask(thread: u32) -> Option<Mode> {
     }
     rustix::process::umask(mask);
     Some(Mode::empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_sandbox::Access;
+
+    use super::*;
+
+    #[test]
+    fn a_call_that_no_longer_waits_is_not_read_from_the_process_that_has_its_id() {
+        let args = [libc::AT_FDCWD as u64, c"/name".as_ptr() as u64, 0, 0, 0, 0];
+        let data = libc::seccomp_data { nr: libc::SYS_mkdirat as i32, arch: 0, instruction_pointer: 0, args };
+        let call = seccomp_notif { id: 1, pid: std::process::id(), flags: 0, data };
+        let maker = Maker::new(Policy::uniform(Access::Write), tempfile::tempfile().unwrap().into());
+        assert!(Entry::of(&call).is_some() && maker.entry(&call).is_none());
+    }
 }
