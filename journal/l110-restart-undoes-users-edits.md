@@ -10,3 +10,6 @@ If it is the same, only its time goes back, and only if nobody has changed it si
 **Test.** `tests/bugs/process/restart-keeps-users-edits.py`.
 
 **Cost.** An old file that is touched is read twice more. The log's format changed.
+
+**Attacked** with 150 random series of `chmod`, `touch`, writes, links and renames, by commands and by the rank, as root and without privileges. After `restart` all names, contents and modes were the old ones.
+So were the times, but for files that a command had appended to, which have the time at which they were cut back.

@@ -7,3 +7,5 @@
 **Fix.** A mode that the user may not set is left, since the job cannot have changed it. A file that the user may not write is not saved for a command.
 
 **Test.** `tests/bugs/security/restart-others-files.py`.
+
+**Attacked** with [L110](l110-restart-undoes-users-edits.md)'s series, in which an unprivileged job takes away and gives back its own permission between writes. Every rollback finished, and no file was left unsaved.

@@ -10,3 +10,5 @@ A set that was taken in between had the request without the reply, and a log wit
 **Test.** `tests/bugs/process/restart-after-commands-end.py`. On a slow computer it may miss that moment, and then passes.
 
 **Cost.** None.
+
+**Attacked** by reading, for a set between the reply and the end that was held back. There can be none, since `finish_errand` logs that end and replies in one turn. Filters are not held back.
